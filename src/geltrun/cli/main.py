@@ -12,6 +12,7 @@ import errno
 import importlib
 import io
 import os
+import signal
 import sys
 import traceback
 from collections.abc import Sequence
@@ -88,6 +89,9 @@ def main(argv: Sequence[str] | None = None) -> int:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # for site names outside the locale
     argv = sys.argv[1:] if argv is None else argv
+    # A `start` that ended while loading would leave an earlier supervisor's nodes running.
+    deferred_signals = (signal.SIGINT, signal.SIGTERM) if "start" in argv[:1] else ()
+    signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, deferred_signals)
     try:
         arguments = build_parser(argv[0] if argv else None).parse_args(argv)
         result = arguments.run_command(arguments)
@@ -108,3 +112,5 @@ def main(argv: Sequence[str] | None = None) -> int:
     except Exception:  # noqa: BLE001 (Python's default status, 1, means a violated promise)
         traceback.print_exc()
         return ExitStatus.RUN_FAILED
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)

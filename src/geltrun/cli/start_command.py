@@ -3,12 +3,14 @@
 import argparse
 import asyncio
 import logging
+import signal
 import socket
 from collections.abc import Sequence
 from contextlib import suppress
 
 from geltrun.cli.node_command import add_node_arguments, build_node_options
 from geltrun.lab.supervisor.machine import supervise_nodes
+from geltrun.lab.supervisor.process_list import ProcessList
 from geltrun.lab.supervisor.processes import raise_descriptor_limit
 from geltrun.model.errors import InputError
 from geltrun.node.entry import NodeOptions, run_until_terminated
@@ -23,7 +25,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> None:
-    inventory = read_inventory(RunDirectory(arguments.cluster_directory).inventory_path)
+    directory = RunDirectory(arguments.cluster_directory)
+    inventory = read_inventory(directory.inventory_path)
+    logging.basicConfig(format="%(message)s")
+    ProcessList(directory, inventory).stop_moved_orphans()
     nodes = inventory.find_host_nodes(arguments.host or socket.gethostname())
     node_options = [build_node_options(arguments, inventory, node) for node in nodes]
     _check_configuration(node_options)
@@ -32,11 +37,12 @@ def run_command(arguments: argparse.Namespace) -> None:
             print(f"Starting {options.node} on {options.listen_entry.address}", flush=True)
 
     async def supervise_forever() -> None:
+        # ``main`` blocked them. Now they cancel this task, and the supervisor stops the nodes.
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, (signal.SIGINT, signal.SIGTERM))
         async with supervise_nodes(node_options, f"supervisor-{nodes[0]}"):
             await asyncio.Future()
 
     raise_descriptor_limit()
-    logging.basicConfig(format="%(message)s")
     with log_in_background():
         asyncio.run(run_until_terminated(supervise_forever()))
 

@@ -4,10 +4,12 @@ import asyncio
 import json
 import os
 import shutil
+import signal
 import socket
 import subprocess
 import sys
 from contextlib import ExitStack, closing, suppress
+from dataclasses import replace
 
 import psutil
 import pytest
@@ -15,7 +17,7 @@ import pytest
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.lab.supervisor.process_list import ProcessList
 from geltrun.lab.supervisor.processes import ProcessGroup
-from geltrun.model.events import FaultChanged, ProcessExited, RouterStarted
+from geltrun.model.events import FaultChanged, NodesStopped, ProcessExited, RouterStarted
 from geltrun.model.node import NodeId, Role
 from geltrun.node.entry import NodeOptions
 from geltrun.node.inventory import Inventory, InventoryEntry, read_inventory
@@ -35,14 +37,30 @@ def cluster(configure_cluster):  # noqa: F811 (the imported fixture)
 
 @pytest.fixture
 def start_machine(cluster):
-    def start_supervisor(prefix=(), **options):
-        command = [*prefix, sys.executable, "-m", "geltrun", "start", cluster, "--host", HOST]
+    def start_supervisor(prefix=(), host=HOST, **options):
+        command = [*prefix, sys.executable, "-m", "geltrun", "start", cluster, "--host", host]
         process = stack.enter_context(subprocess.Popen(command, **options))
         stack.callback(lambda: process.poll() is None and kill_process_tree(process.pid))
         return process
 
     with ExitStack() as stack:
         yield start_supervisor
+
+
+@pytest.fixture
+def orphans(cluster, start_machine):
+    """The processes of all nodes of ``HOST``, by name, after a SIGKILL of their supervisor."""
+    machine = start_machine()
+    wait_for_routers(cluster, machine)
+    names = set(map(str, read_inventory(cluster / "inventory.json").find_host_nodes(HOST)))
+    wait_until(lambda: set(read_process_ids(cluster)) == names)
+    processes = {name: psutil.Process(pid) for name, pid in read_process_ids(cluster).items()}
+    wait_until(lambda: all(map(is_listening, processes.values())))
+    machine.kill()
+    machine.wait()
+    yield processes
+    for process in filter(is_running, processes.values()):
+        kill_process_tree(process.pid)
 
 
 def wait_for_routers(cluster, machine, routers=ROUTERS, start_count=1):
@@ -59,6 +77,10 @@ def is_running(process):
     with suppress(psutil.NoSuchProcess):
         return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
     return False
+
+
+def is_listening(process):
+    return any(each.status == psutil.CONN_LISTEN for each in process.net_connections())
 
 
 def check_one_restart(cluster, machine, processes):
@@ -111,6 +133,63 @@ def test_nodes_survive_their_supervisor_and_the_next_one_adopts_them(cluster, st
     finally:
         for process in filter(is_running, descendants):
             process.kill()
+
+
+def test_sigterm_to_a_loading_supervisor_stops_the_nodes(cluster, start_machine, orphans):
+    """The supervisor blocks on reading its inventory, which is a FIFO, until it has the signal."""
+    content = (path := cluster / "inventory.json").read_bytes()
+    path.unlink()
+    os.mkfifo(path)
+    machine = start_machine()
+    with suppress(BrokenPipeError), path.open("wb") as fifo:
+        machine.send_signal(signal.SIGTERM)
+        fifo.write(content)
+    assert machine.wait() == 0
+    assert not any(map(is_running, orphans.values()))
+    assert list_events(cluster, SUPERVISOR, NodesStopped)
+    assert not read_process_ids(cluster)
+
+
+@pytest.mark.parametrize("change", ["host", "port", "removal", "all_hosts"])
+def test_orphan_at_an_outdated_address_is_stopped(cluster, start_machine, orphans, change):
+    entries = dict(read_inventory(path := cluster / "inventory.json").entries)
+    names = list(orphans) if change == "all_hosts" else ["router-4"]
+    with reserve_loopback_ports([node := NodeId(Role.ROUTER, 4)]) as reserved:
+        for name in names:
+            entry = entries.pop(name)
+            if change == "port":
+                entries[name] = replace(entry, port=reserved.get_entry(node).port)
+            elif change != "removal":
+                entries[name] = replace(entry, host="127.0.0.3")
+        write_json(Inventory(entries), path)
+        start_machine()
+        wait_until(lambda: not any(is_running(orphans[name]) for name in names))
+    assert all(is_running(orphans[name]) for name in orphans.keys() - names)
+
+
+def test_supervisor_leaves_the_orphans_of_another_host(cluster, start_machine, orphans):
+    machine = start_machine(host="127.0.0.3")
+    wait_for_routers(cluster, machine, ["router-1"])
+    machine.terminate()
+    assert machine.wait() == 0
+    assert all(map(is_running, orphans.values()))
+    assert read_process_ids(cluster) == {name: process.pid for name, process in orphans.items()}
+
+
+def test_second_supervisor_keeps_the_first_ones_nodes_listed(cluster, start_machine):
+    processes = wait_for_routers(cluster, start_machine())
+    entries = dict(read_inventory(path := cluster / "inventory.json").entries)
+    entries["router-1"] = replace(entries["router-1"], host=HOST)
+    entries["router-4"] = replace(entries["router-4"], host="127.0.0.3")
+    write_json(Inventory(entries), path)
+    second = start_machine()
+    wait_for_routers(cluster, second, ["router-1"])
+    second.terminate()
+    assert second.wait() == 0
+    process_ids = read_process_ids(cluster)
+    assert "router-1" not in process_ids
+    assert [process_ids.get(name) for name in ROUTERS] == [each.pid for each in processes.values()]
+    assert all(map(is_running, processes.values()))
 
 
 @pytest.mark.parametrize("fault", ["unmounted", "port", "stalled"])

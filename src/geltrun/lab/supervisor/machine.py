@@ -11,7 +11,7 @@ import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, asynccontextmanager, closing
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from dataclasses import dataclass, field, replace
 from functools import cached_property, partial
 from typing import TypeVar
@@ -23,6 +23,7 @@ from geltrun.lab.supervisor.partition import PartitionProxy
 from geltrun.lab.supervisor.process_list import ProcessList
 from geltrun.lab.supervisor.processes import (
     NODE_LOG_NAME,
+    SUPERVISOR_LOCK_NAME,
     NodeProcess,
     ProcessGroup,
     find_orphaned_node,
@@ -41,8 +42,6 @@ from geltrun.storage.files import hold_lock
 from geltrun.storage.log_segments import Retention
 from geltrun.storage.run_directory import NODE_LOCK_NAME
 
-# In each node's data directory. It stays locked while the node restarts.
-SUPERVISOR_LOCK_NAME = "supervisor.lock"
 # Between two starts of a node; doubled by each of up to MAX_FAILED_STARTS failed starts in a row.
 MIN_START_INTERVAL_S = 0.5
 PAUSE_POLL_INTERVAL_S = {Role.CONTROLLER: 0.1, Role.ROUTER: 0.5}
@@ -133,6 +132,7 @@ class Supervisor:
         self._log_path = self._directory.get_event_log_path(log_name)
         self._group = group
         self._on_loaded = on_loaded
+        self._stops_orphans = on_loaded is None
         self._settings = self._directory.read_manifest().settings
         self._node_names = tuple(str(options.node) for options in nodes)
         self._event_log: BackgroundEventLog | None = None
@@ -176,6 +176,10 @@ class Supervisor:
             process.close()
         self._executor.shutdown()
         self._list_executor.shutdown()
+        if self._stops_orphans and self._stop_orphans():
+            if not self._event_log:
+                self._write_start_record()
+            stopped_at_s = node_clock.read_time()
         if self._event_log:
             self._event_log.append(NodesStopped(stopped_at_s))
             self._event_log.close()
@@ -189,9 +193,24 @@ class Supervisor:
 
     def detach_nodes(self) -> None:
         """Make ``close`` leave the nodes running, and record no stop."""
-        self._event_log = None
+        self._event_log, self._stops_orphans = None, False
         for child in self._children:
             child.process = None
+
+    def _stop_orphans(self) -> int:
+        """Stop the nodes that an earlier supervisor left and this one has not adopted yet.
+
+        Return their count. A node whose supervisor is running cannot be claimed.
+        """
+        orphans = []
+        for child in self._children:
+            with suppress(InputError, RunError, OSError):
+                if not child.process and (process := _claim_node(child)):
+                    process.kill()
+                    orphans.append(process)
+        for process in orphans:
+            process.join()
+        return len(orphans)
 
     async def _wait_for_first_starts(self) -> None:
         starts = [child.first_start for child in self._children]
@@ -280,14 +299,13 @@ class Supervisor:
     @cached_property
     def _start_record(self) -> asyncio.Future[None]:
         """It is written once a node is claimed, so a second supervisor changes no file."""
+        return self._run_in_thread(self._write_start_record)
 
-        def write_record() -> None:
-            event_log = BackgroundEventLog(self._log_path)
-            event_log.append(NodesStarted(node_clock.read_time(), self._node_names))
-            event_log.sync()  # After a power loss the log must not end with an earlier stop.
-            self._event_log = event_log
-
-        return self._run_in_thread(write_record)
+    def _write_start_record(self) -> None:
+        event_log = BackgroundEventLog(self._log_path)
+        event_log.append(NodesStarted(node_clock.read_time(), self._node_names))
+        event_log.sync()  # After a power loss the log must not end with an earlier stop.
+        self._event_log = event_log
 
     async def _start_proxy(self, child: _Child) -> None:
         options, proxy = child.options, PartitionProxy()

@@ -1,18 +1,35 @@
-"""``processes.json``, which lists the running nodes of one supervisor."""
+"""``processes.json``, which lists the running nodes of a directory's supervisors."""
 
+import fcntl
 import logging
-from collections.abc import Mapping
-from contextlib import suppress
+import os
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager, suppress
+from dataclasses import asdict, dataclass
 from functools import cache
+from pathlib import Path
 
+import psutil
+
+from geltrun.lab.supervisor.processes import SUPERVISOR_LOCK_NAME, find_node_lock, list_open_paths
 from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import Inventory, get_node_slice
 from geltrun.storage.deployment import read_network
-from geltrun.storage.run_directory import RunDirectory, write_volatile_json
+from geltrun.storage.run_directory import RunDirectory, read_json, write_volatile_json
 from geltrun.storage.selection import DeploymentCatalog
 
 logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class _ProcessRow:
+    role: str
+    node: str
+    name: str
+    slice: int | None
+    pid: int
+    address: str
 
 
 class ProcessList:
@@ -23,7 +40,10 @@ class ProcessList:
         self._read_network = cache(read_network)
 
     def write_processes(self, process_ids: Mapping[NodeId, int]) -> None:
-        """A failure is only logged, because it must not stop the nodes."""
+        """Keep the rows of other supervisors' running nodes.
+
+        A failure is only logged, because it must not stop the nodes.
+        """
         processes = [
             {
                 "role": node.role,
@@ -35,9 +55,43 @@ class ProcessList:
             for node, process_id in process_ids.items()
         ]
         try:
-            write_volatile_json(processes, self._path)
+            with _lock_directory(self._path.parent):
+                names, own_ids = set(map(str, process_ids)), set(process_ids.values())
+                processes += [
+                    asdict(row)
+                    for row in self._read_rows()
+                    if row.node not in names and row.pid not in own_ids and find_node_lock(row.pid)
+                ]
+                write_volatile_json(processes, self._path)
         except OSError as error:
             logger.warning("cannot write %s: %s", self._path, error)
+
+    def stop_moved_orphans(self) -> None:
+        """Kill each node without a supervisor whose address is no longer the inventory's.
+
+        This does not access the node's disk, whose failure may be the reason for the move.
+        """
+        for row in self._read_rows():
+            entry = self._inventory.entries.get(row.node)
+            if (entry and entry.address == row.address) or not (lock := find_node_lock(row.pid)):
+                continue
+            supervisor_lock = lock.with_name(SUPERVISOR_LOCK_NAME)
+            if any(supervisor_lock in list_open_paths(pid) for pid in psutil.pids()):
+                continue
+            with suppress(psutil.Error):
+                process = psutil.Process(row.pid)
+                # After a reboot, a node of another cluster can have the same process ID.
+                sockets = process.net_connections("tcp")
+                if any(row.address.endswith(f":{each.laddr[1]}") for each in sockets if each.laddr):
+                    logger.warning(
+                        "stopping %s, whose address %s is outdated", row.node, row.address
+                    )
+                    process.kill()
+
+    def _read_rows(self) -> list[_ProcessRow]:
+        with suppress(InputError, OSError):
+            return read_json(self._path, list[_ProcessRow])
+        return []
 
     def _describe_node(self, node: NodeId) -> dict[str, object]:
         if node.role is not Role.ROUTER:
@@ -50,3 +104,14 @@ class ProcessList:
                     name = network.topology.site_names[node.index]
                     return {"name": name, "slice": get_node_slice(network, node)}
         return {"name": str(node), "slice": None}  # This machine lacks the router's deployment.
+
+
+@contextmanager
+def _lock_directory(path: Path) -> Iterator[None]:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        with suppress(OSError):  # NFS locks no directory.
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)

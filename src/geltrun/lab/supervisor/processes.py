@@ -22,7 +22,10 @@ from geltrun.model.errors import RunError
 from geltrun.model.scenario import Fault
 from geltrun.node.entry import NodeOptions
 from geltrun.storage.background_log import CompletionFlag
+from geltrun.storage.run_directory import NODE_LOCK_NAME
 
+# In each node's data directory. It stays locked while the node restarts.
+SUPERVISOR_LOCK_NAME = "supervisor.lock"
 # Its arguments are a descriptor and the module search path. Every node has this command line too.
 FORK_SERVER_CODE = (
     "import sys; sys.path[:] = sys.argv[2:]; import geltrun.lab.supervisor.preload;"
@@ -177,15 +180,27 @@ class _ForkServer:
 def find_orphaned_node(lock_path: Path) -> NodeProcess | None:
     """Return the child of a fork server that has ``lock_path`` open, if there is one."""
     target = lock_path.resolve()
-    for process in psutil.process_iter():
-        with suppress(psutil.Error, OSError):
-            if FORK_SERVER_CODE in process.cmdline():
-                # psutil's open_files would stat each file, and block on another node's disk.
-                for link in Path(f"/proc/{process.pid}/fd").iterdir():
-                    with suppress(FileNotFoundError):
-                        if link.readlink() == target:
-                            return NodeProcess(process)
+    processes = psutil.process_iter()
+    return next((NodeProcess(p) for p in processes if find_node_lock(p.pid) == target), None)
+
+
+def find_node_lock(process_id: int) -> Path | None:
+    """Return the open lock file of ``process_id``, if it is a node that a supervisor started."""
+    with suppress(psutil.Error):
+        if FORK_SERVER_CODE in psutil.Process(process_id).cmdline():
+            paths = list_open_paths(process_id)
+            return next((path for path in paths if path.name == NODE_LOCK_NAME), None)
     return None
+
+
+def list_open_paths(process_id: int) -> list[Path]:
+    """psutil's ``open_files`` would stat each file, and block on another node's disk."""
+    paths = []
+    with suppress(OSError):
+        for link in Path(f"/proc/{process_id}/fd").iterdir():
+            with suppress(FileNotFoundError):
+                paths.append(link.readlink())
+    return paths
 
 
 def raise_descriptor_limit() -> None:
