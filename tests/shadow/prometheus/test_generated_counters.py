@@ -224,3 +224,12 @@ def test_stopped_traffic_does_not_return_with_large_bursts(burst_gigabits):
     )
     steady = build_series(lambda time_s: count_bytes(time_s, 10), range(200), policy="a")
     assert poll_rates([series, steady], range(50, 200))[25:].max() < 10 + burst_gigabits / 4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a fall beside a slow series takes its whole mean"
+)
+def test_a_slow_series_does_not_delay_a_fall_of_another():
+    live = build_series(lambda t: count_bytes(80 * t - 70 * max(t - 60, 0), 1))
+    slow = build_series(lambda t: count_bytes(t // 5 * 5, 2), policy="slow")
+    assert poll_rates([live, slow], range(50, 130))[20:] == pytest.approx(12, abs=3)
