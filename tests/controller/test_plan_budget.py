@@ -95,3 +95,14 @@ def test_large_changes_of_demand_cause_at_most_60_plans():
         set_rates(scheduler, *[(29, 1), (1, 29)][now_s // 5 % 2], now_s)
 
     assert count_plans(scheduler, swap_rates) <= MAX_PLAN_COUNT
+
+
+def test_a_failure_and_a_heal_that_lose_traffic_do_not_wait_for_the_budget():
+    scheduler = start_scheduler()
+    set_rates(scheduler, 15, 15, 1)
+    assert run_job(scheduler, 1) == "demand"
+    exhaust_budget(scheduler)
+    link = int(np.flatnonzero((LADDER.link_source == 3) | (LADDER.link_target == 3))[0])
+    for now_s, down_links in (20, [link]), (40, []):
+        scheduler.set_link_state(LinkState(frozenset(down_links)), now_s)
+        assert run_job(scheduler, now_s + 0.1) == "link_state"

@@ -15,6 +15,7 @@ from geltrun.model.settings import ClusterSettings
 INITIAL_BUDGET = 16
 FINAL_BUDGET = 46
 LINK_STATE_RESERVE = 6  # further plans, so that changing demand does not delay a repair
+MAX_REPAIR_LOSS = 0.01  # of the slice's traffic; above it, no change of link state waits
 # What all waits of a cycle may lose, as a fraction of the slice's traffic in that cycle. One wait
 # may lose the second fraction of what remains.
 MAX_CYCLE_LOSS = 0.025

@@ -53,6 +53,10 @@ class ReplanPolicy:
     def gained_fraction(self) -> float:
         return self._gain.gained_fraction
 
+    @property
+    def loss_fraction(self) -> float:
+        return self._gain.loss_fraction
+
     def record_estimate(self, estimate: DemandEstimate) -> None:
         self._noise_meter.record_rates(estimate.demands.rate_gbps)
 
@@ -78,7 +82,7 @@ class ReplanPolicy:
             )
         else:
             has_changed = has_traffic_changed(job.matrix_gbps[job.sites], matrix_gbps[job.sites])
-            self._gain = ReplanGain(float(has_changed))
+            self._gain = ReplanGain(float(has_changed), loss_fraction=1.0)
 
     def compute_replan_time(self, may_cause_transfer: bool, now_s: float) -> float:
         """Return from when the gain justifies a plan; ``math.inf`` if not within a cycle."""

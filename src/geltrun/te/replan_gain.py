@@ -38,6 +38,7 @@ class ReplanGain(NamedTuple):
     gained_fraction: float = 0.0
     planned_loss_fraction: float = 0.0  # what the installed plans lost when they were new
     ranked_sites: tuple[int, ...] = ()  # those that would contribute the most come first
+    loss_fraction: float = 0.0  # what the installed plans lose now; a bound on the real gain
 
 
 class NoiseMeter:
@@ -93,4 +94,5 @@ class GainEstimator:
         # The headends that lose traffic need new plans, and the largest can give them the most.
         score = loss_gbps / (loss_gbps.sum() + EPSILON_GBPS) + rate_gbps / total_gbps
         score = sum_by_index(installed.policy_site, score + is_underserved, len(matrix_gbps))
-        return ReplanGain(gain, planned_loss, tuple(sorted(self._sites, key=lambda s: -score[s])))
+        ranked_sites = tuple(sorted(self._sites, key=lambda s: -score[s]))
+        return ReplanGain(gain, planned_loss, ranked_sites, float(loss_gbps.sum() / total_gbps))
