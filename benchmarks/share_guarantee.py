@@ -63,6 +63,11 @@ def rank_sites(scenario: Scenario, end: IntArray) -> IntArray:
     return np.argsort(-np.bincount(end, scenario.traffic.rate_gbps[0]), kind="stable")
 
 
+def find_flooded_site(scenario: Scenario, rank: int) -> int:
+    """A network with fewer sites than ``rank`` has its last one flooded."""
+    return int(rank_sites(scenario, scenario.traffic.target).take(rank, mode="clip"))
+
+
 def add_outage(is_total: bool, has_reboots: bool, scenario: Scenario, site_slice: IntArray):
     """The reboots are of the busiest site, of a slice, of a site for a cycle, and of all sites."""
     slices = range(scenario.slice_count) if is_total else [FAULTY_SLICE]
@@ -86,7 +91,7 @@ def add_flood(rank: int | None, scenario: Scenario, site_slice: IntArray) -> Sce
     traffic, rate_gbps = scenario.traffic, scenario.traffic.rate_gbps.copy()
     is_flood = site_slice[traffic.source] == FAULTY_SLICE
     if rank is not None:
-        is_flood &= traffic.target == rank_sites(scenario, traffic.target)[rank]
+        is_flood &= traffic.target == find_flooded_site(scenario, rank)
     rate_gbps[1:, is_flood] *= 100
     return replace(scenario, traffic=replace(traffic, rate_gbps=rate_gbps))
 
@@ -142,7 +147,7 @@ def simulate_case(workload: str, seed: int, case: Case, design: Design, path: Pa
         last_grants = [e for each in paths for e in list(read_events(each, [GrantsChanged]))[-1:]]
     granted_at_s = max([0.0, *(np.inf if e.ungranted_arc_count else e.time_s for e in last_grants)])
     traffic, pair_slice = scenario.traffic, site_slice[scenario.traffic.source]
-    is_flooded = traffic.target == rank_sites(scenario, traffic.target)[case.flooded_rank or 0]
+    is_flooded = traffic.target == find_flooded_site(scenario, case.flooded_rank or 0)
     print(workload, seed, case.name, design.share_mode, sep=" | ", file=sys.stderr)
     return Outcome(
         np.array([cycle.delivered_gbps for cycle in report.cycles]),

@@ -1,0 +1,39 @@
+# A sweep of random networks
+
+A model ran `benchmarks.random_networks` and traced its misses. Seeds 0 to 219 and 1000 to 1149 guided the fixes. Seeds 2000 to 2299 were run afterwards.
+
+## What it found
+
+Of the first 220 networks, 8 had a cycle under 95% of central. They and the near misses showed a path cost above the value of traffic in the planner, and these bugs:
+[a stale price](bug-stale-price-delays-loan.md), [a suspension that renewed itself](bug-suspension-renews-itself.md),
+[no detour for interactive traffic](bug-interactive-excess-claims-no-detour.md), [no second detour](bug-second-detour-is-never-claimed.md),
+[a large margin](bug-lender-margin-idles-link.md) and [a volatile slice's claims](bug-volatile-slice-claims-too-little.md).
+
+## What remains
+
+Nine of the 300 later networks miss, so the rate of misses has hardly fallen. Each of the nine is higher than with the earlier share rule and the same planner, or within a point of it.
+
+| Seeds | Worst cycle | With the earlier rule | Cause |
+| --- | --- | --- | --- |
+| 2070 | 83.0% | 77.9% | Interactive traffic keeps its latency bound on a route of full links, and bulk traffic loses. Central has no bound. |
+| 2022, 2080, 2102, 2223, 2229, 2260 | 90.7 to 94.7% | 85.2 to 93.4% | All have classes and overload, and lose 3 to 8 points in the shares. The cause is not established. We suspect that claims of higher classes keep routes over several full links. |
+| 2020, 2114 | 93.6%, 94.9% | 89.8%, 93.4% | Overload after a shift. The cause is not established. |
+| 5 | 93.8% | the same | A late shift to five times the load loses the 13 s of one reading. |
+| 76 | 94.9% | 90.1% | The bias of one large pair's readings. |
+| 80 | 85.0% | the same | Central uses a path above the segment depth, which no router can install. |
+| 116 | about 91% | 87.7% | Interactive traffic overloads several links, and the prices converge slowly. It had 93.2% before the second detour raised its drop price. |
+
+`tests/test_random_networks.py` has seeds 5, 80, 116 and 2020 as expected failures.
+
+## What did not help
+
+| Attempt | Result |
+| --- | --- |
+| Never return to the static routing | Within a point on seeds 2080, 2223, 2229 and 2260. |
+| Also claim nothing for the static guarantee, and recall no loans | Within 1.2 points on those, 2020 and 2102. So the guarantee is not what they lose to. |
+| Continue unconverged rounds at once, up to three times per reading | Seeds 35 and 2022 passed, but 116 and 2020 did not. It was not measured on `backbone`, where rounds are expensive, and is not built. |
+
+## The cost
+
+On `demo`, seed 101, the worst slice keeps 97.3% of static shares toward a flooded site, against 98.2% before. Over all its traffic it keeps 99.8%.
+Small repeated bursts [now lose to a borrower](bug-periodic-burst-loses-to-flood.md). The fixes were not measured on `backbone`.
