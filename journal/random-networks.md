@@ -36,4 +36,4 @@ Nine of the 300 later networks miss, so the rate of misses has hardly fallen. Ea
 ## The cost
 
 On `demo`, seed 101, the worst slice keeps 97.3% of static shares toward a flooded site, against 98.2% before. Over all its traffic it keeps 99.8%.
-Small repeated bursts [now lose to a borrower](bug-periodic-burst-loses-to-flood.md). The fixes were not measured on `backbone`.
+Small repeated bursts [now lose to a borrower](bug-periodic-burst-loses-to-flood.md). On `backbone`, only two cycles of `heavy-drift-1.3` were run, at 98.7 and 101.3% of central, with 29 refits per router and cycle.
