@@ -14,7 +14,8 @@ while the slice loses under 1%.
 
 **A regression.** At first such changes waited by their estimated gain. A model that tested the fix found a healed link idle for 38 s with
 62% of the traffic dropped: the gain omits an arc on which no plan has an allowance. They now go by the whole loss of the installed plans
-(`test_a_failure_and_a_heal_that_lose_traffic_do_not_wait_for_the_budget`).
+(`test_a_failure_and_a_heal_that_lose_traffic_do_not_wait_for_the_budget`). Also exempting the share transfers of the next 7 s gave the
+rolling restart 75 plans, against 51 without that, so those still wait by their gain.
 
 **The conflict.** No count holds for every input. Each returning router, each drain and each repair of a loss needs a plan, and two sources that swap a full link at
 every read need 60 plans for 95% of central before any other plan. Throughput has priority: these plans are sent, and then exceed the count.

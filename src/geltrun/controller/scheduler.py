@@ -226,12 +226,8 @@ class PlanningScheduler:
             capacity_gbps = self._shares.compute_capacity(self._inputs.link_state)
             self._policy.update_gain(self._build_matrix(self._estimate), capacity_gbps)
             max_wait_s = self._budget.compute_max_wait(self._policy.gained_fraction)
-            repair_ends_at_s = (
-                self._policy.link_state_at_s + REPAIR_DURATION_S * self._settings.reaction_scale
-            )
-            is_repair = "link_state" in self._requests or now_s < repair_ends_at_s
             # The gain omits a returning arc, on which the installed plans have no allowance.
-            if is_repair and self._policy.loss_fraction > MAX_REPAIR_LOSS:
+            if "link_state" in self._requests and self._policy.loss_fraction > MAX_REPAIR_LOSS:
                 max_wait_s = 0.0
             self._max_wait_until_s = min(self._max_wait_until_s, now_s + max_wait_s)
 
