@@ -121,136 +121,315 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Tests of the running cluster
 
-- [Testing the connectors](testing-the-connectors.md)
+- [Retaining what static shares would carry, and no more](bounded-retention.md)
+- [A sweep of random networks](random-networks.md)
+- [Fault schedules after the routers' fixes](schedules-after-the-router-fixes.md)
 - [Testing BGP, gNMI, drivers and verdicts](testing-bgp-gnmi-and-verdicts.md)
+- [Testing classes and standbys under faults](testing-classes-and-standbys-under-faults.md)
+- [Testing the command fixes](testing-the-command-fixes.md)
+- [Testing the connectors](testing-the-connectors.md)
 - [Testing the core's fixes](testing-the-core-fixes.md)
 - [Testing the core on processes](testing-the-core.md)
+- [Testing the fixes of importers, shadow mode and live views](testing-the-import-shadow-and-view-fixes.md)
 - [Testing the operator's tools](testing-the-operator-tools.md)
+- [Testing the supervisor and guard fixes](testing-the-supervisor-and-guard-fixes.md)
 - [Testing upgrades and restores](testing-upgrades-and-restores.md)
 
 ## Bugs
 
+- [An added address bypassed the loopback guard](bug-added-address-bypasses-loopback-guard.md)
 - [A new circuit ID swapped two members of a bundle](bug-added-id-swaps-bundle-members.md)
 - [An added router did not start on its own machine](bug-added-router-never-starts.md)
 - [Adding a site crashed a relay](bug-adding-a-site-crashes-relay.md)
 - [Routers that resumed together showed a false overload](bug-adjacent-pauses-false-overload.md)
+- [An adopted node's pause started late](bug-adopted-pause-starts-late.md)
 - [Announcer stops after lost connection](bug-announcer-stops-after-lost-connection.md)
+- [Api accepts invalid input](bug-api-accepts-invalid-input.md)
+- [Blank row hides falling traffic](bug-blank-row-hides-falling-traffic.md)
+- [Bulk displaced default on a long path](bug-bulk-displaces-default-on-long-path.md)
+- [Bulk was served before default](bug-bulk-served-before-default.md)
+- [A returning burst found its allowance given to idle routers](bug-burst-finds-allowance-given-away.md)
+- [A bursty series delays its pair](bug-bursty-series-delays-its-pair.md)
 - [A pause during timer work left no record](bug-busy-router-pause-missing-from-logs.md)
 - [Bytes read as bits](bug-bytes-read-as-bits.md)
+- [A cancelled deployment counted as going back](bug-cancelled-deployment-counts-as-return.md)
 - [The central baseline ignored traffic classes](bug-central-baseline-ignores-classes.md)
 - [An upgraded router lacked a migration's share files](bug-circuit-change-during-upgrade-stops-routers.md)
 - [A circuit command reversed an open migration](bug-circuit-command-reverts-migration.md)
 - [A network with classes carried under 95%](bug-classes-carry-under-95-percent.md)
+- [A cluster without replayers cannot be configured](bug-cluster-without-replayers.md)
+- [`commit` took an expired lease as a new plan](bug-commit-succeeds-after-lease.md)
 - [`commit` did not wait for the last slice's plans](bug-commit-succeeds-without-plans.md)
+- [`web --compare` called runs with different settings comparable](bug-compare-misses-different-inputs.md)
 - [Concatenated segments hid a deletion](bug-concatenated-log-hides-deletion.md)
 - [Concurrent drains exceeded the limit of loss](bug-concurrent-drains-exceed-limit.md)
 - [A controller that started on a fast clock stayed down](bug-controller-boot-clock-false-outage.md)
 - [A controller kept a failed command while its only router was down](bug-controller-keeps-record-of-dead-router.md)
+- [Controllers left a long link idle](bug-controller-leaves-long-link-idle.md)
 - [A controller's pause outlasted its supervisor](bug-controller-pause-never-ends.md)
+- [A controller's restart and its following of a migration were confused](bug-controller-restart-confused-with-migration.md)
+- [A node that was down kept a mistyped address](bug-corrected-address-misses-stopped-node.md)
 - [A corrected address was ignored](bug-corrected-inventory-ignored.md)
+- [A store's corrupt format number stopped its node](bug-corrupt-format-number-stops-node.md)
 - [A corrupt store refused every write](bug-corrupt-store-never-writable.md)
 - [A router that could not start counted as up](bug-crash-loop-shown-as-up.md)
 - [A crashed cluster was shown as stopped and healthy](bug-crashed-cluster-shown-healthy.md)
+- [`status` named a cut-off leader beside its successor](bug-cut-off-leader-still-reported.md)
 - [`verify` skipped every cycle between two log gaps](bug-cycles-between-gaps-unchecked.md)
 - [A node with a damaged deployment file exited at every start](bug-damaged-deployment-file-never-repaired.md)
+- [A damaged file of the first deployment stopped its node for good](bug-damaged-first-deployment-stops-node.md)
 - [A dead leader stayed leader in past states](bug-dead-leader-shown-as-leader.md)
+- [The declared minimum of numba failed](bug-declared-minimum-numba-fails.md)
+- [Deployment id depends on cpu](bug-deployment-id-depends-on-cpu.md)
+- [Digit groups read as decimals](bug-digit-groups-read-as-decimals.md)
 - [Disconnected halves never lent](bug-disconnected-halves-never-lend.md)
+- [A link that was down and drained was listed only as down](bug-down-link-hides-drain.md)
 - [A drain beside a prepared migration cut a site off](bug-drain-beside-prepared-migration-cuts-site.md)
 - [`drain` crashed during a migration that adds a bundle](bug-drain-crashes-during-migration.md)
 - [A drain left a pair only a path above the segment depth](bug-drain-ignores-segment-depth.md)
 - [A drain ignored the traffic of a router that it could not reach](bug-drain-ignores-unreachable-routers-traffic.md)
+- [The links of a drained site were never lent](bug-drain-loses-traffic-beside-idle-link.md)
 - [A drain passed to another circuit](bug-drain-passes-to-another-circuit.md)
 - [An undrain's delayed plan undid a confirmed drain](bug-drain-returns-before-undrain-plan.md)
 - [`drain` skipped a drained site that still sent traffic](bug-drain-skips-live-drained-site.md)
+- [A partly drained bundle at 98% was shown at 49%](bug-drained-capacity-in-utilization.md)
 - [Drains that reached no common router did not see each other](bug-drains-without-a-common-router.md)
 - [A cluster with drivers was judged on the scenario's traffic](bug-driver-cluster-verified-on-scenario-traffic.md)
+- [A driver's repair of 0.4 s counted as an overload](bug-driver-first-second-counts-as-overload.md)
+- [Short link failures were missing from the history](bug-driver-link-failure-missing-from-history.md)
+- [Throughput was judged on a driver's mean traffic](bug-driver-mean-traffic-wrong-verdict.md)
 - [`--dry-run` missed a refusal](bug-dry-run-misses-refusal.md)
+- [Duplex rows read as directions](bug-duplex-rows-read-as-directions.md)
 - [An earlier command reversed a later one](bug-earlier-command-reverses-later-one.md)
 - [An empty disk and an early clock looked like a first start](bug-empty-disk-with-early-clock-admits.md)
 - [A restored store brought an ended drain back into the logs](bug-ended-drain-returns-in-logs.md)
 - [Ended drains slowed every command](bug-ended-drains-slow-every-command.md)
 - [Equal readings stopped the price rounds](bug-equal-readings-stop-pricing.md)
+- [A failback counts traffic twice](bug-failback-counts-traffic-twice.md)
 - [A failed `fsync` replaced the acknowledged plan](bug-failed-fsync-causes-quarantine.md)
+- [A disk that failed each fsync stopped a router's start](bug-failing-fsync-stops-start.md)
+- [A member's failure overloaded its bundle behind a paused router](bug-failure-behind-paused-router.md)
+- [The failure of a 1 Mbps link was charged 7,007 Gb and 271 s](bug-failure-charged-with-traffic-changes.md)
+- [A router that started on a fast clock kept later traffic and link signals](bug-fast-clock-applies-conditions-early.md)
 - [One fast clock reordered later commands](bug-fast-clock-reorders-later-commands.md)
+- [A fault or a freeze hid the loss of a drain](bug-fault-hides-loss-of-drain.md)
 - [`finish` did not wait for an added router](bug-finish-omits-added-router.md)
 - [A floor's lease outlasted the bound of a share outage](bug-floor-lease-outlasts-outage.md)
 - [One fence stopped another slice](bug-foreign-generation-stops-other-slice.md)
+- [A forgotten generation stopped healthy routers](bug-forgotten-generation-stops-routers.md)
+- [The fork server's exit counted as every node's](bug-fork-server-exit-invents-restarts.md)
 - [Any freeze blocked the return from a migration](bug-freeze-blocks-cancelling-a-migration.md)
+- [The freeze check skipped the first plan after every restart](bug-freeze-check-skips-restarts.md)
 - [`freeze` was confirmed although the controller went on planning](bug-freeze-confirmed-behind-partition.md)
 - [A freeze failed beside a site that was switched off](bug-freeze-fails-beside-switched-off-site.md)
+- [A frozen slice's BGP policies crossed a drained link](bug-frozen-drain-keeps-bgp-policies.md)
 - [A frozen plan could not be renewed under a lower segment depth](bug-frozen-plan-exceeds-new-depth.md)
 - [A revoked router of a frozen slice got other paths](bug-frozen-router-gets-other-paths.md)
 - [A frozen router got paths over retired circuits](bug-frozen-router-gets-retired-paths.md)
 - [A frozen slice renewed empty or reduced allowances](bug-frozen-slice-keeps-reduced-allowances.md)
 - [A frozen slice stayed on its safe plans](bug-frozen-slice-never-planned-again.md)
+- [A frozen slice sent nothing to a site that had returned](bug-frozen-slice-omits-returned-site.md)
+- [A full disk and a stopped router left a slice without plans](bug-full-disk-loses-vote.md)
 - [A router with a full disk kept ever more share reserved](bug-full-disk-router-leaks-reservations.md)
 - [A node exited if it could not open its store for writing](bug-full-disk-without-store-exits.md)
 - [A controller's full disk blocked every migration](bug-full-standby-disk-blocks-migration.md)
+- [A future-dated read halved an estimate for minutes](bug-future-dated-read-corrupts-estimate.md)
+- [A counter for an added site voids a gNMI response](bug-gnmi-added-site-voids-response.md)
+- [With gNMI, an idle router keeps its forecast](bug-gnmi-idle-router-keeps-forecast.md)
+- [A gNMI cache of over 30 s reads as idle](bug-gnmi-long-cache-reads-as-idle.md)
+- [A gNMI outage renews leases](bug-gnmi-outage-renews-leases.md)
+- [gNMI refuses an advertised model](bug-gnmi-refuses-advertised-model.md)
+- [With gNMI, a stopped pair keeps its capacity](bug-gnmi-stopped-pair-keeps-capacity.md)
+- [Going back ignored the limit on loss](bug-going-back-skips-loss-limit.md)
+- [A group of routers that starts with one clock error uses it](bug-group-starts-with-wrong-clock.md)
+- [A healthy relay counted as late](bug-healthy-relay-counts-as-late.md)
+- [A held pair is planned as idle](bug-held-pair-is-planned-as-idle.md)
+- [The history omitted one-way cuts, late nodes and delays at a start](bug-history-omits-cuts-and-late-nodes.md)
+- [A host name bound only loopback](bug-host-name-binds-only-loopback.md)
+- [A controller was shown as cut off while its routers were down](bug-idle-controller-shown-as-cut-off.md)
+- [Import utilization samples one cycle](bug-import-utilization-samples-one-cycle.md)
+- [Import vary drops classes](bug-import-vary-drops-classes.md)
 - [A router erased an intact store](bug-intact-store-is-erased.md)
 - [Interactive traffic above a link's capacity stopped its loans](bug-interactive-at-capacity-stops-loans.md)
+- [Interactive traffic claimed no detour for its excess](bug-interactive-excess-claims-no-detour.md)
+- [Interactive headroom idled a link](bug-interactive-headroom-idles-link.md)
+- [Interactive traffic took a link that another class needed](bug-interactive-takes-needed-link.md)
+- [An interim plan sent interactive traffic on a path of 80 ms](bug-interim-plan-ignores-latency-bound.md)
+- [An invalid write marker decided the durability verdict](bug-invalid-marker-excuses-lost-plan.md)
+- [Repeating a killed `prepare` left its proposals set](bug-killed-prepare-keeps-proposals.md)
 - [The last slice could not borrow](bug-last-slice-cannot-borrow.md)
 - [A router counted as up before its first start](bug-late-router-shown-as-up.md)
+- [Latency bound after a member's failure](bug-latency-bound-after-member-failure.md)
 - [One empty router renewed every lease without telemetry](bug-leases-renewed-without-telemetry.md)
 - [A leftover lineage file blocked a rerun](bug-leftover-lineage-blocks-rerun.md)
+- [A large lender's margin idled 7% of a link](bug-lender-margin-idles-link.md)
 - [A slice lent its share for a detour that it may not use](bug-lends-for-a-detour-above-the-depth.md)
+- [A link between two dead routers was shown as up](bug-link-between-dead-routers-up.md)
+- [A live `status` omitted the traffic of a router that was down](bug-live-status-omits-down-router.md)
 - [A loan was never returned](bug-loan-is-never-returned.md)
 - [The logs ended five cycles after half of the nodes did](bug-logs-cut-when-half-is-down.md)
 - [Loans lapsed between the readings of a long cycle](bug-long-cycles-lapse-loans.md)
+- [A long host name stopped the routers](bug-long-host-name-stops-routers.md)
+- [Lowest peak misses small link](bug-lowest-peak-misses-small-link.md)
+- [Megabytes read as bytes](bug-megabytes-read-as-bytes.md)
 - [`chown`, `chmod` or a hard link cost a router its plan](bug-metadata-change-discards-plan.md)
+- [A migration could escape the check of its loss](bug-migration-escapes-loss-check.md)
+- [A migration reversed later changes of circuits](bug-migration-replaces-added-circuit.md)
 - [A router committed beside a slice that was not prepared](bug-missed-step-of-another-slice.md)
+- [Routers got over 60 plans in a cycle](bug-more-than-60-plans-per-cycle.md)
 - [A store that was moved back resumed an old plan](bug-moved-back-store-resumes-old-plan.md)
 - [A moved circuit made the logs unreadable](bug-moved-circuit-disables-history.md)
+- [A moved node that had outlived its supervisor kept running](bug-moved-orphan-keeps-running.md)
 - [An added circuit could not be drained before the last commit](bug-new-circuit-cannot-be-drained.md)
 - [A new cluster ran the old cluster's deployment](bug-new-cluster-runs-old-clusters-deployment.md)
 - [A frozen controller reported "not frozen" just after a start](bug-new-controller-reports-no-freeze.md)
+- [A new gNMI cache reads as repeated stops](bug-new-gnmi-cache-reads-as-stop.md)
+- [A shift of 11% lost 5.7% and caused no replan](bug-no-replan-below-12-percent.md)
+- [A node's crash was not logged as JSON](bug-node-crash-is-not-logged-as-json.md)
+- [An unreachable router's old plan got a newer LOCAL_PREF](bug-old-plan-gets-new-local-pref.md)
 - [Two short restarts appeared as one outage of 329 cycles](bug-old-restart-spans-retained-logs.md)
+- [One flipped bit raised an estimate fivefold](bug-one-bad-read-corrupts-estimate.md)
 - [One burst stopped a slice's loans](bug-one-burst-stops-loans.md)
+- [One caller could hold all calls of a router](bug-one-caller-exhausts-calls.md)
 - [One down row doubles every link](bug-one-down-row-doubles-every-link.md)
+- [One node that could not start blocked its machine](bug-one-node-blocks-machine-start.md)
 - [One refusing router blocked every command](bug-one-refusing-router-blocks-commands.md)
 - [A plan with millions of paths stalled a router](bug-oversized-plan-stalls-router.md)
 - [A plan with millions of paths stopped transit traffic](bug-oversized-plan-stops-transit.md)
 - [Past states used the old capacity during a migration](bug-past-capacity-in-open-migration.md)
+- [Past states had no leader after a cut-off leader returned](bug-past-state-loses-returning-leader.md)
+- [The limit of 16 paths lost throughput](bug-path-limit-loses-throughput.md)
 - [A pause that no neighbour could see was ignored](bug-pause-behind-paused-routers-unlogged.md)
+- [A pause during a drain failed the fallback check](bug-pause-during-drain-fails-fallback.md)
+- [A node that was paused at its start outlived `run`](bug-paused-node-outlives-run.md)
+- [A paused router counts traffic](bug-paused-router-counts-traffic.md)
+- [A periodic burst loses to another slice's overload (open)](bug-periodic-burst-loses-to-flood.md)
+- [Plan below bound under overload](bug-plan-below-bound-under-overload.md)
+- [Plan leaves long backup link idle](bug-plan-leaves-long-backup-link-idle.md)
+- [Plan with classes drops traffic that fits](bug-plan-with-classes-drops-traffic-that-fits.md)
+- [A slow disk delayed the leader's heartbeats](bug-polls-wait-for-writes.md)
 - [A power loss emptied the inventory](bug-power-loss-empties-inventory.md)
 - [A backup from before an upgrade resumed an old plan](bug-pre-upgrade-backup-resumes-old-plan.md)
 - [`prepare` skipped its check after a `circuit add`](bug-prepare-skips-loss-check.md)
+- [Protecting long pairs lost a tenth of the throughput](bug-protected-fraction-loses-throughput.md)
 - [`provision --from` moved circuit IDs to other links](bug-provision-from-mismatches-circuits.md)
 - [`provision --from` reset the segment depth](bug-provision-from-resets-segment-depth.md)
+- [Provision imports the working directory](bug-provision-imports-working-directory.md)
 - [`provision --from` restored a circuit without a message](bug-provision-restores-circuit-silently.md)
+- [A log that lost events was marked complete](bug-queued-events-lost-without-gap.md)
+- [One failed read discarded an intact store](bug-read-error-discards-store.md)
+- [A read error counted as a configuration error](bug-read-error-exits-as-configuration-error.md)
+- [A negative or NaN offset raised an internal error](bug-read-offset-not-a-number.md)
+- [A read-only disk stopped a node's start](bug-read-only-disk-stops-start.md)
+- [A circuit that was added again lost its drain](bug-readded-circuit-loses-its-drain.md)
 - [Reading noise recalled all loans](bug-reading-noise-recalls-all-loans.md)
+- [Link readings differed from the replay in cycles with faults](bug-readings-differ-from-replay.md)
+- [A rebooted router admitted nothing beside two silent neighbours](bug-reboot-beside-silent-neighbours.md)
 - [A site whose bundles were all replaced never returned](bug-recabled-site-never-returns.md)
 - [A refused migration made the logs unreadable](bug-refused-prepare-disables-history.md)
+- [A removed series returns](bug-removed-series-returns.md)
+- [Going back left a removed site's policies in GoBGP](bug-removed-site-keeps-bgp-policies.md)
+- [`prepare` could not repair mirrors that lacked an address](bug-repair-omits-added-address.md)
+- [A repeated `freeze` reset the plan's age in a live `status`](bug-repeated-freeze-resets-plan-age.md)
 - [A replaced machine's missing log caused violations](bug-replaced-machine-false-violations.md)
+- [A local user could replay captured tokens](bug-replayable-tokens.md)
+- [A replayer kept the wrong clock of its start](bug-replayer-keeps-wrong-clock.md)
+- [The history had traffic and failures that no router received](bug-replayer-outage-invents-traffic.md)
+- [A replayer's restart recomputed the cluster's whole age](bug-replayer-restart-replays-whole-history.md)
+- [Replicas without a replica label count twice](bug-replicas-without-label-count-twice.md)
+- [`report` held the traffic of all cycles in memory](bug-report-memory-grows-per-cycle.md)
 - [A rerun deleted the user's files](bug-rerun-deletes-user-files.md)
+- [A rerun overwrote an edited scenario in a run of 0.4.0](bug-rerun-overwrites-edited-scenario-of-release-4.md)
+- [A reset of a slow counter idles its pair](bug-reset-of-slow-counter-idles-pair.md)
 - [A resize and a concurrent drain lost 30%](bug-resize-beside-drain-unchecked.md)
+- [Traffic above a circuit's old capacity is omitted](bug-resized-circuit-traffic-omitted.md)
+- [A restarted router was exempt for as long as its links stayed down](bug-restart-exemption-has-no-limit.md)
+- [Rate limits were counted on links that their traffic could not reach](bug-restart-races-with-revocation.md)
 - [A restart repeated a quarantine that had ended](bug-restart-repeats-ended-quarantine.md)
+- [A failed member was advertised as up after both of its routers restarted](bug-restart-revives-failed-member.md)
 - [A lost reading after a restart stopped a slice's loans](bug-restart-with-lost-reading-stops-loans.md)
 - [Restart with standby withdraws policies](bug-restart-with-standby-withdraws-policies.md)
 - [A restore left routers on two deployments](bug-restore-splits-cluster-between-deployments.md)
+- [An operator's directory from before a migration could not drain](bug-restored-directory-cannot-drain.md)
 - [A restored disk image resumed an old plan](bug-restored-image-resumes-old-plan.md)
 - [A controller with a restored inventory exited at every start](bug-restored-inventory-lacks-added-site.md)
+- [A resume accepts a partial result](bug-resume-accepts-partial-result.md)
+- [A resume counts its start as loss](bug-resume-counts-startup-as-loss.md)
 - [A retirement cut off a small site of a frozen slice](bug-retire-cuts-off-site-beside-frozen-slice.md)
 - [A retirement read as 250% on an emulated link](bug-retire-reports-false-overload.md)
 - [Retired circuits kept a rebooted router in quarantine](bug-retired-circuits-quarantine-rebooted-router.md)
+- [A router that a drain had skipped returned to the link](bug-returning-site-uses-drained-link.md)
+- [A revocation on a cut that was younger than one flooding time](bug-revocation-during-a-heal.md)
 - [A router that was revoked without telemetry stayed empty](bug-revoked-during-telemetry-outage.md)
 - [A revoked router and a member used the same allowance after a heal](bug-revoked-router-shares-link-after-heal.md)
+- [A revoked router admits nothing while no controller runs](bug-revoked-router-waits-without-controller.md)
+- [A router's restart made `prepare` fail as refused](bug-router-restart-refuses-migration.md)
+- [A gap in scrapes distorts a slow counter](bug-scrape-gap-distorts-slow-counter.md)
+- [A long second detour was never claimed](bug-second-detour-is-never-claimed.md)
+- [A router's second stall in a cycle had no timeout](bug-second-outage-has-no-timeout.md)
+- [A second `start` emptied the process list](bug-second-supervisor-empties-process-list.md)
+- [Traffic from a site to itself fires the alerts on drops](bug-self-demand-fires-drop-alerts.md)
 - [A self-loop crashed its router](bug-self-loop-crashes-router.md)
+- [The shadow report is wrong after a drain](bug-shadow-report-wrong-after-drain.md)
 - [Shadow with classes never plans](bug-shadow-with-classes-never-plans.md)
 - [The floors of idle slices left a link idle](bug-share-floors-idle-a-link.md)
+- [Provisioned shares ignored the latency bound](bug-shares-ignore-latency-bound.md)
 - [A link of high latency was never lent](bug-shares-never-lend-long-link.md)
 - [One shift between slices cost a tenth of a cycle](bug-shift-between-slices-costs-a-tenth.md)
+- [A controller's pause of under a cycle was missing from the history](bug-short-controller-pause-fails-throughput.md)
+- [A live `show router` omitted drops beyond the first hop](bug-show-router-omits-transit-loss.md)
+- [Simulate crashes with rogue and one way link](bug-simulate-crashes-with-rogue-and-one-way-link.md)
+- [Single pairs got under 1% of their demand](bug-single-pairs-starve.md)
+- [Sites option permutes repetita demands](bug-sites-option-permutes-repetita-demands.md)
+- [A slice that lost half of its traffic with a paused router showed the lowest loss](bug-slice-with-stopped-router-looks-healthy.md)
+- [A slice without plans lends the share that its last plan needs (open)](bug-slice-without-controller-lends-needed-share.md)
+- [A slow counter reads zero early](bug-slow-counter-reads-zero-early.md)
 - [A slow drain missed a retirement](bug-slow-drain-misses-retirement.md)
+- [A clock error of 0.96 s left a slice without plans](bug-small-clock-error-stops-plans.md)
+- [Small input faults](bug-small-input-faults.md)
+- [The solver needed a writable cache](bug-solver-import-needs-writable-cache.md)
+- [A sparse export gets a longer interval](bug-sparse-export-gets-longer-interval.md)
 - [Srlg list is garbled](bug-srlg-list-is-garbled.md)
 - [Logs copied 7 s apart showed an overload](bug-staggered-copy-false-overload.md)
+- [Staggered polls split the matrix](bug-staggered-polls-split-the-matrix.md)
+- [Another copy of the cluster directory showed a retired circuit as up](bug-stale-copy-shows-retired-link-up.md)
 - [A controller without an added router's address exited](bug-stale-inventory-crashes-nodes.md)
+- [A stale price delayed a loan by a minute](bug-stale-price-delays-loan.md)
 - [A slow or stalled disk blocked a router](bug-stalled-disk-blocks-router.md)
+- [A stalled replica zeroes its pair](bug-stalled-replica-zeroes-pair.md)
+- [A standby's fast clock froze its leader's reads](bug-standby-clock-makes-reads-stale.md)
+- [`start` crashed on an added router's machine](bug-start-crashes-on-added-router.md)
+- [A full disk started no node](bug-start-fails-on-full-disk.md)
+- [`start` cut off a router that already ran](bug-start-isolates-router-that-already-runs.md)
+- [A starved router that had just started failed the fallback check](bug-starved-start-fails-fallback.md)
+- [Status needs a temporary directory](bug-status-needs-temporary-directory.md)
+- [SIGTERM to a loading `start` left nodes running](bug-stop-of-loading-supervisor-leaves-nodes.md)
+- [A stopped counter keeps its rate for 7 updates (open)](bug-stopped-counter-keeps-its-rate.md)
+- [The page of a stopped cluster missed logs that were collected later](bug-stopped-page-keeps-partial-logs.md)
 - [A stopped router overloaded a distant emulated link](bug-stopped-router-overloads-distant-link.md)
+- [A stopped series returns with probes](bug-stopped-series-returns-with-probes.md)
+- [The alert for a full disk is silent after a controller's restart](bug-store-failing-alert-silent.md)
 - [A superseded command wrote an old selection](bug-superseded-command-writes-stale-selection.md)
 - [A supervisor's wrong clock misdated faults](bug-supervisor-clock-misdates-faults.md)
+- [A deleted working directory stopped a machine's nodes](bug-supervisor-depends-on-working-directory.md)
+- [An unwritable standard error stopped a machine's nodes](bug-supervisor-dies-on-unwritable-stderr.md)
+- [A killed supervisor stopped its nodes](bug-supervisor-kill-stops-nodes.md)
 - [A surge stopped the loans on its bottleneck](bug-surge-stops-loans.md)
+- [A healthy slice returned to its static routing for good](bug-suspension-renews-itself.md)
 - [A plan of an unloaded deployment failed durability](bug-switched-off-site-fails-durability.md)
+- [Traffic option ignores latency bound](bug-traffic-option-ignores-latency-bound.md)
 - [A truncated store kept a node from starting](bug-truncated-store-never-starts.md)
+- [Going back took an unreachable router as stopped](bug-unreachable-added-router-counts-as-stopped.md)
+- [An unreadable driver was verified on its last reading](bug-unreadable-driver-verified-as-held.md)
+- [Upgrade adds reverse capacity](bug-upgrade-adds-reverse-capacity.md)
+- [Upgrades omits overloaded link](bug-upgrades-omits-overloaded-link.md)
 - [`verify` said "held" for what it had excused](bug-verify-excuses-too-much.md)
 - [`verify` said "violated" after correct restarts](bug-verify-false-alarms-after-restarts.md)
+- [`verify` did not compare a router's weights with its plan](bug-verify-ignores-weights.md)
 - [`verify` crashed when retention deleted a segment](bug-verify-traceback-during-rotation.md)
+- [A volatile slice claimed too little under overload](bug-volatile-slice-claims-too-little.md)
+- [`web` exited if it was started just after `run`](bug-web-exits-before-run-starts.md)
+- [An open page showed an added router as unreachable, and its panel failed](bug-web-ignores-added-nodes.md)
+- [A replayer without its disk made every counter jump](bug-wiped-replayer-corrupts-estimate.md)
 - [A clock that was behind cut a router off under TLS](bug-wrong-clock-with-certificates.md)
+- [Routers with a wrong time stopped those with the right one](bug-wrong-time-revokes-routers.md)

@@ -14,7 +14,6 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
-MAX_UNDECIDED_OPEN_CASES = 3  # A case without a verdict has not passed, so its bug stays open.
 VERDICTS = {0: "right", 1: "BUG"}
 # A case in these namespaces can signal no other case's processes, and leaves none behind.
 PROCESS_NAMESPACE = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child", "bash", "-c"]
@@ -119,8 +118,6 @@ def main() -> None:
         results = list(executor.map(lambda each: run_case(each, free_cores, arguments), scripts))
     counts = Counter(verdict for verdict, _ in results)
     print(", ".join(f"{count} {verdict}" for verdict, count in sorted(counts.items())))
-    if arguments.open and counts["NO VERDICT"] <= MAX_UNDECIDED_OPEN_CASES:
-        results = [result for result in results if result[0] != "NO VERDICT"]
     sys.exit(not results or not all(is_expected for _, is_expected in results))
 
 
