@@ -24,6 +24,7 @@ INSTALLING_CASES = {"lifecycle/declared-minimum-numba-fails"}  # These need the 
 
 
 OPEN_CASES = tomllib.loads(Path(__file__).with_name("open_cases.toml").read_text())
+VARIANTS = tomllib.loads(Path(__file__).with_name("variants.toml").read_text())
 ALLOCATION_LOCK = threading.Lock()  # Two cases that each held some of their cores could deadlock.
 
 
@@ -50,7 +51,7 @@ def run_script(command: list, log_path: Path, timeout_s: float) -> str:
 
 
 def run_case(
-    script: Path, free_cores: queue.Queue[int], arguments: argparse.Namespace
+    script: Path, variant: str, free_cores: queue.Queue[int], arguments: argparse.Namespace
 ) -> tuple[str, bool]:
     """Return the verdict of `script`, and whether it is the expected one."""
     name = get_case_name(script)
@@ -62,7 +63,7 @@ def run_case(
     with ALLOCATION_LOCK:
         cores = [free_cores.get() for _ in range(min(core_count, free_cores.maxsize))]
     start_s = time.monotonic()
-    options = ["--control"] * arguments.control + arguments.options.split()
+    options = ["--control"] * arguments.control + f"{variant} {arguments.options}".split()
     log_path = arguments.output / f"{name.replace('/', '.')}{''.join(options)}.log"
     namespaces = PROCESS_NAMESPACE + ([] if name in INSTALLING_CASES else NETWORK_NAMESPACE)
     command = ["taskset", "-c", ",".join(map(str, cores)), *namespaces, sys.executable, "-B"]
@@ -76,6 +77,7 @@ def run_case(
     if arguments.open:
         label += " (expected)" if is_expected else " (UNEXPECTED)"
     last_line = (log_path.read_text(errors="replace").strip().splitlines() or [""])[-1]
+    name = " ".join([name, *options])
     print(f"{label}\t{name}\t{time.monotonic() - start_s:.0f} s\t{last_line[:300]}", flush=True)
     return verdict, is_expected
 
@@ -98,14 +100,19 @@ def main() -> None:
     parser.add_argument("patterns", nargs="*", help="run the cases whose AREA/NAME contains one")
     parser.add_argument("--control", action="store_true", help="leave each trigger out")
     parser.add_argument("--options", default="", help="for each script, as in --options=--pause")
+    parser.add_argument("--variants", action="store_true", help="run the forms of variants.toml")
     parser.add_argument("--directory", type=Path, default=Path(__file__).parent)
     parser.add_argument("--cores-per-case", type=int, default=2)
     parser.add_argument("--timeout", type=float, default=900, help="seconds per case")
     parser.add_argument("--output", type=Path, default=Path("build/cases"), help="for the logs")
     parser.add_argument("--open", action="store_true", help="expect the bugs of open_cases.toml")
     arguments = parser.parse_args()
-    scripts = list_scripts(arguments)
-    if not scripts:
+    runs = [
+        (script, variant)
+        for script in list_scripts(arguments)
+        for variant in (VARIANTS.get(get_case_name(script), []) if arguments.variants else [""])
+    ]
+    if not runs:
         parser.error(f"no case matches {arguments.patterns}")
     arguments.output.mkdir(parents=True, exist_ok=True)
     # A shell's background job ignores SIGINT, and the cases would inherit that.
@@ -115,7 +122,7 @@ def main() -> None:
     for core in cores:
         free_cores.put(core)
     with ThreadPoolExecutor(len(cores)) as executor:
-        results = list(executor.map(lambda each: run_case(each, free_cores, arguments), scripts))
+        results = list(executor.map(lambda each: run_case(*each, free_cores, arguments), runs))
     counts = Counter(verdict for verdict, _ in results)
     print(", ".join(f"{count} {verdict}" for verdict, count in sorted(counts.items())))
     sys.exit(not results or not all(is_expected for _, is_expected in results))

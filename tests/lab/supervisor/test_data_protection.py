@@ -29,12 +29,13 @@ from tests.lab.supervisor.test_run import is_running
 ROUTER = NodeId(Role.ROUTER, 0)
 CONFIGURE = (
     "configure {0}/scenario --deployment {0}/deployment --inventory {0}/inventory.csv"
-    " --cycle-seconds 1 --start-delay 3 --output {0}/{1}"
+    " --cycle-seconds 1 --output {0}/{1}"
 )
 
 
-def configure_cluster(root, name):
-    assert run_command(*CONFIGURE.format(root, name).split()) == 0
+def configure_cluster(root, name, start_delay_s=600):
+    """A router that starts after cycle 0 answers no request until a neighbour has responded."""
+    assert run_command(*CONFIGURE.format(root, name).split(), "--start-delay", start_delay_s) == 0
     return root / name
 
 
@@ -95,7 +96,7 @@ def test_no_command_replaces_the_files_of_a_cluster(root, capsys):
 
 
 def test_a_second_start_changes_nothing(root, capsys):
-    cluster = configure_cluster(root, "cluster")
+    cluster = configure_cluster(root, "cluster", start_delay_s=3)
     with start_command("start", cluster, "--host", "127.0.0.1"):
         wait_until(lambda: list_events(cluster, ROUTER, PlanAccepted))
         process_ids = wait_until(lambda: read_process_ids(cluster))

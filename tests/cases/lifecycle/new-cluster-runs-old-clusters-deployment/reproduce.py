@@ -32,8 +32,8 @@ def check_new_cluster(cluster, arguments):
     for node in nodes:
         cluster.start_node(node)
     time.sleep(max(cluster.epoch_s + 3 - time.time(), 0))
-    for step in ("prepare", "commit", "finish"):
-        cluster.run_geltrun("migrate", step, "cluster", "--to", "other")
+    for step in ("prepare", "commit", "finish"):  # Shares for other traffic exceed the loss limit.
+        cluster.run_geltrun("migrate", step, "cluster", "--to", "other", "--force")
     for node in nodes:
         cluster.stop_process(node)
 

@@ -35,8 +35,8 @@ def check_restore(cluster, arguments):
     cluster.run_geltrun("shares", "cluster", arguments.shares)
     names = ["data", *(f"machine-{machine}" for machine in machines.values())]
     subprocess.run(["tar", "-cf", "backup.tar", *names], cwd=cluster.root, capture_output=True)
-    for step in ("prepare", "commit", "finish"):
-        cluster.run_geltrun("migrate", step, "cluster", "--to", "new")
+    for step in ("prepare", "commit", "finish"):  # Shares for other traffic exceed the loss limit.
+        cluster.run_geltrun("migrate", step, "cluster", "--to", "new", "--force")
     for node in machines:
         cluster.stop_process(node)
     sites = cluster.list_slice_sites(0)[-1 if arguments.replace == "router" else 0 :]
