@@ -14,11 +14,12 @@ from scipy.sparse.csgraph import dijkstra
 from geltrun.lab.emulator.readings import RouterReadings
 from geltrun.lab.emulator.share_faults import apply_share_faults
 from geltrun.lab.simulation.environment import Environment
-from geltrun.lab.simulation.flooding import HOP_PROCESSING_S, LinkLayer, TransitSpeaker
+from geltrun.lab.simulation.flooding import HOP_PROCESSING_S, LinkLayer, Step, TransitSpeaker
 from geltrun.lab.simulation.scheduler import TIMER_RESOLUTION_S, Scheduler
 from geltrun.lab.simulation.share_timeline import ShareChange
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network, RouterConfig
+from geltrun.model.messages import Advertisement
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import Envelope, RouterShares, ShareMessage
@@ -131,22 +132,38 @@ class TransitShareSpeaker(TransitSpeaker):
         self._timer_at_s = np.inf
         network.attach_speaker(config.site, self)
 
+    def run_step(self, step: Step) -> None:
+        """As in ``Sequencer``, the agent's timers run before each input, and again after it.
+
+        Each change of its inputs makes a relay reprice, so the order changes the later rounds.
+        """
+        now_s = self.read_clock()
+        # The timer is overdue only after a pause, which the agent must hear of first.
+        is_running = self._paused_steps is None and now_s <= self._timer_at_s
+        if is_running and self.agent and now_s >= self.agent.get_safety_deadline():
+            self._update_agent(now_s)
+        super().run_step(step)
+
     def receive_share_message(self, message: ShareMessage) -> None:
         if self.agent:
             self.run_step(partial(self._advance_agent, message=message))
 
     def receive_reading(self, reading_gbps: FloatArray) -> None:
-        self._reading_gbps = reading_gbps
-        self.run_step(self._advance_agent)
+        def record_reading(now_s: float) -> None:
+            self._reading_gbps = reading_gbps
+            self._advance_agent(now_s)
+
+        self.run_step(record_reading)
 
     def _advance_protocols(self, now_s: float) -> None:
         super()._advance_protocols(now_s)
         self._advance_agent(now_s)
 
-    def _advance_agent(self, now_s: float, message: ShareMessage | None = None) -> None:
+    def _update_agent(self, now_s: float) -> ShareAgent | None:
+        """Return None if the router has stopped or is starting."""
         network, synchronizer = self._network, self.synchronizer
         if network.speakers.get(self._site) is not self or synchronizer.is_starting:
-            return
+            return None
         self.agent = self.agent or ShareAgent(
             self._build_inputs(), network.settings, now_s, self._is_first_start
         )
@@ -154,18 +171,29 @@ class TransitShareSpeaker(TransitSpeaker):
             synchronizer.merge_advertisements(advertisements)
             self._link_layer.send_updates(self._site, self)
         self.agent.update_inputs(self._build_inputs(), now_s)
+        if advertisements:
+            self._record_change(self.agent.shares, advertisements, now_s)
+        return self.agent
+
+    def _record_change(
+        self, shares: RouterShares, advertisements: list[Advertisement], now_s: float
+    ) -> None:
+        units = _intern_units(shares.granted_units)
+        self._recorded_shares = shares = replace(shares, granted_units=units, expires_at_s=np.inf)
+        self._network.changes.append(ShareChange(now_s, self._site, shares, advertisements))
+
+    def _advance_agent(self, now_s: float, message: ShareMessage | None = None) -> None:
+        if not (agent := self._update_agent(now_s)):
+            return
         if self._reading_gbps is not None:
-            self.agent.record_reading(self._reading_gbps, now_s)
+            agent.record_reading(self._reading_gbps, now_s)
             self._reading_gbps = None
         if message:
-            self.agent.receive_message(message, now_s)
-        network.send_messages(self.agent.run_protocol(now_s))
-        if advertisements or _have_shares_changed(self._recorded_shares, self.agent.shares):
-            units = _intern_units(self.agent.shares.granted_units)
-            shares = replace(self.agent.shares, granted_units=units, expires_at_s=np.inf)
-            network.changes.append(ShareChange(now_s, self._site, shares, advertisements))
-            self._recorded_shares = shares
-        deadline_s = max(self.agent.get_next_deadline(), now_s + TIMER_RESOLUTION_S)
+            agent.receive_message(message, now_s)
+        self._network.send_messages(agent.run_protocol(now_s))
+        if _have_shares_changed(self._recorded_shares, agent.shares):
+            self._record_change(agent.shares, [], now_s)
+        deadline_s = max(agent.get_next_deadline(), now_s + TIMER_RESOLUTION_S)
         if not now_s < self._timer_at_s <= deadline_s:
             self._timer_at_s = deadline_s
             self._scheduler.call_at(deadline_s, partial(self.run_step, self._advance_agent))
