@@ -37,6 +37,7 @@ from geltrun.model.clock import NodeClock
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.intent import IntentRecord
+from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import Refusal, RouterReply, RouterRequest, RouterStatus
 from geltrun.model.node import Instance
 from geltrun.model.plan import ForwardingKind, Plan, Routing
@@ -109,6 +110,9 @@ class Controller:
     def has_router_status(self) -> bool:
         """Without one, ``is_frozen`` does not reflect the routers' records."""
         return bool(self._deployment_ids)
+
+    def get_link_state_database(self) -> LinkStateDatabase:
+        return self._link_state.database
 
     def find_next_deployment(self) -> str | None:
         """Return the deployment to which most answering routers have moved, to restart on it."""

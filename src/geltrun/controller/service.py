@@ -64,11 +64,10 @@ async def serve_controller(
         node, lambda each: _read_usable_config(context, each.active_id)
     )
     operations = OperationsService(context)
-    announced_sites: set[int] = set()
     async with context.serve(operations.add_to_server):
         while True:
-            deployment_id, announced_sites = await _serve_deployment(
-                context.reload_inventory(), config, build_controller, operations, announced_sites
+            deployment_id = await _serve_deployment(
+                context.reload_inventory(), config, build_controller, operations
             )
             try:
                 config = _read_usable_config(context, deployment_id)
@@ -100,12 +99,8 @@ async def _serve_deployment(
     config: ControllerConfig,
     build_controller: BuildController,
     operations: OperationsService,
-    announced_sites: set[int],
-) -> tuple[str, set[int]]:
-    """Serve until the core must be replaced. GoBGP may hold policies of ``announced_sites``.
-
-    Return the ID of the routers' deployment, and the sites whose policies GoBGP may hold then.
-    """
+) -> str:
+    """Serve until the core must be replaced. Return the ID of the routers' deployment."""
     instance = Instance(
         nonce=secrets.randbits(63),
         index=context.node.instance,
@@ -140,7 +135,7 @@ async def _serve_deployment(
             context.settings.compute_lease_bound(node_clock.read_time()),
             identifiers,
             config.network.topology,
-            [site for site in announced_sites if site >= site_count],
+            config.slice_index,
         )
         runtime = ControllerRuntime(core, context.settings, routers, feed, log, announcer)
         heartbeat_task = asyncio.create_task(context.event_log.log_heartbeats(context.settings))
@@ -149,7 +144,7 @@ async def _serve_deployment(
         cache_write = asyncio.to_thread(_cache_selection, context, config.deployment_id)
         stack.callback(asyncio.create_task(cache_write).cancel)
         await runtime.run(partial(wait_for_new_address, context, lambda: config.network))
-    return core.find_next_deployment() or config.deployment_id, {*routers, *announcer.removed_sites}
+    return core.find_next_deployment() or config.deployment_id
 
 
 class ControllerRuntime:
@@ -204,6 +199,9 @@ class ControllerRuntime:
                     if request not in self._requests_in_flight:
                         self._requests_in_flight.add(request)
                         tasks.create_task(self._send_request(request))
+                if self._settings.gobgp_port:
+                    database = self._core.get_link_state_database()
+                    self._announcer.set_link_state(database.link_state, database.intent)
                 was_leader |= not self._core.is_standby
                 if was_leader and self._core.is_standby:
                     self._announcer.withdraw_all()

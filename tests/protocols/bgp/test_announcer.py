@@ -8,13 +8,15 @@ from unittest.mock import AsyncMock
 import numpy as np
 import pytest
 
+from geltrun.model.intent import Intent
+from geltrun.model.link_state import LinkState
 from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId, Role
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_ALLOWANCE, Plan, PolicyTable, Routing
 from geltrun.model.segments import Identifiers
 from geltrun.node.transport import Connector
-from geltrun.protocols.bgp.announcer import WATCH_REQUEST, Announcer, open_api_channel
+from geltrun.protocols.bgp.announcer import PATH_ID, WATCH_REQUEST, Announcer, open_api_channel
 from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.protocols.rpc.generated.gobgp_pb2_grpc import GobgpApiStub
 from geltrun.storage.deployment import read_router_config
@@ -59,7 +61,7 @@ def send_changes(announcer, speaker, now_s=0.0, is_connecting=False):
 
 def test_only_changes_reach_the_receiver(daemons):
     speaker, receiver = daemons
-    announcer, other_slice = Announcer([0, 5], 0.0), Announcer([7], 0.0)
+    announcer, other_slice = Announcer([0, 5], 0.0), Announcer([7], 0.0, slice_index=1)
     announcer.record_acknowledged(build_plan(0, 1, TABLE))
     announcer.record_acknowledged(build_plan(5, 1, TABLE, safe_at_s=10.0))
     other_slice.record_acknowledged(build_plan(7, 1, TABLE))
@@ -101,9 +103,11 @@ def test_a_restart_withdraws_its_old_colors_and_no_foreign_policy(daemons, monke
 
     speaker, receiver = daemons
     with monkeypatch.context() as patch:
-        patch.setattr("geltrun.protocols.bgp.announcer.PATH_ID", 0)
+        patch.setattr("geltrun.protocols.bgp.announcer.PATH_ID", -1)
         start_announcer(900, [0], False)  # as another program with the same distinguisher
         start_announcer(100, [0], False)  # as version 0.3.0
+        patch.setattr("geltrun.protocols.bgp.announcer.PATH_ID", PATH_ID - 1)
+        start_announcer(500, [5], False)  # as version 0.4.0
     start_announcer(100, [0, 5])
     wait_until(lambda: receiver.read_colors() == [100, 100, 100, 100, 900, 900])
     restarted = start_announcer(300, [0])
@@ -193,19 +197,22 @@ def test_call_cancelled_by_grpc_is_retried(daemons):
         asyncio.run(announcer.run_forever(daemons[0].api_port))
 
 
-def test_policies_of_a_removed_site_are_withdrawn_once(daemons):
+def test_restarted_controller_withdraws_the_policies_of_its_removed_site(daemons):
     speaker, receiver = daemons
     announcer = Announcer([0, 5], 0.0)
     for site in 0, 5:
         announcer.record_acknowledged(build_plan(site, 1, TABLE))
     send_changes(announcer, speaker)
-    reverted = Announcer([0], math.inf, removed_sites=[5])
-    assert send_changes(reverted, speaker, is_connecting=True) == 2
+    reverted = Announcer([0], math.inf)
+    assert send_changes(reverted, speaker, is_connecting=True) == 0  # Its deployment may be stale.
+    reverted.record_acknowledged(build_plan(0, 2, TABLE))
+    assert send_changes(reverted, speaker) == 4
     wait_for_policies(receiver, {0: TABLE})
-    other_slice = Announcer([5], 0.0)
+    other_slice = Announcer([5], 0.0, slice_index=1)
     other_slice.record_acknowledged(build_plan(5, 1, TABLE))
     send_changes(other_slice, speaker)
-    assert send_changes(reverted, speaker, is_connecting=True) == 0
+    assert send_changes(reverted, speaker, is_connecting=True) == 2
+    wait_for_policies(receiver, {0: TABLE, 5: TABLE})
 
 
 @pytest.mark.parametrize(("drained_links", "capacity_gbps"), [((0,), 100), ((), 0)])
@@ -228,3 +235,48 @@ def test_new_round_does_not_repeat_the_plan_of_an_unreachable_router(daemons):
     assert send_changes(announcer, daemons[0]) == 4
     announcer.record_acknowledged(build_plan(0, 3, TABLE), election_round=9)
     assert send_changes(announcer, daemons[0]) == 2
+
+
+TRIANGLE = build_topology([(0, 1, 100, 1), (0, 2, 100, 1), (2, 1, 100, 1)])
+DETOUR = [TRIANGLE.find_arc("s0", "s2"), TRIANGLE.find_arc("s2", "s1")]
+SPLIT_TABLE = PolicyTable(
+    np.int32([1]), np.ones(1), PathSet.from_lists([[[0], DETOUR]]), np.uint32([9, 4])
+)
+
+
+@pytest.mark.parametrize("drained_links", [(), (0,)])
+def test_policy_without_flow_is_not_announced(daemons, drained_links):
+    announcer = Announcer([0], 0.0, topology=TRIANGLE)
+    plan = build_plan(0, 1, replace(SPLIT_TABLE, weight=np.uint32([0, 0])))
+    announcer.record_acknowledged(replace(plan, drained_links=drained_links))
+    assert send_changes(announcer, daemons[0]) == 0
+
+
+@pytest.mark.parametrize(
+    ("links", "sites", "expected_weights"), [([0], [0], [0, 4]), ([], [0, 2], [9, 0])]
+)
+def test_enforced_drain_applies_to_a_router_without_a_new_plan(
+    daemons, links, sites, expected_weights
+):
+    links, sites = frozenset(links), frozenset(sites)
+    link_state = LinkState(frozenset([0, 1]), links, sites)
+    announcer = Announcer([0], 0.0, topology=TRIANGLE)
+    announcer.record_acknowledged(build_plan(0, 1, SPLIT_TABLE))
+    announcer.set_link_state(link_state, Intent(links, sites))
+    send_changes(announcer, daemons[0])
+    wait_for_policies(daemons[1], {0: SPLIT_TABLE})
+    announcer.set_link_state(
+        link_state, Intent(links, sites, enforced_links=links, enforced_sites=sites)
+    )
+    assert send_changes(announcer, daemons[0]) == 1
+    wait_for_policies(daemons[1], {0: replace(SPLIT_TABLE, weight=np.uint32(expected_weights))})
+
+
+def test_inherited_policies_of_a_drained_site_end_once_its_links_are_down(daemons):
+    previous, restarted = Announcer([0], 0.0), Announcer([0], math.inf, topology=TRIANGLE)
+    previous.record_acknowledged(build_plan(0, 1, SPLIT_TABLE))
+    send_changes(previous, daemons[0])
+    for down_links, sites, expected_count in ([0, 1], [], 0), ([0], [0], 0), ([0, 1], [0], 1):
+        link_state = LinkState(frozenset(down_links), drained_sites=frozenset(sites))
+        restarted.set_link_state(link_state, Intent(drained_sites=frozenset(sites)))
+        assert send_changes(restarted, daemons[0], is_connecting=True) == expected_count

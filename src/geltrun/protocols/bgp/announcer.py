@@ -8,12 +8,16 @@ import asyncio
 import logging
 from collections.abc import Iterable
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from typing import NamedTuple
 
 import grpc
+import numpy as np
 
 from geltrun.clock import node_clock
+from geltrun.model.intent import Intent
+from geltrun.model.link_state import LinkState
 from geltrun.model.messages import RouterStatus
 from geltrun.model.plan import NO_POLICIES, Plan, PolicyTable, avoid_dead_arcs
 from geltrun.model.segments import DERIVED_IDENTIFIERS, Identifiers
@@ -27,8 +31,8 @@ CALL_TIMEOUT_S = 30.0
 FAMILY = gobgp_pb2.Family(afi=sr_policy.AFI_IPV4, safi=sr_policy.SAFI_SR_POLICY)
 # GoBGP requires a kind of event, and those of peers are the rarest.
 WATCH_REQUEST = gobgp_pb2.WatchEventRequest(peer={})
-# The path identifier by which a controller recognizes its policies, whatever their color.
-# GoBGP does not send it to peers.
+# By the path identifier PATH_ID + 1 + slice_index, a controller recognizes its policies, whatever
+# their color or site. Version 0.4.0 used PATH_ID for every slice. GoBGP does not send it to peers.
 PATH_ID = int.from_bytes(b"gelt")
 
 _Paths = dict[tuple[bytes, int], tuple[bytes, ...]]  # attributes by (NLRI, path identifier)
@@ -51,21 +55,25 @@ class Announcer:
         inherited_until_s: float,
         identifiers: Identifiers = DERIVED_IDENTIFIERS,
         topology: Topology | None = None,
-        removed_sites: Iterable[int] = (),
+        slice_index: int = 0,
     ) -> None:
         """An earlier process's policies stay until replaced, or until ``inherited_until_s``.
 
-        Those of ``removed_sites``, which a migration has taken from the slice, are withdrawn once.
+        Those of a site that a migration has removed stay only until the first acknowledgment, which
+        shows that ``sites`` are those of the routers' deployment.
         """
         self._topology = topology
-        self.removed_sites = set(removed_sites)  # whose policies the daemon may still hold
+        self._sites = frozenset(sites)
+        self._path_id = PATH_ID + 1 + slice_index
+        self._link_state, self._intent = LinkState(), Intent()
+        self._offline_sites: frozenset[int] = frozenset()  # drained, with every link down
         self._inherited_until_s = inherited_until_s
         self._identifiers = identifiers
         self._plans: dict[int, tuple[Plan, _Announcement]] = {}
         self._first_progress: dict[int, tuple[int, int]] = {}  # (election ID, version) by site
         # What the daemon holds, by site: the table, and its encoding.
         self._announced_tables: dict[int, _Announcement] = {}
-        self._announced: dict[int, _Paths] = {site: {} for site in (*sites, *self.removed_sites)}
+        self._announced: dict[int, _Paths] = {site: {} for site in self._sites}
 
     def record_acknowledged(self, plan: Plan, election_round: int = 0) -> None:
         """Peers prefer a later ``election_round`` to what a failed instance's GoBGP announces.
@@ -75,11 +83,30 @@ class Announcer:
         # Replies can arrive out of order.
         if plan.headend in self._plans and plan.version < self._plans[plan.headend][0].version:
             return
-        policies = plan.routing.policies
-        if self._topology:  # A frozen plan keeps its weights on drained and retired links.
-            capacity_gbps = self._topology.compute_arc_capacity(plan.drained_links)
-            policies = avoid_dead_arcs(policies, capacity_gbps)
-        self._plans[plan.headend] = plan, _Announcement(policies, election_round)
+        self._plans[plan.headend] = plan, _Announcement(self._avoid_drains(plan), election_round)
+
+    def set_link_state(self, link_state: LinkState, intent: Intent) -> None:
+        """Commands skip a drained site that is switched off, so it gets no plan for them."""
+        if self._topology is None or (link_state, intent) == (self._link_state, self._intent):
+            return
+        previous_intent, self._link_state, self._intent = self._intent, link_state, intent
+        live_sites = self._topology.fail_links(link_state.down_links).linked_sites
+        self._offline_sites = link_state.drained_sites - live_sites
+        if intent != previous_intent:
+            for plan, announcement in list(self._plans.values()):
+                self.record_acknowledged(plan, announcement.election_round)
+
+    def _avoid_drains(self, plan: Plan) -> PolicyTable:
+        """A frozen or outdated plan keeps its weights on drained and retired links."""
+        policies, topology = plan.routing.policies, self._topology
+        if topology is None:
+            return policies
+        links = self._intent.enforced_links & self._link_state.drained_links
+        capacity_gbps = topology.compute_arc_capacity(links.union(plan.drained_links))
+        is_drained = np.isin(topology.arc_tail, list(self._intent.enforced_sites - {plan.headend}))
+        weight = avoid_dead_arcs(policies, capacity_gbps * ~is_drained).weight
+        has_flow = policies.paths.sum_by_demand(policies.weight.astype(np.float64)) > 0
+        return replace(policies, weight=weight * has_flow[policies.paths.path_demand])
 
     def record_standby_status(self, status: RouterStatus) -> None:
         """Withdraw the inherited policies once another instance fences or programs a router."""
@@ -114,14 +141,14 @@ class Announcer:
     async def read_table(self, stub: gobgp_pb2_grpc.GobgpApiStub) -> None:
         """Learn which of the slice's policies the daemon holds; each is replaced or withdrawn."""
         self._announced_tables = {}
-        self._announced = {site: {} for site in self._announced}
+        self._announced = {site: {} for site in self._sites}
         request = gobgp_pb2.ListPathRequest(family=FAMILY, enable_only_binary=True)
         async for response in stub.ListPath(request, timeout=CALL_TIMEOUT_S):
             for path in response.destination.paths:
                 site, color = sr_policy.decode_nlri(path.nlri_binary)
-                is_own = path.identifier == PATH_ID or color in self._identifiers.colors
-                if is_own and site in self._announced:
-                    self._announced[site][path.nlri_binary, path.identifier] = ()
+                is_reserved = path.identifier == PATH_ID or color in self._identifiers.colors
+                if path.identifier == self._path_id or (is_reserved and site in self._sites):
+                    self._announced.setdefault(site, {})[path.nlri_binary, path.identifier] = ()
 
     async def send_changes(self, stub: gobgp_pb2_grpc.GobgpApiStub, now_s: float) -> int:
         """Return the number of policies that were announced or withdrawn."""
@@ -137,8 +164,6 @@ class Announcer:
             if request.paths:
                 await stub.AddPathStream([request], timeout=CALL_TIMEOUT_S)
             change_count += len(request.paths)
-        while self.removed_sites:  # Another slice may get the same index.
-            del self._announced[self.removed_sites.pop()]
         return change_count
 
     def _encode_paths(self, site: int, table: _Announcement) -> _Paths:
@@ -147,7 +172,9 @@ class Announcer:
         address = self._identifiers.get_address(site)
         contents = sr_policy.encode_policies(site, table.policies, self._identifiers)
         return {
-            (nlri, PATH_ID): sr_policy.build_attributes(address, content, table.election_round)
+            (nlri, self._path_id): sr_policy.build_attributes(
+                address, content, table.election_round
+            )
             for nlri, content in contents.items()
         }
 
@@ -155,8 +182,9 @@ class Announcer:
         if site in self._plans:
             plan, announcement = self._plans[site]
             return announcement if now_s < plan.safe_at_s else _WITHDRAWAL
-        is_inherited = now_s < self._inherited_until_s and site not in self.removed_sites
-        return None if is_inherited else _WITHDRAWAL
+        if site in self._offline_sites or (self._plans and site not in self._sites):
+            return _WITHDRAWAL
+        return None if now_s < self._inherited_until_s else _WITHDRAWAL
 
 
 def open_api_channel(api_port: int) -> grpc.aio.Channel:
