@@ -36,7 +36,6 @@ from geltrun.ops.operations.commands import (
 )
 from geltrun.ops.operations.migrate import Migration, find_lagging_nodes, list_loaded_ids
 from geltrun.storage.deployment import read_deployment, read_manifest, read_network
-from geltrun.storage.selection import DeploymentCatalog
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -108,7 +107,7 @@ async def _review_step(
     preview.review_change(arguments)
     if step is Step.COMMIT:  # Every other command sees the prepared deployment.
         return nullcontext()
-    _review_circuits(client.catalog, arguments, source.network.topology, target)
+    await _review_circuits(client, arguments, states, source.network.topology, target)
     return preview.exclude_conflicts(arguments.force)
 
 
@@ -125,15 +124,21 @@ async def _withdraw_stale_proposals(
         await client.run_command(withdraw_proposals(client.start_states, stale_records))
 
 
-def _review_circuits(
-    catalog: DeploymentCatalog, arguments: argparse.Namespace, current: Topology, target: Deployment
+async def _review_circuits(
+    client: OperatorClient,
+    arguments: argparse.Namespace,
+    states: States,
+    current: Topology,
+    target: Deployment,
 ) -> None:
     """Only ``--force`` or going back may reverse a change that ``target`` predates."""
-    target_id, topology = target.deployment_id, target.network.topology
+    catalog, target_id, topology = client.catalog, target.deployment_id, target.network.topology
     links = set(range(topology.link_count, current.link_count))
-    base_id = read_manifest(arguments.to).base_deployment_id
-    if base_id and (base_directory := catalog.get_directory(base_id)).exists():
-        links.update(find_reversed_links(read_network(base_directory).topology, current, topology))
+    if base_id := read_manifest(arguments.to).base_deployment_id:
+        # A base that is unavailable may predate every change since the first deployment.
+        base = await client.fetch_network(base_id, states)
+        base = base or read_network(catalog.list_directories()[0])
+        links.update(find_reversed_links(base.topology, current, topology))
     for link in sorted(links):
         subject = current.describe_link(link)
         if link < topology.link_count:

@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from geltrun.model.deployment import Network
-from geltrun.model.errors import RunError
+from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import IntentKey, IntentKind, Version
 from geltrun.model.messages import ControllerState
 from geltrun.model.migration import LoadedDeployments
@@ -233,3 +233,30 @@ def test_complete_drain_is_enforced_if_it_has_skipped_a_router(routers):
     assert not drain.find_inherited_drains(routers.states, RING, EXTENDED).drained_links
     routers.run_command(drain.write_undrains(routers.states, [5], (), Version(2)))
     assert not collect_intent(routers.states).enforced_links
+
+
+@pytest.mark.parametrize("is_repeated_first", [False, True])
+def test_overlapping_drain_that_never_completes_leaves_a_drain_enforced(routers, is_repeated_first):
+    write_drains(routers, sites=[0])
+    routers.update_states(avoided_links=frozenset([2]))
+    del routers.states[0]
+    repeat = drain.write_drains(routers.states, RING, [2, 3], (), Version(2))
+    records = write_drains(routers, [2])
+    if is_repeated_first:
+        routers.run_command(repeat)
+    wait_for_drains(routers, records)
+    if not is_repeated_first:
+        routers.run_command(repeat)
+    intent = collect_intent(routers.states)
+    assert (intent.drained_links, intent.enforced_links) == ({2, 3}, {2})
+
+
+def test_dynamic_shares_are_refused_while_only_some_routers_are_upgraded(routers):
+    def select_dynamic_shares():
+        routers.run_command(change_share_mode(range(5), ShareMode.DYNAMIC, Version(1)))
+
+    routers.update_states(software_version="0.4.0")
+    select_dynamic_shares()
+    routers.update_states(range(4), software_version="0.5.0")
+    with pytest.raises(InputError, match="upgrade router-4 first"):
+        select_dynamic_shares()

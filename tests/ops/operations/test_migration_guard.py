@@ -3,12 +3,13 @@
 import shutil
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from geltrun.model.errors import RunError
+from geltrun.model.errors import InputError, RunError
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
+from geltrun.ops.operations import client
 from geltrun.ops.operations.circuits import set_capacity
 from geltrun.ops.operations.commands import Proposal
 from geltrun.ops.operations.migrate import Migration
@@ -119,3 +120,18 @@ def test_directory_from_before_a_migration_can_drain(cluster, run_operation, tmp
     directory = shutil.copytree(cluster.directory, tmp_path / "restored", ignore=ignore)
     for command in "drain", "undrain":
         run_operation(f"{command} {directory} --link X-2")
+
+
+def test_restored_directory_refuses_a_deployment_that_predates_a_resize(
+    cluster, provision_target, run_operation, tmp_path, monkeypatch
+):
+    run_operation("circuit resize CLUSTER 1 --capacity-gbps 700")
+    target = provision_target("1", 800)
+    run_operation("circuit resize CLUSTER 3 --capacity-gbps 300")
+    ignore = shutil.ignore_patterns("migration", "nodes", "logs")
+    directory = shutil.copytree(cluster.directory, tmp_path / "restored", ignore=ignore)
+    command = f"migrate prepare {directory} --to {target}"
+    assert "lacks the last change of link 3" in run_operation(command, expected_status=2)
+    # As with mirrors of version 0.4.0, which refuse the operator.
+    monkeypatch.setattr(client, "download_deployment", AsyncMock(side_effect=InputError("refused")))
+    assert "lacks the last change of link 1" in run_operation(command, expected_status=2)

@@ -13,6 +13,7 @@ from typing import TypeVar, cast
 
 import grpc
 
+from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import IntentWrite, OperationalState, Version
 from geltrun.model.messages import ControllerState, RouterState
@@ -32,7 +33,7 @@ from geltrun.protocols.rpc.deployment_files import download_deployment, send_dep
 from geltrun.protocols.rpc.generated import operations_pb2
 from geltrun.protocols.rpc.generated.operations_pb2_grpc import RouterOperationsStub
 from geltrun.protocols.rpc.operations_messages import decode_operational_state, encode_intent_write
-from geltrun.storage.deployment import read_manifest, write_deployment
+from geltrun.storage.deployment import read_manifest, read_network, write_deployment
 from geltrun.storage.run_directory import RunDirectory, write_json
 from geltrun.storage.selection import DeploymentCatalog, list_mirrors
 
@@ -124,8 +125,7 @@ class OperatorClient:
 
         if not find_missing_ids():
             return False
-        mirrors = [e for e in list_mirrors(self.catalog.read_active_network()) if e.index in states]
-        for mirror in mirrors:
+        for mirror in self._list_mirrors(states):
             for deployment_id in find_missing_ids():
                 with suppress(grpc.aio.AioRpcError, InputError):
                     await self._copy_deployment(mirror, deployment_id)
@@ -134,6 +134,19 @@ class OperatorClient:
         selection = statistics.mode(state.selection for state in states.values())
         self.catalog.write_selection(NodeId(Role.ROUTER, 0), selection)
         return True
+
+    async def fetch_network(self, deployment_id: str, states: States) -> Network | None:
+        """Read it from this directory, or else from a mirror. Return None if none has it."""
+        if (directory := self.catalog.get_directory(deployment_id)).exists():
+            return read_network(directory)
+        for mirror in self._list_mirrors(states):
+            with suppress(grpc.aio.AioRpcError, InputError):
+                deployment, _ = await download_deployment(self._get_channel(mirror), deployment_id)
+                return deployment.network
+        return None
+
+    def _list_mirrors(self, states: States) -> list[NodeId]:
+        return [e for e in list_mirrors(self.catalog.read_active_network()) if e.index in states]
 
     async def _copy_deployment(self, mirror: NodeId, deployment_id: str) -> None:
         deployment, inventory = await download_deployment(self._get_channel(mirror), deployment_id)

@@ -102,23 +102,30 @@ def change_share_mode(
         states = yield from read_states(sites, lambda replies: set(sites) - replies.keys())
         if missing_sites := set(sites) - states.keys():  # They could return with version 0.3.0.
             raise RunError(f"no response from {format_routers(missing_sites)}; all must respond")
-        old_sites = [site for site, state in states.items() if state.software_version == "0.3.0"]
-        if old_sites:
-            raise InputError(f"upgrade {format_routers(old_sites)} first: 0.3.0 makes no loans")
+        _check_lending_versions(states)
     yield from _write_records(states, (IntentRecord(SHARE_MODE_KEY, version, share_mode=mode),))
+
+
+def _check_lending_versions(states: States) -> None:
+    if sites := [site for site, state in states.items() if state.software_version == "0.3.0"]:
+        raise InputError(f"upgrade {format_routers(sites)} first: 0.3.0 makes no loans")
+    sites = [site for site, state in states.items() if state.software_version == "0.4.0"]
+    if 0 < len(sites) < len(states):
+        raise InputError(
+            f"upgrade {format_routers(sites)} first: 0.4.0 uses shares that later versions lend"
+        )
 
 
 def enforce_drains(states: States, records: tuple[IntentRecord, ...]) -> Command[None]:
     """Make a router that returns with an earlier plan follow the complete drains of ``records``.
 
-    The version is the next possible one, so a later ``undrain`` stays in force.
+    The version is the next after the key's latest drain, so a later ``undrain`` stays in force.
     """
-    enforced = (
-        replace(
-            each, version=Version(each.version.sequence, each.version.nonce + 1, -each.version.step)
-        )
-        for each in records
-    )
+    drains = select_latest(e for e in (*records, *collect_records(states).values()) if e.is_set)
+    enforced = []
+    for record in records:
+        sequence, nonce, step = drains[record.key].version
+        enforced.append(replace(record, version=Version(sequence, nonce + 1, -abs(step))))
     yield from _write_records(states, tuple(enforced))
 
 

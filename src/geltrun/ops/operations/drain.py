@@ -5,7 +5,6 @@ import zlib
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from dataclasses import replace
-from functools import partial
 
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError, RunError
@@ -30,6 +29,7 @@ from geltrun.ops.operations.commands import (
     enforce_drains,
     find_missing_sites,
     format_routers,
+    read_states,
     supersede_records,
     wait_for_routers,
     write_flags,
@@ -60,8 +60,16 @@ def write_drains(
     sites: Collection[int],
     version: Version,
 ) -> Command[tuple[IntentRecord, ...]]:
+    """A drain that another command has enforced, even since ``states``, stays enforced."""
+
+    def get_step(key: IntentKey) -> int:
+        checksum = _compute_name_checksum(topology, key)
+        return -checksum if key in enforced_keys else checksum
+
+    intent = collect_intent({**states, **(yield from read_states(states.keys()))})
+    enforced_keys = _list_keys(_DRAIN_KINDS, intent.enforced_links, intent.enforced_sites)
     keys = _list_keys(_DRAIN_KINDS, links, sites)
-    return write_flags(states, keys, True, version, partial(_compute_name_checksum, topology))
+    return (yield from write_flags(states, keys, True, version, get_step))
 
 
 def write_undrains(
