@@ -134,8 +134,8 @@ for _operator, _instruction in (
     (operator.mul, ir.IRBuilder.fmul),
     (operator.truediv, ir.IRBuilder.fdiv),
 ):
-    # The flag allows fused multiply-add.
-    _compile_by_lane(partial(_instruction, flags=["contract"]))(_operator)
+    # No fused multiply-add: the rounding, and so a deployment's ID, would depend on the CPU.
+    _compile_by_lane(_instruction)(_operator)
 
 
 @_compile_as(_emit_broadcast, _VECTOR(_FLOAT))

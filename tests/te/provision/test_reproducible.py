@@ -48,9 +48,6 @@ def test_parallel_workers_import_no_module_of_the_working_directory(tmp_path, co
 
 
 @pytest.mark.skipif(not get_host_cpu_features().get("fma"), reason="the CPU lacks x86's FMA")
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the solver's kernels use FMA if the CPU has it"
-)
 def test_the_deployment_id_does_not_depend_on_fused_multiply_add(tmp_path):
     command = Path(sys.executable).with_name("geltrun")
     subprocess.run([command, "generate", "demo", "scenario"], cwd=tmp_path, check=True)
