@@ -11,6 +11,6 @@ Found by a model that tested the running cluster and its commands.
 - **Rejected:** An ID that hashes the inputs would give one ID to deployments with different shares, which nodes could
   then mix.
 - **Test:** `tests/te/provision/test_reproducible.py`.
-- **Open:** The solver's kernels use fused multiply-add if the CPU has it, so `NUMBA_CPU_NAME=generic` gives another ID (an
-  expected failure in the same file). With that setting, `demo` got one ID in two runs, but the first compiled every kernel
-  again, for 11 s. It is not the default: its speed on large networks and its effect on the other tests were not measured.
+- **Second cause:** The solver's kernels used fused multiply-add if the CPU had it, so `NUMBA_CPU_NAME=generic` gave another ID.
+  They no longer do. A warm planning step of `backbone` takes 36.2 ms instead of 33.9 (`benchmarks.roofline`, medians of three
+  runs). Compiling generic kernels only for `provision` would have doubled the first compilation.
