@@ -10,6 +10,7 @@ from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError, RunError
 from geltrun.ops.operations.client import OperatorClient, create_version
 from geltrun.ops.operations.commands import Proposal, States, format_routers
+from geltrun.ops.operations.drain import add_name_checksums
 from geltrun.ops.operations.guard import Change, Guard
 from geltrun.ops.operations.impact import Reaction, build_models
 from geltrun.ops.operations.migrate import list_loaded_ids
@@ -108,6 +109,9 @@ async def _fetch_guard(
     for each in loaded_ids - deployments.keys():
         deployments[each] = read_deployment(client.catalog.get_directory(each))
     models = build_models(deployments, client.settings, routers, controlled_slices)
+    if change.migration:
+        topologies = (each.network.topology for each in change.migration)
+        states = add_name_checksums(states, client.catalog, *topologies)
     return Guard(change, client.start_states, states, models)
 
 

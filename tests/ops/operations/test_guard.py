@@ -13,6 +13,7 @@ from geltrun.model.migration import LoadedDeployments
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
+from geltrun.model.shares import ShareMode
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.operations import circuits
 from geltrun.ops.operations.commands import Proposal, collect_records, write_flags
@@ -43,7 +44,10 @@ class Cluster(ScriptedRouters):
     def __init__(self, deployment):
         super().__init__(5, "old")
         self.deployments, self.policies, self.link_advertisements = {"old": deployment}, {}, ()
-        self.controlled_slices = [0]
+        self.controlled_slices, self.settings = [0], SETTINGS
+
+    def fail_links(self, *links):
+        self.link_advertisements = tuple(LinkAdvertisement(site, 1, links) for site in range(5))
 
     def build_migration(self, topology):
         source = self.deployments["old"]
@@ -88,7 +92,7 @@ class Cluster(ScriptedRouters):
     def check_change(self, change, start_states=None):
         routers = [self.build_router_state(site) for site in self.states]
         deployments = self.deployments | {e.deployment_id: e for e in change.migration or ()}
-        models = build_models(deployments, SETTINGS, routers, self.controlled_slices)
+        models = build_models(deployments, self.settings, routers, self.controlled_slices)
         Guard(change, start_states or self.states, self.states, models).check_change()
 
 
@@ -181,14 +185,103 @@ def test_last_link_of_a_restarting_router_is_not_drained(cluster):
         cluster.check_drain(3)
 
 
-def test_circuits_of_a_site_are_retired_only_while_it_is_drained_and_switched_off(cluster):
+def test_last_circuit_of_a_site_is_not_retired_while_its_router_is_down(cluster):
     change = cluster.build_migration(TOPOLOGY.fail_links([3, 4]))
     cluster.link_advertisements = LinkAdvertisement(0, 1, (3,)), LinkAdvertisement(1, 1, (4,))
     del cluster.states[3]
     with pytest.raises(InputError, match="cut off site 's3'"):
         cluster.check_change(change)
     cluster.write_flag(IntentKind.SITE_DRAIN, 3)
+    with pytest.raises(InputError, match="cut off site 's3'"):
+        cluster.check_change(change)
+    topology = circuits.add_circuit(TOPOLOGY.fail_links([3, 4]), "X-1", ["s3", "s2"], 1, 400)
+    cluster.check_change(cluster.build_migration(topology))
+
+
+def test_resize_of_a_failed_link_is_checked_for_its_heal(cluster):
+    topology = circuits.set_capacity(TOPOLOGY, "4", 10)
+    cluster.deployments["old"] = circuits.replace_topology(cluster.deployments["old"], topology)
+    cluster.fail_links(3)
+    cluster.check_change(cluster.build_migration(topology.fail_links([3])))
+    with pytest.raises(InputError, match=r"^once every router.* of all traffic"):
+        cluster.check_change(cluster.build_migration(circuits.set_capacity(topology, "3", 10)))
+
+
+@pytest.mark.parametrize("other_links", [(), (6,)])
+def test_drain_is_checked_for_the_return_of_one_of_two_routers(cluster, other_links):
+    del cluster.states[3]
+    cluster.fail_links(3, 4)
+    cluster.check_drain(4)
+    cluster.write_flag(IntentKind.LINK_DRAIN, 5)
+    del cluster.states[0]
+    cluster.fail_links(0, 2, 3, 4, 5, *other_links)
+    cluster.controlled_slices = [] if other_links else [0]
+    with pytest.raises(InputError, match=r"while router-0 is down, .* cut off site 's3'"):
+        cluster.check_drain(4)
+
+
+@pytest.mark.parametrize(
+    "other_links",
+    [
+        (),
+        pytest.param(
+            (7, 8),
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="Of over three faults, those of one kind are predicted to end together.",
+            ),
+        ),
+    ],
+)
+def test_site_drain_is_checked_for_the_heal_of_one_of_two_links(cluster, other_links):
+    """Once link 4 alone has healed, site 3 needs the transit through site 1."""
+    topology = TOPOLOGY
+    for name, site_name in ("X-7", "s2"), ("X-8", "s2"), ("X-9", "s3"):
+        topology = circuits.add_circuit(topology, name, [site_name, "s0"], 1, 10)
+    cluster.deployments["old"] = circuits.replace_topology(cluster.deployments["old"], topology)
+    change = Change(sites=frozenset([1]))
+    cluster.fail_links(4, *other_links)
     cluster.check_change(change)
+    cluster.fail_links(3, 4, *other_links)
+    with pytest.raises(InputError, match=r"while link 3 is down, .* of all traffic"):
+        cluster.check_change(change)
+
+
+def build_share_migration(cluster, old_shares, new_shares):
+    """Select static shares. Both arguments have the slice's shares of links 3 and 4."""
+    cluster.settings, deployments = replace(SETTINGS, share_mode=ShareMode.STATIC), []
+    for deployment_id, link_shares in ("old", old_shares), ("new", new_shares):
+        share = cluster.deployments["old"].share.copy()
+        share[0, TOPOLOGY.link_arcs[3:5]] = np.array(link_shares)[:, None]
+        deployments.append(
+            replace(cluster.deployments["old"], deployment_id=deployment_id, share=share)
+        )
+    cluster.deployments["old"] = deployments[0]
+    return Change(migration=tuple(deployments))
+
+
+def test_prepare_is_checked_on_the_smaller_of_both_shares(cluster):
+    cluster.check_change(build_share_migration(cluster, (1, 0.1), (0.5, 1)))
+    change = build_share_migration(cluster, (1, 0.1), (0.1, 1))
+    with pytest.raises(InputError, match=r"until the commit, this would lose 25\."):
+        cluster.check_change(change)
+    cluster.settings = replace(SETTINGS, share_mode=ShareMode.DYNAMIC)
+    cluster.check_change(change)
+    cluster.settings = replace(SETTINGS, share_mode=ShareMode.STATIC)
+    cluster.load_target(change, LoadedDeployments("old", "new", is_prepared=True))
+    cluster.check_change(change)  # The commit ends that loss.
+
+
+def test_drain_is_checked_on_the_shares_of_a_prepared_slice(cluster):
+    topology = circuits.add_circuit(TOPOLOGY, "X-7", ["s3", "s2"], 1, 400)
+    cluster.deployments["old"] = circuits.replace_topology(cluster.deployments["old"], topology)
+    change = build_share_migration(cluster, (1, 0.1), (0.1, 1))
+    cluster.load_target(change, LoadedDeployments("new", "old"))
+    cluster.check_drain(7)
+    cluster.load_target(change, LoadedDeployments("old", "new", is_prepared=True))
+    with pytest.raises(InputError, match=r"this would lose 25\."):
+        cluster.check_drain(7)
 
 
 def test_site_drain_is_checked_for_the_end_of_a_freeze(cluster):

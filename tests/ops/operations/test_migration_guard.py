@@ -8,8 +8,9 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from geltrun.model.errors import InputError, RunError
+from geltrun.model.events import IntentChanged
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
-from geltrun.ops.operations import client
+from geltrun.ops.operations import client, drain
 from geltrun.ops.operations.circuits import set_capacity
 from geltrun.ops.operations.commands import Proposal
 from geltrun.ops.operations.migrate import Migration
@@ -135,3 +136,24 @@ def test_restored_directory_refuses_a_deployment_that_predates_a_resize(
     # As with mirrors of version 0.4.0, which refuse the operator.
     monkeypatch.setattr(client, "download_deployment", AsyncMock(side_effect=InputError("refused")))
     assert "lacks the last change of link 1" in run_operation(command, expected_status=2)
+
+
+def test_drain_of_release_4_stays_with_a_circuit_that_is_added_again(
+    cluster, catalog, run_operation, monkeypatch
+):
+    def add_circuit(name):
+        """Return the IDs of the drained circuits."""
+        run_operation(f"circuit add CLUSTER {name} s0 s1 --capacity-gbps 50 --latency-ms 1")
+        links = cluster.list_events(0, IntentChanged)[-1].drained_links
+        return [catalog.read_active_network().topology.get_link_name(link) for link in links]
+
+    source = catalog.find_active_directory()
+    add_circuit("X-3")
+    with monkeypatch.context() as patch:
+        patch.setattr(drain, "_compute_name_checksum", lambda *_: 0)
+        run_operation("drain CLUSTER --link X-3")
+    for step in "prepare", "commit", "finish":
+        run_operation(f"migrate {step} CLUSTER --to {source}")
+        cluster.wait_for_plans()
+    assert add_circuit("X-4") == []
+    assert add_circuit("X-3") == ["X-3"]

@@ -34,6 +34,7 @@ from geltrun.ops.operations.commands import (
     wait_for_routers,
     write_flags,
 )
+from geltrun.storage.selection import DeploymentCatalog
 
 # Of a link, and of a site.
 _DRAIN_KINDS = IntentKind.LINK_DRAIN, IntentKind.SITE_DRAIN
@@ -79,6 +80,35 @@ def write_undrains(
     keys, records = _list_keys(_DRAIN_KINDS, links, sites), collect_records(states)
     keys += records.keys() & _list_keys(_PROPOSAL_KINDS, links, sites)
     yield from write_flags(states, keys, False, version)
+
+
+def add_name_checksums(
+    states: States, catalog: DeploymentCatalog, source: Topology, target: Topology
+) -> States:
+    """Return ``states`` with checksums in version 0.4.0's drains of removed links and sites.
+
+    That version applied a drain to every one that had its index. If several had it, the drain
+    belongs to one that ``target`` adds again.
+    """
+    latest, records = collect_records(states), []
+    sizes = get_topology_size(source), get_topology_size(target)
+    for axis, (kind, source_count, target_count) in enumerate(
+        zip(_DRAIN_KINDS, *sizes, strict=True)
+    ):
+        added_keys = (IntentKey(kind, index) for index in range(source_count, target_count))
+        added_checksums = {_compute_name_checksum(target, key) for key in added_keys}
+        for key, record in latest.items():
+            is_removed = key.kind is kind and key.target >= source_count
+            if is_removed and record.is_set and not record.version.step:
+                checksums = {
+                    _compute_name_checksum(network.topology, key)
+                    for network in catalog.read_committed_networks()
+                    if key.target < get_topology_size(network.topology)[axis]
+                }
+                checksum = min(checksums & added_checksums or checksums, default=0)
+                records.append(replace(record, version=record.version._replace(step=checksum)))
+    site, state = next(iter(states.items()))
+    return {**states, site: replace(state, records=(*state.records, *records))}
 
 
 def find_inherited_drains(states: States, source: Topology, target: Topology) -> Intent:

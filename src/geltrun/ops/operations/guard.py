@@ -11,7 +11,9 @@ checked again before its commit, when every later command sees the prepared depl
 
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, replace
+from enum import Enum
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
@@ -25,12 +27,28 @@ from geltrun.ops.operations.impact import (
     ClusterModel,
     Headend,
     Loss,
+    Reaction,
     check_connectivity,
     estimate_headends,
+    find_site_links,
+    has_lower_share,
 )
 from geltrun.ops.operations.migrate import list_loaded_ids
 
 MBPS_PER_GBPS = 1000
+# Each combination of faults takes two predictions. Above this count, each kind ends together.
+MAX_SEPARATE_FAULT_COUNT = 3
+
+
+class _FaultKind(Enum):
+    ROUTER = "router-{} is down"
+    LINK = "link {} is down"
+    SLICE = "slice {} gets no new plans"
+
+
+class _Fault(NamedTuple):
+    kind: _FaultKind
+    target: int
 
 
 @dataclass(frozen=True, eq=False)
@@ -65,7 +83,7 @@ class Change:
             source, target = self.migration
             if target.network.max_segment_depth < source.network.max_segment_depth:
                 return True
-            if np.any(resize_with_zeros(target.share, source.share.shape[1]) < source.share):
+            if has_lower_share(target, source):
                 return True
         return bool(self.proposals)
 
@@ -94,7 +112,10 @@ class Guard:
 
     def predict_loss(self) -> Loss:
         """Return the change's own loss, under the loaded deployment in which it is highest."""
-        losses = (Loss.from_models(*each, self.change.migrated_sites) for each in self._outcomes)
+        losses = (
+            Loss.from_models(*each, self.change.migrated_sites)
+            for each in self._outcomes + self._prepare_outcomes
+        )
         return max(losses, key=lambda loss: (loss.interactive_gbps, loss.total_gbps))
 
     def check_change(self) -> None:
@@ -106,41 +127,87 @@ class Guard:
                 f"No response from {format_routers(self.silent_sites)}"
             )
         self._check_outcomes()
-        models = self._build_recovered_models()
-        if self.change.is_reduction and models != self.models:
-            try:
-                replace(self, models=models)._check_outcomes()
-            except InputError as error:
-                raise InputError(
-                    f"once every router, link and controller works and no slice is frozen, {error}"
-                ) from error
+        for before, after in self._prepare_outcomes:
+            context = "on the smaller of the old and new shares until the commit, "
+            _check_outcome(before, after, context, self.change.migrated_sites)
+        if self.change.is_reduction:
+            self._check_recoveries()
 
-    def _build_recovered_models(self) -> dict[str, ClusterModel]:
-        """A change outlasts the faults and freezes that hide its loss now.
+    def _check_recoveries(self) -> None:
+        """A change outlasts the faults and freezes that hide its loss now. Any can end first."""
+        faults = self._list_faults()
+        groups = single_faults = [[each] for each in faults]
+        if len(faults) > MAX_SEPARATE_FAULT_COUNT:
+            groups = [[each for each in faults if each.kind is kind] for kind in _FaultKind]
+        # Whether to predict the loss, by remaining faults. Connectivity needs no solver.
+        recoveries: dict[tuple[_Fault, ...], bool] = {(): True}
+        for group in groups + single_faults:
+            for remaining in group, [each for each in faults if each not in group]:
+                if remaining != faults:
+                    recoveries.setdefault(tuple(remaining), group in groups)
+        for remaining_faults, predicts_loss in recoveries.items():
+            if (models := self._build_recovered_models(remaining_faults)) != self.models:
+                try:
+                    replace(self, models=models)._check_outcomes(predicts_loss)
+                except InputError as error:
+                    context = self._describe_recovery(remaining_faults)
+                    raise InputError(f"{context}, {error}") from error
 
-        A failed link between responding routers stays down if the change itself reduces it. For a
-        migration, a drained site stays switched off, so that its circuits can be replaced.
-        """
-        deployment, topology = self.model.deployment, self.model.deployment.network.topology
-        site_count = min(e.deployment.network.topology.site_count for e in self.models.values())
-        off_sites = self.silent_sites & self.model.link_state.drained_sites
-        off_sites = off_sites if self.change.migration else frozenset()
-        sites = [site for site in self.silent_sites - off_sites if site < site_count]
-        link_ends = zip(topology.link_source.tolist(), topology.link_target.tolist(), strict=True)
-        failed_links = frozenset(
-            link
-            for link, ends in enumerate(link_ends)
-            if off_sites.intersection(ends)
-            or (
-                IntentKey(IntentKind.LINK_PROPOSAL, link) in self.change.proposals
-                and self.silent_sites.isdisjoint(ends)
-            )
+    def _list_faults(self) -> list[_Fault]:
+        """The links of a router that is down belong to its fault."""
+        network, state = self.model.deployment.network, self.model.link_state
+        sites = self.silent_sites.difference(self.model.headends)
+        links = state.down_links - self._find_links(sites) - self._removed_links
+        links -= state.drained_links | network.topology.retired_links
+        slices = {
+            int(network.site_slice[site])
+            for site, each in self.model.headends.items()
+            if each.reaction is not Reaction.NEW_PLAN and site < network.topology.site_count
+        }
+        targets_by_kind = zip(_FaultKind, (sites, links, slices), strict=True)
+        return [_Fault(kind, each) for kind, targets in targets_by_kind for each in sorted(targets)]
+
+    def _build_recovered_models(self, faults: Collection[_Fault]) -> dict[str, ClusterModel]:
+        """Return the cluster once only ``faults`` remain."""
+        deployment, network = self.model.deployment, self.model.deployment.network
+        down_sites, down_links, slices = (
+            {each.target for each in faults if each.kind is kind} for kind in _FaultKind
         )
-        headends = estimate_headends(deployment, sites, ())
-        return {name: each.end_faults(headends, failed_links) for name, each in self.models.items()}
+        site_count = min(e.deployment.network.topology.site_count for e in self.models.values())
+        sites = [site for site in self.silent_sites - down_sites if site < site_count]
+        headends = estimate_headends(deployment, sites, set(range(network.slice_count)) - slices)
+        failed_links = self._removed_links | self._find_links(down_sites) | down_links
+        unplanned_sites = {site for index in slices for site in network.find_slice_sites(index)}
+        return {
+            name: each.end_faults(headends, failed_links, unplanned_sites)
+            for name, each in self.models.items()
+        }
 
-    def _check_outcomes(self) -> None:
+    def _describe_recovery(self, faults: tuple[_Fault, ...]) -> str:
+        if not faults:
+            return "once every router, link and controller works and no slice is frozen"
+        (kind, target), topology = faults[0], self.model.deployment.network.topology
+        name = topology.get_link_name(target) if kind is _FaultKind.LINK else target
+        return f"if other faults end while {kind.value.format(name)}"
+
+    @cached_property
+    def _removed_links(self) -> frozenset[int]:
+        """Those between responding routers that the change removes. A failed one stays down."""
+        links = frozenset(
+            target
+            for (kind, target), remaining_mbps in self.change.proposals.items()
+            if kind is IntentKind.LINK_PROPOSAL and not remaining_mbps
+        )
+        return links - self._find_links(self.silent_sites)
+
+    def _find_links(self, sites: Collection[int]) -> frozenset[int]:
+        return find_site_links(self.model.deployment.network.topology, sites)
+
+    def _check_outcomes(self, predicts_loss: bool = True) -> None:
         for before, after in self._outcomes:
+            if not predicts_loss:
+                check_connectivity(before, after)
+                continue
             if self.change.is_reduction:
                 self._check_joint_outcome(before, after)
             context = ""
@@ -174,8 +241,25 @@ class Guard:
             after = after.remove_drains(ended.drained_links, ended.drained_sites)
             moved = find_returning_drains(self.states, *topologies)
             return [(before, after.add_drains(moved.drained_links, moved.drained_sites))]
-        models = (self.models[each] for each in list_loaded_ids(self.states))
-        return [(each, each.add_drains(change.links, change.sites)) for each in models]
+        models = [self.models[each] for each in list_loaded_ids(self.states)]
+        for selection in sorted(
+            {e for e in collect_intent(self.states).selections if e.is_prepared}
+        ):
+            target = self.models[selection.other_id].deployment
+            models.append(self.models[selection.active_id].prepare_slices(target))
+        return [(e, e.add_drains(change.links, change.sites)) for e in dict.fromkeys(models)]
+
+    @cached_property
+    def _prepare_outcomes(self) -> list[tuple[ClusterModel, ClusterModel]]:
+        """The cluster before and after a migration's ``prepare``, if that can lose traffic."""
+        if not self.change.migration:
+            return []
+        source, target = self.change.migration
+        before = self.models[source.deployment_id].keep_plans()
+        after = before.prepare_slices(target)
+        selections = (state.selection for state in self.states.values())
+        is_prepared = all(each.is_ready_for(target.deployment_id) for each in selections)
+        return [] if is_prepared or after is before else [(before, after)]
 
     @cached_property
     def _concurrent_proposals(self) -> dict[IntentKey, int]:

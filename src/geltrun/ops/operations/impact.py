@@ -23,11 +23,11 @@ from geltrun.model.messages import RouterState
 from geltrun.model.migration import get_topology_size
 from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, Routing
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings, Mode
-from geltrun.model.shares import decode_granted_share
+from geltrun.model.shares import ShareMode, decode_granted_share
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
 from geltrun.router.headend import fit_policies
-from geltrun.router.migration import rescale_allowance
+from geltrun.router.migration import compute_safe_allowance, rescale_allowance
 from geltrun.te.offline.prediction import Predictor
 from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 
@@ -65,6 +65,7 @@ class ClusterModel:
     settings: ClusterSettings  # with the share mode in force
     link_state: LinkState
     headends: Mapping[int, Headend]  # by site, of the routers that responded or have a link up
+    prepared_target: Deployment | None = None  # whose smaller shares limit every slice
 
     @property
     def usable_topology(self) -> Topology:
@@ -93,23 +94,46 @@ class ClusterModel:
     def start_routers(self, sites: Collection[int]) -> "ClusterModel":
         """Take the links of ``sites`` as up. An added router starts only after its commit."""
         topology, state = self.deployment.network.topology, self.link_state
-        has_site = np.isin([topology.link_source, topology.link_target], list(sites)).any(axis=0)
-        down_links = state.down_links.difference(np.flatnonzero(has_site).tolist())
+        down_links = state.down_links - find_site_links(topology, sites)
         return replace(self, link_state=replace(state, down_links=down_links)) if sites else self
 
     def end_faults(
-        self, added_headends: Mapping[int, Headend], failed_links: frozenset[int]
+        self,
+        added_headends: Mapping[int, Headend],
+        failed_links: frozenset[int],
+        unplanned_sites: Collection[int],
     ) -> "ClusterModel":
-        """Return the cluster once every controller plans, and only ``failed_links`` stay down."""
+        """Return the cluster once only those links are down, and only those sites get no plans."""
         headends = {
             site: each
-            if each.reaction is Reaction.NEW_PLAN
+            if each.reaction is Reaction.NEW_PLAN or site in unplanned_sites
             else replace(each, reaction=Reaction.NEW_PLAN)
             for site, each in {**added_headends, **self.headends}.items()
         }
         link_state = replace(self.link_state, down_links=self.link_state.down_links & failed_links)
         is_unchanged = headends == self.headends and link_state == self.link_state
         return self if is_unchanged else replace(self, link_state=link_state, headends=headends)
+
+    def keep_plans(self) -> "ClusterModel":
+        """With static shares, no controller plans for a ``prepare``. Routers fit their plans."""
+        if self.settings.share_mode is not ShareMode.STATIC:
+            return self
+        headends = {
+            site: replace(each, reaction=Reaction.FROZEN_PLAN)
+            for site, each in self.headends.items()
+            if each.has_responded and each.reaction is Reaction.NEW_PLAN
+        }
+        return replace(self, headends={**self.headends, **headends})
+
+    def prepare_slices(self, target: Deployment) -> "ClusterModel":
+        """Return the cluster before the commit, or itself if that limits no traffic.
+
+        Dynamic shares lend the capacity that the slices give up, but safe plans still shrink.
+        """
+        has_safe_plans = any(e.reaction is Reaction.SAFE_PLAN for e in self.headends.values())
+        is_limited = self.settings.share_mode is ShareMode.STATIC or has_safe_plans
+        is_limited &= has_lower_share(target, self.deployment)
+        return replace(self, prepared_target=target) if is_limited else self
 
     def limit_capacity(self, limits_gbps: Mapping[int, float]) -> "ClusterModel":
         """Lower both directions of each link to at most ``limits_gbps[link]``."""
@@ -124,9 +148,11 @@ class ClusterModel:
     def delivered_gbps(self) -> FloatArray:
         """The predicted traffic by ``[source, class]``."""
         drained_sites, share_mode = self.link_state.drained_sites, self.settings.share_mode
-        demands = self._build_demands()
+        demands, deployment = self._build_demands(), self.deployment
+        if self.prepared_target:
+            deployment = replace(deployment, share=_limit_shares(deployment, self.prepared_target))
         predictor = Predictor(
-            demands, self.deployment, share_mode=share_mode, drained_sites=drained_sites
+            demands, deployment, share_mode=share_mode, drained_sites=drained_sites
         )
         routing = predictor.predict_baseline(self.usable_topology)
         delivered_gbps = np.zeros((routing.topology.site_count, CLASS_COUNT))
@@ -176,9 +202,13 @@ class ClusterModel:
         deployment, headend = self.deployment, self.headends[site]
         network, routing, capacity_gbps = self._select_routing(site, topology)
         index, routing_share = deployment.network.site_slice[site], np.ones(len(capacity_gbps))
+        allowance, target = routing.allowance, self.prepared_target
         if headend.reaction is Reaction.SAFE_PLAN:
             routing_share = deployment.share[index]
-        allowance = rescale_allowance(routing.allowance, routing_share, share[index])
+            if target and site < target.network.topology.site_count:
+                config, other = (each.build_router_config(site) for each in (deployment, target))
+                allowance = compute_safe_allowance(replace(config, other=other))
+        allowance = rescale_allowance(allowance, routing_share, share[index])
         budget_gbps = allowance.to_dense(len(capacity_gbps)) * capacity_gbps
         if self.settings.mode is not Mode.BUDGETED:
             budget_gbps = np.where(capacity_gbps > 0, np.inf, 0.0)
@@ -186,6 +216,23 @@ class ClusterModel:
         policies = fit_policies(routing.policies, budget_gbps, offered_gbps, network)
         admitted_gbps = policies.paths.sum_by_demand(policies.compute_path_flow(offered_gbps))
         return np.asarray(policies.scatter_rates(admitted_gbps, offered_gbps.shape).sum(axis=1))
+
+
+def find_site_links(topology: Topology, sites: Collection[int]) -> frozenset[int]:
+    has_site = np.isin([topology.link_source, topology.link_target], list(sites)).any(axis=0)
+    return frozenset(np.flatnonzero(has_site).tolist())
+
+
+def has_lower_share(target: Deployment, source: Deployment) -> bool:
+    return bool(np.any(_limit_shares(source, target) < source.share))
+
+
+def _limit_shares(source: Deployment, target: Deployment) -> FloatArray:
+    """Return ``[slice, arc]``: the shares of slices that are prepared for ``target``."""
+    share: FloatArray = np.minimum(
+        source.share, resize_with_zeros(target.share, source.share.shape[1])
+    )
+    return share
 
 
 def build_models(
@@ -215,7 +262,7 @@ def build_models(
         share = active.share[slice_index]
         selection = dict(enumerate(intent.selections)).get(slice_index)
         if selection and selection.is_prepared and (other := deployments.get(selection.other_id)):
-            share = np.minimum(share, resize_with_zeros(other.share[slice_index], len(share)))
+            share = _limit_shares(active, other)[slice_index]
         offered_gbps = _read_offered_rates(state, network.topology.site_count)
         routing = _read_routing(state, share)
         headends[state.status.site] = Headend(offered_gbps, reaction, routing, network)

@@ -28,7 +28,7 @@ from geltrun.ops.operations.commands import (
     format_routers,
     read_states,
 )
-from geltrun.ops.operations.drain import end_inherited_drains
+from geltrun.ops.operations.drain import add_name_checksums, end_inherited_drains
 from geltrun.storage.deployment import read_network
 
 logger = logging.getLogger(__name__)
@@ -141,9 +141,8 @@ class Migration:
         self.skipped_nodes = sorted({*client.list_controllers(), *routers} - supplied_nodes)
         if target_id not in list_loaded_ids(ballot.states):
             topologies = self._source.topology, self._target.network.topology
-            await client.run_command(
-                end_inherited_drains(ballot.states, *topologies, client.version)
-            )
+            states = add_name_checksums(ballot.states, client.catalog, *topologies)
+            await client.run_command(end_inherited_drains(states, *topologies, client.version))
         return sorted({node.index for node in controllers.keys() - self.skipped_nodes})
 
     async def _supply_nodes(

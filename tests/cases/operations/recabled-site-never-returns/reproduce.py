@@ -14,7 +14,8 @@ def run_test(cluster, is_control):
     cluster.require_success("drain", "cluster", "--site", "osl")
     cluster.kill_node("router-5")
     for circuit_id in retired_ids:
-        cluster.require_success("circuit", "retire", "cluster", circuit_id)
+        options = ["--force"] if circuit_id == "OSL-LON" else []  # It is the site's last circuit.
+        cluster.require_success("circuit", "retire", "cluster", circuit_id, *options)
     cluster.wait_for_cycle(1.1)  # The retired circuits have been disconnected.
     cluster.add_circuit("OSL-MIL", "osl", "mil")
     cluster.start_node("router-5")
