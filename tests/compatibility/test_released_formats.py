@@ -17,7 +17,7 @@ import pytest
 
 from geltrun.controller.core import Controller
 from geltrun.model import events
-from geltrun.model.codec import compute_digest, decode_value
+from geltrun.model.codec import compute_digest, decode_value, encode_value
 from geltrun.model.intent import Intent
 from geltrun.model.node import Instance
 from geltrun.model.write_marker import WriteMarker
@@ -25,6 +25,8 @@ from geltrun.router.lease import RouterRecord
 from geltrun.storage import store_upgrade
 from geltrun.storage.controller_store import read_stored_freeze
 from geltrun.storage.deployment import read_controller_config
+from geltrun.storage.event_log import MAGIC, EventLogWriter, read_events
+from geltrun.storage.log_segments import Retention
 from geltrun.storage.run_directory import RunDirectory
 from geltrun.storage.store import SqliteStore
 from tests.commands import list_events, read_view, run_command
@@ -57,6 +59,29 @@ def test_released_logs_give_the_released_report(released_run):
     for key in "cycle_count", "throughput_vs_offered", "max_utilization", "latency_stretch":
         assert report[key] == pytest.approx(expected[key])
     assert report["promises"]["durability"]["status"] == "held"
+
+
+@pytest.mark.parametrize("retention", [None, Retention(0, 16)], ids=["same file", "new segments"])
+def test_an_upgraded_node_continues_a_released_log(released_run, retention):
+    expected_report = read_report(released_run)
+    paths = sorted(released_run.glob("logs/router-*.events"))
+    assert len(paths) == SITE_COUNT
+    for path in paths:
+        old_events = list(read_events(path))
+        assert len(old_events) == path.read_bytes().count(path.read_bytes()[: len(MAGIC)])
+        time_s = old_events[-1].time_s + 60
+        plan = [each for each in old_events if isinstance(each, events.PlanAccepted)][-1]
+        new_events = [
+            events.RouterStarted(time_s, True, plan.version, plan.digest),
+            events.StoreOpened(time_s, "boot", True, ""),
+        ]
+        writer = EventLogWriter(path, retention)
+        for event in new_events:
+            writer.append(event)
+        assert encode_value(list(read_events(path))) == encode_value(old_events + new_events)
+    assert run_command("report", released_run) == 0
+    for key in "cycle_count", "max_utilization":
+        assert read_report(released_run)[key] == pytest.approx(expected_report[key])
 
 
 @pytest.mark.parametrize("released_run", ARCHIVES[:1], indirect=True)

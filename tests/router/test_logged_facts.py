@@ -1,7 +1,11 @@
 """What a router process logs about itself, because no reader of the logs could infer it."""
 
 import asyncio
+import itertools
 import math
+import signal
+import subprocess
+import sys
 import time
 from types import SimpleNamespace
 
@@ -43,6 +47,7 @@ async def test_a_pause_during_timer_work_is_logged(tmp_path, monkeypatch):
 @run_in_event_loop
 async def test_a_drivers_readings_are_logged_when_they_change(monkeypatch):
     rates_gbps, log, is_done = iter([40, 40, None, 50]), [], asyncio.Event()
+    times_s = itertools.count(1.0)
 
     def get_state():
         if (gbps := next(rates_gbps, 50)) is None:
@@ -50,7 +55,7 @@ async def test_a_drivers_readings_are_logged_when_they_change(monkeypatch):
         if gbps == 50:
             is_done.set()
         return SimpleNamespace(
-            time_s=1.0,
+            time_s=next(times_s),
             offered_gbps=np.array([0.0, gbps]),
             capacity_gbps=np.array([100.0]),
             slice_load_gbps=np.array([[130.0]]),
@@ -70,49 +75,91 @@ async def test_a_drivers_readings_are_logged_when_they_change(monkeypatch):
     assert math.isnan(load.delivered_gbps)
 
 
-@run_in_event_loop
-async def test_a_driver_is_read_again_soon_after_a_member_fails(monkeypatch):
-    capacities_gbps, delays_s = [200.0, 100.0, 100.0, 100.0], []
+async def record_driver(monkeypatch, get_capacity, offered_gbps=0.0):
+    """Return the log of 4 s on a virtual clock. The device's load changes at every poll."""
+    clock, log = SimpleNamespace(time_s=0.25), []
 
     def get_state():
         return SimpleNamespace(
-            time_s=0.6 * len(delays_s),
-            offered_gbps=np.zeros(2),
-            capacity_gbps=np.array([capacities_gbps[len(delays_s)]]),
-            slice_load_gbps=np.array([[150.0]]),
+            time_s=clock.time_s,
+            offered_gbps=np.array([0.0, offered_gbps]),
+            capacity_gbps=np.array([get_capacity(clock.time_s)]),
+            slice_load_gbps=np.array([[clock.time_s]]),
             policer_drop_gbps=np.zeros((1, 1)),
             delivered_gbps=0.0,
         )
 
-    async def record_delay(delay_s):
-        delays_s.append(delay_s)
-        if len(delays_s) == len(capacities_gbps):
-            raise StopAsyncIteration
+    async def advance_clock(delay_s):
+        clock.time_s += delay_s + 1e-4
+        if clock.time_s >= 4:
+            raise TimeoutError
 
-    monkeypatch.setattr(driver_readings, "asyncio", SimpleNamespace(sleep=record_delay))
-    monkeypatch.setattr(driver_readings, "node_clock", SimpleNamespace(read_time=lambda: 7.25))
-    with pytest.raises(StopAsyncIteration):
-        await driver_readings.log_driver_readings(get_state, lambda _: None)
-    assert delays_s == [0.75, 0.05, 0.05, 0.75]
+    clock.read_time = lambda: clock.time_s
+    monkeypatch.setattr(driver_readings, "asyncio", SimpleNamespace(sleep=advance_clock))
+    monkeypatch.setattr(driver_readings, "node_clock", clock)
+    with pytest.raises(TimeoutError):
+        await driver_readings.log_driver_readings(get_state, log.append)
+    return log
+
+
+@run_in_event_loop
+async def test_a_drivers_failure_is_logged_at_once_and_then_densely(monkeypatch):
+    log = await record_driver(monkeypatch, lambda time_s: 200.0 if time_s < 1.07 else 100.0)
+    times_s = [round(each.time_s, 2) for each in log if isinstance(each, events.LinkLoadChanged)]
+    assert times_s[:23] == [0.25, 1, *(step / 20 for step in range(22, 43))]
+    assert [time_s for time_s in times_s if time_s > 2.15] == [3]
+
+
+@run_in_event_loop
+async def test_a_driver_without_finite_offered_rates_is_unreadable(monkeypatch):
+    _, change = await record_driver(monkeypatch, lambda _: 100.0, offered_gbps=math.nan)
+    assert not change.is_readable
+
+
+PAUSED_CONTROLLER = """
+import asyncio, sys
+from geltrun.controller.pause_detection import log_pauses
+
+async def run_controller():
+    log = []
+    task = asyncio.create_task(log_pauses(log.append))
+    await asyncio.sleep(0.3)
+    print(flush=True)
+    sys.stdin.readline()  # This blocks the event loop, as a stalled disk would.
+    await asyncio.sleep(0.6)
+    task.cancel()
+    print(max((each.time_s - each.due_at_s for each in log), default=0))
+
+asyncio.run(run_controller())
+"""
+
+
+@pytest.mark.parametrize("is_stopped", [True, False])
+def test_a_controller_logs_a_pause_but_not_its_own_blocking_call(is_stopped):
+    command = [sys.executable, "-c", PAUSED_CONTROLLER]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        process.stdout.readline()
+        process.send_signal(signal.SIGSTOP if is_stopped else signal.SIGCONT)
+        time.sleep(4)
+        process.send_signal(signal.SIGCONT)
+        assert (float(process.communicate(b"\n")[0]) > 3) == is_stopped
 
 
 @pytest.mark.parametrize(("cpu_s", "expected_count"), [(0.2, 1), (4.0, 0)])
-@run_in_event_loop
-async def test_a_controller_logs_a_pause_but_not_its_own_work(monkeypatch, cpu_s, expected_count):
-    times_s, log = {"uptime": 0.0, "cpu": 0.0}, []
+def test_a_controller_logs_a_pause_but_not_its_own_work(monkeypatch, cpu_s, expected_count):
+    times_s, pauses_s = {"uptime": 0.0, "cpu": 0.0}, []
 
-    async def advance_clocks(_):
-        if times_s["uptime"]:
-            raise StopAsyncIteration
+    def advance_clocks(_):
+        is_stopped = times_s["uptime"] > 0
         times_s.update(uptime=5.25, cpu=cpu_s)
+        return is_stopped
 
     clocks = SimpleNamespace(process_time=lambda: times_s["cpu"])
     monkeypatch.setattr(pause_detection, "time", clocks)
     monkeypatch.setattr(pause_detection, "_read_uptime", lambda: times_s["uptime"])
-    monkeypatch.setattr(pause_detection, "asyncio", SimpleNamespace(sleep=advance_clocks))
-    with pytest.raises(StopAsyncIteration):
-        await pause_detection.log_pauses(log.append)
-    assert [each.time_s - each.due_at_s for each in log] == pytest.approx([5] * expected_count)
+    stop = SimpleNamespace(wait=advance_clocks)
+    pause_detection.detect_pauses(stop, pauses_s.append)
+    assert pauses_s == [0.25] * expected_count
 
 
 @pytest.mark.parametrize(("step_s", "expected_delays_s"), [(0, [5]), (1e-6, [5]), (5, [])])

@@ -93,6 +93,14 @@ def test_a_full_disk_loses_only_what_exceeds_the_buffer(path, monkeypatch, buffe
     assert recovered == events
 
 
+def test_the_state_that_changed_on_a_full_disk_follows_the_gap(path, monkeypatch):
+    monkeypatch.setattr(event_log, "MAX_BUFFERED_BYTES", 200)
+    with limit_file_size(300):
+        writer = append_events(path, [*build_events(0, 49), IntentChanged(49, (4,), (), ())])
+    writer.close()
+    assert list(read_events(path))[-1] == IntentChanged(49, (4,), (), ())
+
+
 def test_a_reader_skips_other_types_and_old_records(path):
     append_events(path, [LinkStatusChanged(0, 7, False), *build_events(0, 200)])
     assert list(read_events(path, [LinkStatusChanged], 150)) == [LinkStatusChanged(0, 7, False)]
@@ -208,12 +216,18 @@ def test_suspended_readers_hold_no_descriptor(path):
     assert list(readers[0]) == build_events(1, 3000)
 
 
-def test_a_log_continues_across_an_upgrade(path, monkeypatch):
+@pytest.mark.parametrize("version", [1, 2, 3])
+def test_a_log_continues_across_an_upgrade(path, monkeypatch, version):
     with monkeypatch.context() as patch:
-        patch.setattr(event_log, "MAGIC", b"\xf7GE\x01")
+        patch.setattr(event_log, "MAGIC", b"\xf7GE" + bytes([version]))
         append_events(path, build_events(0, 3))
     append_events(path, build_events(3, 6))
     assert list(read_events(path)) == build_events(0, 6)
+
+
+def test_new_records_have_format_version_4(path):
+    append_events(path, build_events(0, 1))
+    assert path.read_bytes().startswith(b"\xf7GE\x04")
 
 
 def test_a_newer_format_is_refused(tmp_path):

@@ -10,6 +10,7 @@ import pytest
 
 from geltrun.model.errors import InputError
 from geltrun.model.write_marker import WriteMarker
+from geltrun.storage.marker_files import find_birth_time
 from geltrun.storage.store import FORMAT_VERSION, SqliteStore, StoreError, forget_boot
 from geltrun.storage.store_lineage import check_lineage
 
@@ -358,3 +359,27 @@ def test_opening_a_store_is_no_write(tmp_path):
     with closing(SqliteStore(path)) as store:
         assert store.read_write_age() >= 0.02
     assert Path(f"{path}-count").stat().st_ctime_ns == changed_at_ns
+
+
+@pytest.mark.parametrize("change_file", [lambda path: path.chmod(0o640), Path.unlink])
+@pytest.mark.parametrize("suffix", ["count", "marker-0"])
+def test_new_metadata_or_a_missing_file_is_no_restore(path, change_file, suffix):
+    time.sleep(0.3)
+    change_file(Path(f"{path}-{suffix}"))
+    with closing(SqliteStore(path)) as store:
+        assert store.read_write_age() >= 0.3
+        assert not store.has_copied_marker()
+
+
+@pytest.mark.parametrize("copy_file", [shutil.copy, shutil.copy2])
+def test_a_restore_in_place_shows_in_the_marker(path, tmp_path_factory, copy_file):
+    if not find_birth_time(path):
+        pytest.skip("the file system keeps no birth times")
+    backup = shutil.copytree(path.parent, tmp_path_factory.mktemp("backup") / "files")
+    time.sleep(0.02)
+    with closing(SqliteStore(path)) as store:
+        store.save(b"later plan")
+    time.sleep(0.02)
+    shutil.copytree(backup, path.parent, copy_function=copy_file, dirs_exist_ok=True)
+    with closing(SqliteStore(path)) as store:
+        assert (store.load(), store.has_copied_marker()) == (RECORD, True)

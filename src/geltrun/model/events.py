@@ -38,6 +38,7 @@ class StoreOpened(Event, frozen=True):
     file_id: int = 0  # the birth time of the database file, which differs for a copy; 0 if unknown
     # Since the count of writes last changed: by a write, or because the files were overwritten.
     write_age_s: float = math.inf
+    has_copied_marker: bool = False  # another program has written the marker's file
 
 
 class RecordSaved(Event, frozen=True):
@@ -99,6 +100,12 @@ class ForwardingChanged(Event, frozen=True):
     kind: ForwardingKind
     version: int
     policies: PolicyTable
+
+
+class LeaseStateRetained(Event, frozen=True):
+    """After a gap: the last kind of ``ForwardingChanged`` other than a repair."""
+
+    kind: ForwardingKind
 
 
 class LinkStatusChanged(Event, frozen=True):

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 
 import numpy as np
 
@@ -19,8 +19,9 @@ from geltrun.model.events import (
 from geltrun.model.messages import RouterState
 from geltrun.model.settings import SAMPLE_INTERVAL_S
 
-# A bundle may be overloaded for one second after a member fails, so that second is read densely.
-REPAIR_SAMPLE_INTERVAL_S = 0.05
+# A bundle may be overloaded for one second after a member fails, which a driver may report late.
+# So each poll looks for a failure, and all polls of the second after one are logged.
+POLL_INTERVAL_S = 0.05
 
 logger = logging.getLogger(__name__)
 
@@ -28,11 +29,8 @@ logger = logging.getLogger(__name__)
 async def log_driver_readings(get_state: Callable[[], RouterState], log: EventSink) -> None:
     """``delivered_gbps`` is NaN until the driver reports some, since it need not measure that."""
     log(DriverStarted(node_clock.read_time()))
-    logged_rates, logged_loads, has_deliveries = None, None, False
-    capacity_gbps: FloatArray = np.zeros(0)
-    failed_at_s = -math.inf
-    while True:
-        state = await _wait_for_state(get_state, log)
+    logged_rates, logged_loads, has_deliveries, has_warned = None, None, False, False
+    async for state in _sample_states(get_state, log):
         offered_gbps = state.offered_gbps.astype(np.float32)
         if (rates := offered_gbps.tobytes()) != logged_rates:
             log(OfferedRatesChanged(state.time_s, offered_gbps))
@@ -42,13 +40,32 @@ async def log_driver_readings(get_state: Callable[[], RouterState], log: EventSi
             delivered_gbps = state.delivered_gbps if has_deliveries else math.nan
             log(LinkLoadChanged(state.time_s, *arrays, delivered_gbps))
         logged_rates, logged_loads = rates, loads
-        if (state.capacity_gbps < resize_with_zeros(capacity_gbps, len(state.capacity_gbps))).any():
+        if not has_warned and (has_warned := not all(np.isfinite(a).all() for a in arrays)):
+            logger.warning("the data plane's link readings are not all finite; verify omits those")
+
+
+async def _sample_states(
+    get_state: Callable[[], RouterState], log: EventSink
+) -> AsyncIterator[RouterState]:
+    """All routers sample at the same instants, so their readings form one matrix."""
+    capacity_gbps: FloatArray = np.zeros(0)
+    failed_at_s, sampled_at_s = -math.inf, math.nan
+    while True:
+        state = await _wait_for_state(get_state, log)
+        previous_gbps = resize_with_zeros(capacity_gbps, len(state.capacity_gbps))
+        capacity_gbps = np.where(
+            np.isfinite(state.capacity_gbps), state.capacity_gbps, previous_gbps
+        )
+        if (capacity_gbps < previous_gbps).any():
             failed_at_s = state.time_s
-        capacity_gbps = state.capacity_gbps.copy()
-        if 0 <= state.time_s - failed_at_s < SAMPLE_INTERVAL_S:
-            await asyncio.sleep(REPAIR_SAMPLE_INTERVAL_S)
-        else:  # All routers read at the same instants, so their readings form one matrix.
-            await asyncio.sleep(SAMPLE_INTERVAL_S - node_clock.read_time() % SAMPLE_INTERVAL_S)
+        if (
+            state.time_s // SAMPLE_INTERVAL_S != sampled_at_s // SAMPLE_INTERVAL_S
+            or (capacity_gbps != previous_gbps).any()
+            or 0 <= sampled_at_s - failed_at_s < SAMPLE_INTERVAL_S
+        ):
+            sampled_at_s = state.time_s
+            yield state
+        await asyncio.sleep(POLL_INTERVAL_S - node_clock.read_time() % POLL_INTERVAL_S)
 
 
 async def _wait_for_state(get_state: Callable[[], RouterState], log: EventSink) -> RouterState:
@@ -56,7 +73,7 @@ async def _wait_for_state(get_state: Callable[[], RouterState], log: EventSink) 
     is_readable = True
     while True:
         try:
-            state = get_state()
+            state = _check_offered_rates(get_state())
         except Exception:
             if is_readable:
                 log(DriverStatusChanged(node_clock.read_time(), is_readable := False))
@@ -66,3 +83,9 @@ async def _wait_for_state(get_state: Callable[[], RouterState], log: EventSink) 
             if not is_readable:
                 log(DriverStatusChanged(state.time_s, is_readable=True))
             return state
+
+
+def _check_offered_rates(state: RouterState) -> RouterState:
+    if len(invalid_gbps := state.offered_gbps[~np.isfinite(state.offered_gbps)]):
+        raise ValueError(f"offered_gbps contains {invalid_gbps[0]}; expected finite rates")
+    return state

@@ -302,4 +302,5 @@ def _describe_store(store: SqliteStore) -> StoreOpened:
         max((path.name for path in corrupt_paths), default=""),
         find_birth_time(store.path),
         store.read_write_age(),
+        store.has_copied_marker(),
     )

@@ -97,7 +97,7 @@ class BackgroundEventLog(EventLogWriter):
             dropped_state, self._dropped_state = self._dropped_state, LoggedState()
         if events:
             # Routers log only changes, so the state that changed inside a gap follows it.
-            events += dropped_state.build_checkpoint(events[-1].time_s).list_events()
+            events += dropped_state.list_events(events[-1].time_s)
             self._write_events(events)
             with self._queue_lock:
                 if self._completion_flag and not (self._queue or self._buffer or self._gap):

@@ -60,7 +60,7 @@ from geltrun.storage.log_segments import (
     list_segment_indexes,
 )
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4  # It adds record types, optional fields and checkpoint entries to version 3.
 SIGNATURE = b"\xf7GE"
 MAGIC = SIGNATURE + bytes(
     [FORMAT_VERSION]
@@ -194,13 +194,13 @@ class EventLogWriter:
                 self._buffer_event(self.state.build_checkpoint(events[0].time_s))
             has_space = len(self._buffer) < MAX_BUFFERED_BYTES
             for event in events:
-                self.state.record_event(event)
                 if has_space:
                     self._buffer_gap()
                     self._buffer_event(self._compact_event(event))
                 else:
                     since_s = self._gap.since_s if self._gap else event.time_s
                     self._gap = LogGap(event.time_s, since_s)
+                self.state.record_event(event)
             if has_space:
                 self._flush_buffer()
 
@@ -221,7 +221,8 @@ class EventLogWriter:
 
     def _buffer_gap(self) -> None:
         if self._gap is not None:
-            self._buffer_event(self._gap)
+            for event in self._gap, *self.state.list_events(self._gap.time_s):
+                self._buffer_event(event)
             self._gap = None
 
     def _compact_event(self, event: Event) -> Event | _Refit:
@@ -347,7 +348,7 @@ class _Scanner:
             with self._map_file() as content:
                 signature, version = content[: len(SIGNATURE)], content[len(SIGNATURE)]
                 if signature == SIGNATURE and version > FORMAT_VERSION:
-                    raise ValueError(f"format version {version}, expected {FORMAT_VERSION}")
+                    raise ValueError(f"format version {version}, expected at most {FORMAT_VERSION}")
                 self.first_record = _parse_record(content, _find_record(content, 0))
         self.time_s = self.first_record.time_s if self.first_record else 0.0  # of the last record
 

@@ -8,10 +8,14 @@ import msgspec
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.events import (
     ConditionsApplied,
+    DriverStarted,
     DriverStatusChanged,
     Event,
+    ForwardingChanged,
     GrantsChanged,
     IntentChanged,
+    LeadershipChanged,
+    LeaseStateRetained,
     LinkLoadChanged,
     LinkStatusChanged,
     MigrationStepApplied,
@@ -19,12 +23,16 @@ from geltrun.model.events import (
     RouterStarted,
     SharesChanged,
 )
+from geltrun.model.plan import ForwardingKind
 
 StateEvent = (
     ConditionsApplied
+    | DriverStarted
     | DriverStatusChanged
     | GrantsChanged
     | IntentChanged
+    | LeadershipChanged
+    | LeaseStateRetained
     | LinkLoadChanged
     | LinkStatusChanged
     | MigrationStepApplied
@@ -52,6 +60,8 @@ class LoggedState:
             self._events[event.link] = event
         elif isinstance(event, StateEvent):
             self._events[type(event)] = event
+        elif isinstance(event, ForwardingChanged) and event.kind is not ForwardingKind.REPAIR:
+            self.record_event(LeaseStateRetained(event.time_s, event.kind))
         elif isinstance(event, RouterStarted):
             self.record_event(IntentChanged(event.time_s, (), (), ()))
 
@@ -61,6 +71,9 @@ class LoggedState:
         self.record_event(MigrationStepApplied(0.0, config.deployment_id, other_id))
         for link in config.network.topology.find_site_links(config.site):
             self.record_event(LinkStatusChanged(0.0, link, is_up=True))
+
+    def list_events(self, time_s: float) -> list[StateEvent]:
+        return Checkpoint(time_s, tuple(self._events.values())).list_events()
 
     def build_checkpoint(self, time_s: float) -> Checkpoint:
         previous_s, self._checkpoint_s = self._checkpoint_s, time_s

@@ -46,6 +46,11 @@ class MarkerFile:
         status = self._path.stat()
         return status.st_size == 0 and time_ns in (self.read_time(), status.st_ctime_ns)
 
+    def is_copy(self) -> bool:
+        """A store never modifies a marker. A restore sets a later time, or the backup's."""
+        birth_ns = find_birth_time(self._path)
+        return bool(birth_ns) and birth_ns != self._path.stat().st_mtime_ns
+
     def delete_file(self) -> None:
         with suppress(FileNotFoundError):
             if self._path.stat().st_nlink > 1:  # A backup has a hard link to the same inode.

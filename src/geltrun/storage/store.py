@@ -1,6 +1,7 @@
 """A node's durable state: one record, replaced atomically, with a marker (see ``marker_files``)."""
 
 import logging
+import math
 import os
 import sqlite3
 import time
@@ -92,10 +93,14 @@ class SqliteStore:
             raise StoreError(f"cannot write store {self.path}: {error}") from error
 
     def read_write_age(self) -> float:
-        """Return the seconds since a write or a restore changed the count; 0 without its file."""
+        """Return the seconds since a write or a restore changed the count; inf without one."""
         with suppress(OSError):
-            return time.time() - self._count_path.stat().st_ctime
-        return 0.0
+            if (status := self._count_path.stat()).st_size:
+                return time.time() - status.st_mtime
+        return math.inf
+
+    def has_copied_marker(self) -> bool:
+        return MarkerFile(self.path, self._write_count).is_copy()
 
     def invalidate_marker(self) -> None:
         MarkerFile(self.path, self._write_count).delete_file()
@@ -180,7 +185,7 @@ class SqliteStore:
         try:
             self.path.parent.mkdir(parents=True, exist_ok=True)
             connection = self._open_or_reset()
-            self._count_path.open("ab").close()  # This keeps the change time of an existing file.
+            self._count_path.open("ab").close()  # This keeps the times of an existing file.
             self._sync_files()
         except BaseException:
             self.close()

@@ -143,7 +143,7 @@ class Cluster:
             for instance in range(controllers_per_slice)
         ]
         self.nodes = self.routers + self.controllers + [f"replayer-{index}" for index in slices]
-        self.processes, self.namespaces = {}, {}
+        self.processes, self.namespaces, self.node_options = {}, {}, []
         self.hosts = dict.fromkeys(self.nodes, "127.0.0.1")
 
     def __enter__(self):
@@ -252,6 +252,7 @@ class Cluster:
     def start_node(self, node):
         root = self.get_node_root(node)
         options = ["--insecure"] if self.has_namespaces and not self.has_tls else []
+        options += self.node_options
         with Path(f"{root}.log").open("a") as log_file:
             self.processes[node] = subprocess.Popen(
                 [*self.get_prefix(node), GELTRUN, "node", str(root), node, *options],

@@ -415,6 +415,14 @@ def test_an_invalid_marker_excuses_a_lost_plan_only_in_restored_files(
     assert check_durability(build_history(run)).status == expected_status
 
 
+def test_files_that_are_overwritten_just_after_a_power_loss_count_as_restored(run):
+    run.log_router(0, events.StoreOpened(2, "boot", True, "", 7))
+    run.install_plan(0, 50, 40)
+    run.log_router(0, events.RouterStarted(55, True, 1, "d1"))
+    run.log_router(0, events.StoreOpened(55, "next boot", False, "", 7, 1, has_copied_marker=True))
+    assert check_durability(build_history(run)).status == "held"
+
+
 @pytest.mark.parametrize(
     ("peaks", "expected_status"),
     [([1.0], "held"), ([1.04], "held"), ([1.06], "violated"), ([1.001, 1.001], "violated")],

@@ -11,12 +11,15 @@ from pytest import approx
 
 from geltrun.lab.evaluation.report import EvaluationOptions, check_run
 from geltrun.model import events
-from geltrun.model.plan import ForwardingKind
+from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.ops.history.node_logs import NodeLog
 from geltrun.ops.history.reading import has_stopped
+from geltrun.ops.inspection.recording import Recording
+from geltrun.ops.inspection.snapshot import Cluster
 from geltrun.ops.inspection.timeline import list_timeline
 from geltrun.storage.event_log import EventLogWriter
+from geltrun.storage.log_segments import Retention
 from tests.lab.verification.test_history import (
     build_run,
     list_periods,
@@ -304,3 +307,88 @@ def test_a_router_that_admits_nothing_ends_its_lease_by_its_uncorrected_clock(
     run.change_table(0, 404, SAFE_TABLES[0])
     run.log_fault(FaultKind.ROUTER_RESTART, 0, 390, 400)
     assert check_promises(run)["fallback"].status == expected_status
+
+
+@pytest.mark.parametrize("has_restarted", [True, False])
+@pytest.mark.parametrize("safe_at_s", [370, 430])
+def test_a_later_clock_step_excuses_no_more_than_its_size(tmp_path, has_restarted, safe_at_s):
+    run = build_run(tmp_path, 5, clock_error_s=0.1)
+    run.install_plan(0, 10, 20)
+    if has_restarted:
+        restart_router(run, 0, 360)
+    run.change_table(0, 360, build_table(0, (0, 2, 3)), ForwardingKind.PLAN)
+    run.change_table(0, safe_at_s, build_table(0, (0, 2, 3)), ForwardingKind.SAFE)
+    run.log_router(0, events.ClockStepped(480, 3 if has_restarted else 40))
+    assert check_promises(run)["fallback"].status == "violated"
+
+
+@pytest.mark.parametrize(
+    ("safe_at_s", "expected_status"), [(400, "not_exercised"), (700, "violated")]
+)
+def test_a_restored_router_is_empty_for_at_most_a_lease(tmp_path, safe_at_s, expected_status):
+    run = build_run(tmp_path, 8)
+    run.log_fault(FaultKind.ROUTER_DISK_LOSS, 0, 40, 50)
+    run.log_router(0, events.RouterStarted(50, True, 0, ""))
+    run.change_table(0, 50, NO_POLICIES, ForwardingKind.EMPTY)
+    run.change_table(0, safe_at_s, SAFE_TABLES[0], ForwardingKind.SAFE)
+    assert check_promises(run)["fallback"].status == expected_status
+
+
+@pytest.mark.parametrize(
+    ("peer_timeout_s", "expected_status"), [(None, "violated"), (50, "violated"), (25, "held")]
+)
+def test_only_a_timeout_at_both_ends_lowers_the_baseline(tmp_path, peer_timeout_s, expected_status):
+    run = build_run(tmp_path, 1)
+    for index in 0, 1:
+        run.install_plan(index, 1, 30)
+        run.log_estimate(index, 0, [20, 20])
+    run.log_router(2, events.NeighbourLost(6, 1, 5))
+    log_link_failure(run, 1, 6, 60, sites=[2])
+    if peer_timeout_s:
+        run.log_router(1, events.NeighbourLost(peer_timeout_s, 2, peer_timeout_s - 1))
+        log_link_failure(run, 1, peer_timeout_s, 60, sites=[1])
+    run.events["router-1"] += map(events.Heartbeat, range(65, 105, 5))
+    assert check_promises(run)["throughput"].status == expected_status
+    assert read_recording(run).read_snapshot(15).link_state.down_links == {1}
+
+
+def test_a_copy_of_the_logs_shows_a_node_that_outlived_the_supervisors(tmp_path):
+    run = build_run(tmp_path, 1)
+    run.log_router(0, events.RouterStarted(130, True, 0, ""))
+    write_inventory(directory := run.write_directory())
+    directory.get_event_log_path("supervisor-router-0").touch()
+    assert not has_stopped(directory)
+
+
+def append_with_retention(run, node, records):
+    """Only the last 16 of ``records`` remain."""
+    writer = EventLogWriter(run.directory.get_event_log_path(node), Retention(0, 16))
+    for record in records:
+        writer.append(record)
+
+
+def test_a_fallback_outlives_the_segment_that_recorded_it(tmp_path):
+    run = build_run(tmp_path, 5)
+    run.install_plan(0, 10, 20)
+    directory = run.write_directory()
+    kinds = [ForwardingKind.SAFE, *[ForwardingKind.REPAIR] * 40]
+    changes = [events.ForwardingChanged(*each, 1, SAFE_TABLES[0]) for each in enumerate(kinds, 400)]
+    append_with_retention(run, "router-0", changes)
+    assert check_run(directory, EvaluationOptions()).promises["fallback"].status == "held"
+    router = Recording(Cluster.from_directory(directory)).read_snapshot(435).routers[0]
+    assert router.lease_state is ForwardingKind.SAFE
+
+
+def test_a_takeover_outlives_the_segment_that_recorded_it(tmp_path):
+    run = build_run(tmp_path, 1)
+    run.log_controller(0, events.LeadershipChanged(1, is_standby=False))
+    run.log_controller(0, events.PlanAcknowledged(2, 0, 1, 1))
+    run.events["controller-0-1"].append(events.LeadershipChanged(1, is_standby=True))
+    directory = run.write_directory()
+    acknowledgments = [events.PlanAcknowledged(time_s, 0, 2, time_s) for time_s in range(21, 98)]
+    change = events.LeadershipChanged(20, is_standby=False)
+    append_with_retention(run, "controller-0-1", [change, *acknowledgments])
+    # The first leader is cut off, so it does not learn that it was replaced.
+    append_with_retention(run, "controller-0", [change, *map(events.Heartbeat, range(21, 100))])
+    controllers = Recording(Cluster.from_directory(directory)).read_snapshot(95).controllers.items()
+    assert [str(node) for node, state in controllers if not state.is_standby] == ["controller-0-1"]

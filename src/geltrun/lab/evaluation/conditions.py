@@ -19,9 +19,9 @@ from geltrun.model.events import (
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import ROUTER_CRASHES, FaultKind
 from geltrun.model.settings import ClusterSettings, Mode
-from geltrun.ops.history.applied_conditions import list_conditions_periods
+from geltrun.ops.history.applied_conditions import list_conditions_periods, list_driver_periods
 from geltrun.ops.history.clock_steps import ClockCorrections
-from geltrun.ops.history.driver_traffic import list_driver_sites
+from geltrun.ops.history.driver_traffic import find_driver_periods
 from geltrun.ops.history.faults import (
     ROUTER_FAULTS,
     FaultInterval,
@@ -30,6 +30,7 @@ from geltrun.ops.history.faults import (
 )
 from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import LoggedIntent, find_intent
+from geltrun.ops.history.interruptions import is_in_gaps, merge_gaps
 from geltrun.ops.history.migrations import CapacityChange, apply_capacity_changes
 from geltrun.ops.history.node_logs import SelectedEvent
 from geltrun.ops.history.reading import read_corrected_events
@@ -71,9 +72,11 @@ class RunContext:
     controller_outages: list[list[tuple[float, float]]]  # [slice]
     # By site, from each start until a running replayer first offered it traffic.
     idle_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
-    driver_sites: Collection[int] = ()
+    driver_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
     # By site, when all of its neighbours refused its traffic.
     isolated_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
+    # By site, the unknown periods of a driver, in which its offered traffic is unknown too.
+    unmeasured_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
 
     @classmethod
     def from_history(cls, history: History, share: FloatArray) -> "RunContext":
@@ -103,8 +106,9 @@ class RunContext:
             {site: history.logs.get_router_log(site).clock_corrections for site in history.states},
             list(map(history.find_controller_outages, range(history.network.slice_count))),
             {site: _list_idle_periods(history, site) for site in history.states},
-            list_driver_sites(history),
+            find_driver_periods(history),
             isolated_periods,
+            {site: _list_unmeasured_periods(history, site) for site in history.states},
         )
 
     @property
@@ -163,11 +167,11 @@ class RunContext:
         ]
 
     def compute_usable_conditions(self, time_s: float) -> NetworkConditions:
-        """Return the conditions with no capacity on the links that are drained at ``time_s``."""
-        return self.compute_conditions(time_s, self.get_drains(time_s).links)
+        """Return a baseline's conditions: without drained links or unconfirmed failures."""
+        return self.compute_conditions(time_s, self.get_drains(time_s).links, is_baseline=True)
 
     def compute_conditions(
-        self, time_s: float, unused_links: Collection[int] = ()
+        self, time_s: float, unused_links: Collection[int] = (), is_baseline: bool = False
     ) -> NetworkConditions:
         topology = apply_capacity_changes(self.network.topology, self.capacity_changes, time_s)
         down_links = list(unused_links)
@@ -183,7 +187,8 @@ class RunContext:
             ):
                 has_restarted[fault.target] = True
             if fault.kind is FaultKind.LINK_DOWN and fault.covers_time(time_s):
-                down_links.append(fault.target)
+                if fault.is_confirmed or not is_baseline:
+                    down_links.append(fault.target)
             elif fault.kind in ROUTER_FAULTS and fault.covers_time(time_s):
                 is_down[fault.target] = True
             elif fault.kind is FaultKind.CONTROLLER_ROGUE and fault.covers_time(time_s):
@@ -196,7 +201,7 @@ class RunContext:
             (is_isolated, self.isolated_periods),
         ):
             for site, gaps in periods.items():
-                is_set[site] = any(gap.since_s <= time_s < gap.time_s for gap in gaps)
+                is_set[site] = is_in_gaps(time_s, gaps)
         return NetworkConditions(
             capacity_gbps,
             topology.compute_arc_latency(down_links),
@@ -216,6 +221,14 @@ class RunContext:
             (fault.start_s, fault.start_s + self._exempt_s),
             (max(fault.end_s - self.skew_s, fault.start_s), fault.end_s),
         ]
+
+
+def _list_unmeasured_periods(history: History, site: int) -> list[LogGap]:
+    return history.unmeasured_periods.get(site, []) + [
+        gap
+        for period in list_driver_periods(history.logs.get_router_log(site))
+        for gap in merge_gaps(history.list_traffic_gaps(site), period.since_s, period.time_s)
+    ]
 
 
 def _list_idle_periods(history: History, site: int) -> list[LogGap]:

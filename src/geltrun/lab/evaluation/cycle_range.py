@@ -239,9 +239,18 @@ class _CycleEvaluation:
 
     def _sum_offered_traffic(self, periods: dict[int, list[LogGap]]) -> float:
         """Return what each site is offered in ``periods[site]``, in mean Gbps of the cycle."""
-        mean, (start_s, end_s) = self._traffic.mean, self._traffic.period_s
-        site_count = self._context.network.topology.site_count
-        site_gbps = sum_by_index(mean.source, mean.rate_gbps, site_count)
+        mean, site_count = self._traffic.mean, self._context.network.topology.site_count
+        return self._average_rates(sum_by_index(mean.source, mean.rate_gbps, site_count), periods)
+
+    def _bound_unmeasured_traffic(self) -> float:
+        """No solver carries more from a site than its links do."""
+        topology = self._context.network.topology
+        arc_gbps = topology.compute_arc_capacity()
+        site_gbps = sum_by_index(topology.arc_tail, arc_gbps, topology.site_count)
+        return self._average_rates(site_gbps, self._context.unmeasured_periods)
+
+    def _average_rates(self, site_gbps: FloatArray, periods: dict[int, list[LogGap]]) -> float:
+        start_s, end_s = self._traffic.period_s
         gigabits = sum(
             site_gbps[site] * sum_gaps(merge_gaps(gaps, start_s, end_s))
             for site, gaps in periods.items()
@@ -282,6 +291,7 @@ class _CycleEvaluation:
             min_pair_satisfaction=float(satisfaction.min(initial=1.0)),
             unknown_s=sum_gaps(merge_gaps(gaps, *traffic.period_s)),
             unknown_gbps=self._sum_offered_traffic(self._context.unknown_periods),
+            max_unmeasured_gbps=self._bound_unmeasured_traffic(),
             starved_pair_count=int((satisfaction < STARVED_FRACTION).sum()),
         )
 

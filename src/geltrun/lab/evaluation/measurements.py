@@ -91,7 +91,8 @@ class MeasurementReader:
             down_s = np.diff(boundary_s.clip(outage.start_s, outage.end_s))
             duration_s = np.maximum(duration_s - down_s, 0.0)
         delivered_gbps = np.array([each.delivered_gbps for each in readings])
-        delivered_gbps = np.nan_to_num(delivered_gbps, nan=replayed_gbps)  # A driver may omit it.
+        # A driver may omit any value. The replay then judges that alone.
+        delivered_gbps = np.where(np.isfinite(delivered_gbps), delivered_gbps, replayed_gbps)
         result.delivered_gbps += float(delivered_gbps @ duration_s) / cycle_s
         down_fraction = float(boundary_s[-1] - boundary_s[0] - duration_s.sum()) / cycle_s
         sustained_gbps = self._average_peaks(period_s, time_s, delivered_gbps)
@@ -101,6 +102,9 @@ class MeasurementReader:
             _stack_arrays([getattr(each, name) for each in readings], len(arcs))
             for name in ("capacity_gbps", "slice_load_gbps", "policer_drop_gbps", "replaced_gbps")
         )
+        for values in load_gbps, drop_gbps:
+            values[~np.isfinite(values)] = 0.0
+        capacity_gbps = _fill_forward(capacity_gbps)
         has_failed = np.diff(capacity_gbps, axis=0, prepend=0) < 0
         failed_at_s = np.maximum.accumulate(np.where(has_failed, time_s[:, None], -math.inf))
         until_s = boundary_s[1:].copy()
@@ -180,3 +184,10 @@ def _stack_arrays(arrays: list[FloatArray], arc_count: int) -> FloatArray:
     """Append the outgoing arcs that only a larger topology of the run has."""
     padded = [a if a.shape[-1] == arc_count else resize_with_zeros(a, arc_count) for a in arrays]
     return np.concatenate(padded).reshape(len(padded), *padded[0].shape)
+
+
+def _fill_forward(values: FloatArray) -> FloatArray:
+    """Replace each value that is not finite by the last finite one of its column, or else by 0."""
+    is_finite = np.isfinite(values)
+    row = np.maximum.accumulate(is_finite * np.arange(len(values))[:, None])
+    return np.take_along_axis(np.where(is_finite, values, 0.0), row, axis=0)

@@ -1,5 +1,6 @@
 """The rows of a cycle, split wherever a router was offered other traffic than the scenario's."""
 
+import itertools
 import math
 from collections.abc import Iterator
 
@@ -12,6 +13,7 @@ from geltrun.model.events import OfferedRatesChanged
 from geltrun.model.settings import SAMPLE_INTERVAL_S
 from geltrun.model.traffic import Demands, Pairs
 from geltrun.ops.history.driver_traffic import select_rates
+from geltrun.ops.history.interruptions import is_in_gaps
 from geltrun.ops.history.stale_traffic import StaleTraffic
 from geltrun.storage.run_directory import RunDirectory
 
@@ -31,8 +33,9 @@ class OfferedTrafficReader:
         self._stale_traffic = stale_traffic
         self._drivers = {
             site: _Driver(context.read_router_events(directory, site, OfferedRatesChanged, since_s))
-            for site in context.driver_sites
+            for site in context.driver_periods
         }
+        self._driver_periods = context.driver_periods
         self._previous_row: Demands | None = None
 
     def split_rows(self, traffic: CycleTraffic) -> CycleTraffic:
@@ -48,6 +51,8 @@ class OfferedTrafficReader:
                 math.ceil(start_s / SAMPLE_INTERVAL_S), int(end_s / SAMPLE_INTERVAL_S) + 1
             )
             times_s.update(step * SAMPLE_INTERVAL_S for step in steps)
+            for period in itertools.chain(*self._driver_periods.values()):
+                times_s.update((period.since_s, period.time_s))
         boundary_s: list[float] = []
         rows: list[Demands] = []
         for time_s in sorted(each for each in times_s if start_s <= each < end_s):
@@ -66,7 +71,8 @@ class OfferedTrafficReader:
                 rate_gbps[own] = each.rate_gbps[own]
         sampled_at_s = (time_s // SAMPLE_INTERVAL_S + 0.5) * SAMPLE_INTERVAL_S
         for site, driver in self._drivers.items():
-            if (offered_gbps := driver.read_rates(sampled_at_s)) is not None:
+            offered_gbps = driver.read_rates(sampled_at_s)
+            if offered_gbps is not None and is_in_gaps(time_s, self._driver_periods[site]):
                 own = _find_site_pairs(row, site)
                 rate_gbps[own] = select_rates(offered_gbps, row.select_pairs(own), self._site_count)
         return row.build_demands(rate_gbps)

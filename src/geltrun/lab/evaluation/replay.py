@@ -47,7 +47,7 @@ class CycleTraffic:
         """Return each pair's mean rate, counted only while live links connect it."""
         topology, gigabits = context.network.topology, np.zeros(len(self.previous_row.source))
         for start_s, end_s in self.list_segments(context):
-            is_live = context.compute_conditions(start_s).capacity_gbps > 0
+            is_live = context.compute_conditions(start_s, is_baseline=True).capacity_gbps > 0
             ends = topology.arc_tail[is_live], topology.arc_head[is_live]
             graph = csr_array((is_live[is_live], ends), (topology.site_count,) * 2)
             component, row = connected_components(graph)[1], self.rows[self.find_row(start_s)]

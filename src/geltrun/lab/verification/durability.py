@@ -251,7 +251,8 @@ def _is_restored(
     """
     if store.has_valid_marker:
         return False
-    if store.file_id and previous.file_id and store.file_id != previous.file_id:
+    is_other_file = store.file_id and previous.file_id and store.file_id != previous.file_id
+    if is_other_file or store.has_copied_marker:
         return True
     # The router logs each write, but a power loss drops the records since the last sync.
     is_complete = isinstance(last_record, ProcessExited) or not has_lost_power

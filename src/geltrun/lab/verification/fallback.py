@@ -4,6 +4,7 @@ The router's own timer counts the cycles, so this check uses its uncorrected clo
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
 from geltrun.lab.verification.traffic import CycleSummary
@@ -72,13 +73,15 @@ def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]
     expires_at_s: dict[int, float] = {}
     bridge_at_s: dict[int, float] = {}
     state: ForwardingState | None = None
-    confirmed_at_s = _find_confirmation_times(log)
+    pending_steps = _find_pending_steps(log)
     for event in [*log.events, LogGap(history.end_s, history.end_s)]:
         if isinstance(event, PlanAccepted):
             bridge_at_s[event.version] = event.bridge_at_s
             cycle = min(event.cycle, settings.get_cycle(event.time_s + 2 * settings.clock_error_s))
             expires_at_s[event.version] = settings.get_cycle_start(cycle + LEASE_CYCLES)
-        elif isinstance(event, RouterStarted) and not event.has_store:
+        elif isinstance(event, RouterStarted) and (
+            not event.has_store or history.has_lost_disk(site, event)
+        ):
             expires_at_s[0] = settings.compute_lease_bound(event.time_s)
         if not isinstance(event, ForwardingState | LogGap):
             continue
@@ -86,7 +89,10 @@ def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]
             deadline_s = expires_at_s[state.version]
             if state.lease_state is ForwardingKind.PLAN and state.admits_traffic:
                 deadline_s = min(deadline_s, bridge_at_s.get(state.version, math.inf))
-            start_s = max(state.time_s, deadline_s, confirmed_at_s.get(state, -math.inf))
+            start_s = max(state.time_s, deadline_s)
+            if steps := pending_steps.get(state):
+                lag_s = sum(max(each.step_s, 0.0) for each in steps)
+                start_s = max(start_s, min(deadline_s + lag_s, steps[-1].time_s))
             end_s = min(event.since_s if isinstance(event, LogGap) else event.time_s, history.end_s)
             overdue_s = _compute_known_time(history, site, start_s, end_s) if start_s < end_s else 0
             tolerance_s = settings.clock_error_s + ROUNDING_TOLERANCE_S
@@ -98,21 +104,25 @@ def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]
             state = event
 
 
-def _find_confirmation_times(log: NodeLog) -> dict[Event, float]:
-    """Return, for each state that admits nothing on a clock that is later corrected, when it is.
+def _find_pending_steps(log: NodeLog) -> dict[Event, list[ClockStepped]]:
+    """Return, for each state that admits nothing, the steps that correct the clock that it used.
 
-    The router ends a lease by that clock, whereas its records are moved to the corrected one.
+    The router ends a lease by that clock, whereas its records are moved to the corrected one. Once
+    a plan has confirmed the clock, only a step during the state itself counts.
     """
-    times_s: dict[Event, float] = {}
-    stepped_at_s = None
-    for event in reversed(log.events) if log.event_counts[ClockStepped] else ():
+    steps: dict[Event, list[ClockStepped]] = defaultdict(list)
+    states: list[Event] = []
+    is_confirmed = True
+    for event in log.events if log.event_counts[ClockStepped] else ():
         if isinstance(event, PlanAccepted | RouterStarted):
-            stepped_at_s = None
-        elif isinstance(event, ClockStepped) and stepped_at_s is None:
-            stepped_at_s = event.time_s
-        elif isinstance(event, ForwardingState) and stepped_at_s and not event.admits_traffic:
-            times_s[event] = stepped_at_s
-    return times_s
+            states, is_confirmed = [], isinstance(event, PlanAccepted)
+        elif isinstance(event, ForwardingState):
+            states = [] if is_confirmed else states
+            states += [] if event.admits_traffic else [event]
+        elif isinstance(event, ClockStepped):
+            for state in states:
+                steps[state].append(event)
+    return steps
 
 
 def _compute_known_time(history: History, site: int, start_s: float, end_s: float) -> float:
@@ -137,7 +147,7 @@ def _check_states(history: History, site: int) -> Iterator[tuple[float, str]]:
     safe_at_s: dict[int, float] = {}
     empty_until_s: float | None = None  # set from a lost store until the next plan
     log = history.logs.get_router_log(site)
-    stepped_at_s = max((each.time_s for each in log.select_events(ClockStepped)), default=-math.inf)
+    pending_steps = _find_pending_steps(log)
     is_restored = False  # The backup can date from a quarantine after a lost store.
     for event in log.events:
         if isinstance(event, RouterStarted):
@@ -160,6 +170,6 @@ def _check_states(history: History, site: int) -> Iterator[tuple[float, str]]:
             if not event.has_safe_paths:
                 yield event.time_s, "fell back to paths other than those of its safe plan"
             remaining_s = safe_at_s.get(event.version, -math.inf) - event.time_s
-            has_unconfirmed_clock = event.time_s <= stepped_at_s and not event.admits_traffic
-            if remaining_s > ROUNDING_TOLERANCE_S and not has_unconfirmed_clock:
+            lead_s = sum(max(-each.step_s, 0.0) for each in pending_steps.get(event, ()))
+            if remaining_s > lead_s + ROUNDING_TOLERANCE_S:
                 yield event.time_s, f"fell back {remaining_s:.2f} s before its lease ended"

@@ -58,6 +58,7 @@ class CycleSummary:
     unknown_s: float = 0.0  # for how long the logs lack the state of some router
     unknown_gbps: float = 0.0  # offered to those routers meanwhile, so its delivery is an estimate
     healthy_slices_central_gbps: float | None = None  # since format 4
+    max_unmeasured_gbps: float = 0.0  # what the links of unreadable drivers could have carried
 
     @property
     def is_overloaded(self) -> bool:
@@ -87,8 +88,11 @@ class CycleSummary:
         """Whether the verdict on ``promised_ratio`` depends on records that the logs lack."""
         if self.promised_ratio is None or self.central_gbps is None:
             return False
-        margin = abs(self.promised_ratio - MIN_THROUGHPUT_VS_CENTRAL)
-        return margin * (self.healthy_slices_central_gbps or self.central_gbps) < self.unknown_gbps
+        central_gbps = self.healthy_slices_central_gbps or self.central_gbps
+        margin_gbps = (self.promised_ratio - MIN_THROUGHPUT_VS_CENTRAL) * central_gbps
+        # Unmeasured traffic also raises the baseline, so delivering it gains little margin.
+        weight = MIN_THROUGHPUT_VS_CENTRAL if margin_gbps >= 0 else 1 - MIN_THROUGHPUT_VS_CENTRAL
+        return abs(margin_gbps) < self.unknown_gbps + weight * self.max_unmeasured_gbps
 
     @property
     def is_throughput_proven(self) -> bool:

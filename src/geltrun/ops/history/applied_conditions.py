@@ -18,18 +18,34 @@ class ConditionsPeriod(NamedTuple):
     effective_at_s: float  # of the conditions in force; -inf without traffic or scheduled faults
 
 
+def list_driver_periods(log: NodeLog) -> list[LogGap]:
+    """A router has a driver from a start with one until a start with the emulated data plane."""
+    if not log.event_counts[DriverStarted]:
+        return []
+    times_s: list[float] = []  # of alternating starts and ends
+    started_at_s = None  # of a process that has not yet logged which data plane it has
+    for event in log.select_events(ConditionsApplied, DriverStarted, RouterStarted):
+        if isinstance(event, RouterStarted):
+            started_at_s = started_at_s if event.is_erasure else event.time_s
+            continue
+        if isinstance(event, DriverStarted) == (len(times_s) % 2 == 0):
+            times_s.append(event.time_s if started_at_s is None else started_at_s)
+        started_at_s = None
+    return list(map(LogGap, [*times_s[1::2], math.inf], times_s[::2]))
+
+
 def list_conditions_periods(log: NodeLog) -> Iterator[ConditionsPeriod]:
     """The schedule applies outside these: the router was down, or its log does not say."""
-    if not (log.event_counts[ConditionsApplied] or log.event_counts[DriverStarted]):
+    for period in list_driver_periods(log):
+        yield ConditionsPeriod(period.since_s, period.time_s, -math.inf)
+    if not log.event_counts[ConditionsApplied]:
         return
-    records = log.select_events(ConditionsApplied, DriverStarted, RouterStarted, LogGap)
+    records = log.select_events(ConditionsApplied, RouterStarted, LogGap)
     records = [e for e in records if not (isinstance(e, RouterStarted) and e.is_erasure)]
     for record, following in itertools.pairwise([*records, Event(math.inf)]):
         start_s, end_s = _get_change_time(record), _get_change_time(following)
         if isinstance(record, ConditionsApplied) and start_s < end_s:
             yield ConditionsPeriod(start_s, end_s, record.effective_at_s)
-        elif isinstance(record, DriverStarted):
-            yield ConditionsPeriod(start_s, end_s, -math.inf)
 
 
 def _get_change_time(event: Event) -> float:

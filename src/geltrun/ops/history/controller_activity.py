@@ -35,15 +35,24 @@ def list_terms(logs: NodeLogs, slice_index: int) -> list[tuple[float, NodeId]]:
         if (log := logs.get_log(node)).event_counts[LeadershipChanged]
         for event in log.select_events(LeadershipChanged, PlanAcknowledged)
     ]
+    # A checkpoint repeats the last change after a gap, also that of a replaced leader.
+    gap_ends = {
+        (gap.time_s, node)
+        for node in logs.list_controllers(slice_index)
+        for gap in logs.get_log(node).select_events(LogGap)
+    }
     terms: list[tuple[float, NodeId]] = []
-    election_id = 0
+    election_id, is_leader = 0, dict[NodeId, bool]()
     for event, node in sorted(records, key=lambda record: record[0].time_s):
         if isinstance(event, LeadershipChanged) and not event.is_standby:
-            terms.append((event.time_s, node))
+            if (event.time_s, node) not in gap_ends or not (terms and is_leader[terms[-1][1]]):
+                terms.append((event.time_s, node))
         elif isinstance(event, PlanAcknowledged) and event.election_id > election_id:
             if election_id and terms and terms[-1][1] != node:
                 terms.append((event.time_s, node))
             election_id = event.election_id
+        if isinstance(event, LeadershipChanged):
+            is_leader[node] = not event.is_standby
     return terms
 
 

@@ -10,6 +10,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.events import (
+    ConditionsApplied,
     DriverStarted,
     DriverStatusChanged,
     Event,
@@ -21,7 +22,9 @@ from geltrun.model.events import (
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import Demands, compute_pair_keys, split_pair_keys
+from geltrun.ops.history.applied_conditions import list_driver_periods
 from geltrun.ops.history.history import History
+from geltrun.ops.history.interruptions import subtract_gaps
 from geltrun.ops.history.node_logs import NodeLog
 from geltrun.ops.history.reading import read_corrected_events
 from geltrun.storage.event_log import read_events
@@ -46,7 +49,9 @@ def add_unmeasured_periods(history: History, directory: RunDirectory) -> History
 
 
 def list_unreadable_periods(log: NodeLog) -> list[LogGap]:
-    changes = log.select_events(DriverStarted, DriverStatusChanged)
+    if not log.event_counts[DriverStatusChanged]:
+        return []
+    changes = log.select_events(ConditionsApplied, DriverStarted, DriverStatusChanged)
     return [
         LogGap(following.time_s, change.time_s)
         for change, following in itertools.pairwise([*changes, Event(math.inf)])
@@ -54,15 +59,17 @@ def list_unreadable_periods(log: NodeLog) -> list[LogGap]:
     ]
 
 
-def list_driver_sites(history: History) -> list[int]:
+def find_driver_periods(history: History) -> dict[int, list[LogGap]]:
+    """Return them by site, for the routers that have any."""
     logs = map(history.logs.get_router_log, range(history.network.topology.site_count))
-    return [site for site, log in enumerate(logs) if log.event_counts[DriverStarted]]
+    return {site: each for site, each in enumerate(map(list_driver_periods, logs)) if each}
 
 
 def apply_driver_traffic(scenario: Scenario, history: History, directory: RunDirectory) -> Scenario:
-    """Return ``scenario`` with each driver's mean offered rates in the logged cycles' rows."""
+    """Return ``scenario`` with each driver's mean offered rates in the rows that it spans."""
     site_count, settings = history.network.topology.site_count, history.manifest.settings
-    if not (sites := list_driver_sites(history)) or not history.logged_cycles:
+    periods = find_driver_periods(history)
+    if not (sites := list(periods)) or not history.logged_cycles:
         return scenario
     pairs, row_count = _list_pairs(scenario, sites, site_count), scenario.rows_per_cycle
     rows = [cycle * row_count + row for cycle in history.logged_cycles for row in range(row_count)]
@@ -86,6 +93,8 @@ def apply_driver_traffic(scenario: Scenario, history: History, directory: RunDir
             for index in range(first, bisect_left(starts_s, following.time_s)):
                 row, start_s = rows[index], starts_s[index]
                 overlap_s = min(start_s + row_s, following.time_s) - max(start_s, reading.time_s)
+                if subtract_gaps(LogGap(start_s + row_s, start_s), periods[site]):
+                    continue
                 if row not in cleared_rows:
                     cleared_rows.add(row)
                     rate_gbps[row, own] = 0.0

@@ -14,7 +14,6 @@ from geltrun.model.events import (
     ClockStepped,
     ControllerIdle,
     ControllerStarted,
-    DriverStarted,
     Event,
     FaultChanged,
     Heartbeat,
@@ -32,9 +31,15 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import ROUTER_CRASHES, SHARE_FAULTS, Fault, FaultKind
 from geltrun.model.settings import TIME_TOLERANCE_S, ClusterSettings
 from geltrun.model.topology import Topology
-from geltrun.ops.history.applied_conditions import list_applied_periods
+from geltrun.ops.history.applied_conditions import list_applied_periods, list_driver_periods
 from geltrun.ops.history.controller_activity import MAX_RECORD_INTERVAL_S, ControllerActivity
-from geltrun.ops.history.interruptions import NO_RESTART, Interruption, merge_gaps, subtract_gaps
+from geltrun.ops.history.interruptions import (
+    NO_RESTART,
+    Interruption,
+    is_in_gaps,
+    merge_gaps,
+    subtract_gaps,
+)
 from geltrun.ops.history.node_logs import DrainUse, ForwardingState, NodeLog, NodeLogs
 from geltrun.ops.history.signal_losses import SignalLosses, list_all_signal_losses, list_neighbours
 from geltrun.ops.history.supervisor_clocks import correct_supervisor_times
@@ -52,6 +57,8 @@ MIN_UNOBSERVED_PAUSE_S = 3.0  # the longest hold time of a neighbour that is not
 MAX_WITHDRAWAL_DELAY_S = 0.25  # from a resumed router's first record to its zero rate limits
 # A neighbour's reconnection backoff of up to 1.2 s, the router's wait of 1 s, and an exchange.
 MAX_RECONNECTION_S = 3.0
+# The sender into a one-way cut times out too, after a keepalive of up to 20 s and its hold time.
+MAX_CUT_DETECTION_S = 25.0
 
 
 @dataclass(frozen=True)
@@ -62,6 +69,7 @@ class FaultInterval:
     end_s: float  # exclusive; inf if the fault never ended
     origin: Literal["scenario", "external", "inferred", "migration"]
     instance: int | None = None  # of a controller; None for all of the slice's
+    is_confirmed: bool = True  # False for a link that one end alone timed out, perhaps wrongly
 
     def covers_time(self, time_s: float) -> bool:
         return self.start_s <= time_s < self.end_s
@@ -190,11 +198,12 @@ def _list_common_losses(
     A partition takes hundreds of links. Moving close times inward makes them fail together.
     """
     step_s = min(settings.cycle_s / INFERRED_STEPS_PER_CYCLE, MAX_INFERRED_STEP_S)
+    drivers = [list_driver_periods(logs.get_router_log(site)) for site in range(len(losses))]
     periods_s = []
     for link, ends in enumerate(zip(topology.link_source, topology.link_target, strict=True)):
-        has_driver = any(logs.get_router_log(site).event_counts[DriverStarted] for site in ends)
         for first, second in itertools.product(*(losses[site][link] for site in ends)):
             start_s, end_s = max(first[0], second[0]), min(first[1], second[1])
+            has_driver = any(is_in_gaps(start_s, drivers[site]) for site in ends)
             # Emulated routers also lack their links for an instant whenever they reconnect.
             if end_s > start_s + (0.0 if has_driver else step_s):
                 periods_s.append((link, start_s, end_s))
@@ -251,22 +260,35 @@ def _infer_one_way_cuts(
     losses: Sequence[SignalLosses],
     known_faults: list[FaultInterval],
 ) -> Iterator[FaultInterval]:
-    """Yield the links whose hold time expired at one end, although the other end was running."""
+    """Yield the links that one end timed out, or its driver reported, while the other end ran."""
     down_periods = _list_down_periods(known_faults)
     outages = [list_outages(known_faults, site) for site in range(topology.site_count)]
     for site in range(topology.site_count):
         timeouts = logs.get_router_log(site).select_events(NeighbourLost)
         expired_at_s = {(each.neighbour, each.heard_at_s): each.time_s for each in timeouts}
-        for link, peer in list_neighbours(topology, site) if timeouts else ():
+        drivers = list_driver_periods(logs.get_router_log(site))
+        for link, peer in list_neighbours(topology, site) if timeouts or drivers else ():
             for start_s, end_s in losses[site][link]:
                 time_s = expired_at_s.get((peer, start_s))
+                is_reported = time_s is None and is_in_gaps(start_s, drivers)
+                if is_reported and not merge_gaps(down_periods[link], start_s, end_s):
+                    for period in subtract_gaps(LogGap(end_s, start_s), outages[peer]):
+                        yield _build_link_failure(link, period)
                 if time_s is None or merge_gaps(outages[peer] + outages[site], start_s, time_s):
                     continue
                 for period in subtract_gaps(LogGap(end_s, start_s), down_periods[link]):
                     if period.time_s - period.since_s > MAX_RECONNECTION_S:
                         down_periods[link].append(period)
-                        times_s = period.since_s, period.time_s
-                        yield FaultInterval(FaultKind.LINK_DOWN, link, *times_s, "inferred")
+                        until_s = min(end_s, start_s + MAX_CUT_DETECTION_S)
+                        is_confirmed = any(
+                            period.since_s <= s < until_s for s, _ in losses[peer][link]
+                        )
+                        yield _build_link_failure(link, period, is_confirmed)
+
+
+def _build_link_failure(link: int, period: LogGap, is_confirmed: bool = True) -> FaultInterval:
+    times_s = period.since_s, period.time_s
+    return FaultInterval(FaultKind.LINK_DOWN, link, *times_s, "inferred", None, is_confirmed)
 
 
 def find_outage(

@@ -20,7 +20,7 @@ from geltrun.model.events import (
     RouterStarted,
 )
 from geltrun.model.topology import Topology
-from geltrun.ops.history.node_logs import ForwardingState, NodeLog, NodeLogs
+from geltrun.ops.history.node_logs import ForwardingState, NodeLog, NodeLogs, PoliciesLogged
 
 NO_RESTART = RouterStarted(math.inf, has_store=True, version=0, digest="")
 
@@ -114,7 +114,8 @@ def find_damaged_periods(log: NodeLog) -> Iterator[LogGap]:
         if isinstance(event, LogGap) and event in gaps:
             since_s = min(since_s, event.since_s)
         elif (
-            isinstance(event, ForwardingState | PlanAccepted | RouterStarted) and since_s < math.inf
+            isinstance(event, ForwardingState | PoliciesLogged | PlanAccepted | RouterStarted)
+            and since_s < math.inf
         ):
             yield LogGap(event.time_s, since_s)
             since_s = math.inf
@@ -138,6 +139,10 @@ def subtract_gaps(period: LogGap, gaps: Iterable[LogGap]) -> list[LogGap]:
     ends_s = [*(gap.since_s for gap in gaps), period.time_s]
     parts = map(LogGap, ends_s, [period.since_s, *(gap.time_s for gap in gaps)])
     return [part for part in parts if part.since_s < part.time_s]
+
+
+def is_in_gaps(time_s: float, gaps: Iterable[LogGap]) -> bool:
+    return any(gap.since_s <= time_s < gap.time_s for gap in gaps)
 
 
 def sum_gaps(gaps: Iterable[LogGap]) -> float:

@@ -19,6 +19,7 @@ from geltrun.model.events import (
     Event,
     ForwardingChanged,
     IntentChanged,
+    LeaseStateRetained,
     LogGap,
     RouterStarted,
 )
@@ -58,6 +59,10 @@ class ForwardingState(Event, frozen=True):
     @property
     def is_leased(self) -> bool:
         return self.lease_state in (ForwardingKind.PLAN, ForwardingKind.BRIDGE)
+
+
+class PoliciesLogged(Event, frozen=True):
+    """The first ``ForwardingChanged`` after a gap, in a log that is read without those events."""
 
 
 class DrainUse(Event, frozen=True):
@@ -181,6 +186,8 @@ def summarize_router_log(
         had_drains = intent.drained_links or intent.drained_sites
         if isinstance(event, IntentChanged | RouterStarted):
             intent = event if isinstance(event, IntentChanged) else _NO_INTENT
+        elif isinstance(event, LeaseStateRetained):
+            state = msgspec.structs.replace(state, lease_state=event.kind)
         elif isinstance(event, RefitSummary):
             event = state = msgspec.structs.replace(
                 state,

@@ -14,7 +14,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import read_inventory
 from geltrun.ops.history.clock_steps import CORRECTED_TYPES, ClockCorrections, correct_times
-from geltrun.ops.history.node_logs import NodeLog, NodeLogs
+from geltrun.ops.history.node_logs import NodeLog, NodeLogs, PoliciesLogged
 from geltrun.storage.deployment import read_manifest
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S, read_events
 from geltrun.storage.log_checkpoint import Checkpoint
@@ -52,6 +52,7 @@ def has_stopped(directory: RunDirectory) -> bool:
         return False
     stopped_at_s = max((event.time_s for event in last_events), default=math.inf)
     modified_at_s = max((each.stat().st_mtime for each in paths), default=math.inf)
+    modified_at_s = min(modified_at_s, stopped_at_s)  # The files of a copy can be in any order.
     return not any(
         _has_run_since(log_path, stopped_at_s, modified_at_s)
         for role in (Role.ROUTER, Role.CONTROLLER)
@@ -185,7 +186,25 @@ def read_control_logs(
         omitted_types += [events.PlanSent, events.PlanAcknowledged]
     return NodeLogs(
         {
-            path.stem: NodeLog.from_records(list(read_history_events(path, omitted_types)))
+            path.stem: NodeLog.from_records(list(_read_control_events(path, omitted_types)))
             for path in list_log_paths(directory, first_network)
         }
     )
+
+
+def _read_control_events(
+    path: Path, omitted_types: Collection[type[events.Event]]
+) -> Iterator[events.Event]:
+    """Also yield when a router's policies are known again after each gap."""
+    logged_at_s, searched_until_s = math.inf, -math.inf
+    for event in read_history_events(path, omitted_types):
+        if logged_at_s < event.time_s:
+            yield PoliciesLogged(logged_at_s)
+            logged_at_s = math.inf
+        if isinstance(event, events.LogGap) and event.time_s > searched_until_s:
+            changes = read_corrected_events(path, [events.ForwardingChanged], event.time_s, {})
+            times_s = (change.time_s for change in changes if change.time_s >= event.time_s)
+            logged_at_s = searched_until_s = next(times_s, math.inf)
+        yield event
+    if logged_at_s < math.inf:
+        yield PoliciesLogged(logged_at_s)

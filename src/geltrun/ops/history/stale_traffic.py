@@ -7,10 +7,10 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
-from geltrun.model.events import DriverStarted, LogGap
+from geltrun.model.events import LogGap
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import TIME_TOLERANCE_S
-from geltrun.ops.history.applied_conditions import list_conditions_periods
+from geltrun.ops.history.applied_conditions import list_conditions_periods, list_driver_periods
 from geltrun.ops.history.faults import list_outages
 from geltrun.ops.history.history import History
 from geltrun.ops.history.interruptions import merge_gaps, subtract_gaps
@@ -29,11 +29,9 @@ class StaleTraffic(NamedTuple):
 def list_stale_traffic(scenario: Scenario, history: History, site: int) -> Iterator[StaleTraffic]:
     """A router that is down is offered the scenario's traffic."""
     log, settings = history.logs.get_router_log(site), history.manifest.settings
-    if log.event_counts[DriverStarted]:
-        return
     traffic, row_s = scenario.traffic, settings.cycle_s / scenario.rows_per_cycle
     zero_gbps = np.broadcast_to(0.0, len(traffic.source))
-    outages = list_outages(history.faults + history.absences, site)
+    outages = list_outages(history.faults + history.absences, site) + list_driver_periods(log)
     for start_s, end_s, effective_at_s in list_conditions_periods(log):
         rate_gbps, excluded = zero_gbps, outages
         if effective_at_s > -math.inf:

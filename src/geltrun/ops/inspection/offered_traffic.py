@@ -38,7 +38,8 @@ class OfferedTraffic:
         for site in snapshot.unreachable_sites:
             router = NodeId(Role.ROUTER, site)
             if self._directory.get_event_log_path(router).exists():
-                event = self._read_last_event(router, snapshot.time_s, events.OfferedRatesChanged)
+                event_types = events.OfferedRatesChanged, events.ConditionsApplied
+                event = self._read_last_event(router, snapshot.time_s, *event_types)
                 if isinstance(event, events.OfferedRatesChanged):
                     traffic_gbps[site] = float(event.offered_gbps.sum(dtype=np.float64))
                 else:

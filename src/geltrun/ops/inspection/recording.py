@@ -46,6 +46,8 @@ _SAMPLED_TYPES = (
     events.SharesChanged,
     events.LinkLoadChanged,
     events.OfferedRatesChanged,
+    events.ConditionsApplied,
+    events.LeaseStateRetained,
 )
 
 
@@ -252,8 +254,12 @@ class Recording:
                 sample = replace(
                     sample, lease_state=lease_state, version=event.version, policies=event.policies
                 )
+            elif isinstance(event, events.LeaseStateRetained):
+                sample = replace(sample, lease_state=event.kind)
             elif isinstance(event, events.OfferedRatesChanged):
                 sample = replace(sample, offered_gbps=event.offered_gbps.astype(np.float64))
+            elif isinstance(event, events.ConditionsApplied):
+                sample = replace(sample, offered_gbps=None)
             elif isinstance(event, events.SharesChanged):
                 sample = replace(sample, share=event.share)
             elif isinstance(event, events.LinkLoadChanged):

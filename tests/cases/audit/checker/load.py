@@ -54,6 +54,9 @@ parser.add_argument(
     "--frozen", type=int, nargs="*", default=[], help="slices that stay frozen from 8 s on"
 )
 parser.add_argument("--latency", action="store_true", help="delay packets by the links' latency")
+parser.add_argument(
+    "--retained-log-mib", help="rotate the logs from cycle 5 on, and keep this much"
+)
 options = parser.parse_args()
 rng = random.Random(options.seed)
 directory = options.output_directory.resolve()
@@ -561,9 +564,11 @@ topology = network.topology
 with machine_faults.Cluster(
     directory, network, options.controllers, has_namespaces=True, has_tls=options.tls
 ) as cluster:
-    cluster.configure(
-        30, "--cycle-seconds", options.cycle_s, *["--gnmi-reads"] * options.gnmi_reads
-    )
+    arguments = ["--cycle-seconds", options.cycle_s, *["--gnmi-reads"] * options.gnmi_reads]
+    if options.retained_log_mib:
+        arguments += ["--cycles", 1]  # Retention applies only after the configured cycles.
+        cluster.node_options = ["--retained-log-mib", options.retained_log_mib]
+    cluster.configure(30, *arguments)
     record(
         "start",
         options=json.loads(json.dumps(vars(options), default=str)),

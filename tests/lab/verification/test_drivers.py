@@ -1,0 +1,112 @@
+"""Verdicts on routers whose driver is incomplete, unreadable, removed or older than the logs."""
+
+import math
+
+import numpy as np
+import pytest
+from pytest import approx
+
+from geltrun.lab.evaluation.report import EvaluationOptions, check_run
+from geltrun.model import events
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.storage.event_log import EventLogWriter
+from geltrun.storage.log_segments import Retention
+from tests.lab.verification.test_history import (
+    build_run,
+    list_periods,
+    read_recording,
+    restart_router,
+)
+from tests.lab.verification.test_incomplete_logs import log_reading
+from tests.lab.verification.test_logged_conditions import (
+    check_promises,
+    log_link_failure,
+    log_offered_rate,
+)
+from tests.recorded_runs import SAFE_TABLES, RecordedRun
+
+
+@pytest.mark.parametrize("value", [math.nan, math.inf, -math.inf])
+@pytest.mark.parametrize(("load_gbps", "expected_status"), [(150, "violated"), (90, "held")])
+def test_a_missing_load_hides_no_other_measurement(tmp_path, value, load_gbps, expected_status):
+    run = build_run(tmp_path, 1)
+    slice_gbps = np.array([[value, 0, load_gbps], [0, 0, value]])
+    arrays = np.array([400.0, value, 100]), slice_gbps, np.full((2, 3), value)
+    run.log_router(2, events.LinkLoadChanged(0, *arrays, value))
+    log_reading(run, 3, 0, [100, 40], [math.nan, 0], 40)
+    verdict = check_promises(run)["overload"]
+    assert verdict.status == expected_status
+    assert f"worst link {load_gbps}.0%" in verdict.detail
+
+
+@pytest.mark.parametrize(("first_gbps", "expected_status"), [(100, "held"), (50, "violated")])
+def test_a_missing_capacity_is_no_failure_and_hides_none(tmp_path, first_gbps, expected_status):
+    run = build_run(tmp_path, 1)
+    for time_s, capacity_gbps, gbps in (0, first_gbps, 40), (9.9, math.nan, 40), (10, 50, 80):
+        log_reading(run, 2, time_s, [400, 400, capacity_gbps], [0, 0, gbps], 0)
+    log_reading(run, 2, 10.5, [400, 400, 50], [0, 0, 40], 0)
+    assert check_promises(run)["overload"].status == expected_status
+
+
+@pytest.mark.parametrize("is_readable", [True, False])
+def test_a_router_that_restarts_without_its_driver_has_the_scenarios_traffic(tmp_path, is_readable):
+    run = RecordedRun(tmp_path, [[20, 20], [60, 20]], is_simulated=False)
+    run.log_router(0, events.DriverStarted(-1))
+    log_offered_rate(run, 0, -1, 4)
+    run.log_router(0, events.DriverStatusChanged(49, is_readable))
+    restart_router(run, 0, 50)
+    run.change_table(0, 50, SAFE_TABLES[0])
+    for time_s, effective_at_s in (50, 0), (150, 100):
+        run.log_router(0, events.ConditionsApplied(time_s, effective_at_s))
+    run.log_fault(FaultKind.ROUTER_PAUSE, 0, 170, 180)
+    cycles = run.compute_report(has_baselines=False).cycles
+    assert [cycle.offered_gbps for cycle in cycles] == approx([32, 60])
+    assert cycles[1].unknown_s == 0
+    recording = read_recording(run)
+    routers = [recording.read_snapshot(time_s).routers[0] for time_s in (40, 60, 120, 160)]
+    assert [router.offered_gbps.sum() for router in routers] == [4, 20, 20, 60]
+    assert recording.read_snapshot(175).unreachable_gbps == {0: 60}
+
+
+@pytest.mark.parametrize(
+    ("limit_gbps", "unreadable_s", "expected_status"),
+    [(30, 50, "not_exercised"), (30, 0.1, "held"), (5, 50, "violated")],
+)
+def test_an_unreadable_idle_driver_may_have_any_traffic(
+    tmp_path, limit_gbps, unreadable_s, expected_status
+):
+    run = build_run(tmp_path, 1)
+    run.log_router(0, events.DriverStarted(-1))
+    log_offered_rate(run, 0, -1, 0)
+    for site in 0, 1:
+        run.install_plan(site, 0, limit_gbps)
+        run.log_estimate(site, 0, [0, 20])
+    run.log_router(0, events.DriverStatusChanged(10, is_readable=False))
+    run.log_router(0, events.DriverStatusChanged(10 + unreadable_s, is_readable=True))
+    assert check_promises(run)["throughput"].status == expected_status
+
+
+def test_a_driver_outlives_the_segment_with_its_start(tmp_path):
+    run = build_run(tmp_path, 2)
+    directory = run.write_directory()
+    writer = EventLogWriter(directory.get_event_log_path("router-0"), Retention(0, 16))
+    writer.append(events.DriverStarted(1))
+    for time_s in range(2, 40):
+        writer.append(events.OfferedRatesChanged(time_s, np.array([0, 0, 0, 7.0])))
+    assert check_run(directory, EvaluationOptions()).cycles[1].offered_gbps == approx(27)
+
+
+def test_a_gap_in_a_drivers_log_applies_no_scheduled_failure(tmp_path):
+    run = build_run(tmp_path, faults=(Fault(FaultKind.LINK_DOWN, 2, 1, 3),))
+    for site in range(4):
+        run.log_router(site, events.DriverStarted(-1))
+    run.log_router(2, events.LogGap(20, 10))
+    assert list_periods(run, FaultKind.LINK_DOWN) == []
+
+
+def test_a_failure_that_only_one_driver_reports_is_in_the_history(tmp_path):
+    run = build_run(tmp_path)
+    for site in range(4):
+        run.log_router(site, events.DriverStarted(-1))
+    log_link_failure(run, 2, 37, 46, sites=[3])
+    assert list_periods(run, FaultKind.LINK_DOWN) == [(37, 46)]
