@@ -154,8 +154,9 @@ def rank_upgrades(
     """
     if added_gbps is not None and not 0 < added_gbps <= MAX_RATE_GBPS:
         raise InputError(f"added_gbps is {added_gbps}; expected above 0 to {MAX_RATE_GBPS:g}")
-    predictor, _, damaged = _build_predictor(topology, demands, options)
-    return WhatIfAnalysis(predictor, damaged, worker_count, show_progress).rank_upgrades(added_gbps)
+    predictor, intact, damaged = _build_predictor(topology, demands, options)
+    analysis = WhatIfAnalysis(predictor, damaged, worker_count, show_progress)
+    return analysis.rank_upgrades(added_gbps, intact)
 
 
 def find_lowest_peak_utilization(

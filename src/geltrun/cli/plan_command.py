@@ -94,9 +94,11 @@ def run_command(arguments: argparse.Namespace) -> None:
         kinds = arguments.sweep or list(FailureKind)
         results["failures"] = api.sweep_failures(topology, demands, kinds, **execution, **options)
     if "upgrades" in arguments:
-        results["upgrades"] = api.rank_upgrades(
-            topology, demands, arguments.upgrades, **execution, **options
-        )
+        upgrades = api.rank_upgrades(topology, demands, arguments.upgrades, **execution, **options)
+        failed_sites = {name for [name] in arguments.fail_site}
+        results["upgrades"] = [
+            each for each in upgrades if failed_sites.isdisjoint((each.source, each.target))
+        ]
     if arguments.json:
         results |= {"classes": plan.classes, "links": plan.links, "demands": plan.demands}
         print(msgspec.json.encode(results).decode())

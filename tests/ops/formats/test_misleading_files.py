@@ -311,3 +311,66 @@ def test_rows_with_a_reverse_capacity_are_full_duplex(import_links, last_row):
     text = "source,target,capacity_gbps,reverse_capacity_gbps\nA,B,100,40\nB,A,100,100\n"
     expected_gbps = [[100, 40], [100, 100], *[[10, 10]] * bool(last_row)]
     assert import_links(text + last_row).compute_link_capacity().tolist() == expected_gbps
+
+
+@pytest.mark.parametrize(
+    ("name", "text"),
+    [
+        (
+            "links.gml",
+            'graph [ directed 0 node [ id 0 label "a" ] node [ id 1 label "b" ]\n'
+            "edge [ source 1 target 0 capacity_gbps 100 reverse_capacity_gbps 10 ] ]",
+        ),
+        (
+            "links.graphml",
+            '<graphml xmlns="http://graphml.graphdrawing.org/xmlns">'
+            '<key id="c" for="edge" attr.name="capacity_gbps" attr.type="double"/>'
+            '<key id="r" for="edge" attr.name="reverse_capacity_gbps" attr.type="double"/>'
+            '<graph edgedefault="undirected"><node id="a"/><node id="b"/>'
+            '<edge source="b" target="a" directed="false"><data key="c">100</data>'
+            '<data key="r">10</data></edge></graph></graphml>',
+        ),
+    ],
+    ids=["gml", "graphml"],
+)
+def test_an_undirected_edge_keeps_its_source(import_links, name, text):
+    topology = import_links(text, name)
+    capacity_gbps = topology.compute_arc_capacity()
+    observed = {topology.get_arc_sites(arc): capacity_gbps[arc] for arc in range(2)}
+    assert observed == {("b", "a"): 100, ("a", "b"): 10}
+
+
+@pytest.mark.parametrize(
+    "cell",
+    ["x duct\ny", "['x duct', 'y']", "['x duct' 'y']", '[""x duct"",""y""]', '{""x duct"",y}'],
+)
+def test_a_list_of_groups_is_split(import_links, cell):
+    header = "source,target,capacity_gbps,latency_ms,srlg"
+    topology = import_links(f'{header}\nA,B,100,1,"{cell}"\nB,C,10,1,[y]\nA,C,10,1,[]\n')
+    assert topology.risk_groups == {"x duct": (0,), "y": (0, 1)}
+
+
+@pytest.mark.parametrize(
+    ("header", "time_format"),
+    [
+        ("time", "%Y%m%d%H"),
+        ("time", "%y%m%d%H%M"),
+        ("Date", "%Y%m%d"),
+        ("Date", "%d-%b-%Y"),
+        ("Date", '"%b %d, %Y @ %H:%M"'),
+        ("Date", "%a %b %d %H:%M:%S %Y"),
+        ("Date", "%s.0"),
+    ],
+)
+def test_polls_with_unsupported_times_are_not_summed(tmp_path, import_links, header, time_format):
+    rows = [f"{datetime(2026, 1, day, 14):{time_format}},A,B,10" for day in range(5, 9)]
+    (tmp_path / "traffic.csv").write_text("\n".join([f"{header},source,target,rate_gbps", *rows]))
+    with pytest.raises(api.InputError, match=r"ISO 8601|time=HEADER"):
+        api.import_traffic(tmp_path / "traffic.csv", import_links(LINKS))
+
+
+@pytest.mark.parametrize("prefix", ["marseille-", "dec-0", "xe-0/0/0:1", "10.0.0.", "2001:db8::"])
+def test_a_column_of_router_names_is_no_time(tmp_path, import_links, prefix):
+    text = f"router,source,target,rate_gbps\n{prefix}1,A,B,10\n{prefix}2,A,B,5\n"
+    (tmp_path / "traffic.csv").write_text(text)
+    assert api.import_traffic(tmp_path / "traffic.csv", import_links(LINKS)).rate_gbps.sum() == 15

@@ -232,3 +232,24 @@ def test_a_deployment_accepts_reordered_links(deployment):
     links = [(1, 3, 10, 1), (2, 1, 10, 5), (0, 2, 10, 5), (0, 1, 10, 1), (1, 0, 10, 1)]
     plan = api.plan_traffic(build_topology(links), DEMANDS, deployment=deployment, down_links=[0])
     assert (plan.summary.carried_gbps, plan.summary.unreachable_gbps) == pytest.approx((15, 2))
+
+
+def test_a_gain_of_bulk_traffic_does_not_offset_an_interactive_loss():
+    topology = build_topology([(0, 1, 100, 1), (1, 2, 100, 1), (1, 3, 10, 1), (3, 2, 10, 1)])
+    rates = {("s0", "s2", "interactive"): 80, ("s0", "s1", "bulk"): 100}
+    impacts = api.sweep_failures(topology, api.build_demands(topology, rates), ["bundle"])
+    assert {each.name: each.lost_gbps for each in impacts}["s1 - s2"] == pytest.approx(70, 1e-3)
+
+
+@pytest.mark.parametrize("added_gbps", [None, 10])
+def test_a_failed_bundle_is_a_candidate_for_an_upgrade(added_gbps):
+    [upgrade] = api.rank_upgrades(TOPOLOGY, DEMANDS, added_gbps, down_links=[4])
+    assert (upgrade.source, upgrade.target, upgrade.added_gbps) == ("s1", "s3", 10)
+    assert upgrade.gained_gbps == pytest.approx(2, 1e-3)
+
+
+@pytest.mark.parametrize(("option", "count"), [("--fail-link=4", 1), ("--fail-site=s3", 0)])
+def test_no_circuit_is_proposed_to_a_failed_site(tmp_path, capsys, option, count):
+    write_scenario(SCENARIO, tmp_path / "scenario")
+    assert main(["plan", str(tmp_path / "scenario"), option, "--upgrades", "--json"]) == 0
+    assert len(json.loads(capsys.readouterr().out)["upgrades"]) == count

@@ -6,6 +6,7 @@ import re
 from collections.abc import Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from typing import Any
 from xml.etree.ElementTree import ParseError
@@ -28,6 +29,8 @@ from geltrun.ops.formats.table import (
 
 MAX_EDGE_COUNT = 2 * MAX_LINK_COUNT  # a directed file has two edges per link
 MAX_GRAPH_BYTES = 64 * 2**20  # a parsed document takes up to 30 times its size
+GML_GRAPH = re.compile(r"(?m)^[ \t]*graph\s*\[")
+GRAPHML_DIRECTION = re.compile(r"""\s(?:edgedefault|directed)\s*=\s*["']\w*["']""")
 _NODE_SCHEMA = Schema([Field("id"), Field("label"), Field("name"), *SITE_FIELDS[1:]])
 _EDGE_FIELDS = (*LINK_FIELDS, Field("length_km", "dist"))  # as TopoHub names it
 
@@ -129,16 +132,25 @@ def _parse_with_networkx(path: Path, text: str) -> _NodeLinkDocument:
     try:
         if path.suffix.lower() == ".gml":
             # Topology Zoo files have parallel edges but do not declare a multigraph.
-            text = re.sub(r"(?m)^[ \t]*graph\s*\[", r"\g<0> multigraph 1 ", text, count=1)
+            text = GML_GRAPH.sub(r"\g<0> multigraph 1 ", text, count=1)
             # networkx reads 1e+10 as the integer 1 and a key e, so add a point outside strings.
             text = re.sub(
                 r'("[^"]*")|\s[-+]?\d+(?=[eE][-+]?\d)',
                 lambda match: match[1] or f"{match[0]}.",
                 text,
             )
-            graph = networkx.parse_gml(text, label="id")
+            parse_graph = partial(networkx.parse_gml, label="id")
+            directed_text = GML_GRAPH.sub(r"\g<0> directed 1 ", text, count=1)
         else:
-            graph = networkx.parse_graphml(text, force_multigraph=True)
+            parse_graph = partial(networkx.parse_graphml, force_multigraph=True)
+            directed_text = re.sub(
+                r"<(?:\w+:)?graph\b",
+                r'\g<0> edgedefault="directed"',
+                GRAPHML_DIRECTION.sub("", text),
+            )
+        graph = parse_graph(text)
+        # An undirected graph does not keep which end of an edge is its source.
+        directed_graph = graph if graph.is_directed() else parse_graph(directed_text)
         # networkx reads GraphML's <default> elements but does not apply them.
         node_default = dict(graph.graph.get("node_default", {}))
         edge_default = dict(graph.graph.get("edge_default", {}))
@@ -156,7 +168,7 @@ def _parse_with_networkx(path: Path, text: str) -> _NodeLinkDocument:
         nodes=[node_default | values | {"id": node} for node, values in graph.nodes(data=True)],
         edges=[
             edge_default | values | {"source": source, "target": target}
-            for source, target, values in graph.edges(data=True)
+            for source, target, values in directed_graph.edges(data=True)
         ],
         directed=graph.is_directed(),
     )
@@ -208,7 +220,7 @@ def _map_attributes(
     columns = dict(zip(headers, schema.find_columns(headers), strict=True))
     return [
         {
-            columns[key_headers[key]]: _format_cell(value)
+            columns[key_headers[key]]: _format_cell(value, columns[key_headers[key]])
             for key, value in record.items()
             if value is not None
         }
@@ -216,10 +228,10 @@ def _map_attributes(
     ]
 
 
-def _format_cell(value: object) -> str:
+def _format_cell(value: object, column: str) -> str:
     """The numbers 1.0 and 1 are one node ID. A list becomes items separated by semicolons."""
     if isinstance(value, list):
-        return ";".join(_format_cell(item) for item in value if item is not None)
+        return ";".join(_format_cell(item, column) for item in value if item is not None)
     if isinstance(value, float):
         return str(value).removesuffix(".0")
-    return normalize_cell(str(value))
+    return normalize_cell(str(value), column)

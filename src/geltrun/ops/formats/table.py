@@ -8,7 +8,7 @@ from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
-from itertools import compress, islice
+from itertools import chain, compress, islice, repeat
 from pathlib import Path
 from typing import NamedTuple
 from unicodedata import normalize
@@ -23,6 +23,7 @@ DELIMITERS = ",;\t|"
 MISSING_VALUES = frozenset(
     {"", "-", "--", "\N{EN DASH}", "\N{EM DASH}", "n/a", "#n/a", "nan", "-nan", "none", "null"}
 )
+LIST_COLUMN = "srlg"  # each line of its cells is an item
 MAX_HEADER_LINE = 20  # titles and comments may precede the header
 MAX_LINE_COUNT = 16_000_000
 MAX_ROW_LENGTH = 2**20
@@ -123,13 +124,13 @@ class Row:
         return value
 
 
-def normalize_cell(text: str) -> str:
+def normalize_cell(text: str, column: str = "") -> str:
     """Return the one spelling by which files are joined: NFC, one line, no padding or escape."""
     text = (
         normalize("NFC", text)
         .lstrip("\N{BYTE ORDER MARK}")
         .strip()
-        .replace("\n", " ")
+        .replace("\n", ";" if column == LIST_COLUMN else " ")
         .replace("\t", " ")
     )
     return text[1:] if text.startswith("'") and FORMULA.match(text, 1) else text
@@ -218,7 +219,7 @@ def parse_rows(path: Path, text: str, header: Header, columns: list[str]) -> Ite
         for is_selected in (is_numeric, is_ignored)
     )
     empty_cells = dict.fromkeys(columns, "")
-    for location, cells in _read_records(path, text, header_index + 1, delimiter):
+    for location, cells in _read_records(path, text, header_index + 1, delimiter, columns):
         if cells == ["```"]:
             raise InputError(f"{location}: '```' is a Markdown fence; expected a row of the table")
         if any(cells[len(columns) :]):
@@ -252,7 +253,7 @@ def _split_lines(text: str) -> Iterator[str]:
 
 
 def _read_records(
-    path: Path, text: str, first_line_index: int, delimiter: str
+    path: Path, text: str, first_line_index: int, delimiter: str, columns: Sequence[str] = ()
 ) -> Iterator[tuple[str, list[str]]]:
     """Yield each record's location and cells. ``csv`` limits a cell's length but not a record's."""
     row_number, row_length = first_line_index, 0
@@ -270,7 +271,8 @@ def _read_records(
         for cells in reader:
             row_length = 0
             if any(cells):
-                yield f"{path}, row {row_number}", list(map(normalize_cell, cells))
+                normalized = map(normalize_cell, cells, chain(columns, repeat("")))
+                yield f"{path}, row {row_number}", list(normalized)
     except csv.Error as error:
         raise InputError(f"{path}, row {row_number}: {error}") from error
 

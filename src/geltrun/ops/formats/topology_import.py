@@ -39,6 +39,7 @@ MAX_IF_SPEED_GBPS = (2**32 - 1) / 1e9
 # Of a table's rows. With so many opposite rows, it has one row per interface.
 MIN_PAIRED_FRACTION = 2 / 3
 MAX_LENGTH_KM = limits.MAX_LATENCY_MS * FIBER_KM_PER_MS
+BRACKETED_LIST = re.compile(r"\[[^][]*]|\{[^{}]*}|\([^()]*\)")
 
 logger = logging.getLogger(__name__)
 
@@ -179,7 +180,7 @@ def _convert_edges(
                 edge.parse_site("target", node_index),
                 capacity_gbps,
                 edge.parse_quantity(latency, default=length_km / FIBER_KM_PER_MS),
-                *parse_link_names(edge),
+                *parse_link_names(_unwrap_group_list(edge)),
                 edge.parse_quantity(reverse_capacity, default=capacity_gbps),
             )
         )
@@ -282,3 +283,12 @@ def _fill_latency(path: Path, topology: Topology, default_latency_ms: float) -> 
     log_count(path, estimate_count, "links have no latency; estimating it from the coordinates")
     log_count(path, default_count, f"links have neither a latency nor coordinates; {advice}")
     return replace(topology, link_latency_ms=np.nan_to_num(latency_ms, nan=default_latency_ms))
+
+
+def _unwrap_group_list(edge: Row) -> Row:
+    """Remove the brackets and quotes of a list, as Python, JSON and PostgreSQL write it."""
+    text = edge.get_text("srlg")
+    if not BRACKETED_LIST.fullmatch(text):
+        return edge
+    groups = ";".join(item.strip().strip("'\"") for item in text[1:-1].split(","))
+    return replace(edge, cells={**edge.cells, "srlg": re.sub(r"""['"][ ;]+['"]""", ";", groups)})

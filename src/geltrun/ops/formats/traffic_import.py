@@ -25,8 +25,20 @@ from geltrun.ops.formats.traffic_samples import TrafficSamples
 from geltrun.ops.formats.units import GIGABITS_PER_UNIT, TRAFFIC_GBPS_PER_UNIT, Quantity
 
 DEFAULT_INTERVAL_S = 300.0
+EXPECTED_TIME = "Unix time or ISO 8601, as in 2026-01-05 14:30"
 LOCAL_TIME = re.compile(r"[ T][\d:.,]+$")  # without an offset
-TIME_LIKE = re.compile(r"\d{1,4}([-/.])\d\d?\1\d{2,4}(?:[ T]|$)|\d\d?:\d\d|1\d{9}(?:000)*$")
+_MONTH_NAME = r"(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
+_MONTH_AND_DAY = r"(?:0[1-9]|1[012])(?:0[1-9]|[12]\d|3[01])"
+_HOUR = r"(?:[01]\d|2[0-3])"
+TIME_LIKE = re.compile(
+    r"\d{1,4}([-/.])\d\d?\1\d{2,4}(?:[ T,_]|$)"  # 05/01/2026
+    r"|(?:.* )?\d\d?:\d\d"  # Monday 14:00
+    rf"|\d\d?[-/. ]+{_MONTH_NAME}[-/., ]+\d\d|{_MONTH_NAME}[-. ]+(?:\d\d?,? )?20\d\d$"
+    rf"|20\d\d(?:-W?\d\d$|{_MONTH_AND_DAY}(?:[-_T]?(?:\d\d){{1,3}}Z?)?$)"  # 2026-01, 2026010514
+    r"|1\d{9}(?:000)*(?:\.\d+)?$"  # Unix time
+)
+# YYYYMMDDHH or YYMMDDHHMM. Both have ten digits, like a Unix time in seconds.
+COMPACT_TIME = re.compile(rf"20\d\d{_MONTH_AND_DAY}{_HOUR}|[23]\d{_MONTH_AND_DAY}{_HOUR}[0-5]\d")
 
 logger = logging.getLogger(__name__)
 
@@ -91,14 +103,21 @@ def _read_long_form(
         expected = "rate_bytes" if is_volume else "rate_gbps"
         raise InputError(f"{rate.path}: expected {expected}, or --traffic-column rate=HEADER")
     ignored_columns = list(filter(table.IGNORED_COLUMN.fullmatch, first_row.cells))
+    compact_times: set[str] | None = set()  # None once a time has another form
     for row in chain([first_row], rows):
+        if compact_times is not None and COMPACT_TIME.fullmatch(row.get_text(time_column)):
+            compact_times.add(row.get_text(time_column))
+        else:
+            compact_times = None
         time_s = parse_time(row.get_text(time_column)) if time_column else 0.0
         if time_s is None:
-            raise row.build_error(time_column, "Unix time or ISO 8601, as in 2026-01-05 14:30")
+            raise row.build_error(time_column, EXPECTED_TIME)
         source, target = row.get_site_name("source"), row.get_site_name("target")
         rate_gbps = row.parse_quantity(rate, rate_column)
         ignored_text = "\n".join(map(row.get_text, ignored_columns))
         samples.add_rate(source, target, rate_gbps, time_s, row.get_text("class"), ignored_text)
+    if len(compact_times or ()) > 1:
+        raise first_row.build_error(time_column, EXPECTED_TIME)
     has_local_times = LOCAL_TIME.search(first_row.get_text(time_column)) is not None
     series = samples.build_series(interval_s, has_local_times, is_volume)
     return _convert_volumes(series, rate) if is_volume else series

@@ -102,21 +102,23 @@ class WhatIfAnalysis:
             key=lambda each: (-each.lost_gbps, -each.displaced_gbps * each.added_latency_ms),
         )
 
-    def rank_upgrades(self, added_gbps: float | None) -> list[Upgrade]:
+    def rank_upgrades(self, added_gbps: float | None, intact: Topology) -> list[Upgrade]:
         """Try one more circuit on each full bundle. Return those that gain, by gain per added Gbps.
 
         The circuit has ``added_gbps``, or for None the capacity of the bundle's largest member.
+        A bundle without a live member counts as full, and ``intact`` has its members' capacities.
         Bundles in series are also tried together, and returned if they gain more than separately.
         """
         baseline = self._baseline
         is_live = baseline.topology.compute_arc_capacity().reshape(-1, 2) > 0
         is_full = find_full_arcs(baseline).reshape(-1, 2).any(axis=1)
-        if added_gbps:  # it also opens the other direction of a one-way bundle
-            is_full |= is_live[:, 0] != is_live[:, 1]
+        if added_gbps:  # it also opens a retired bundle, or the other direction of a one-way one
+            is_full |= ~is_live.all(axis=1)
+        is_full |= ~is_live.any(axis=1) & intact.compute_arc_capacity().reshape(-1, 2).any(axis=1)
         bundles = np.flatnonzero(is_full).tolist()
         series = list_series_bottlenecks(baseline)[: len(bundles)]
         cases = [*((bundle,) for bundle in bundles), *series]
-        results = self._evaluate_cases(partial(self._evaluate_upgrade, added_gbps), cases)
+        results = self._evaluate_cases(partial(self._evaluate_upgrade, added_gbps, intact), cases)
         upgrades = dict(zip(cases, results, strict=True))
         for case in series:
             separate_gbps = sum(
@@ -154,11 +156,16 @@ class WhatIfAnalysis:
         path_gbps = baseline.flow_gbps * (1 - baseline.paths.compute_path_minimum(remaining))
         displaced_gbps = baseline.paths.sum_by_demand(path_gbps) * is_reachable
         weight = displaced_gbps * (routing.carried_gbps > 0)
+        pair_class = baseline.demands.pair_class
+        congestion_gbps = sum(  # One class's gain does not offset another's loss.
+            _compute_congestion_loss(baseline, routing, is_reachable, pair_class == each)
+            for each in np.unique(pair_class)
+        )
         return FailureImpact(
             failure.kind,
             failure.name,
             failure.links,
-            unreachable_gbps + _compute_congestion_loss(baseline, routing, is_reachable),
+            unreachable_gbps + congestion_gbps,
             unreachable_gbps,
             float(displaced_gbps.sum()),
             float(
@@ -167,15 +174,20 @@ class WhatIfAnalysis:
             float((new_ms[is_reachable] - old_ms[is_reachable]).max(initial=0)),
         )
 
-    def _evaluate_upgrade(self, added_gbps: float | None, bundles: tuple[int, ...]) -> Upgrade:
+    def _evaluate_upgrade(
+        self, added_gbps: float | None, intact: Topology, bundles: tuple[int, ...]
+    ) -> Upgrade:
         baseline, topology = self._baseline, self._baseline.topology
         capacity_gbps = topology.compute_link_capacity()
         total_gbps = 0.0
         for bundle in bundles:
             links = topology.find_bundle_links(bundle)
-            link = max(links, key=lambda each: sorted(capacity_gbps[each], reverse=True))
-            total_gbps += added_gbps or float(capacity_gbps[link].max())
-            capacity_gbps[link] += added_gbps or capacity_gbps[link]
+            member_gbps = (
+                topology if capacity_gbps[links].any() else intact
+            ).compute_link_capacity()
+            link = max(links, key=lambda each: sorted(member_gbps[each], reverse=True))
+            total_gbps += added_gbps or float(member_gbps[link].max())
+            capacity_gbps[link] += added_gbps or member_gbps[link]
         routing = self._predictor.predict_routing(
             topology.replace_capacity(capacity_gbps), baseline, baseline.is_optimal
         )
@@ -199,12 +211,15 @@ def _compute_gain(
 
 
 def _compute_congestion_loss(
-    baseline: NetworkRouting, routing: NetworkRouting, is_reachable: BoolArray
+    baseline: NetworkRouting,
+    routing: NetworkRouting,
+    is_reachable: BoolArray,
+    is_in_class: BoolArray,
 ) -> float:
     """A loss within the solver's tolerance counts only for demands over an overloaded cut."""
     previous_gbps, carried_gbps, tolerance_gbps = _compare_routings(baseline, routing)
     previous_gbps = previous_gbps * is_reachable
-    lost_gbps = previous_gbps - carried_gbps
+    lost_gbps = (previous_gbps - carried_gbps) * is_in_class
     total_gbps = float(lost_gbps.sum())
     if total_gbps > tolerance_gbps:
         return total_gbps
