@@ -31,7 +31,13 @@ def test_a_router_with_a_stored_lease_is_not_sampled_before_it_has_grants(monkey
             share_mode=ShareMode.DYNAMIC,
             ungranted_arc_count=next(ungranted_counts),
         )
-        return SimpleNamespace(cycle=0, time_s=time.time(), node_errors={}, routers={0: router})
+        return SimpleNamespace(
+            cycle=0,
+            time_s=time.time(),
+            node_errors={},
+            routers={0: router},
+            topology=SimpleNamespace(site_count=1),
+        )
 
     def stop_sampling(_, snapshot):
         raise InterruptedError(snapshot.routers[0].ungranted_arc_count)
@@ -41,7 +47,9 @@ def test_a_router_with_a_stored_lease_is_not_sampled_before_it_has_grants(monkey
     monkeypatch.setattr(cluster, "_record_sample", lambda snapshot, _: snapshot)
     manifest = SimpleNamespace(settings=ClusterSettings())
     with pytest.raises(InterruptedError, match="0"):
-        asyncio.run(cluster._sample_forever(SimpleNamespace(manifest=manifest), 0, stop_sampling))
+        asyncio.run(
+            cluster._sample_forever(SimpleNamespace(manifest=manifest), 1, 0, stop_sampling)
+        )
 
 
 def test_a_new_series_is_counted_on_disk(command, directory, exporter):

@@ -9,7 +9,9 @@ import pytest
 
 from benchmarks.inspection import scrape_metrics
 from benchmarks.prometheus import Exporter, start_prometheus
+from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.model.events import RouterStarted, TrafficPolled
+from geltrun.model.node import NodeId, Role
 from geltrun.shadow.archive import read_comparisons
 from geltrun.storage.run_directory import RunDirectory
 from tests.commands import list_events, read_view, run_command, start_command, wait_until
@@ -216,3 +218,45 @@ def test_bad_input_is_refused_before_a_cluster_exists(command, directory, promet
         error = capsys.readouterr().err
         assert message in error and "secret" not in error
     assert not directory.is_shadow
+
+
+def provision_successor(tmp_path, directory, traffic):
+    (tmp_path / "recent.csv").write_text(f"source,target,rate_gbps,class\n{traffic}\n")
+    options = "--traffic", tmp_path / "recent.csv", "--slices", 2
+    assert run_command("import", tmp_path / "links.csv", tmp_path / "recent", *options) == 0
+    options = "--from", directory.root, "--workers", 1, "--training-samples", 0
+    assert run_command("provision", tmp_path / "recent", tmp_path / "new", *options) == 0
+    return directory.root, "--to", tmp_path / "new", "--force"
+
+
+def test_a_migration_to_other_classes_is_refused(tmp_path, command, directory, capsys):
+    with start_command(*command) as process:
+        wait_for_full_delivery(process, 170)
+        options = provision_successor(tmp_path, directory, "A,B,150,default\nC,A,20,bulk")
+        assert run_command("migrate", "prepare", *options) == 2
+    assert "has no classes" in capsys.readouterr().err
+
+
+def test_a_restart_runs_and_measures_an_added_site(tmp_path, command, directory, exporter):
+    command = command[: command.index("--identifiers")]
+    del exporter.rate_gbps["A", "192.0.2.2", "bulk"]
+    with start_command(*command) as process:
+        wait_for_full_delivery(process, 100)
+        with (tmp_path / "links.csv").open("a") as file:
+            file.write("\nretired,B,100,1\n")
+        options = provision_successor(tmp_path, directory, "A,B,80,\nC,A,20,\nretired,B,9,")
+        entries = json.loads((directory.root / "inventory.json").read_text())["entries"]
+        with reserve_loopback_ports([NodeId(Role.ROUTER, 3)]) as added:
+            rows = [",".join(map(str, [node, *each.values()])) for node, each in entries.items()]
+            rows.append(f"router-3,127.0.0.1,{added.entries['router-3'].port},nodes/router-3")
+            header = ",".join(["node", *entries["router-0"]])
+            (tmp_path / "inventory.csv").write_text("\n".join([header, *rows]))
+            inventory = "--inventory", tmp_path / "inventory.csv"
+            assert run_command("migrate", "prepare", *options, *inventory) == 0
+            assert run_command("migrate", "commit", *options) == 0
+            read_until(process, "has 4 sites, not 3")
+        process.terminate()
+        assert process.wait() == 0
+    with start_command(*command) as process:
+        wait_for_full_delivery(process, 109)
+        assert run_command("migrate", "finish", *options) == 0

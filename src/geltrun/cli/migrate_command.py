@@ -36,6 +36,7 @@ from geltrun.ops.operations.commands import (
 )
 from geltrun.ops.operations.migrate import Migration, find_lagging_nodes, list_loaded_ids
 from geltrun.storage.deployment import read_deployment, read_manifest, read_network
+from geltrun.storage.run_directory import RunDirectory
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -57,6 +58,7 @@ async def run_command(arguments: argparse.Namespace) -> None:
     if arguments.to is None:
         raise InputError(f"step {arguments.step} needs --to DEPLOYMENT_DIRECTORY")
     target, inventory = read_deployment(arguments.to), None
+    _check_shadow_classes(RunDirectory(arguments.cluster_directory), target)
     if arguments.inventory:
         nodes = list_nodes(target.network)
         inventory = read_inventory_csv(arguments.inventory, nodes, needs_replayers=False)
@@ -70,6 +72,18 @@ async def run_command(arguments: argparse.Namespace) -> None:
         await _withdraw_stale_proposals(client, source_id, target)
         print_skipped_nodes(migration.skipped_nodes)
         await _print_slices(client)
+
+
+def _check_shadow_classes(directory: RunDirectory, target: Deployment) -> None:
+    """The traffic source and the stored samples have the classes of the first deployment."""
+    if not directory.is_shadow:
+        return
+    has_classes = read_network(directory.deployment_directory).has_classes
+    if target.network.has_classes != has_classes:
+        raise InputError(
+            f"this shadow cluster has {'classes' if has_classes else 'no classes'}, unlike the "
+            "new deployment; pass that to `geltrun shadow --deployment` with another --output"
+        )
 
 
 async def _review_step(

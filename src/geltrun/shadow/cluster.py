@@ -23,9 +23,10 @@ from geltrun.ops.inspection.polling import Poller, open_poller
 from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
 from geltrun.shadow.archive import ArchiveRow, add_comparison
 from geltrun.shadow.comparison import compare_routings
+from geltrun.shadow.emulated_network import read_emulated_network
 from geltrun.shadow.report import PeriodFigures, summarize_rows
 from geltrun.shadow.roles import load_shadow_role
-from geltrun.storage.deployment import read_network, write_deployment
+from geltrun.storage.deployment import write_deployment
 from geltrun.storage.files import replace_file, stage_files
 from geltrun.storage.run_directory import (
     RUN_SUPERVISOR_NAME,
@@ -74,39 +75,49 @@ async def run_cluster(
         settings = replace(settings, epoch_s=epoch_s, gobgp_port=gobgp_port)
         replace_file(directory.manifest_path, format_json(replace(manifest, settings=settings)))
 
-    nodes = list_nodes(read_network(directory.deployment_directory))
+    nodes = list_nodes(network := read_emulated_network(directory))
     with create_loopback_inventory(directory, nodes) as inventory:
         options = [
             NodeOptions(directory, inventory, node, retained_log_mib=retained_log_mib)
             for node in nodes
         ]
         async with supervise_nodes(options, SUPERVISOR_NAME, write_settings, load_shadow_role):
-            await _sample_forever(Cluster.from_directory(directory), poll_s, on_sample)
+            cluster, site_count = Cluster.from_directory(directory), network.topology.site_count
+            await _sample_forever(cluster, site_count, poll_s, on_sample)
 
 
-async def _sample_forever(cluster: Cluster, poll_s: float, on_sample: OnSample) -> None:
+async def _sample_forever(
+    cluster: Cluster, site_count: int, poll_s: float, on_sample: OnSample
+) -> None:
     """Sample a random instant of each interval: a fixed phase would miss or favor rollouts."""
     settings = cluster.manifest.settings
     await asyncio.sleep(settings.epoch_s - time.time())
     async with open_poller(cluster, None) as poller:
-        await _wait_for_start(poller, settings, min(poll_s, START_POLL_S), on_sample)
+        await _wait_for_start(poller, settings, site_count, min(poll_s, START_POLL_S), on_sample)
         while True:
             interval_end_s = time.monotonic() + poll_s
             await asyncio.sleep(random.uniform(0, poll_s))
             snapshot = await poller.poll_snapshot()
-            on_sample(snapshot.cycle, await asyncio.to_thread(_record_sample, snapshot, poll_s))
+            if error := _find_sample_error(snapshot, site_count):
+                on_sample(snapshot.cycle, error)
+            else:
+                on_sample(snapshot.cycle, await asyncio.to_thread(_record_sample, snapshot, poll_s))
             await asyncio.sleep(interval_end_s - time.monotonic())
 
 
 async def _wait_for_start(
-    poller: Poller, settings: ClusterSettings, interval_s: float, on_sample: OnSample
+    poller: Poller,
+    settings: ClusterSettings,
+    site_count: int,
+    interval_s: float,
+    on_sample: OnSample,
 ) -> None:
     """A deployment does not restart all its nodes at once, so that loss is not sampled."""
     report_at_s, deadline_s = time.time() + settings.cycle_s, math.inf
     was_ready = False  # Traffic takes a moment to follow the plans and grants.
     while time.time() < deadline_s:
         snapshot = await poller.poll_snapshot()
-        if error := _find_node_error(snapshot):
+        if error := _find_sample_error(snapshot, site_count):
             deadline_s = math.inf
             if snapshot.time_s >= report_at_s:
                 on_sample(snapshot.cycle, error)
@@ -125,8 +136,13 @@ def _is_ready(router: RouterSnapshot) -> bool:
     return router.has_lease and (has_grants or router.share_mode is not ShareMode.DYNAMIC)
 
 
-def _find_node_error(snapshot: Snapshot) -> str | None:
+def _find_sample_error(snapshot: Snapshot, site_count: int) -> str | None:
     """The traffic is unknown without a router or a replayer. A controller's failure counts."""
+    if (migrated_count := snapshot.topology.site_count) != site_count:
+        return (
+            f"the deployment has {migrated_count} sites, not {site_count}; "
+            "start `geltrun shadow` again with its topology"
+        )
     errors = snapshot.node_errors.items()
     return next(
         (f"{node}: {text}" for node, text in errors if node.role is not Role.CONTROLLER), None
@@ -134,8 +150,6 @@ def _find_node_error(snapshot: Snapshot) -> str | None:
 
 
 def _record_sample(snapshot: Snapshot, duration_s: float) -> PeriodFigures | str:
-    if node_error := _find_node_error(snapshot):
-        return node_error
     cluster, cycle = snapshot.cluster, snapshot.cycle
     comparison = compare_routings(snapshot, duration_s)
     try:

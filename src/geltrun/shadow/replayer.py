@@ -22,11 +22,11 @@ from geltrun.node.context import NodeContext
 from geltrun.node.metrics import Metric, Sample, label_samples
 from geltrun.protocols.rpc.streams import ForwardingClient
 from geltrun.protocols.rpc.telemetry_service import TelemetryService
+from geltrun.shadow.emulated_network import read_emulated_network
 from geltrun.shadow.live_traffic import LiveTraffic
 from geltrun.shadow.prometheus.matrix import Measurement, build_demands
 from geltrun.shadow.prometheus.source import TrafficSource
 from geltrun.shadow.site_limits import SiteLimits
-from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import read_json, write_json
 
 # Traffic is stale after this many poll intervals, even if no query has timed out yet.
@@ -38,7 +38,7 @@ logger = logging.getLogger(__name__)
 async def serve_live_replayer(context: NodeContext, source_path: Path) -> None:
     """Run the replayer until the task is cancelled."""
     source = read_json(source_path, TrafficSource)
-    sites = read_network(context.deployment_directory).find_slice_sites(context.node.index)
+    sites = read_emulated_network(context.cluster_directory).find_slice_sites(context.node.index)
     replayer = _LiveReplayer(context, source, sites)
     context.sample_sources.append(replayer.collect_samples)
     service = TelemetryService(context, replayer.read_counters, replayer.get_error)
