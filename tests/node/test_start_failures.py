@@ -83,7 +83,7 @@ def test_longest_host_name_gives_distinct_unix_sockets(tmp_path):
     with ExitStack() as stack:
         for port in 7000, 7001:
             address = f"{str(tmp_path).ljust(253, 'a')}:{port}"
-            stack.enter_context(socket.socket(socket.AF_UNIX)).bind(get_socket_path(address))
+            stack.enter_context(socket.socket(socket.AF_UNIX)).bind(get_socket_path("a", address))
 
 
 @pytest.mark.parametrize("name", ["inventory.json", "run.json", "cluster.key"])

@@ -9,9 +9,9 @@ from tests.router.loopback_cluster import LoopbackCluster, run_in_event_loop
 @run_in_event_loop
 async def test_a_stream_of_another_user_is_closed(monkeypatch):
     monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
-    address = f"test-{os.getpid()}"
-    async with serve_unix_streams(address):
-        reader, writer = await asyncio.open_unix_connection(get_socket_path(address))
+    path = get_socket_path("square", f"test-{os.getpid()}")
+    async with serve_unix_streams(path):
+        reader, writer = await asyncio.open_unix_connection(path)
         assert await reader.read() == b""
         writer.close()
 
@@ -25,7 +25,7 @@ async def test_nothing_is_sent_to_a_socket_of_another_user(tmp_path, monkeypatch
     cluster, received = LoopbackCluster(tmp_path, []), asyncio.Queue()
     monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
     path, context = (
-        get_socket_path(cluster.get_address("router-1")),
+        get_socket_path("square", cluster.get_address("router-1")),
         cluster._build_context("router-0"),
     )
     async with await asyncio.start_unix_server(read_stream, path):

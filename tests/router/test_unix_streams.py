@@ -1,12 +1,18 @@
 import asyncio
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from geltrun.model.flows import SiteConditions
 from geltrun.model.limits import MAX_MESSAGE_BYTES
+from geltrun.model.node import NodeId
 from geltrun.protocols.rpc.forwarding_messages import encode_conditions
-from geltrun.protocols.rpc.unix_streams import FRAME_LENGTH, get_socket_path
+from geltrun.protocols.rpc.unix_streams import (
+    FRAME_LENGTH,
+    build_forwarding_client,
+    get_socket_path,
+)
 from tests.router.loopback_cluster import OFFERED_GBPS, LoopbackCluster, run_in_event_loop
 
 NAMES = ["replayer-0", *(f"router-{site}" for site in range(4))]
@@ -50,7 +56,7 @@ async def test_frames_may_arrive_in_any_pieces(tmp_path):
     content = encode_frames(b"StreamConditions", b"replayer-0", *messages)
     async with LoopbackCluster(tmp_path, NAMES[1:], has_unix_streams=True) as cluster:
         await cluster.install_plan()
-        path = get_socket_path(cluster.get_address("router-0"))
+        path = get_socket_path("square", cluster.get_address("router-0"))
         _, writer = await asyncio.open_unix_connection(path)
         for start in range(0, len(content), 3):
             writer.write(content[start : start + 3])
@@ -73,10 +79,27 @@ async def test_frames_may_arrive_in_any_pieces(tmp_path):
 async def test_a_malformed_stream_is_closed(tmp_path, caplog, content, expected):
     async with LoopbackCluster(tmp_path, NAMES, has_unix_streams=True) as cluster:
         await cluster.install_plan()
-        path = get_socket_path(cluster.get_address("router-0"))
+        path = get_socket_path("square", cluster.get_address("router-0"))
         reader, writer = await asyncio.open_unix_connection(path)
         writer.write(content)
         assert await reader.read() == b""
         writer.close()
         assert expected in caplog.text
         await cluster.wait_for_state("router-3", lambda state: state.delivered_gbps == OFFERED_GBPS)
+
+
+@run_in_event_loop
+async def test_stream_of_another_cluster_is_refused(tmp_path):
+    async def generate_conditions():
+        yield SiteConditions(7.0, np.full(4, 7.0), ())
+
+    async with LoopbackCluster(tmp_path, NAMES[1:], has_unix_streams=True) as cluster:
+        await cluster.install_plan()
+        context, node = cluster._build_context("replayer-0"), NodeId.from_name("router-0")
+        authenticator = replace(context.connector.authenticator, cluster_id="other")
+        connector = replace(context.connector, authenticator=authenticator)
+        async with connector.open_channel(node) as channel:
+            client = build_forwarding_client(replace(context, connector=connector), node, channel)
+            await client._run_stream("StreamConditions", generate_conditions, encode_conditions)
+        state = await cluster.wait_for_state("router-0", lambda _: True)
+        assert not state.offered_gbps.any()

@@ -46,7 +46,11 @@ from geltrun.protocols.rpc.generated import (
 from geltrun.protocols.rpc.operations_messages import decode_intent_write, encode_operational_state
 from geltrun.protocols.rpc.share_streams import ShareTransport
 from geltrun.protocols.rpc.streams import ForwardingClient, StreamReceiver
-from geltrun.protocols.rpc.unix_streams import build_forwarding_client, serve_unix_streams
+from geltrun.protocols.rpc.unix_streams import (
+    build_forwarding_client,
+    get_socket_path,
+    serve_unix_streams,
+)
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.data_plane import BuildDataPlane
 from geltrun.router.driver_readings import log_driver_readings
@@ -102,9 +106,10 @@ class RouterService:
             lambda: collect_router_samples(self._data_plane.config, runtime.get_state())
         )
         address = context.connector.inventory.get_entry(context.node).address
+        socket_path = get_socket_path(context.connector.authenticator.cluster_id, address)
         async with (
             # Peers use gRPC if they find the port open and no Unix socket, so the latter is first.
-            serve_unix_streams(address, self, self._shares)
+            serve_unix_streams(socket_path, self, self._shares)
             if context.unix_peers
             else nullcontext(),
             context.serve(self._add_to_server),

@@ -150,6 +150,17 @@ def test_sigterm_to_a_loading_supervisor_stops_the_nodes(cluster, start_machine,
     assert not read_process_ids(cluster)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="SIGTERM ends Python before any code runs."
+)
+def test_sigterm_before_main_stops_the_nodes(start_machine, orphans, tmp_path):
+    code = "import os; os.environ.pop('PYTHONPATH'); os.kill(os.getpid(), 15)"
+    (tmp_path / "sitecustomize.py").write_text(code)
+    start_machine(env=os.environ | {"PYTHONPATH": str(tmp_path)}).wait()
+    if any(map(is_running, orphans.values())):
+        pytest.fail("the nodes of the killed supervisor still run")
+
+
 @pytest.mark.parametrize("change", ["host", "port", "removal", "all_hosts"])
 def test_orphan_at_an_outdated_address_is_stopped(cluster, start_machine, orphans, change):
     entries = dict(read_inventory(path := cluster / "inventory.json").entries)

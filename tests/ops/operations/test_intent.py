@@ -461,3 +461,29 @@ def test_shares_stay_static_unless_every_router_responds(cluster):
     stop_router(cluster, 0)
     assert "no response from router-0" in switch_shares(cluster, ShareMode.DYNAMIC)
     assert {state.share_mode for state in list_states(cluster)} == {ShareMode.STATIC}
+
+
+@pytest.mark.parametrize(
+    "is_reversed",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.fail.Exception,
+                reason="Three unreachable routers could hold every copy of a confirmed command.",
+            ),
+        ),
+    ],
+)
+def test_controller_ends_a_failed_freeze_while_three_routers_are_down(cluster, is_reversed):
+    write_and_lose_record(cluster, FREEZE, True)
+    for site in 2, 4, 5:
+        stop_router(cluster, site)
+    if is_reversed:
+        assert not run_flag_command(cluster, FREEZE, False)
+    run_cycles(cluster, 2)
+    assert not cluster.routers[3].synchronizer.database.intent.frozen_slices
+    if cluster.controllers[0][0].core.is_frozen:
+        pytest.fail("controller-0 follows a freeze that no router has")

@@ -36,11 +36,14 @@ PEER_CREDENTIALS = struct.Struct("iII")  # struct ucred: process, user and group
 logger = logging.getLogger(__name__)
 
 
-def get_socket_path(address: str) -> str:
-    """Return a name in Linux's abstract namespace, which is released when its process exits."""
-    path = f"\0geltrun/{address}"
+def get_socket_path(cluster_id: str, address: str) -> str:
+    """Return a name in Linux's abstract namespace, which is released when its process exits.
+
+    A node of another cluster finds no socket for ``address``, and gRPC refuses its calls.
+    """
+    path = f"\0geltrun/{cluster_id}/{address}"
     if len(path.encode()) > MAX_SOCKET_PATH_BYTES:
-        return f"\0geltrun/{hashlib.sha256(address.encode()).hexdigest()}"
+        return f"\0geltrun/{hashlib.sha256(path.encode()).hexdigest()}"
     return path
 
 
@@ -87,11 +90,12 @@ async def run_unix_stream(
                     del frame  # It would otherwise stay in memory until the next one.
 
     entry = context.connector.inventory.get_entry(node)
-    if not (connection := await _open_unix_connection(entry)):
+    path = get_socket_path(context.connector.authenticator.cluster_id, entry.address)
+    if not (connection := await _open_unix_connection(path)):
         if await _is_port_closed(entry):
             return True
         # The router may just have started. It opens its Unix socket before its port.
-        if not (connection := await _open_unix_connection(entry)):
+        if not (connection := await _open_unix_connection(path)):
             return False
     reader, writer = connection
     try:
@@ -106,12 +110,12 @@ async def run_unix_stream(
 
 
 async def _open_unix_connection(
-    entry: InventoryEntry,
+    path: str,
 ) -> tuple[asyncio.StreamReader, asyncio.StreamWriter] | None:
     try:
-        reader, writer = await asyncio.open_unix_connection(get_socket_path(entry.address))
+        reader, writer = await asyncio.open_unix_connection(path)
     except OSError as error:
-        logger.debug("cannot open the Unix socket of %s: %s", entry.address, error)
+        logger.debug("cannot open the Unix socket %r: %s", path, error)
         return None
     if _is_same_user(writer.transport):
         return reader, writer
@@ -145,7 +149,7 @@ async def _write_frame(writer: asyncio.StreamWriter, content: bytes) -> None:
 
 
 @asynccontextmanager
-async def serve_unix_streams(address: str, *services: object) -> AsyncIterator[None]:
+async def serve_unix_streams(path: str, *services: object) -> AsyncIterator[None]:
     """Serve the methods of the gRPC ``services`` that are a ``StreamReceiver``."""
     receivers = {
         name: method
@@ -155,7 +159,7 @@ async def serve_unix_streams(address: str, *services: object) -> AsyncIterator[N
     }
     transports: set[asyncio.BaseTransport] = set()
     server = await asyncio.get_running_loop().create_unix_server(
-        lambda: _StreamProtocol(receivers, transports), get_socket_path(address)
+        lambda: _StreamProtocol(receivers, transports), path
     )
     try:
         yield
