@@ -233,3 +233,22 @@ def test_a_slow_series_does_not_delay_a_fall_of_another():
     live = build_series(lambda t: count_bytes(80 * t - 70 * max(t - 60, 0), 1))
     slow = build_series(lambda t: count_bytes(t // 5 * 5, 2), policy="slow")
     assert poll_rates([live, slow], range(50, 130))[20:] == pytest.approx(12, abs=3)
+
+
+def build_delayed_replicas(reset_at_s):
+    def get_value(time_s):
+        return count_bytes(time_s) - count_bytes(reset_at_s) * (time_s > reset_at_s)
+
+    delayed = build_series(lambda time_s: get_value(time_s - 0.5), instance="1")
+    return build_series(get_value, instance="0"), delayed
+
+
+def test_replicas_count_once_after_a_reset():
+    assert poll_rates(build_delayed_replicas(60), range(50, 130)) == pytest.approx([40] * 80)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="replicas of a young counter look like two routers"
+)
+def test_replicas_count_once_after_a_reset_before_the_first_poll():
+    assert poll_rates(build_delayed_replicas(-10), range(50, 130)) == pytest.approx([40] * 80)

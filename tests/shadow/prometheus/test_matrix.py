@@ -227,3 +227,10 @@ def test_a_partial_first_result_is_refused():
 def test_a_large_long_window_is_read_in_several_queries(monkeypatch):
     monkeypatch.setattr("geltrun.shadow.prometheus.source.MAX_QUERY_SAMPLE_COUNT", 20)
     assert_true_rate(build_series(lambda time_s: count_bytes(time_s // 15 * 15)))
+
+
+@pytest.mark.parametrize("label", ["replica", "instance"])
+@pytest.mark.parametrize("order", [1, -1])
+def test_a_recovering_replica_does_not_replace_a_working_one(label, order):
+    stalled = build_faulty_series(lambda _: count_bytes(FAULT_TIME_S), 20, **{label: "0"})
+    assert_true_rate(*[stalled, build_series(**{label: "1"})][::order])

@@ -18,7 +18,7 @@ from geltrun.ops.formats.table import normalize_cell
 from geltrun.shadow.prometheus.client import Series
 from geltrun.shadow.prometheus.counters import MAX_DELAY_UPDATES, Increment, Runs, parse_counter
 from geltrun.shadow.prometheus.pair_rate import sum_rates
-from geltrun.shadow.prometheus.replicas import LabelledCounter, select_replicas
+from geltrun.shadow.prometheus.replicas import LabelledCounter, ReplicaPairs, select_replicas
 
 # The window of each poll, in poll intervals. A series without a sample in it has been removed.
 WINDOW_POLL_COUNT = 12
@@ -65,9 +65,13 @@ class _Window(NamedTuple):
 
 
 def measure_matrix(
-    all_series: Sequence[Series], mapping: LabelMapping, span_s: float
+    all_series: Sequence[Series],
+    mapping: LabelMapping,
+    span_s: float,
+    replica_pairs: ReplicaPairs | None = None,
 ) -> Measurement:
     """Return each pair's rate over ``span_s``: the sum over its series, without their replicas."""
+    replica_pairs = set() if replica_pairs is None else replica_pairs
     counts = dict.fromkeys(("used", "no_rate", "local", "unknown_site"), 0)
     pair_series, warnings = _group_by_pair(all_series, mapping, counts)
     rate_gbps, errors, irregular_series = np.full(mapping.shape, np.nan), dict[str, str](), []
@@ -81,7 +85,7 @@ def measure_matrix(
         counts["used"] += used_count
         counts["no_rate"] += len(members) - used_count
         if used_count:
-            total_gbps = sum_rates(select_replicas(counters), span_s)
+            total_gbps = sum_rates(select_replicas(counters, replica_pairs), span_s)
             # An idle backup series does not make a pair idle while another has no rate.
             is_unknown = not total_gbps and used_count < sum(map(window.has_samples, members))
             rate_gbps[pair] = np.nan if is_unknown else total_gbps

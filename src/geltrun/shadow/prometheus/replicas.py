@@ -16,32 +16,41 @@ MAX_VALUE_AGE_UPDATES = 1.5  # the largest delay of one replica's values behind 
 COMPARED_INCREMENT_COUNT = 9
 
 LabelledCounter = tuple[dict[str, str], ByteCounter]
+# The labels of two series whose values have agreed. After a reset, 0.01% of a value is too little.
+ReplicaPairs = set[frozenset[frozenset[tuple[str, str]]]]
 
 
-def select_replicas(members: Iterable[LabelledCounter]) -> list[ByteCounter]:
-    """Of each set of replicas, return the one that changed last, because another may be stalled."""
-    groups = defaultdict[object, list[tuple[str | None, ByteCounter]]](list)
+def select_replicas(
+    members: Iterable[LabelledCounter], known_pairs: ReplicaPairs
+) -> list[ByteCounter]:
+    """Of each set of replicas, return the one with the newest traffic. Add to ``known_pairs``."""
+    groups = defaultdict[object, list[LabelledCounter]](list)
     for labels, counter in sorted(members, key=_rank_replica, reverse=True):
         names = (name for name in labels if "replica" not in name and name != TARGET_LABEL)
         group = groups[frozenset((name, labels[name]) for name in names)]
-        target = labels.get(TARGET_LABEL)
-        for index, (kept_target, kept) in enumerate(group):
-            if target == kept_target or _has_same_value(counter, kept):
-                first_sample_s = min(kept.first_sample_s, counter.first_sample_s)
-                group[index] = kept_target, kept._replace(first_sample_s=first_sample_s)
-                break
+        for index, (kept_labels, kept) in enumerate(group):
+            if labels.get(TARGET_LABEL) != kept_labels.get(TARGET_LABEL):
+                pair = frozenset(frozenset(each.items()) for each in (labels, kept_labels))
+                if not _has_same_value(counter, kept, pair in known_pairs):
+                    continue
+                known_pairs.add(pair)
+            first_sample_s = min(kept.first_sample_s, counter.first_sample_s)
+            group[index] = kept_labels, kept._replace(first_sample_s=first_sample_s)
+            break
         else:
-            group.append((target, counter))
+            group.append((labels, counter))
     return [counter for group in groups.values() for _, counter in group]
 
 
-def _rank_replica(member: LabelledCounter) -> tuple[bool, bool, float]:
-    """A removed series has an infinite ``end_s``."""
+def _rank_replica(member: LabelledCounter) -> tuple[bool, bool, float, float]:
+    """A removed series has an infinite ``end_s``. A stall reads as a pause until just after it."""
     _, counter = member
-    return bool(counter.increments), counter.end_s < math.inf, counter.last_change_s
+    ends_s = (each.end_s for each in reversed(counter.increments) if each.rate_gbps)
+    is_present = counter.end_s < math.inf
+    return bool(counter.increments), is_present, next(ends_s, -math.inf), counter.last_change_s
 
 
-def _has_same_value(first: ByteCounter, second: ByteCounter) -> bool:
+def _has_same_value(first: ByteCounter, second: ByteCounter, has_agreed: bool) -> bool:
     """Return whether most of the newest increments in which both grew have about equal values."""
     pairs = (
         (own, other)
@@ -53,6 +62,7 @@ def _has_same_value(first: ByteCounter, second: ByteCounter) -> bool:
     for own, other in islice(pairs, COMPARED_INCREMENT_COUNT):
         bytes_per_s = other.rate_gbps * BYTES_PER_GIGABIT
         error = other.start_bytes + bytes_per_s * (own.start_s - other.start_s) - own.start_bytes
-        max_error = min(bytes_per_s * max_age_s, MAX_REPLICA_DIFFERENCE * own.start_bytes)
+        max_difference = math.inf if has_agreed else MAX_REPLICA_DIFFERENCE * own.start_bytes
+        max_error = min(bytes_per_s * max_age_s, max_difference)
         is_equal.append(abs(error) <= max_error)
     return 2 * sum(is_equal) > len(is_equal)

@@ -26,6 +26,7 @@ from geltrun.shadow.prometheus.matrix import (
     find_last_sample_time,
     measure_matrix,
 )
+from geltrun.shadow.prometheus.replicas import ReplicaPairs
 from geltrun.shadow.prometheus.retention import RetainedSamples
 
 # In poll intervals. With the default poll, the long window holds four updates of a five-minute
@@ -45,6 +46,7 @@ class TooFewSamplesError(InputError):
 class _PollState:
     last_sample_s: float = -math.inf
     retained: RetainedSamples = field(default_factory=RetainedSamples)
+    replica_pairs: ReplicaPairs = field(default_factory=set)
 
 
 @dataclass
@@ -86,7 +88,8 @@ class TrafficSource:
             series = await self._fetch_long_window(series, time_s)
 
         def measure_series() -> Measurement:
-            result = measure_matrix(state.retained.extend_series(series), self.mapping, self.poll_s)
+            extended = state.retained.extend_series(series)
+            result = measure_matrix(extended, self.mapping, self.poll_s, state.replica_pairs)
             since_s = last_sample_s - RETAINED_POLL_COUNT * self.poll_s
             state.retained = RetainedSamples(result.irregular_series, since_s)
             state.last_sample_s = last_sample_s
