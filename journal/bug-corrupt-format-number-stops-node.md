@@ -7,9 +7,8 @@
 
 **Cause.** No checksum covers SQLite's `user_version`.
 
-**Fix.** A format above 3 counts only if `application_id` repeats it, and format 1 only without the column of
-format 2. Any other store is set aside as corrupt, and the node catches up. **Open:** damage that gives
-exactly 3 is still refused. Such a file equals one that the next release may write, and setting those aside
-would lose the drains of a cluster that was downgraded by mistake.
+**Fix.** A format above 2 counts only if `application_id` repeats it, and format 1 only without the column of
+format 2. Any other store is set aside as corrupt, and the node catches up. The first fix still refused a bare 3,
+as the next release might write it. No release has, so the next one must repeat its number too.
 
-**Test.** `test_store_with_a_damaged_format_number_counts_as_lost`, whose case of 3 is an expected failure.
+**Test.** `test_store_with_a_damaged_format_number_counts_as_lost`.

@@ -72,19 +72,15 @@ def test_record_survives_the_loss_of_its_unsynced_write_count(path, content):
 
 def test_newer_format_is_refused_and_kept(path):
     with closing(sqlite3.connect(path)) as connection:
-        connection.execute(f"PRAGMA user_version = {FORMAT_VERSION + 1}")
+        for name in "user_version", "application_id":
+            connection.execute(f"PRAGMA {name} = {FORMAT_VERSION + 1}")
     content = path.read_bytes()
     with pytest.raises(InputError, match="has format 3"):
         SqliteStore(path)
     assert path.read_bytes() == content
 
 
-NEXT_FORMAT_BUG = pytest.mark.xfail(
-    reason="Damage that gives the next format's number is refused.", raises=InputError, strict=True
-)
-
-
-@pytest.mark.parametrize("version", [0, 1, pytest.param(3, marks=NEXT_FORMAT_BUG), 6, 130, 258])
+@pytest.mark.parametrize("version", [0, 1, 3, 6, 130, 258])
 def test_store_with_a_damaged_format_number_counts_as_lost(path, version):
     with path.open("r+b") as file:
         file.seek(60)

@@ -17,10 +17,9 @@ from geltrun.storage.files import sync_path
 from geltrun.storage.marker_files import MarkerFile
 from geltrun.storage.store_upgrade import delete_old_markers, upgrade_record
 
-FORMAT_VERSION = 2
 # No checksum covers the format number. Each format after this one must repeat its number in
 # ``PRAGMA application_id``, and any other number is a damaged header.
-LAST_UNREPEATED_FORMAT = 3
+FORMAT_VERSION = 2
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 CORRUPT_READ_COUNT = 3  # after which a store counts as corrupt
 
@@ -291,7 +290,7 @@ class SqliteStore:
         if execute("PRAGMA quick_check").fetchone() != ("ok",):
             raise _CorruptionError("the file fails SQLite's integrity check")
         (repeated_version,) = execute("PRAGMA application_id").fetchone()
-        if version < 0 or (version > LAST_UNREPEATED_FORMAT and version != repeated_version):
+        if version < 0 or (version > FORMAT_VERSION and version != repeated_version):
             raise _CorruptionError(f"it has format {version}")
         if version > FORMAT_VERSION:
             raise InputError(
