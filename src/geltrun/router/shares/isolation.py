@@ -9,7 +9,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
 from geltrun.model.messages import GrantReset
 from geltrun.model.topology import Topology
 from geltrun.router.liveness import MAX_HOLD_TIME_S
@@ -57,23 +57,23 @@ class IsolationTimer:
         self._down_at_s = {link: self._down_at_s.get(link, now_s) for link in down_links}
         self._joined_at_s = min(self._joined_at_s, now_s) if is_majority else math.inf
         self._cut_at_s = np.where(is_reachable, math.inf, cut_at_s.clip(self._started_at_s, now_s))
-        times_s = np.array([np.full(site_count, math.inf), self._cut_at_s + REGION_DELAY_S])
+        is_inner = ~is_reachable[topology.arc_tail] & ~is_reachable[topology.arc_head]
+        region = find_components(topology, is_inner)
+        delay_s = np.where(np.bincount(region)[region] > 1, REGION_DELAY_S, SINGLE_DELAY_S)
+        times_s = np.array([np.full(site_count, math.inf), self._cut_at_s + delay_s])
         isolated_at_s, aware_at_s = times_s
         if is_majority and not is_reachable.all():
             earliest_s = self._joined_at_s + SINGLE_DELAY_S
-            isolated_at_s[:] = self._compute_isolation_times(topology, is_reachable).clip(
-                earliest_s
-            )
+            at_s = (self._compute_cut_times(topology, region) + delay_s).clip(earliest_s)
+            isolated_at_s[~is_reachable] = at_s[~is_reachable]
         self.is_unaware = (aware_at_s > now_s) & (self._cut_at_s > self._started_at_s) & ~is_marked
         self.next_deadline_s = float(times_s.min(where=times_s > now_s, initial=math.inf))
         is_isolated: BoolArray = isolated_at_s <= now_s
         return is_isolated
 
-    def _compute_isolation_times(self, topology: Topology, is_reachable: BoolArray) -> FloatArray:
-        is_inner = ~is_reachable[topology.arc_tail] & ~is_reachable[topology.arc_head]
-        region, links = find_components(topology, is_inner), list(self._down_at_s)
-        cut_at_s = np.full(topology.site_count, -math.inf)
+    def _compute_cut_times(self, topology: Topology, region: IntArray) -> FloatArray:
+        """Return for each site when the last link of its ``region`` failed."""
+        cut_at_s, links = np.full(topology.site_count, -math.inf), list(self._down_at_s)
         for ends in topology.link_source, topology.link_target:
             np.maximum.at(cut_at_s, region[ends[links]], list(self._down_at_s.values()))
-        delay_s = np.where(np.bincount(region)[region] > 1, REGION_DELAY_S, SINGLE_DELAY_S)
-        return np.where(is_reachable, math.inf, cut_at_s[region] + delay_s)
+        return cut_at_s[region]

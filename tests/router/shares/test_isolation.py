@@ -1,0 +1,32 @@
+"""How long a revocation of loans waits for routers that are cut off."""
+
+import pytest
+
+from checking.contended_network import build_adversarial_controller, build_contended_network
+from checking.dynamic_shares import SHARE_SETTINGS, DynamicShareCluster
+from checking.operator import MigratingDeployment
+from geltrun.lab.simulation.environment import Environment
+from geltrun.model.shares import decode_granted_share
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
+
+
+def test_minority_leaves_the_floor_within_five_seconds_beside_single_stopped_routers():
+    """The two hubs are no majority, so neither marks routers 2 and 3 as isolated."""
+    scenario, first = build_contended_network(2, is_saturated=False)
+    arguments = SHARE_SETTINGS, [0, 1], Environment(), build_adversarial_controller, True
+    cluster = DynamicShareCluster(scenario, MigratingDeployment.from_deployment(first), *arguments)
+    cluster.start_nodes()
+    cluster.run_until(29.0)
+    for site in 0, 3:
+        cluster.stop_router(site)
+    cluster.start_router(0)
+    cluster.run_until(29.5)
+    for site in 1, 2:
+        cluster.stop_router(site)
+    cluster.run_until(33.0)
+    cluster.start_router(1)
+    cluster.run_until(38.0)
+    for router in cluster.routers.values():
+        share = decode_granted_share(router.status.granted_units, scenario.topology.arc_count)
+        assert share[:2].all()
