@@ -50,3 +50,17 @@ def test_rebuild_counts_only_the_bridge_of_a_router_whose_clock_failed_after_its
     table.record_clock_fault(reply)
     table.finish_rebuild({4, 5, 6}, now_s)
     assert table.compute_available_share([4, 5, 6], now_s)[ARC] == pytest.approx(SAFE_FRACTION)
+
+
+def test_router_keeps_its_bridge_beside_a_missing_and_an_unresponsive_router():
+    """Site 3 has reported a plan above all that is usable while site 6 is missing."""
+    config = build_contended_network(5, is_saturated=True)[1].build_controller_config(0)
+    table, now_s = ReservationTable(config, SETTINGS, 0), SETTINGS.get_cycle_start(2) + 10
+    safe_at_s = SETTINGS.get_cycle_start(5)
+    lease = ForwardingKind.PLAN, table.compute_bridge_time(safe_at_s), safe_at_s
+    for site, fraction in {2: 0.1, 3: 0.8, 4: 0.0, 5: 0.0}.items():
+        status = RouterStatus(site, config.deployment_id, 0, 1, 1, *lease, ())
+        routing = Routing(NO_POLICIES, Allowance(np.array([ARC]), np.array([fraction])))
+        table.record_fenced(RouterReply(1, 0, status, routing=routing), False, now_s)
+    table.finish_rebuild({6}, now_s)
+    assert table.compute_available_share([3, 6], now_s)[ARC] == pytest.approx(0.1)

@@ -25,7 +25,7 @@ the invariant because a reservation expires by the time of a quorum's acknowledg
 """
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -134,10 +134,13 @@ class ReservationTable:
         allowance = reply.routing.allowance if reply.routing else NO_ALLOWANCE
         self._add_plan(reply.status.site, allowance, math.inf, -math.inf)
 
-    def compute_available_share(self, excluded_sites: Iterable[int], now_s: float) -> FloatArray:
+    def compute_available_share(self, excluded_sites: Collection[int], now_s: float) -> FloatArray:
         """Return the share that the routers other than ``excluded_sites`` can be granted."""
         reserved = self._sum_reservations(excluded_sites, math.inf, now_s)
-        return np.maximum(self._compute_usable_share(now_s) - reserved - ROUNDING_MARGIN, 0.0)
+        sites = sorted(self._reservations.keys() - excluded_sites)
+        exempt = sum(map(self._compute_exempt_share, sites))
+        available = np.maximum(self._compute_usable_share(now_s) - reserved, exempt)
+        return np.maximum(available - ROUNDING_MARGIN, 0.0)
 
     def grant_allowances(
         self, targets: dict[int, Allowance], confirmed_at_s: float
@@ -151,13 +154,18 @@ class ReservationTable:
         unreserved = self._compute_usable_share(confirmed_at_s) - reserved
         for site, target in targets.items():
             own = self._sum_reservations([site], bridge_at_s, confirmed_at_s)[target.arc]
-            reservation, kept = self._reservations[site], self._reported_safe_share[site]
-            if reservation.lease_end_s > -math.inf or self._has_clock_fault(site):
-                kept = np.minimum(kept, reservation.grant.share)
+            kept = self._compute_exempt_share(site)
             fraction = np.clip(own + unreserved[target.arc], kept[target.arc], target.fraction)
             unreserved[target.arc] -= np.maximum(fraction - own, 0.0)
             is_complete = np.array_equal(fraction, target.fraction)
             yield site, target if is_complete else Allowance(target.arc, fraction)
+
+    def _compute_exempt_share(self, site: int) -> FloatArray:
+        """Return what the router would always hold: its bridge, or its safe plan if in force."""
+        reservation, safe_share = self._reservations[site], self._reported_safe_share[site]
+        if reservation.lease_end_s > -math.inf or self._has_clock_fault(site):
+            return np.minimum(safe_share, reservation.grant.share)
+        return safe_share
 
     def _set_reservation(
         self,
