@@ -87,7 +87,9 @@ class ClockChecker:
             elif self._deadlines_s.setdefault(site, now_s) == math.inf:
                 self._deadlines_s[site] = now_s + CORRECTION_DEADLINE_S
             elif has_source and now_s >= self._deadlines_s[site]:
-                if not speakers[site].synchronizer.is_starting:  # It has not yet taken the time.
+                synchronizer = speakers[site].synchronizer
+                is_first_vote = synchronizer.clocks.is_provisional and now_s < CORRECTION_DEADLINE_S
+                if not (synchronizer.is_starting or is_first_vote):  # It has taken the time.
                     self._time_sources.add(speakers[site])
                 self._stopped_sites.discard(site)
 

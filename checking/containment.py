@@ -5,8 +5,7 @@ containment  A router that admits traffic continues to, whatever happens to mess
 
 It applies while the router has a time source and a set clock, one of its bundles has been up for
 ``STABLE_S``, and no other part of the network is split off. It does not apply when a router returns
-with a generation that all others have forgotten, if that had not ended when the plan's cycle began:
-its members may hold the allowance, so that revocation must still take effect.
+with a plan in force and a generation that revokes this router: both hold the same allowance.
 """
 
 import math
@@ -14,7 +13,6 @@ import math
 from checking.invariants import CheckedCluster, InvariantError
 from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.model.clock import ClockState
-from geltrun.model.messages import Generation
 
 STABLE_S = 5.0
 
@@ -50,11 +48,10 @@ class ContainmentChecker:
         # A resumed router reads its buffered generations without logging anything.
         self._checked_length = 0 if returning_sites else len(cluster.history)
         for site, router in cluster.routers.items():
-            databases = (speakers[each].synchronizer.database for each in returning_sites)
-            generations = (each.generations.get(router.slice_index) for each in databases)
+            peer_sites = returning_sites.intersection(cluster.slice_sites[router.slice_index])
             is_unset = router.synchronizer.clocks.state is ClockState.UNSET
             if (
-                any(self._is_revoked(router, each) for each in generations)
+                any(_holds_allowance(cluster.routers[each], router) for each in peer_sites)
                 or len(component) < len(linked_sites)
                 or cluster.clock_tolerances_s.get(site) == math.inf
                 or (is_unset and router not in self._protected_routers)
@@ -62,13 +59,6 @@ class ContainmentChecker:
                 self._exempt_until_s[site] = now_s + STABLE_S
             is_exempt = now_s <= self._exempt_until_s.get(site, 0.0)
             self._check_router(router, site in stable_sites and not is_exempt)
-
-    def _is_revoked(self, router: RouterProcess, generation: Generation | None) -> bool:
-        if generation is None or router.core._record.is_member(generation):
-            return False
-        settings, plan = self._cluster.settings, router.core.forwarding.get_leased_plan()
-        cycle = plan.cycle if plan else settings.get_cycle(router.core._now_s)
-        return generation.until_s > settings.get_cycle_start(cycle)
 
     def _check_router(self, router: RouterProcess, is_stable: bool) -> None:
         if not is_stable:
@@ -80,3 +70,11 @@ class ContainmentChecker:
         elif router in self._protected_routers:
             detail = f"{router.node} is {router.status.kind} and has stopped admitting traffic"
             raise InvariantError("containment", self._cluster.scheduler.now_s, detail)
+
+
+def _holds_allowance(member: RouterProcess, router: RouterProcess) -> bool:
+    """Return whether ``member`` forwards by a plan of a generation that revokes ``router``."""
+    core, generation = member.core, member.core._generation
+    has_plan = core.forwarding.get_leased_plan() and member.status.kind != "empty"
+    is_revoked = not router.core._record.is_member(generation)
+    return bool(has_plan and core._record.is_member(generation) and is_revoked)

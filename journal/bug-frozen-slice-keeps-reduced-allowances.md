@@ -2,7 +2,7 @@
 
 **Found by.** The random fault schedules.
 
-**How it showed.** A healthy router admitted nothing for 9 minutes after a change of leader (seed 9006494).
+**How it showed.** A healthy router admitted nothing for 9 minutes after a change of leader (seed 9006494; 41000794 has the same cause).
 
 **Cause.** The new leader took the first phase of a rollout for the frozen plan. It noticed that only if over 5% of the rate limits had no allowance, and so not for limits of 0 or for an allowance that was only smaller.
 

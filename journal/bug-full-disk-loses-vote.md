@@ -10,6 +10,12 @@
 
 **Cost.** The stopped router's safe allowance stays reserved meanwhile.
 
-**Still open.** Any campaign for another reason, such as a takeover, and one that starts before the first refusals, still loses that vote.
+**A second fix.** Any other campaign, such as a takeover, still lost that vote. If no majority can vote, the instance now lets a router that cannot write keep the fence
+in memory. That router abstains, and counts only towards the quorum of all routers. Such routers must be a minority, because after a restart they vote for the previous leader again.
+A volatile vote was rejected: every instance would then have to rebuild its table after each restart of a router, which 0.4.0 does not. Reserving disk space would not help a read-only disk.
 
-**Test.** `test_router_with_a_full_disk_keeps_its_vote_when_another_stops` in `tests/controller/test_generations.py`, which also has an expected failure for a takeover.
+**Its cost.** The takeover waits about 6 s for three refusals. If that router restarts after joining a generation in memory, it is revoked. `Fence` has a new field, which 0.4.0 ignores.
+
+**Still open.** If most routers cannot write, the others get no plans from a new leader. No record of its election could outlast a restart of that majority.
+
+**Test.** The tests with "full_disk" or "volatile" in their names, in `tests/controller/test_generations.py`.

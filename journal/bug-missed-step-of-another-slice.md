@@ -8,8 +8,13 @@
 
 **Fix.** A router waits unless a single step explains the changes of all slices.
 
-The returning router itself cannot see that the others are behind, because a neighbour merges its records before it responds. So a response says how long its sender still waits, and a starting router waits as long. A router that was only cut off does not: it cannot tell that case from a neighbour that returns, and healthy routers must not stop for one.
+The returning router itself cannot see that the others are behind, because a neighbour merges its records before it responds. So a response says how long its sender still waits, and a starting router waits as long.
+
+A router that was only cut off must not stop. Instead, a neighbour that skips steps keeps the bundle to it down for the same 3 s. With that rule, a single router that catches up shares no link
+with one that is behind, so it no longer waits. Its 3 s had pushed the return of its shares beyond the deadline of `floor` (mixed seed 71010122).
+
+**Still open.** The routers that skip the steps admit nothing for 3 s (mixed seed 71002222). They must all have lost their disks or been restored before.
 
 **Cost.** 3 s without traffic in more cases of a missed step.
 
-**Test.** `test_router_waits_after_missing_a_step_of_another_slice` and `test_returning_router_waits_with_the_neighbour_that_it_made_skip_a_step` in `tests/router/test_selection.py`.
+**Test.** `test_router_waits_after_missing_a_step_of_another_slice` and `test_returning_router_waits_with_the_neighbour_that_it_made_skip_a_step` in `tests/router/test_selection.py`, and the first three tests of `tests/router/test_migration_faults.py`.

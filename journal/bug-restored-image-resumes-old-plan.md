@@ -1,6 +1,6 @@
 # A restored disk image resumed an old plan
 
-**Found by.** Reasoning, when the [write marker](durable-write-marker.md) was designed.
+**Found by.** Reasoning, when the [write marker](durable-write-marker.md) was designed. Mixed seed 9017907 of 0.4.0 shows it too: the router crashed again before it had saved the erasure, and a restarted witness had forgotten the write.
 
 **How it showed.** In a scripted run, a router's witnesses rebooted while their controller was down. Its restored image then admitted traffic by an old plan.
 

@@ -10,8 +10,8 @@ and only the last 209 mixed ones ran on the final routers and controllers. Every
 | 51000401 | capacity | [A first fix](bug-wrong-time-revokes-routers.md) discarded a revocation on a stopped clock. | fixed |
 | 163, `--migrations` | containment | The checker protected a router that had no allowance before. | fixed |
 | 57000036, 57000076 | liveness | The schedule began an outage after the faults should have ended. | fixed |
-| 57000196 | containment | A controller and a router were stopped together with their clocks, during a revocation. At the resume the announcement seemed recent, and the router spread a generation that the others did not know and that had not ended. | open, like [a forgotten generation](bug-forgotten-generation-stops-routers.md) |
-| 57000131, 163 | containment | A router was fenced during a migration, when its safe allowance was empty, and the migration was then undone. By reading: the leader still had the empty one in its table, so its next plan kept nothing for that router. | open, not scripted |
+| 57000196 | containment | A controller and a router were stopped together with their clocks, during a revocation. At the resume the announcement seemed recent, and the router spread a generation that the others did not know and that had not ended. | [fixed](bug-forgotten-generation-stops-routers.md) |
+| 57000131, 163 | containment | A router was fenced during a migration, when its safe allowance was empty, and the migration was then undone. By reading: the leader still had the empty one in its table, so its next plan kept nothing for that router. | [fixed](bug-cancelled-migration-leaves-no-allowance.md) |
 | 55000136, `--loans` | provisioned | An owner resumed beside a cut, and waited 14 s for the routers behind it before it released the floor. | open, like the expected failure in `tests/router/shares/test_reactions.py` |
 
 ## Two checks that a second reader called weaker

@@ -183,8 +183,8 @@ def test_revoked_router_that_returns_without_a_controller_admits_traffic():
 
 def test_router_with_a_full_disk_keeps_its_vote_when_another_stops():
     """It cannot save a new election ID, and the third router is no majority alone."""
-    cluster, failure = start_cluster(), WriteOutcome(is_stored=False, is_reported=False)
-    cluster.environment.draw_write_outcome = lambda n: failure if n.index == 3 else WriteOutcome()
+    cluster = start_cluster()
+    fill_disks(cluster, [3])
     run_cycles(cluster, 1)
     cluster.stop_router(4)
     run_cycles(cluster, LEASE_CYCLES + 1)
@@ -229,27 +229,132 @@ def test_generation_outranks_a_forgotten_one_of_the_same_cycle():
     assert list_kinds(cluster, [2, 3, 4]) == ["plan", "plan", "empty"]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a forgotten generation that returns before its end stops the routers that lack it",
-)
 def test_router_that_returns_with_a_recent_forgotten_generation_stops_no_other():
     cluster = start_cluster()
     start_router_with_forgotten_generation(cluster, is_revoked=False)
     assert list_kinds(cluster, [2, 3]) == ["plan"] * 2
 
 
+@pytest.mark.parametrize(
+    "is_wall_clock_set",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="an announcement seems recent after a stop of all of a router's clocks",
+            ),
+        ),
+    ],
+)
+def test_announcement_that_waited_on_a_stopped_machine_stops_no_router(is_wall_clock_set):
+    def stop_machine(request, sender):
+        if isinstance(request, Fence) and request.generation and not router.is_paused:
+            cluster.set_process_paused(router, True)
+            cluster.stop_controller(sender)
+        receive_request(request, sender)
+
+    cluster = start_cluster(2)
+    router = cluster.routers[3]
+    receive_request, router.receive_request = router.receive_request, stop_machine
+    cluster.stop_router(2)
+    run_seconds(cluster, 5)
+    cluster.start_router(2)
+    run_seconds(cluster, 60)
+    if not (router.is_paused and cluster.routers[2].core.admits_traffic):
+        pytest.fail("router 2 has not returned during the announcement")
+    stop_s = cluster.scheduler.now_s - cluster.link_layer.paused_at_s[3]
+    router.boot_offset_s -= stop_s
+    cluster.step_wall_clock(router.node, 0.0 if is_wall_clock_set else -stop_s)
+    cluster.set_process_paused(router, False)
+    run_seconds(cluster, 5)
+    assert list_kinds(cluster, [2, 3]) == ["plan"] * 2
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="a router with a full disk cannot vote for a new leader, which then lacks a majority",
+    reason="a revoked router that boots before all members stops when the first of them returns",
 )
+def test_member_that_returns_with_its_plan_after_a_power_loss_stops_no_revoked_router():
+    cluster = start_cluster()
+    cluster.stop_router(4)
+    run_seconds(cluster, 5)
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    for site in range(4):
+        cluster.stop_router(site)
+    for site in 0, 1, 4, 2:
+        run_seconds(cluster, 5)
+        cluster.start_router(site)
+    run_seconds(cluster, 5)
+    assert cluster.routers[4].core.admits_traffic
+
+
+def fill_disks(cluster, sites):
+    failure = WriteOutcome(is_stored=False, is_reported=False)
+    cluster.environment.draw_write_outcome = lambda node: (
+        failure if node.index in sites else WriteOutcome()
+    )
+
+
+def test_router_without_a_store_gets_a_plan_from_a_new_leader_beside_a_full_disk():
+    cluster = start_cluster()
+    fill_disks(cluster, [3])
+    restart_router_without_store(cluster, 2)
+    restart_controller(cluster)
+    require_admission(cluster, [3, 4])
+    run_seconds(cluster, 20)
+    assert list_kinds(cluster, [2, 3, 4]) == ["plan"] * 3
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a revoked router that cannot save a plan admits nothing until its slice's leases end",
+)
+def test_revoked_router_that_returns_with_a_full_disk_admits_traffic():
+    cluster = start_cluster()
+    fill_disks(cluster, [4])
+    cluster.stop_router(4)
+    run_seconds(cluster, 5)
+    cluster.start_router(4)
+    run_seconds(cluster, 60)
+    assert cluster.routers[4].core.admits_traffic
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a new leader sends no plans while most routers of its slice cannot write",
+)
+def test_router_gets_plans_from_a_new_leader_beside_a_majority_of_full_disks():
+    cluster = start_cluster()
+    fill_disks(cluster, [3, 4])
+    restart_controller(cluster)
+    run_cycles(cluster, LEASE_CYCLES + 1)
+    assert list_kinds(cluster, [2]) == ["plan"]
+
+
+def test_volatile_fences_of_a_majority_are_no_quorum():
+    """After a restart, routers 3 and 4 would be a majority for the previous leader."""
+    cluster = start_cluster()
+    fill_disks(cluster, [3, 4])
+    version = cluster.routers[2].status.version
+    restart_controller(cluster)
+    cluster.find_controller(CONTROLLER).core._election._needs_volatile_fences = lambda: True
+    run_cycles(cluster, 2)
+    assert [cluster.routers[site].status.abstains for site in (2, 3, 4)] == [False, True, True]
+    assert cluster.routers[2].status.version == version
+
+
 def test_router_with_a_full_disk_votes_for_a_restarted_controller():
-    cluster, failure = start_cluster(), WriteOutcome(is_stored=False, is_reported=False)
-    cluster.environment.draw_write_outcome = lambda n: failure if n.index == 3 else WriteOutcome()
+    cluster = start_cluster()
+    fill_disks(cluster, [3])
     cluster.stop_router(4)
     restart_controller(cluster)
+    require_admission(cluster, [2, 3])
     run_cycles(cluster, LEASE_CYCLES + 1)
     assert list_kinds(cluster, [2]) == ["plan"]
 

@@ -11,6 +11,9 @@ Invariants, among the instances of one generation (docs/design/elections.md has 
    reach are therefore within their safe allowances, even if a deposed instance still runs.
 4. A campaign *revokes* disconnected routers by starting a generation that all the others join. No
    link to a revoked router comes up without telling it, so it counts as fenced and empty.
+5. Routers that cannot write keep a fence in memory if no majority can vote without them. Such a
+   *volatile* fence counts only towards the quorum of all routers, and only on a minority. Every
+   other quorum thus has a router that has saved the fence, or has been revoked.
 
 The states::
 
@@ -24,6 +27,7 @@ import itertools
 import logging
 import math
 import operator
+from collections.abc import Callable
 from enum import Enum, auto
 
 from geltrun.controller.reported_link_state import ReportedLinkState
@@ -75,7 +79,7 @@ class Election:
         self.election_id = self._highest_id = self._campaign_cycle = 0
         self.campaign_timeout_at_s = -math.inf
         self.term = 0  # the ID of the last campaign that rebuilt the table
-        self._is_table_built = False
+        self._is_table_built = self._is_migrating = False
         self._generation = self._reported_generation = Generation(config.slice_index)
         self._forgotten_at_s = -math.inf
         self._announced = Stamp()  # when this instance last announced one
@@ -97,8 +101,10 @@ class Election:
 
     def find_revocable_sites(self) -> set[int]:
         """Return the disconnected sites, if all the others can join a generation."""
-        members = self.sessions.keys() - self.disconnected_sites
-        can_join = members and all(self.sessions[site].can_campaign for site in members)
+        members = [each for s, each in self.sessions.items() if s not in self.disconnected_sites]
+        can_join = members and not any(each.is_unresponsive for each in members)
+        if any(each.is_unwritable for each in members) and not self._needs_volatile_fences():
+            return set()
         return set(self.disconnected_sites if can_join else ())
 
     def inspect_status(self, status: RouterStatus, now_s: float) -> bool:
@@ -137,12 +143,15 @@ class Election:
         votes = [session.confirmed if session.is_voter else Stamp() for session in sessions]
         if len(votes) % 2 == 0:
             votes.append(votes[0])
-        stamp = max(sorted(votes)[len(votes) // 2], min(each.confirmed for each in sessions))
+        stamp = sorted(votes)[len(votes) // 2]
+        if not self._is_majority(lambda site: self.sessions[site].is_volatile):
+            stamp = max(stamp, min(each.confirmed for each in sessions))
         return stamp if stamp.sequence > self._find_barrier() else Stamp()
 
     def advance(self, now_s: float) -> None:
         if self.state is ElectionState.STANDBY:
             return
+        self._follow_migration()
         self._revoked_sites &= self.disconnected_sites
         if not self._revoking_sites <= self.disconnected_sites:
             self._revoking_sites = set()  # One of them may now be sent a plan of this election.
@@ -188,6 +197,15 @@ class Election:
         for session in self.sessions.values():
             session.reset_election()
 
+    def _follow_migration(self) -> None:
+        """When it ends, the safe allowances grow, so the routers must report them again."""
+        selections = dict(enumerate(self._link_state.database.intent.selections))
+        selection, was_migrating = selections.get(self._config.slice_index), self._is_migrating
+        self._is_migrating = bool(selection and selection.other_id)
+        if was_migrating and not self._is_migrating:
+            for session in self.sessions.values():
+                session.generation_id = None
+
     def _build_fence(self, site: int, request_id: int) -> Fence:
         status = self.sessions[site].status
         is_member = self._revoking_sites and site not in self._revoking_sites
@@ -202,7 +220,22 @@ class Election:
             generation=self._generation if self._generation.generation_id else None,
             next_generation_id=self.election_id if is_member else 0,
             announce_until_s=reported_at_s + MAX_REPORT_AGE_S,
+            may_be_volatile=self.sessions[site].is_unwritable and self._needs_volatile_fences(),
         )
+
+    def _is_majority(self, is_counted: Callable[[int], bool]) -> bool:
+        """Return whether the sites for which ``is_counted`` holds have most of the votes."""
+        site_count = sum(map(is_counted, self.sessions))
+        return 2 * site_count + is_counted(min(self.sessions)) > len(self.sessions)
+
+    def _needs_volatile_fences(self) -> bool:
+        def can_vote(site: int) -> bool:
+            session = self.sessions[site]
+            has_vote = session.can_vote_in_campaign or (session.is_unwritable and session.is_voter)
+            return has_vote and site not in self.disconnected_sites
+
+        has_voters = self._is_majority(can_vote)
+        return not (has_voters or self._is_majority(lambda s: self.sessions[s].is_unwritable))
 
     def _has_stored_generation(self, site: int) -> bool:
         return self.sessions[site].generation_id == self._generation.generation_id

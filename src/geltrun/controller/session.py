@@ -43,6 +43,7 @@ class RouterSession:
         self.fenced_sequence = 0  # taken when a needed fence was last acknowledged
         self.confirmed = confirmed  # of the last acknowledged request, or of the revocation
         self.is_voter = False  # the router trusted its store at that acknowledgment
+        self.is_volatile = False  # it had not saved the fence, and so forgets it at a restart
         self.has_replied = False
         self.sent = Stamp()  # of the last opened request
         self._send_at_s = -math.inf
@@ -56,10 +57,14 @@ class RouterSession:
         return self._refusal_count >= REFUSAL_LIMIT
 
     @property
-    def can_campaign(self) -> bool:
+    def is_unwritable(self) -> bool:
         """A router that cannot write still votes in its election, but would not in a new one."""
-        is_unwritable = self.is_refusing and self.status and self.status.has_failed_write
-        return not (self.is_unresponsive or is_unwritable)
+        return bool(self.is_refusing and self.status and self.status.has_failed_write)
+
+    @property
+    def can_vote_in_campaign(self) -> bool:
+        is_empty = self.status and self.status.kind is ForwardingKind.EMPTY
+        return not (self.is_unresponsive or self.is_unwritable or is_empty)
 
     def is_idle(self, now_s: float) -> bool:
         return self.request is None and now_s >= self._send_at_s
@@ -111,6 +116,7 @@ class RouterSession:
     def close_acknowledged(self, status: RouterStatus, now_s: float) -> None:
         self.confirmed = self.sent
         self.is_voter = status.kind is not ForwardingKind.EMPTY and not status.abstains
+        self.is_volatile = status.abstains and self.is_refusing
         if isinstance(self.request, Plan):
             self.installed, self.has_plan_in_flight, self._refusal_count = self.request, False, 0
         elif self.request:

@@ -115,6 +115,7 @@ class Fence:
     active_election_id: int = 0  # with election ID 0: a heartbeat of the instance that has this ID
     heartbeat_at_s: float = math.inf  # the heartbeat was sent by this time, on the router's clock
     announce_until_s: float = -math.inf  # router clock; until then it adopts ``generation``
+    may_be_volatile: bool = False  # if the write fails, the router keeps it in memory and abstains
 
 
 RouterRequest = Plan | Fence
@@ -138,7 +139,7 @@ class RouterStatus:
     clock_s: float = 0.0  # the router's clock at its latest input
     software_version: str = SOFTWARE_VERSION
     granted_units: bytes = b""  # see RouterShares
-    abstains: bool = False  # only from version 0.3.0: it has no vote, like an empty router
+    abstains: bool = False  # it has no vote, like an empty router, as its fence is volatile
     heartbeat_age_s: float = math.inf  # since the last heartbeat of the active instance
     has_failed_write: bool = False  # the last one; the router retries it
 

@@ -1,6 +1,7 @@
 """A router's control plane, without I/O: requests, link state and time in; policies out.
 
 The record in force is durable: a request takes effect only in ``finish_request``, after its write.
+The exception is a volatile fence, with which the router has no vote (see ``controller.election``).
 
 A router trusts nothing that it may have missed. It ``admits_traffic`` only while it is synchronized
 with its neighbours, has its deployments and its shares, and is not in quarantine.
@@ -98,8 +99,9 @@ class Router:
         self.forwarding_config = migration.build_forwarding_config(config)
         self.shares = RouterShares(b"", self.forwarding_config.policer_share)
         self._logged_values: dict[type[events.Event], object] = {}
-        self._awaits_shares = False
+        self._awaits_shares = self._has_volatile_fence = False
         self._heartbeat_at_s = -math.inf
+        self._safe_allowance_report = migration.SafeAllowanceReport()
         topology, stored = self.forwarding_config.network.topology, self._decode_record(record)
         # If the record holds a plan, then cycle 0 has passed and the clock is wrong.
         self.is_first_start = is_first_start and not (stored and stored.plan)
@@ -116,8 +118,9 @@ class Router:
         self._reconnection = ReconnectionDelay(config.site, self._database)
         self._drains = DrainFilter(self._database)
         self.forwarding = Forwarding(settings, log)
+        self._recovery.follow_generation(self._record.generation)
         self.receive_advertisements(
-            filter(None, [*self._record.intent, self._record.generation]), now_s
+            filter(None, [*self._record.intent, self._record.required_generation]), now_s
         )
 
     @property
@@ -193,11 +196,15 @@ class Router:
         self._drains.finish_write()
         request = pending.request
         assert request, "an unsolicited write has no reply"
-        if not is_durable:
+        if is_durable:
+            if isinstance(request, Fence) and request.election_id > self._record.election_id:
+                self._log(events.FenceAccepted(now_s, request.election_id))
+            self._recovery.finish_write(pending.next_record)
+        elif isinstance(request, Fence) and request.may_be_volatile:
+            self._recovery.record = self._record.apply_fence(request)
+        else:
             return self._refuse_request(request, Refusal.STORE_FAILED, "the store write failed")
-        if isinstance(request, Fence) and request.election_id > self._record.election_id:
-            self._log(events.FenceAccepted(now_s, request.election_id))
-        self._recovery.finish_write(pending.next_record)
+        self._has_volatile_fence = not is_durable
         if isinstance(request, Plan):
             self._log_plan(request)
         self._update_state(now_s)
@@ -254,7 +261,7 @@ class Router:
         """Take the response to an LSDB synchronization."""
         self.advance(now_s)
         if self.synchronizer.is_starting:
-            self._intent.record_neighbour_settling(response.settle_duration_s, now_s)
+            self._intent.record_neighbour_settling(response, now_s)
         self.synchronizer.record_response(neighbour, response, round_trip_s, now_s)
         if self._recovery.is_rolled_back(response.witnessed_sequence):
             self._erase_store(f"router-{neighbour} has witnessed a later write")
@@ -324,6 +331,7 @@ class Router:
             safe_at_s=safe_at_s,
             advertisements=tuple(a for a in advertisements if not isinstance(a, _SHARE_TYPES)),
             clock_s=self._now_s,
+            abstains=self._has_volatile_fence,
             heartbeat_age_s=self._now_s - self._heartbeat_at_s,
             granted_units=self.shares.granted_units,
             has_failed_write=self._recovery.has_failed_write,
@@ -391,7 +399,9 @@ class Router:
         if isinstance(request, Fence):
             validate_fence(request, self.settings, self._now_s)
             record.check_fence(request)
-            if request.generation and self._now_s < request.announce_until_s:
+            # A stopped clock makes an old announcement seem recent.
+            is_recent = self._now_s < request.announce_until_s and self.synchronizer.has_adjacency
+            if request.generation and is_recent:
                 self.receive_advertisements([request.generation], self._now_s)
             if request.generation != self._generation:
                 detail = f"generation is {request.generation}; expected {self._generation}"
@@ -410,6 +420,7 @@ class Router:
         if is_retry and compute_digest(request) == compute_digest(record.plan):
             return record
         record = record.apply_plan(request, self.settings, self._now_s)
+        self._safe_allowance_report.check_plan(request, self.config)
         topology = self.config.network.topology
         self._drains.accept_plan(request, topology, self.get_operational_state())
         return record
@@ -474,7 +485,7 @@ class Router:
             status,
             request_id=request.request_id,
             routing=routing,
-            safe_allowance=migration.compute_safe_allowance(config) if config.other else None,
+            safe_allowance=self._safe_allowance_report.report_allowance(request, config),
         )
 
     def _update_state(self, now_s: float) -> None:
@@ -498,7 +509,10 @@ class Router:
 
     def _follow_intent(self) -> None:
         previous, is_starting = self.config, self.synchronizer.is_starting
-        self.config = self._intent.follow_selection(previous, self._now_s, is_starting)
+        settle_at_s, is_isolated = self._intent.settle_at_s, self.synchronizer.was_isolated
+        self.config = self._intent.follow_selection(previous, self._now_s, is_starting, is_isolated)
+        if self._intent.settle_at_s > settle_at_s:
+            self.synchronizer.record_skipped_step()
         self.synchronizer.settle_at_s = self._intent.settle_at_s
         if self.config is not previous:
             self.forwarding_config = migration.build_forwarding_config(self.config)

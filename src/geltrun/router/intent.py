@@ -25,6 +25,7 @@ from geltrun.model.intent import (
     Version,
 )
 from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.migration import LoadedDeployments, Step
 from geltrun.router.lease import RouterRecord
 
@@ -89,8 +90,13 @@ class IntentReplica:
         self._save_at_s += step_s
         self.settle_at_s += step_s
 
-    def record_neighbour_settling(self, duration_s: float, now_s: float) -> None:
-        """A starting router waits too: it may have brought the steps that its neighbour skipped."""
+    def record_neighbour_settling(self, response: LinkStateUpdate, now_s: float) -> None:
+        """A starting router waits with a neighbour that has skipped steps, or is about to."""
+        duration_s, database = response.settle_duration_s, self._database
+        record = database.advertisements.get(DEPLOYMENT_KEY)
+        records = (each for each in response.advertisements if each.key == DEPLOYMENT_KEY)
+        if record and not any(each == record or database.is_newer(each) for each in records):
+            duration_s = FLOODING_TIME_S
         if duration_s > 0:
             self.settle_at_s = max(self.settle_at_s, now_s + min(duration_s, FLOODING_TIME_S))
 
@@ -105,9 +111,12 @@ class IntentReplica:
         return [each for each in write.records if each.key != DEPLOYMENT_KEY or has_ballot(each)]
 
     def follow_selection(
-        self, config: RouterConfig, now_s: float, is_starting: bool
+        self, config: RouterConfig, now_s: float, is_starting: bool, is_isolated: bool = False
     ) -> RouterConfig:
-        """Return the configuration that the records select, or ``config`` if that fails to load."""
+        """Return the configuration that the records select, or ``config`` if that fails to load.
+
+        An isolated router skips steps without a wait, as it shares no link with one that is behind.
+        """
         if self._has_unlogged_step:
             self._has_unlogged_step = False
             self._log(
@@ -120,7 +129,8 @@ class IntentReplica:
             return config
         selections = self._database.intent.selections or self._first_selections
         selection = dict(enumerate(selections)).get(config.slice_index, self.loaded)
-        if not _is_within_one_step([self._selected, *self._selections], [selection, *selections]):
+        previous = [self._selected, *self._selections]
+        if not (is_isolated or _is_within_one_step(previous, [selection, *selections])):
             self.settle_at_s = now_s + FLOODING_TIME_S
         self._selections = selections
         if selection != self._selected:

@@ -62,6 +62,12 @@ class RouterRecord:
         is_void = self.plan and -math.inf < self.quarantined_until_s < self.plan.safe_at_s
         return None if is_void else self.plan
 
+    @property
+    def required_generation(self) -> Generation | None:
+        """The generation, if a restart can resume a plan that holds a revoked allowance."""
+        can_resume = self.plan and not self.is_plan_copied and self.is_member(self.generation)
+        return self.generation if can_resume else None
+
     def get_lease_state(self, now_s: float) -> tuple[ForwardingKind, float]:
         """Return the state at ``now_s``, and the time at which it ends."""
         if self.empty_until_s is not None and now_s < self.empty_until_s:

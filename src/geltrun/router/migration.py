@@ -13,8 +13,36 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
+from geltrun.model.messages import Fence, Refusal
 from geltrun.model.migration import get_topology_size, merge_topologies
-from geltrun.model.plan import Allowance
+from geltrun.model.plan import Allowance, Plan
+from geltrun.router.validation import RefusalError
+
+
+class SafeAllowanceReport:
+    """Whether the router's controller still counts on a safe allowance that a migration reduced.
+
+    A rollout leaves a router at least that much, which can be nothing. If such a plan arrives
+    after the migration has ended, the router refuses it, and the controller sends a fence.
+    """
+
+    def __init__(self) -> None:
+        self._fence_ids = 0, 0  # the election and request ID of the latest fence
+        self._is_reduced = False
+
+    def report_allowance(self, fence: Fence, config: RouterConfig) -> Allowance | None:
+        """Return the safe allowance for the reply to ``fence``, if it is reduced."""
+        if fence.election_id:
+            fence_ids = fence.election_id, fence.request_id
+            is_repeated = fence_ids <= self._fence_ids
+            self._is_reduced = config.other is not None or (is_repeated and self._is_reduced)
+            self._fence_ids = max(self._fence_ids, fence_ids)
+        return compute_safe_allowance(config) if config.other else None
+
+    def check_plan(self, plan: Plan, config: RouterConfig) -> None:
+        fraction = plan.routing.allowance.fraction
+        if self._is_reduced and config.other is None and len(fraction) and not fraction.any():
+            raise RefusalError(Refusal.STALE, "the allowance of 0 predates the end of a migration")
 
 
 def build_forwarding_config(config: RouterConfig) -> RouterConfig:

@@ -10,6 +10,8 @@ an adjacency, the router does not rely on it until a synchronized neighbour has 
   neighbours, up to ``RESPONSE_TIMEOUT_S`` after any response: they may be down or starting.
 - While neither end of a bundle knows the signal of its members, only the smallest is advertised as
   up. A load that fits that one fits whichever are live.
+- A router that learns of skipped migration steps brings no further bundle up until its connected
+  neighbours have flooded them. The routers behind that bundle may already use the new shares.
 
 The states of the router, and of each adjacency::
 
@@ -82,6 +84,8 @@ class Synchronizer:
         self._timeout_at_s = math.inf
         self._has_synchronized_response = True
         self._adjacencies = dict.fromkeys(self.bundles, AdjacencyState.UP)  # by neighbour
+        self._adjacent_neighbours: set[int] = set()  # usable at the last ``advance``
+        self._settling_links: frozenset[int] = frozenset()  # down until ``settle_at_s``
         self._has_new_votes = False  # for all neighbours
         self._unflooded: dict[object, Advertisement] = {}
         if not is_first_start:
@@ -94,6 +98,15 @@ class Synchronizer:
     @property
     def is_starting(self) -> bool:
         return self.state is SynchronizationState.STARTING
+
+    @property
+    def has_adjacency(self) -> bool:
+        return AdjacencyState.UP in self._adjacencies.values()
+
+    @property
+    def was_isolated(self) -> bool:
+        """Whether it had no adjacency before the current input."""
+        return not self._adjacent_neighbours
 
     @property
     def blocked_links(self) -> frozenset[int]:
@@ -133,6 +146,11 @@ class Synchronizer:
     def set_signal_unknown(self, is_unknown: bool) -> None:
         """Record whether the data plane has yet to report the links that have no signal."""
         self.is_signal_unknown, self._has_new_votes = is_unknown, True
+
+    def record_skipped_step(self) -> None:
+        if not self.was_isolated:
+            neighbours = self.bundles.keys() - self._adjacent_neighbours
+            self._settling_links |= {link for each in neighbours for link in self.bundles[each]}
 
     def record_pause(self) -> None:
         self.clocks.start_holdover()
@@ -218,7 +236,15 @@ class Synchronizer:
             else:
                 self._adjacencies[neighbour] = AdjacencyState.DOWN
         self.damper.record_failures(self._failed_links, now_s)
+        if now_s >= self.settle_at_s:
+            self._settling_links = frozenset()
+        self._adjacent_neighbours = {
+            neighbour
+            for neighbour, state in self._adjacencies.items()
+            if state is AdjacencyState.UP or (state is AdjacencyState.PENDING and not was_starting)
+        }
         self.down_links = self._failed_links.union(
+            select_own_links(self.database.topology, self._site, self._settling_links),
             self.damper.suppressed_links,
             self._collect_links(AdjacencyState.DOWN),
             self._find_unverified_links(),

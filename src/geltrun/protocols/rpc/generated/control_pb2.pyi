@@ -105,7 +105,7 @@ class Plan(_message.Message):
     def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., cycle: _Optional[int] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., boot_nonce: _Optional[int] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., drained_links: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Fence(_message.Message):
-    __slots__ = ("deployment_id", "slice_index", "headend", "election_id", "previous_election_id", "request_id", "generation", "next_generation_id", "active_election_id", "heartbeat_at_s", "announce_until_s")
+    __slots__ = ("deployment_id", "slice_index", "headend", "election_id", "previous_election_id", "request_id", "generation", "next_generation_id", "active_election_id", "heartbeat_at_s", "announce_until_s", "may_be_volatile")
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     SLICE_INDEX_FIELD_NUMBER: _ClassVar[int]
     HEADEND_FIELD_NUMBER: _ClassVar[int]
@@ -117,6 +117,7 @@ class Fence(_message.Message):
     ACTIVE_ELECTION_ID_FIELD_NUMBER: _ClassVar[int]
     HEARTBEAT_AT_S_FIELD_NUMBER: _ClassVar[int]
     ANNOUNCE_UNTIL_S_FIELD_NUMBER: _ClassVar[int]
+    MAY_BE_VOLATILE_FIELD_NUMBER: _ClassVar[int]
     deployment_id: str
     slice_index: int
     headend: int
@@ -128,7 +129,8 @@ class Fence(_message.Message):
     active_election_id: int
     heartbeat_at_s: float
     announce_until_s: float
-    def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., previous_election_id: _Optional[int] = ..., request_id: _Optional[int] = ..., generation: _Optional[_Union[Generation, _Mapping]] = ..., next_generation_id: _Optional[int] = ..., active_election_id: _Optional[int] = ..., heartbeat_at_s: _Optional[float] = ..., announce_until_s: _Optional[float] = ...) -> None: ...
+    may_be_volatile: bool
+    def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., previous_election_id: _Optional[int] = ..., request_id: _Optional[int] = ..., generation: _Optional[_Union[Generation, _Mapping]] = ..., next_generation_id: _Optional[int] = ..., active_election_id: _Optional[int] = ..., heartbeat_at_s: _Optional[float] = ..., announce_until_s: _Optional[float] = ..., may_be_volatile: bool = ...) -> None: ...
 
 class Generation(_message.Message):
     __slots__ = ("slice_index", "generation_id", "until_s")
