@@ -148,19 +148,28 @@ async def _review_circuits(
     """Only ``--force`` or going back may reverse a change that ``target`` predates."""
     catalog, target_id, topology = client.catalog, target.deployment_id, target.network.topology
     links = set(range(topology.link_count, current.link_count))
-    if base_id := read_manifest(arguments.to).base_deployment_id:
-        # A base that is unavailable may predate every change since the first deployment.
-        base = await client.fetch_network(base_id, states)
-        base = base or read_network(catalog.list_directories()[0])
-        links.update(find_reversed_links(base.topology, current, topology))
+    first_directory = catalog.list_directories()[0]
+    base_id = read_manifest(arguments.to).base_deployment_id
+    base = await client.fetch_network(base_id, states) if base_id else None
+    # A target whose base is unknown may predate every change since the first deployment.
+    base = base or read_network(first_directory)
+    links.update(find_reversed_links(base.topology, current, topology))
+    # A provisioned directory that has run before can also be a second attempt at its migration.
+    directory, was_committed = catalog.get_directory(target_id), catalog.was_committed(target_id)
+    is_going_back = was_committed and (
+        directory == first_directory
+        or arguments.to.resolve().name == target_id
+        or target_id in list_loaded_ids(states)
+    )
     for link in sorted(links):
         subject = current.describe_link(link)
         if link < topology.link_count:
             subject = f"the last change of {subject}"
-        if not (arguments.force or catalog.was_committed(target_id)):
+        if not (arguments.force or is_going_back):
+            advice = f"go back with `--to {directory}`, " if was_committed else ""
             raise InputError(
                 f"deployment {target_id} lacks {subject}; provision again "
-                "with `--from CLUSTER_DIRECTORY`, or pass --force to remove it"
+                f"with `--from CLUSTER_DIRECTORY`, {advice}or pass --force to remove it"
             )
         print(f"This migration removes {subject}.")
 

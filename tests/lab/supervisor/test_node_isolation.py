@@ -161,7 +161,7 @@ def test_sigterm_before_main_stops_the_nodes(start_machine, orphans, tmp_path):
         pytest.fail("the nodes of the killed supervisor still run")
 
 
-@pytest.mark.parametrize("change", ["host", "port", "removal", "all_hosts"])
+@pytest.mark.parametrize("change", ["host", "port", "directory", "removal", "all_hosts"])
 def test_orphan_at_an_outdated_address_is_stopped(cluster, start_machine, orphans, change):
     entries = dict(read_inventory(path := cluster / "inventory.json").entries)
     names = list(orphans) if change == "all_hosts" else ["router-4"]
@@ -170,6 +170,8 @@ def test_orphan_at_an_outdated_address_is_stopped(cluster, start_machine, orphan
             entry = entries.pop(name)
             if change == "port":
                 entries[name] = replace(entry, port=reserved.get_entry(node).port)
+            elif change == "directory":
+                entries[name] = replace(entry, data_directory="other-disk")
             elif change != "removal":
                 entries[name] = replace(entry, host="127.0.0.3")
         write_json(Inventory(entries), path)

@@ -9,6 +9,7 @@ import pytest
 
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.events import IntentChanged
+from geltrun.model.migration import Step
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.ops.operations import client, drain
 from geltrun.ops.operations.circuits import set_capacity
@@ -157,3 +158,19 @@ def test_drain_of_release_4_stays_with_a_circuit_that_is_added_again(
         cluster.wait_for_plans()
     assert add_circuit("X-4") == []
     assert add_circuit("X-3") == ["X-3"]
+
+
+@pytest.mark.parametrize("has_base", [True, False])
+def test_second_attempt_that_predates_a_resize_is_refused(
+    cluster, catalog, provision_target, run_operation, has_base
+):
+    source, target = catalog.find_active_directory(), provision_target("0", 900 + has_base)
+    if not has_base:
+        write_deployment(read_deployment(target), target)
+    for step, directory in ("prepare", target), ("commit", target), *((e, source) for e in Step):
+        if step is Step.FINISH:
+            cluster.wait_for_plans()
+        run_operation(f"migrate {step} CLUSTER --to {directory}")
+    run_operation(f"circuit resize CLUSTER 3 --capacity-gbps {200 + has_base}")
+    output = run_operation(f"migrate prepare CLUSTER --to {target}", expected_status=2)
+    assert "lacks the last change of link 3" in output

@@ -30,6 +30,7 @@ class _ProcessRow:
     slice: int | None
     pid: int
     address: str
+    data_directory: str = ""  # as in the inventory; absent up to version 0.4.0
 
 
 class ProcessList:
@@ -51,6 +52,7 @@ class ProcessList:
                 **self._describe_node(node),
                 "pid": process_id,
                 "address": self._inventory.get_entry(node).address,
+                "data_directory": self._inventory.get_entry(node).data_directory,
             }
             for node, process_id in process_ids.items()
         ]
@@ -67,13 +69,16 @@ class ProcessList:
             logger.warning("cannot write %s: %s", self._path, error)
 
     def stop_moved_orphans(self) -> None:
-        """Kill each node without a supervisor whose address is no longer the inventory's.
+        """Kill each node without a supervisor whose address or data_directory is outdated.
 
         This does not access the node's disk, whose failure may be the reason for the move.
         """
         for row in self._read_rows():
             entry = self._inventory.entries.get(row.node)
-            if (entry and entry.address == row.address) or not (lock := find_node_lock(row.pid)):
+            location = entry and (entry.address, entry.data_directory)
+            if location == (row.address, row.data_directory) or not (
+                lock := find_node_lock(row.pid)
+            ):
                 continue
             supervisor_lock = lock.with_name(SUPERVISOR_LOCK_NAME)
             if any(supervisor_lock in list_open_paths(pid) for pid in psutil.pids()):
@@ -83,9 +88,7 @@ class ProcessList:
                 # After a reboot, a node of another cluster can have the same process ID.
                 sockets = process.net_connections("tcp")
                 if any(row.address.endswith(f":{each.laddr[1]}") for each in sockets if each.laddr):
-                    logger.warning(
-                        "stopping %s, whose address %s is outdated", row.node, row.address
-                    )
+                    logger.warning("stopping %s, whose inventory entry has changed", row.node)
                     process.kill()
 
     def _read_rows(self) -> list[_ProcessRow]:
