@@ -16,4 +16,4 @@
 - Routers that are short of CPU time, or share a machine in a network of over 500 arcs, are not probed. A failure makes all of them refit at once, so they would cut each other off.
 - The headend is more than 1 s of latency away, or the traffic of its old limits is still on its way. No message can be faster. Only headroom for every member's failure would avoid that, and it conflicts with the promise on throughput.
 
-**Test.** `tests/router/test_member_failures.py`, with expected failures for two paused ends and for slow links.
+**Test.** `tests/router/test_member_failures.py`, with expected failures for two paused ends, a starved router and slow links. `tests/controller/test_generations.py` has one for a heal behind slow links.

@@ -5,6 +5,7 @@ from functools import partial
 
 import pytest
 
+from checking.invariants import InvariantError
 from geltrun.controller.election import NONCE_BITS
 from geltrun.lab.simulation.environment import WriteOutcome
 from geltrun.model.events import RoutersRevoked
@@ -60,16 +61,26 @@ def test_router_whose_links_return_a_moment_after_those_of_a_member_is_not_revok
     assert list_kinds(cluster, [3]) == ["plan"]
 
 
-def test_router_behind_a_cut_hears_of_the_cut_before_its_allowance_is_given_away():
-    """Flooding from hub 1 to router 4 takes 0.9 s, and the cut between the hubs lasts 0.7 s."""
+SLOW_FLOODING_BUG = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(InvariantError, match="share"),
+    reason="a slice exceeds its share at a heal if link state takes over 1 s to flood",
+)
+
+
+@pytest.mark.parametrize(
+    ("delay_s", "cut_s"), [(0.9, 0.7), pytest.param(3.0, 2.5, marks=SLOW_FLOODING_BUG)]
+)
+def test_router_behind_a_cut_hears_of_the_cut_before_its_allowance_is_given_away(delay_s, cut_s):
+    """Flooding from hub 1 to router 4 takes ``delay_s``. The hubs are cut apart for ``cut_s``."""
     cluster = start_cluster()
     set_links_failed(cluster, [get_link(2, 1), get_link(3, 1), get_link(4, 0)], True)
     run_seconds(cluster, 5)
     cluster.environment.delays_s[LAST_ROUTER] = None
     run_cycles(cluster, 0.4)
-    cluster.link_layer._delay_s[1, 4] = 0.9
+    cluster.link_layer._delay_s[1, 4] = delay_s
     cluster.extra_checks.append(partial(cluster._check_share, 0))
-    for is_failed, duration_s in (True, 0.7), (False, 5):
+    for is_failed, duration_s in (True, cut_s), (False, 5):
         set_links_failed(cluster, [0, 1], is_failed)
         run_seconds(cluster, duration_s)
     assert not list_events(cluster, RoutersRevoked)

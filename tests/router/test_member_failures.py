@@ -1,10 +1,14 @@
 """The hubs 0 and 1 are joined by link 0 of 30 Gbps and link 1 of 70 Gbps."""
 
+from dataclasses import replace
+
 import pytest
 
+from checking import contended_network
 from checking.invariants import InvariantError
 from geltrun.lab.simulation import flooding
 from geltrun.model.events import LinkStatusChanged
+from geltrun.model.link_state import LinkState
 from tests.controller.scripted_cluster import list_events, run_seconds, start_cluster
 from tests.controller.test_revocation import set_links_failed
 
@@ -48,6 +52,28 @@ def test_bundle_fits_either_member_until_one_end_knows_the_signal(failed_link):
     report_signal(0)
     run_seconds(cluster, 1)
     assert get_down_links(cluster) == {failed_link}
+
+
+@pytest.mark.parametrize("reverse_gbps", [(70.0, 30.0), (30.0, 10.0), (0.0, 70.0)])
+@pytest.mark.parametrize("failed_link", [0, 1])
+def test_bundle_of_unknown_signal_fits_either_member_in_both_directions(
+    monkeypatch, failed_link, reverse_gbps
+):
+    """The cluster checks the rate limits against the live member."""
+    network = contended_network.build_contended_network.__wrapped__
+    topology = contended_network._build_topology(3, has_chain=False)
+    topology = replace(topology, reverse_capacity_gbps=dict(enumerate(reverse_gbps)))
+    monkeypatch.setattr(contended_network, "_build_topology", lambda *_: topology)
+    monkeypatch.setattr(contended_network, "build_contended_network", network)
+    cluster = start_cluster()
+    set_links_failed(cluster, [failed_link], True)
+    run_seconds(cluster, 2)
+    report_signal = restart_without_signal(cluster, HUBS)
+    run_seconds(cluster, 5)
+    assert topology.compute_arc_capacity(get_down_links(cluster)).all()
+    report_signal(0)
+    run_seconds(cluster, 1)
+    assert cluster.routers[2].synchronizer.database.link_state == LinkState({failed_link})
 
 
 def test_bundle_keeps_its_capacity_if_one_end_knows_the_signal():
@@ -111,4 +137,17 @@ def test_member_failure_behind_slow_links_is_repaired_within_a_second():
     for hub in HUBS:
         clocks = cluster.link_layer.speakers[hub].synchronizer.clocks
         clocks.latencies_s |= dict.fromkeys((2, 3, 4), 1.2)
+    fail_large_member(cluster)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(InvariantError, match="limits"),
+    reason="a stalled headend that may be short of CPU time keeps its limits for the hold time",
+)
+def test_member_failure_behind_a_starved_router_is_repaired_within_a_second(monkeypatch):
+    cluster = start_cluster()
+    for hub in HUBS:
+        cluster.link_layer.speakers[hub].synchronizer.probes.exempt_neighbours = frozenset([3])
+    pause_routers(cluster, monkeypatch, [3])
     fail_large_member(cluster)

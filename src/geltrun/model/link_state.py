@@ -28,6 +28,7 @@ class LinkState:
     down_links: frozenset[int] = frozenset()
     drained_links: frozenset[int] = frozenset()
     drained_sites: frozenset[int] = frozenset()
+    unverified_links: frozenset[int] = frozenset()  # see ``LinkAdvertisement``
 
 
 class LinkStateDatabase:
@@ -39,6 +40,7 @@ class LinkStateDatabase:
         self.intent = Intent()
         self.generations: dict[int, Generation] = {}  # by slice
         self._down_links: dict[int, list[int]] = {}  # by origin
+        self._unverified_links: dict[int, list[int]] = {}  # likewise
         self.resets: dict[int, GrantReset] = {}  # by origin; replaced when it changes
         self.revocations: dict[int, LoanRevocation] = {}  # likewise
 
@@ -105,10 +107,13 @@ class LinkStateDatabase:
             if isinstance(entry, LinkAdvertisement):
                 origin = entry.origin
                 self._down_links[origin] = select_own_links(topology, origin, entry.down_links)
+                links = select_own_links(topology, origin, entry.unverified_links)
+                self._unverified_links[origin] = links
         self.link_state = LinkState(
             frozenset[int]().union(*self._down_links.values()),
             frozenset(link for link in intent.drained_links if link < topology.link_count),
             frozenset(site for site in intent.drained_sites if site < topology.site_count),
+            frozenset[int]().union(*self._unverified_links.values()),
         )
 
 

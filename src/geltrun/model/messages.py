@@ -22,6 +22,8 @@ class LinkAdvertisement:
     down_links: tuple[int, ...]
     # Of every generation that the origin knows, while one of its bundles is wholly down.
     generation_ids: tuple[int, ...] = ()
+    # Members of unknown signal. In each direction, their bundle counts as the smallest of them.
+    unverified_links: tuple[int, ...] = ()
 
     @property
     def key(self) -> int:

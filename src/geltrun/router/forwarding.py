@@ -185,7 +185,9 @@ class Forwarding:
     def _compute_budget(self, unusable_links: frozenset[int]) -> FloatArray:
         config, plan = self._inputs.config, self.get_leased_plan()
         deployment_id = (plan or config).deployment_id
-        capacity_gbps = migration.compute_usable_capacity(config, deployment_id, unusable_links)
+        capacity_gbps = migration.compute_usable_capacity(
+            config, deployment_id, unusable_links, self._inputs.link_state.unverified_links
+        )
         for site in self.get_avoided_sites():
             capacity_gbps[config.network.topology.find_outgoing_arcs(site)] = 0.0
         if self._settings.mode is not Mode.BUDGETED:

@@ -94,7 +94,10 @@ def compute_safe_allowance(config: RouterConfig) -> Allowance:
 
 
 def compute_usable_capacity(
-    config: RouterConfig, deployment_id: str, unusable_links: Collection[int]
+    config: RouterConfig,
+    deployment_id: str,
+    unusable_links: Collection[int],
+    unverified_links: Collection[int] = (),
 ) -> FloatArray:
     """Return it for each arc of the larger topology, for a plan of ``deployment_id``.
 
@@ -103,5 +106,10 @@ def compute_usable_capacity(
     other = config.other or config
     topology = (other if other.deployment_id == deployment_id else config).network.topology
     known_links = [link for link in unusable_links if link < topology.link_count]
-    arc_count = max(len(config.share), len(other.share))
-    return resize_with_zeros(topology.compute_arc_capacity(known_links), arc_count)
+    capacity_gbps = topology.compute_arc_capacity(known_links)
+    if links := [link for link in unverified_links if link < topology.link_count]:
+        link_gbps = topology.compute_link_capacity(known_links)[links]
+        np.minimum.at(
+            capacity_gbps, topology.link_arcs[links], np.where(link_gbps, link_gbps, np.inf)
+        )
+    return resize_with_zeros(capacity_gbps, max(len(config.share), len(other.share)))

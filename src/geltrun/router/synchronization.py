@@ -243,14 +243,15 @@ class Synchronizer:
             for neighbour, state in self._adjacencies.items()
             if state is AdjacencyState.UP or (state is AdjacencyState.PENDING and not was_starting)
         }
+        withheld_links, unverified_links = self._find_unverified_links()
         self.down_links = self._failed_links.union(
             select_own_links(self.database.topology, self._site, self._settling_links),
             self.damper.suppressed_links,
             self._collect_links(AdjacencyState.DOWN),
-            self._find_unverified_links(),
+            withheld_links,
         )
         self.up_neighbours = [n for n, links in self.bundles.items() if links - self.down_links]
-        self._advertise_links(was_starting, now_s)
+        self._advertise_links(unverified_links, was_starting, now_s)
         self._start_probes(now_s)
 
     def list_awaited_neighbours(self) -> list[int]:
@@ -311,21 +312,27 @@ class Synchronizer:
             delay_s = 0.0 if is_complete else RESPONSE_TIMEOUT_S
             self._timeout_at_s = min(self._timeout_at_s, now_s + delay_s)
 
-    def _advertise_links(self, was_starting: bool, now_s: float) -> None:
+    def _advertise_links(
+        self, unverified_links: list[int], was_starting: bool, now_s: float
+    ) -> None:
         down_links = self.down_links
         entry = self.database.get_link_advertisement(self._site)
         sequence, generation_ids = entry.sequence + 1, []
         if self.is_synchronized:
             # With the clock in it, the sequence usually exceeds those of unreachable copies too.
             sequence = max(sequence, int(now_s * 1000))
-        elif down_links.issubset(entry.down_links):
+        elif down_links.issubset(entry.down_links) and not unverified_links:
             return
         else:  # It still forwards transit traffic, so it reports failures.
             down_links = down_links.union(entry.down_links)
         if len(self.up_neighbours) < len(self.bundles) and self.is_synchronized:
             generation_ids = [each.generation_id for each in self.database.generations.values()]
         expected = LinkAdvertisement(
-            self._site, entry.sequence, tuple(sorted(down_links)), tuple(sorted(generation_ids))
+            self._site,
+            entry.sequence,
+            tuple(sorted(down_links)),
+            tuple(sorted(generation_ids)),
+            tuple(sorted(unverified_links)),
         )
         if entry != expected or was_starting:
             self.merge_advertisements([replace(expected, sequence=sequence)])
@@ -345,15 +352,27 @@ class Synchronizer:
         neighbours = (n for n, each in self._adjacencies.items() if each is state)
         return frozenset(link for neighbour in neighbours for link in self.bundles[neighbour])
 
-    def _find_unverified_links(self) -> list[int]:
-        """Return all but the smallest undrained member of bundles whose signal no end knows."""
-        capacity_gbps, links = self.database.topology.link_capacity_gbps, []
-        drained_links = self.database.link_state.drained_links
+    def _find_unverified_links(self) -> tuple[list[int], list[int]]:
+        """Return the members to advertise as down and as unverified, where no end knows the signal.
+
+        A bundle keeps its smallest undrained member, or the smallest one of each direction.
+        """
+        topology, drained_links = self.database.topology, self.database.link_state.drained_links
+        down_links: list[int] = []
+        unverified_links: list[int] = []
         for neighbour, members in self.bundles.items() if self.is_signal_unknown else ():
             if self._is_neighbour_signal_unknown.get(neighbour):
-                keys = sorted((k in drained_links, capacity_gbps[k], k) for k in members)
-                links += [link for _, gbps, link in keys if gbps > 0][1:]
-        return links
+                capacity_gbps = topology.compute_link_capacity()
+                keys = [
+                    (link in drained_links, gbps, capacity_gbps[link].sum(), link, arc)
+                    for link in members
+                    for arc, gbps in zip(topology.link_arcs[link], capacity_gbps[link], strict=True)
+                    if gbps > 0
+                ]
+                kept_links = {*{arc: link for *_, link, arc in sorted(keys, reverse=True)}.values()}
+                down_links += {link for *_, link, _ in keys} - kept_links
+                unverified_links += kept_links if len(kept_links) > 1 else ()
+        return down_links, unverified_links
 
     def _get_completion_time(self) -> float:
         """An unconfirmed time before the router's last write could revive an expired plan."""

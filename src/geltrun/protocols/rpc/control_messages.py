@@ -211,7 +211,11 @@ def decode_state(message: control_pb2.RouterState) -> RouterState:
 
 def _decode_link_advertisement(message: control_pb2.LinkAdvertisement) -> LinkAdvertisement:
     return LinkAdvertisement(
-        message.origin, message.sequence, tuple(message.down_links), tuple(message.generation_ids)
+        message.origin,
+        message.sequence,
+        tuple(message.down_links),
+        tuple(message.generation_ids),
+        tuple(message.unverified_links),
     )
 
 

@@ -165,16 +165,18 @@ class RouterReply(_message.Message):
     def __init__(self, election_id: _Optional[int] = ..., version: _Optional[int] = ..., status: _Optional[_Union[RouterStatus, _Mapping]] = ..., refusal: _Optional[_Union[Refusal, str]] = ..., detail: _Optional[str] = ..., request_id: _Optional[int] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., safe_allowance: _Optional[_Union[Allowance, _Mapping]] = ...) -> None: ...
 
 class LinkAdvertisement(_message.Message):
-    __slots__ = ("origin", "sequence", "down_links", "generation_ids")
+    __slots__ = ("origin", "sequence", "down_links", "generation_ids", "unverified_links")
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     DOWN_LINKS_FIELD_NUMBER: _ClassVar[int]
     GENERATION_IDS_FIELD_NUMBER: _ClassVar[int]
+    UNVERIFIED_LINKS_FIELD_NUMBER: _ClassVar[int]
     origin: int
     sequence: int
     down_links: _containers.RepeatedScalarFieldContainer[int]
     generation_ids: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, origin: _Optional[int] = ..., sequence: _Optional[int] = ..., down_links: _Optional[_Iterable[int]] = ..., generation_ids: _Optional[_Iterable[int]] = ...) -> None: ...
+    unverified_links: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, origin: _Optional[int] = ..., sequence: _Optional[int] = ..., down_links: _Optional[_Iterable[int]] = ..., generation_ids: _Optional[_Iterable[int]] = ..., unverified_links: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class IntentRecord(_message.Message):
     __slots__ = ("kind", "target", "sequence", "nonce", "step", "is_set", "selections", "share_mode")
