@@ -176,6 +176,17 @@ def test_the_central_baseline_has_the_mean_estimate_and_no_rate_limit(tmp_path):
     assert report.estimate_disagreement == 1
 
 
+@pytest.mark.parametrize(("depth", "expected_gbps"), [(1, 40), (2, 120)])
+def test_the_central_baseline_has_only_paths_that_routers_can_encode(
+    tmp_path, depth, expected_gbps
+):
+    run = RecordedRun(tmp_path, [[120, 0]])
+    network = replace(run.deployment.network, max_segment_depth=depth)
+    run.deployment = replace(run.deployment, network=network)
+    [cycle] = run.compute_report().cycles
+    assert (cycle.central_gbps, cycle.optimum_gbps) == approx((expected_gbps, 120), rel=5e-3)
+
+
 def test_each_lost_gigabit_has_one_cause(tmp_path):
     run = RecordedRun(tmp_path, [[140, 10], [150, 10]])
     run.log_estimate(0, 1, [110, 10])

@@ -343,6 +343,12 @@ def test_a_restarted_router_loads_no_link_until_it_has_one(run, restored_at_s, e
     assert run.compute_report(has_baselines=False).promises["overload"].status == expected_status
 
 
+@pytest.mark.parametrize("depths", [(3, 9), (9, 3)])
+def test_deployments_are_evaluated_at_their_highest_segment_depth(run, depths):
+    networks = {str(d): replace(run.deployment.network, max_segment_depth=d) for d in depths}
+    assert find_largest_network(networks).max_segment_depth == 9
+
+
 def test_deployments_are_evaluated_together_after_a_circuit_moved(run):
     networks = {
         name: replace(run.deployment.network, topology=replace(TOPOLOGY, circuit_ids={link: "a"}))

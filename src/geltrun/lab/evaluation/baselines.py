@@ -156,6 +156,7 @@ class Baselines:
             merged,
             self._central,
             GAP_TOLERANCE,
+            max_hops=self._context.network.max_segment_depth,
             tiers=tiers,
             drained_sites=usable.drained_sites,
         )

@@ -227,7 +227,8 @@ def find_largest_network(networks: Mapping[str, Network]) -> Network:
             names = f"{name} and {largest_id}"
             raise InputError(f"cannot evaluate deployments {names} together: {error}") from error
     topology = reduce(merge_topologies, (network.topology for network in networks.values()))
-    return replace(networks[largest_id], topology=topology)
+    depth = max(network.max_segment_depth for network in networks.values())
+    return replace(networks[largest_id], topology=topology, max_segment_depth=depth)
 
 
 def _remove_circuit_ids(network: Network) -> Network:
