@@ -15,11 +15,8 @@ def mark_miss(seed, reason):
 @pytest.mark.parametrize(
     "seed",
     [
-        *(10, 20, 25, 131, 160, 1042),
+        *(10, 20, 25, 80, 116, 131, 160, 1042, 2020, 2070, 2080, 2102),
         mark_miss(5, "a late shift to five times the load loses its first 13 s"),
-        mark_miss(80, "the central baseline uses a path above the segment depth"),
-        mark_miss(116, "prices converge slowly while interactive traffic overloads several links"),
-        mark_miss(2020, "the shares settle at 94% of central under overload"),
     ],
 )
 def test_every_cycle_of_a_random_network_keeps_the_throughput_promise(seed):

@@ -6,6 +6,9 @@ import numpy as np
 import pytest
 from pytest import approx
 
+from benchmarks.random_networks import RandomNetwork
+from benchmarks.simulated_run import simulate_and_evaluate
+from geltrun.lab.evaluation.report import EvaluationOptions
 from geltrun.model.classes import NO_CLASSES, LatencyBound, TrafficClass
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import Mode
@@ -100,23 +103,52 @@ def test_bulk_gets_no_interactive_headroom_before_default_is_served():
         ]
 
 
+def build_two_routes(latency_ms):
+    """s0 has two routes to s3. Within a segment depth of 3, s4 has only the first."""
+    return [(0, 1, 100, 1), (1, 3, 100, 1), (0, 2, 100, 3), (2, 3, 100, latency_ms), (4, 1, 100, 1)]
+
+
 @pytest.mark.parametrize("traffic_class", [DEFAULT, BULK])
-@pytest.mark.parametrize(
-    "latency_ms",
-    [3, pytest.param(30, marks=expect_failure("It never leaves its bound for a lower class."))],
-)
-def test_interactive_traffic_yields_a_link_that_another_class_needs(traffic_class, latency_ms):
-    # s0 has two routes to s3. s4 has only the first within the depth.
-    links = [
-        (0, 1, 100, 1),
-        (1, 3, 100, 1),
-        (0, 2, 100, 3),
-        (2, 3, 100, latency_ms),
-        (4, 1, 100, 1),
-    ]
+def test_interactive_traffic_yields_a_link_that_another_class_needs(traffic_class):
     rates = {(0, 3, INTERACTIVE): 90, (4, 3, traffic_class): 90}
-    for admitted in admit_traffic(links, rates, plan_count=6, max_segment_depth=3):
+    for admitted in admit_traffic(build_two_routes(3), rates, plan_count=6, max_segment_depth=3):
         assert list(admitted.values()) == [approx(90, rel=1e-3), approx(90, rel=0.03)]
+
+
+@pytest.mark.parametrize("traffic_class", [DEFAULT, BULK])
+@pytest.mark.parametrize("pair", [(4, 3), (0, 4)], ids=["other headend", "same headend"])
+def test_the_latency_bound_costs_three_percent_of_a_slices_traffic(pair, traffic_class):
+    rates = {(0, 3, INTERACTIVE): 90, (*pair, traffic_class): 90}
+    for admitted in admit_traffic(build_two_routes(30), rates, plan_count=6, max_segment_depth=3):
+        assert admitted[0, 3, INTERACTIVE] == approx(90, rel=1e-3)
+        assert sum(admitted.values()) == approx(0.97 * 180, rel=0.01)
+
+
+def simulate_two_routes(bulk_gbps, slice_count):
+    """Return the cycles of 90 Gbps of interactive traffic whose second route exceeds its bound."""
+    rates = {(0, INTERACTIVE): 90, (4, BULK): bulk_gbps, (5, DEFAULT): 350}
+    scenario = build_scenario(rates, [*build_two_routes(30), (5, 3, 400, 1)], 2)
+    scenario = replace(scenario, slice_count=slice_count)
+    deployment = RandomNetwork(scenario, 3, ()).provision_deployment()
+    options = EvaluationOptions(breakdown_cycle_count=0, worker_count=1)
+    return simulate_and_evaluate(scenario, deployment, options).cycles
+
+
+@pytest.mark.parametrize("slice_count", [1, 6])
+def test_the_latency_bound_costs_under_five_percent_of_central(slice_count):
+    for cycle in simulate_two_routes(90, slice_count):
+        assert cycle.throughput_vs_central >= 0.95
+        assert cycle.classes["interactive"].delivered_gbps == approx(90, rel=0.01)
+
+
+@pytest.mark.parametrize("slice_count", [1, 6])
+@pytest.mark.parametrize(
+    "bulk_gbps",
+    [13, pytest.param(90, marks=expect_failure("The bound would cost 15% of central."))],
+)
+def test_interactive_traffic_keeps_its_bound_while_bulk_is_dropped(bulk_gbps, slice_count):
+    for cycle in simulate_two_routes(bulk_gbps, slice_count):
+        assert cycle.classes["interactive"].above_bound_gbps == approx(0, abs=0.1)
 
 
 @pytest.mark.parametrize("arc_count", [18, 30])

@@ -6,6 +6,7 @@ Every message carries state and not a delta, so it may be lost, repeated, reorde
 import math
 from dataclasses import dataclass
 from enum import StrEnum
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -85,6 +86,16 @@ class RelayReport(Message, frozen=True):
     is_urgent: bool
 
 
+class TrafficLoss(NamedTuple):
+    """What the prices would drop of a slice's traffic, if interactive traffic kept its bound."""
+
+    offered_gbps: float = 0.0  # to reachable sites
+    lost_gbps: float = 0.0
+
+
+NO_LOSS = TrafficLoss()
+
+
 class SliceClaims(Message, frozen=True):
     """From a relay to each relay: one round of the price iteration."""
 
@@ -94,6 +105,7 @@ class SliceClaims(Message, frozen=True):
     price: FloatArray  # [arc], float32; empty in most rounds
     publication_rounds: tuple[int, ...]  # the pending rounds whose claims go to the owners
     is_flooding: bool = False  # the slice offers some site far more than its links can carry
+    loss: TrafficLoss = NO_LOSS  # release 0.4 sends none
 
 
 class RelayUpdate(Message, frozen=True):

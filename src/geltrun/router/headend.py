@@ -5,7 +5,7 @@ rate limits only; the paths are always the controller's.
 """
 
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 
@@ -62,6 +62,8 @@ LOSS_TOLERANCE = 1e-6  # a smaller part of a class's traffic does not justify a 
 # A refit that returns interactive traffic to its bound must move this part of what is outside it,
 # and may lose this part of what it moves.
 MIN_MOVED_FRACTION = 0.01
+# The plan's paths above the bound stay if lower classes gain this part of the traffic on them.
+MIN_DETOUR_GAIN = 0.1
 
 
 def fit_policies(
@@ -113,7 +115,15 @@ def fit_policies(
         interactive_gbps = admitted_gbps @ (policies.policy_class == TrafficClass.INTERACTIVE)
         max_margin = MAX_MARGIN_COST * admitted_gbps.sum() / (interactive_gbps + EPSILON_GBPS)
         margin = min(INTERACTIVE_MARGIN, float(max_margin))
-        flow_gbps = _route_classes(traffic, policies.policy_class, budget_gbps, network, margin)
+        route = partial(
+            _route_classes, traffic, policies.policy_class, budget_gbps, network, margin
+        )
+        flow_gbps = route(keeps_detours=False)
+        min_gain_gbps = MIN_DETOUR_GAIN * unbounded_gbps
+        if unbounded_gbps and traffic.compute_loss(flow_gbps) > min_gain_gbps:
+            planned_gbps = route(keeps_detours=True)
+            if traffic.compute_loss(flow_gbps) - traffic.compute_loss(planned_gbps) > min_gain_gbps:
+                flow_gbps = planned_gbps
     else:
         protected_gbps = compute_protected_rate(demand_gbps, width_gbps)
         min_gbps = np.maximum(np.minimum(admitted_gbps, protected_gbps), floor_gbps)
@@ -195,6 +205,9 @@ class _Traffic:
         bound_ms = network.compute_latency_bound(lowest_ms) if network else lowest_ms
         return is_live & (self.latency_ms <= bound_ms[paths.path_demand])
 
+    def compute_loss(self, flow_gbps: FloatArray) -> float:
+        return float(np.maximum(self.demand_gbps - self.paths.sum_by_demand(flow_gbps), 0.0).sum())
+
     def reserve_flows(self, rate_gbps: FloatArray, budget_gbps: FloatArray) -> FloatArray:
         """Return the part of ``rate_gbps[policy]`` that fits the budget on the planned paths."""
         return shrink_flows(self.paths, rate_gbps[self.paths.path_demand] * self.split, budget_gbps)
@@ -247,13 +260,15 @@ def _route_classes(
     budget_gbps: FloatArray,
     network: Network | None,
     margin: float,
+    keeps_detours: bool,
 ) -> FloatArray:
     """Serve interactive traffic, bulk's floors, default, interactive's margin, and then bulk."""
     interactive, default, bulk = (
         traffic.select_policies(policy_class == each) for each in TrafficClass
     )
     is_bounded = interactive.find_bounded_paths(budget_gbps, network)
-    interactive_gbps = _route_interactive(interactive, budget_gbps, is_bounded)
+    is_allowed = is_bounded | (keeps_detours & (interactive.split > 0))
+    interactive_gbps = _route_interactive(interactive, budget_gbps, is_allowed)
     budget_gbps = compute_spare(interactive.paths, interactive_gbps, budget_gbps)
 
     floor_gbps = compute_floor(bulk.demand_gbps, compute_width(bulk.paths, budget_gbps))

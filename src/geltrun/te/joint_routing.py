@@ -1,7 +1,9 @@
-"""Move interactive traffic, inside its latency bound, off the arcs that lower classes need.
+"""Move interactive traffic off the arcs that lower classes need.
 
 One solve has two demands per pair: its interactive flow within the bound, and its lower classes.
 Interactive headroom then gets only the budget that default traffic leaves.
+
+If the latency bound costs too much throughput, the flows move toward a second solve without it.
 """
 
 from collections.abc import Callable
@@ -34,8 +36,11 @@ from geltrun.te.planner_settings import PlannerSettings
 
 _INTERACTIVE_FACTOR = 2.0  # the value of interactive traffic over that of default traffic
 _LATENCY_FACTORS = (30.0, 900.0)  # of the searches for a cheaper path inside the bound
+_BOUND_COST = 0.2  # of a path above the latency bound; below the value of bulk traffic
 _FILL_ROUNDS = 3
 _MAX_SHORTFALL = 1e-6  # of a pair's interactive flow; a smaller one is a rounding error
+
+_JointFlows = list[tuple[PathSet, FloatArray]]  # of interactive traffic, and of the lower classes
 
 
 @dataclass(frozen=True, eq=False)
@@ -58,10 +63,12 @@ def route_interactive_jointly(
     bounded_gbps = class_flow_gbps[0] * ~problem.find_unbounded_paths(paths)
     fixed_gbps, rate_gbps = class_flow_gbps[0] - bounded_gbps, paths.sum_by_demand(bounded_gbps)
     budget_gbps = compute_spare(paths, fixed_gbps, problem.budget_gbps)
+    flows = _solve_jointly(
+        problem, paths, bounded_gbps, class_flow_gbps[1:].sum(axis=0), budget_gbps
+    )
+    flows = _limit_bound_loss(problem, flows, budget_gbps, float(fixed_gbps.sum()))
     paths, (old_gbps, fixed_gbps, flow_gbps, lower_gbps) = merge_flows(
-        (paths, bounded_gbps),
-        (paths, fixed_gbps),
-        *_solve_jointly(problem, paths, bounded_gbps, class_flow_gbps[1:].sum(axis=0), budget_gbps),
+        (paths, bounded_gbps), (paths, fixed_gbps), *flows
     )
     # The solver's result is scaled to fit the budget, which costs interactive traffic too.
     for is_allowed in flow_gbps > 0, ~problem.find_unbounded_paths(paths):
@@ -75,14 +82,36 @@ def route_interactive_jointly(
     return paths, flow_gbps + _fit_headroom(problem, paths, request_gbps, flow_gbps, lower_gbps)
 
 
+def _limit_bound_loss(
+    problem: JointProblem, flows: _JointFlows, budget_gbps: FloatArray, fixed_gbps: float
+) -> _JointFlows:
+    """Move ``flows`` toward those without a latency bound, until their loss is within limits."""
+    settings, offered_gbps = problem.settings, problem.class_gbps.sum()
+    carried_gbps = fixed_gbps + sum(flow_gbps.sum() for _, flow_gbps in flows)
+    missing_gbps = (1 - settings.max_bound_loss) * offered_gbps - carried_gbps
+    if missing_gbps <= 0:
+        return flows
+    paths, (interactive_gbps, lower_gbps) = merge_flows(*flows)
+    unbounded = _solve_jointly(
+        problem, paths, interactive_gbps, lower_gbps, budget_gbps, may_exceed_bound=True
+    )
+    paths, merged_gbps = merge_flows(*flows, *unbounded)
+    old_gbps, new_gbps = np.reshape(merged_gbps, (2, 2, -1))
+    gain_gbps = new_gbps.sum() - old_gbps.sum()
+    missing_gbps = min(missing_gbps, gain_gbps - settings.max_total_loss * carried_gbps)
+    if missing_gbps <= 0:
+        return flows
+    return [(paths, each) for each in old_gbps + missing_gbps / gain_gbps * (new_gbps - old_gbps)]
+
+
 def _solve_jointly(
     problem: JointProblem,
     paths: PathSet,
     interactive_gbps: FloatArray,
     lower_gbps: FloatArray,
     budget_gbps: FloatArray,
-) -> list[tuple[PathSet, FloatArray]]:
-    """Return the paths and flows of interactive traffic, and those of the lower classes."""
+    may_exceed_bound: bool = False,
+) -> _JointFlows:
     finder, settings, pair_count = problem.finder, problem.settings, paths.demand_count
     tier_gbps = np.zeros((2 * pair_count, len(problem.class_gbps)))
     tier_gbps[:pair_count, 0] = paths.sum_by_demand(interactive_gbps)
@@ -90,6 +119,16 @@ def _solve_jointly(
     rate_gbps = tier_gbps.sum(axis=1)
     default_value = compute_default_value(finder.network, settings)
     tier_value = np.array([_INTERACTIVE_FACTOR * default_value, default_value, 1.0])
+
+    def find_allowed_paths(interactive: PathSet) -> BoolArray:
+        return ~problem.find_unbounded_paths(interactive) | may_exceed_bound
+
+    def stack_with_cost(interactive: PathSet, lower: PathSet) -> tuple[PathSet, FloatArray]:
+        interactive = interactive.select_paths(find_allowed_paths(interactive))
+        stacked = _stack_paths(interactive, lower)
+        cost = stacked.sum_along_paths(problem.arc_cost)
+        cost[: interactive.path_count] += _BOUND_COST * problem.find_unbounded_paths(interactive)
+        return stacked, cost
 
     def find_paths(current: FlowProblem, price: FloatArray) -> NewPaths | None:
         price = np.where(budget_gbps > 0, price, np.inf)
@@ -99,27 +138,22 @@ def _solve_jointly(
         shorter = [
             finder.find_cheapest_paths(price + f * problem.arc_cost) for f in _LATENCY_FACTORS
         ]
-        bounded = merge_paths(cheapest, *shorter).paths
-        found = _stack_paths(bounded.select_paths(~problem.find_unbounded_paths(bounded)), cheapest)
-        cost = found.sum_along_paths(problem.arc_cost)
+        found, cost = stack_with_cost(merge_paths(cheapest, *shorter).paths, cheapest)
         gain = np.maximum(max_cost.take(found.path_demand) - cost - found.sum_along_paths(price), 0)
         total_gain = np.minimum(gain, 1.0) @ rate_gbps.take(found.path_demand)
         if total_gain <= settings.round_gain * rate_gbps.sum():
             return None
         return NewPaths(found.select_paths(gain > 0), cost[gain > 0])
 
-    is_bounded = ~problem.find_unbounded_paths(paths)
-    stacked = _stack_paths(paths.select_paths(is_bounded), paths)
     lower_gbps = limit_flows(paths, lower_gbps, rate_gbps[pair_count:])
     joint = FlowProblem(
-        stacked,
-        stacked.sum_along_paths(problem.arc_cost),
+        *stack_with_cost(paths, paths),
         tier_gbps,
         tier_value,
         budget_gbps,
         np.zeros(len(budget_gbps)),
         settings.churn_penalty,
-        np.append(interactive_gbps[is_bounded], lower_gbps),
+        np.append(interactive_gbps[find_allowed_paths(paths)], lower_gbps),
     )
     # The gap is relative to an objective that the tiers' values inflate.
     inflation = max(tier_value @ tier_gbps.sum(axis=0) / (rate_gbps.sum() + EPSILON_GBPS), 1.0)

@@ -28,6 +28,7 @@ PUBLICATION_PERIOD = 3
 PRICE_PERIOD = 6  # the rounds between two exchanges of prices
 # The least rounds before each publication. The first one after a failure stops most of the loss.
 TRAFFIC_ROUNDS = (21,)
+EXTENDED_ROUNDS = (*TRAFFIC_ROUNDS, 150)  # on a small network, whose prices must rise further
 HEAL_ROUNDS = (27, 58, 118)
 FAILURE_ROUNDS = (3, 12, *HEAL_ROUNDS)
 # Rounds end early at this residual. If they end above it, the next readings continue them.
@@ -93,7 +94,8 @@ class PricingRounds:
         last_index = self._round.index + TRAFFIC_ROUNDS[0] + PUBLICATION_PERIOD
         is_scheduled = min(self._publication_rounds, default=math.inf) <= last_index
         if (is_due or self.lending.is_bid_stale()) and not is_scheduled:
-            self._schedule_publications(TRAFFIC_ROUNDS)
+            is_extended = self.lending.bidder.has_cheap_rounds and not self.is_running
+            self._schedule_publications(EXTENDED_ROUNDS if is_extended else TRAFFIC_ROUNDS)
 
     def receive_claims(self, slice_index: int, claims: SliceClaims, now_s: float) -> None:
         current = self._round
@@ -179,6 +181,7 @@ class PricingRounds:
             price if has_price and self._finished_at_s > -math.inf else price[:0],
             tuple(sorted(self._publication_rounds)),
             self.lending.is_flooding,
+            self.lending.bidder.loss,
         )
 
     def _finish_round(self, participants: Participants, now_s: float) -> None:
@@ -201,6 +204,7 @@ class PricingRounds:
         )
         is_converged = residual <= (MAX_REPAIR_RESIDUAL if is_repair else MAX_RESIDUAL)
         self.lending.bidder.record_bids(bid_gbps, capacity_gbps)
+        self.lending.bidder.record_losses([claims.loss for claims in round_claims.values()])
         is_converged &= self.lending.view.link_state == participants.view.link_state
         if index in self._publication_rounds or is_converged:
             self.lending.publish_bids(bid_gbps, capacity_gbps, is_repair)

@@ -7,7 +7,7 @@ claims at least that. All slices' static routings fit together, so the common pr
 A slice that cannot rely on loans retains the load of its static routing, and lends the rest.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -15,6 +15,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
 from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.shares import TrafficLoss
 from geltrun.te.shares.claims import ClaimModel
 from geltrun.te.shares.prices import Prices
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
@@ -25,6 +26,7 @@ _STATIC_STEPS_PER_ROUND = 3  # until they converge, the common prices rise in va
 # Where steps are cheap, new rates get more of them: up to this many, and times arcs times sources.
 _MAX_FIRST_STEP_COUNT = 60
 _MAX_FIRST_STEP_WORK = 200_000
+_MAX_CHEAP_ROUND_WORK = 1000  # arcs times sites
 
 
 class SliceBidder:
@@ -43,6 +45,8 @@ class SliceBidder:
         self._model = ClaimModel(network.topology, sites, settings, network.max_segment_depth)
         step_count = _MAX_FIRST_STEP_WORK // max(network.topology.arc_count * len(sites), 1)
         self._first_step_count = min(step_count, _MAX_FIRST_STEP_COUNT)
+        work = network.topology.arc_count * network.topology.site_count
+        self.has_cheap_rounds = work <= _MAX_CHEAP_ROUND_WORK
         self._bid_rate_gbps: FloatArray | None = None
         self.drop_price = self._model.drop_price
         # These prices must also drop the least sensitive class.
@@ -55,6 +59,8 @@ class SliceBidder:
         self._settled_gbps: FloatArray | None = None  # the rates for which that has converged
         self._requested_gbps: FloatArray | float = 0.0  # [arc], the loans that others ask for
         self._displacing_gbps: FloatArray | None = None
+        self.loss = TrafficLoss()  # of the last bid
+        self._may_exceed_bound = False  # of interactive traffic's latency
 
     def set_capacity(self, capacity_gbps: FloatArray, drained_sites: frozenset[int]) -> None:
         self._provisioned_gbps = (self._slice_share[self._slice_index] + _MIN_SHARE) * capacity_gbps
@@ -101,7 +107,9 @@ class SliceBidder:
 
     def compute_offered_load(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
         """Return the load by arc if no traffic were dropped."""
-        claim_gbps, _ = self._model.compute_claims(rate_gbps, price, rate_gbps)
+        claim_gbps, _ = self._model.compute_claims(
+            rate_gbps, price, rate_gbps, self._may_exceed_bound
+        )
         load_gbps: FloatArray = claim_gbps.sum(axis=0)
         return load_gbps
 
@@ -122,7 +130,11 @@ class SliceBidder:
         settings = self._settings
         self.update_static_routing(rate_gbps)
         static_gbps = self._static_fraction * rate_gbps
-        claim_gbps, carried_gbps = self._model.compute_claims(rate_gbps, price, static_gbps)
+        self._may_exceed_bound &= not (has_faulty_peer or keeps_static_routes)
+        may_exceed_bound = self._may_exceed_bound
+        claim_gbps, carried_gbps = self._model.compute_claims(
+            rate_gbps, price, static_gbps, may_exceed_bound
+        )
         lost_gbps = np.maximum(static_gbps - carried_gbps, 0.0).sum()
         # A loss means that another slice has driven the prices beyond the model's range.
         if keeps_static_routes or lost_gbps > _MAX_STATIC_RESIDUAL * static_gbps.sum():
@@ -130,6 +142,7 @@ class SliceBidder:
             claim_gbps, carried_gbps = self._model.compute_claims(excess_gbps, price, 0 * rate_gbps)
             claim_gbps += self._static_load_gbps
             carried_gbps += static_gbps
+        self.loss = self._model.compute_loss(rate_gbps, carried_gbps, price, may_exceed_bound)
         error = settings.reading_error * np.linalg.norm(carried_gbps.ravel())
         margin = max(error / (carried_gbps.sum() + EPSILON_GBPS) - settings.tolerated_loss, 0.0)
         load_gbps, max_price = claim_gbps.sum(axis=0), settings.max_price
@@ -168,6 +181,13 @@ class SliceBidder:
             own_gbps = bid_gbps[:-1, self._slice_index].sum(axis=0)
             needed_gbps[self._slice_index] = np.minimum(own_gbps, self._provisioned_gbps)
             self._displacing_gbps = np.maximum(needed_gbps.sum(axis=0) - capacity_gbps, 0.0)
+
+    def record_losses(self, losses: Sequence[TrafficLoss]) -> None:
+        """Decide from all slices' ``losses`` whether the latency bound yields to promise 5."""
+        settings = self._settings
+        limit = settings.min_bound_loss if self._may_exceed_bound else settings.max_bound_loss
+        excess_gbps = sum(each.lost_gbps - limit * each.offered_gbps for each in losses)
+        self._may_exceed_bound = excess_gbps > 0
 
     def _update_static_fraction(self, rate_gbps: FloatArray) -> None:
         prices = self._static_prices

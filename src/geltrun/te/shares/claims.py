@@ -19,6 +19,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
+from geltrun.model.shares import TrafficLoss
 from geltrun.model.topology import Topology
 from geltrun.te.latency import compute_distances_from, compute_relative_latency
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
@@ -26,6 +27,7 @@ from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
 _SERIES_TOLERANCE = 0.02  # of the last term, relative to each sum
 _MIN_WEIGHT = 1e-250  # a pair whose walks weigh less in total is unreachable
 _MIN_OVERFLOW = 1e-9  # of the interactive traffic; less is a rounding error
+_MIN_DETOUR_PRICE = 0.4  # of the drop price; interactive traffic stays on cheaper fast routes
 _DETOUR_SAMPLE_COUNT = 16
 _DETOUR_COUNT = 3  # of each sampled arc
 _MAX_COST = 500.0  # below -log(_MIN_WEIGHT)
@@ -49,13 +51,12 @@ class ClaimModel:
         head_row = np.append(self._site_row[topology.arc_head], 0)
         self._neighbour_groups = [head_row[arcs] for arcs in self._arc_groups]
         self._is_source = (self._row_site[:, None] == np.asarray(sources)).astype(np.float64)
-        latency, limit = compute_relative_latency(topology), settings.max_linear_latency
-        self._latency = np.minimum(latency, limit) + limit * np.log(
-            np.maximum(latency / limit, 1.0)
-        )
-        self._arc_cost = settings.latency_cost * self._latency + settings.hop_cost
-        detour_cost = _sample_detour_cost(topology, self._arc_cost + 1)
-        detour_price = float(self._arc_cost.max(initial=detour_cost)) + settings.detour_margin
+        self._latency = _compress_latency(topology, settings.max_linear_latency)
+        arc_cost = settings.latency_cost * self._latency + settings.hop_cost
+        detour_cost = _sample_detour_cost(topology, arc_cost + 1)
+        detour_price = float(arc_cost.max(initial=detour_cost)) + settings.detour_margin
+        latency = _compress_latency(topology, settings.max_linear_detour_latency)
+        self._arc_cost = settings.latency_cost * latency + settings.hop_cost
         self.drop_price = min(max(detour_price, settings.drop_price), settings.max_drop_price)
         self.set_capacity(topology.compute_arc_capacity())
 
@@ -76,12 +77,29 @@ class ClaimModel:
         self._interactive_weights: tuple[FloatArray, FloatArray] | None = None
 
     def compute_claims(
-        self, rate_gbps: FloatArray, price: FloatArray, min_rate_gbps: FloatArray
+        self,
+        rate_gbps: FloatArray,
+        price: FloatArray,
+        min_rate_gbps: FloatArray,
+        may_exceed_bound: bool = False,
     ) -> tuple[FloatArray, FloatArray]:
         """Return ``claim_gbps[class, arc]`` and the part of the rates that the price does not drop.
 
-        The rates are ``[class, source, site]``. No price drops ``min_rate_gbps``.
+        The rates are ``[class, source, site]``. No price drops ``min_rate_gbps``. With
+        ``may_exceed_bound``, interactive traffic avoids the arcs on which others are dropped.
         """
+        if (
+            may_exceed_bound
+            and (moved_gbps := self._compute_detoured_rates(rate_gbps, price)).any()
+        ):
+            claim_gbps, carried_gbps = self.compute_claims(
+                rate_gbps - moved_gbps, price, min_rate_gbps - moved_gbps
+            )
+            weight = self._idle_weight * np.exp(-price)
+            claim_gbps[0] += self._assign_traffic(
+                moved_gbps[0], moved_gbps[0], weight, self._drop_weight
+            )[0]
+            return claim_gbps, carried_gbps + moved_gbps
         sensitivity = np.array(self._settings.price_sensitivity[-len(rate_gbps) :])
         factor = np.exp(-np.outer(sensitivity, price))
         results = [
@@ -94,6 +112,39 @@ class ClaimModel:
         ]
         claim_gbps, carried_gbps = map(np.array, zip(*results, strict=True))
         return claim_gbps, carried_gbps
+
+    def compute_loss(
+        self,
+        rate_gbps: FloatArray,
+        carried_gbps: FloatArray,
+        price: FloatArray,
+        may_exceed_bound: bool,
+    ) -> TrafficLoss:
+        """Detoured interactive traffic counts as lost, since it would displace as much."""
+        offered_gbps = float((rate_gbps * self._is_routed[self._site_row].T).sum())
+        lost_gbps = offered_gbps - carried_gbps.sum()
+        if may_exceed_bound:
+            lost_gbps += self._compute_detoured_rates(rate_gbps, price).sum()
+        return TrafficLoss(offered_gbps, float(np.clip(lost_gbps, 0.0, offered_gbps)))
+
+    def _compute_detoured_rates(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
+        """Return the interactive rates whose fast routes are full, and that have cheaper ones."""
+        settings, moved_gbps = self._settings, np.zeros_like(rate_gbps)
+        if len(rate_gbps) == 1:
+            return moved_gbps
+        self._interactive_weights = self._interactive_weights or self._weigh_interactive_walks()
+        idle_weight, overflow_weight = self._interactive_weights
+        sensitivity = settings.price_sensitivity[0]
+        fast, _ = self._sum_walks(idle_weight * np.exp(-sensitivity * price))
+        slow, _ = self._sum_walks(self._idle_weight * np.exp(-price))
+        overflow_cost = settings.interactive_overflow * self.drop_price
+        fast_price = (np.log(overflow_weight / (fast + _MIN_WEIGHT)) + overflow_cost) / sensitivity
+        slow_price = np.log(self._drop_weight / (slow + _MIN_WEIGHT)) + self.drop_price
+        min_price = np.maximum(slow_price + settings.hop_cost, _MIN_DETOUR_PRICE * self.drop_price)
+        saving = np.maximum(fast_price - min_price, 0.0) * (slow > np.sqrt(_MIN_WEIGHT))
+        fraction = -np.expm1(-settings.price_sensitivity[1] * saving) * self._is_routed
+        moved_gbps[0] = rate_gbps[0] * fraction[self._site_row].T
+        return moved_gbps
 
     def _assign_interactive_traffic(
         self, rate_gbps: FloatArray, min_rate_gbps: FloatArray, factor: FloatArray
@@ -123,8 +174,8 @@ class ClaimModel:
         settings = self._settings
         pair_cost = -np.log(self._drop_weight.min(where=self._is_routed, initial=0.5))
         max_cost = settings.latency_cost * max(_MAX_COST / pair_cost, 1.0)
-        added_cost = min(settings.interactive_latency_cost, max_cost) - settings.latency_cost
-        weight = self._idle_weight * np.exp(-added_cost * self._latency)
+        latency_cost = min(settings.interactive_latency_cost, max_cost) * self._latency
+        weight = self._idle_weight * np.exp(self._arc_cost - settings.hop_cost - latency_cost)
         total, _ = self._sum_walks(weight)
         overflow_cost = settings.interactive_overflow * self.drop_price
         return weight, total * np.exp(-overflow_cost) + _MIN_WEIGHT
@@ -180,6 +231,12 @@ class ClaimModel:
         for arcs, total in zip(self._arc_groups, sums, strict=True):
             padded_weight[arcs] *= total[:, :, 0]
         return padded_weight[:-1]
+
+
+def _compress_latency(topology: Topology, limit: float) -> FloatArray:
+    """Return each arc's relative latency, which grows with the logarithm above ``limit``."""
+    latency = compute_relative_latency(topology)
+    return np.where(latency > limit, limit * (1 + np.log(latency / limit)), latency)
 
 
 def _sample_detour_cost(topology: Topology, arc_cost: FloatArray) -> float:

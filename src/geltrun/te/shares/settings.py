@@ -12,11 +12,17 @@ class ShareRuleSettings:
     hop_cost: float = 3.0
     latency_cost: float = 5.0  # of a path with the mean latency between sites
     max_linear_latency: float = 3.0  # in those means; above it, an arc's cost grows with the log
+    # The same for lower classes. The drop price ignores it, and so covers a chain of long detours.
+    max_linear_detour_latency: float = 1.0
     # Interactive traffic must claim the arcs within its latency bound.
     interactive_latency_cost: float = 48.0
     # It also claims slower routes once its own cost this fraction of the drop price more than when
     # idle. By the price sensitivities, default traffic is dropped from them at 0.2.
     interactive_overflow: float = 0.24
+    # It leaves full arcs to lower classes once the network would otherwise lose this fraction of
+    # its traffic, and returns below the second. Promise 5 allows 5%.
+    max_bound_loss: float = 0.03
+    min_bound_loss: float = 0.02
     # A pair's claim falls once its routes cost this much more than when idle. On a sparse network
     # it is raised to a margin above the costliest detour or arc, which would else stay unclaimed.
     drop_price: float = 30.0

@@ -52,5 +52,6 @@ class SharePredictor:
             self.prices.update(bid_gbps, capacity_gbps)
             for bidder in self.bidders:
                 bidder.record_bids(bid_gbps, capacity_gbps)
+                bidder.record_losses([each.loss for each in self.bidders])
         bid = compute_utilization(bid_gbps, capacity_gbps)
         return divide_arcs(bid[:-1], bid[-1], share, settings=self._settings)
