@@ -59,7 +59,12 @@ class NodeProcess:
 
     @property
     def is_running(self) -> bool:
-        return self._read_status() not in (psutil.STATUS_DEAD, psutil.STATUS_ZOMBIE)
+        """The status is the main thread's. Locks and ports are held until the last thread ends."""
+        if (status := self._read_status()) != psutil.STATUS_ZOMBIE:
+            return status != psutil.STATUS_DEAD
+        with suppress(psutil.NoSuchProcess):
+            return self._process.num_threads() > 1
+        return False
 
     @property
     def is_log_complete(self) -> bool:
