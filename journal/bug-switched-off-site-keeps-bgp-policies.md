@@ -1,6 +1,6 @@
 # A switched-off site's BGP policies crossed a drained link
 
-**Found.** A model that tested the running cluster noted it by reading.
+**Found.** A model that tested the running cluster noted it by reading, and a case with GoBGP confirmed it.
 
 **Cause.** `drain` and `circuit` skip a drained site that is switched off. That router gets no plan, and only plans changed the policies.
 

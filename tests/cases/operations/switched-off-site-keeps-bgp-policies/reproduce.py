@@ -1,0 +1,45 @@
+"""O18, K20: no BGP policy may cross a drained link, even that of a site that is switched off.
+
+With --retire the link is retired instead. With --control the site keeps running.
+"""
+
+import itertools
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "clients"))
+import harness
+
+LINKS = [(*ends, 100) for ends in ("bc", "ab", "bd", "cd")]
+LINK_LABELS = {100_000, 100_001}  # of link 0
+TRAFFIC = [dict.fromkeys(itertools.permutations("abcd", 2), 1.0)] * 20
+
+
+def check_promise(workspace):
+    def find_crossing_sites():
+        return {
+            site
+            for (site, _, _), route in daemon.peer.routes.items()
+            if any(LINK_LABELS.intersection(labels) for _, labels in route["paths"])
+        }
+
+    daemon = harness.Gobgp(workspace)
+    options = "--gobgp-port", daemon.api_port
+    cluster = harness.Cluster(workspace, LINKS, TRAFFIC, cycle_s=60, options=options)
+    cluster.start_all()
+    cluster.wait_for_plans()
+    harness.wait_until(lambda: 0 in find_crossing_sites(), 60, "a policy of site a over link 0")
+    workspace.run_geltrun("drain", "cluster", "--site=a")
+    if not harness.IS_CONTROL:
+        cluster.stop_node("router-0")
+    if "--retire" in sys.argv:
+        workspace.run_geltrun("circuit", "retire", "cluster", "c0")
+    else:
+        workspace.run_geltrun("drain", "cluster", "--link=c0")
+    time.sleep(3)
+    sites = sorted(find_crossing_sites())
+    return bool(sites), f"expected: no policy crosses link 0; observed: those of sites {sites} do"
+
+
+harness.run_reproduction(check_promise)
