@@ -24,7 +24,7 @@ Each case is in [tests/cases/clients](../tests/cases/clients), showed on the unc
 | `site-without-circuits-lapses-all-grants` | One router with only retired circuits leaves the others 20 to 44% of their traffic. | no |
 | `retiring-last-circuit-times-out` | `circuit retire` fails, and leaves its migration open. | yes |
 | `site-without-circuits-fires-fallback-alert` | `GeltrunInFallback` fires in a healthy cluster. | yes |
-| `migration-without-classes-predicts-loss` | `prepare` predicts a loss of 25% where there is none. | unknown |
+| `migration-without-classes-predicts-loss` | `prepare` predicts a loss of 25% where there is none. | no; it predicts nothing |
 | `shadow-classes-triple-traffic` | The report has 180 of 60 Gbps after a migration to classes. | yes |
 | `shadow-added-site-stops-samples` | No sample follows the addition of a site. | yes |
 | `reset-counts-replicas-twice` | Two collectors give 80 of 40 Gbps after a reset. | also without a reset |
