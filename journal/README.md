@@ -130,6 +130,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Testing the connectors](testing-the-connectors.md)
 - [Testing the core's fixes](testing-the-core-fixes.md)
 - [Testing the core on processes](testing-the-core.md)
+- [Testing the core under load](testing-the-core-under-load.md)
 - [Testing the fixes of importers, shadow mode and live views](testing-the-import-shadow-and-view-fixes.md)
 - [Testing imports, plans, shadow mode and alerts](testing-imports-plans-and-shadow.md)
 - [Testing the operator's tools](testing-the-operator-tools.md)

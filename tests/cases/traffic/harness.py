@@ -234,6 +234,30 @@ def check_bottleneck_throughput(work_directory, capacity_gbps, first_cycle, end_
     )
 
 
+def check_central_throughput(cluster, first_cycle, end_cycle):
+    """Check B5 by the polled admitted traffic and the central baseline of ``geltrun report``."""
+
+    def measure_states(states):
+        return sum(compute_admitted_gbps(state).sum() for state in states)
+
+    admitted_gbps = measure_cycles(cluster, first_cycle, end_cycle, measure_states)
+    time.sleep(7)  # The logs are complete only up to each router's last heartbeat.
+    cluster.require_enough_cpu()
+    for node in list(cluster.processes):
+        cluster.kill_node(node, signal.SIGTERM)
+    subprocess.run([GELTRUN, "report", cluster.directory, "--workers=1"], capture_output=True)
+    cycles = json.loads((cluster.directory / "report.json").read_text())["cycles"]
+    central_gbps = [cycles[cycle]["central_gbps"] for cycle in range(first_cycle, end_cycle)]
+    observed = ", ".join(
+        f"{admitted:.1f} of {central:.1f} Gbps ({admitted / central:.1%})"
+        for admitted, central in zip(admitted_gbps, central_gbps, strict=True)
+    )
+    return bool((admitted_gbps / central_gbps).min() < 0.95), (
+        f"expected: at least 95% of central in cycles {first_cycle} to {end_cycle - 1}; "
+        f"observed: {observed}"
+    )
+
+
 def run_reproduction(reproduce_bug):
     """``reproduce_bug(work_directory)`` returns (has_bug, summary)."""
     work_directory = Path(tempfile.mkdtemp(prefix="g"))

@@ -57,6 +57,7 @@ parser.add_argument("--latency", action="store_true", help="delay packets by the
 parser.add_argument(
     "--retained-log-mib", help="rotate the logs from cycle 5 on, and keep this much"
 )
+parser.add_argument("--packet-loss", type=float, default=0.0, help="probability, with --latency")
 options = parser.parse_args()
 rng = random.Random(options.seed)
 directory = options.output_directory.resolve()
@@ -575,7 +576,7 @@ with machine_faults.Cluster(
         settings=cluster.settings,
     )
     if options.latency:
-        cluster.enable_latency()
+        cluster.enable_latency(options.packet_loss)
     if "clock" in options.roles:
         cluster.enable_clock_offsets()
     cluster.start_nodes()

@@ -4,6 +4,7 @@ import fcntl
 import heapq
 import multiprocessing
 import os
+import random
 import select
 import struct
 import subprocess
@@ -38,7 +39,7 @@ int clock_gettime(clockid_t clock, struct timespec *value) {
 """
 
 
-def delay_packets(descriptor, delays_s):
+def delay_packets(descriptor, delays_s, loss_probability):
     """Return each packet to the TUN device after ``delays_s[source, target]``, by node index."""
     packets = []
     while True:
@@ -46,7 +47,8 @@ def delay_packets(descriptor, delays_s):
         if select.select([descriptor], [], [], timeout_s)[0]:
             packet = os.read(descriptor, 65536)
             delay_s = delays_s.get((packet[14] - 1, packet[18] - 1), 0)
-            heapq.heappush(packets, (time.monotonic() + delay_s, packet))
+            if random.random() >= loss_probability:
+                heapq.heappush(packets, (time.monotonic() + delay_s, packet))
         while packets and packets[0][0] <= time.monotonic():
             os.write(descriptor, heapq.heappop(packets)[1])
 
@@ -70,7 +72,7 @@ class Cluster(harness.Cluster):
         with (self.directory / f"{node}.clock").open("r+b") as file:
             file.write(struct.pack("<q", int(offset_s * 1e9)))
 
-    def enable_latency(self):
+    def enable_latency(self, loss_probability=0.0):
         """Delay each packet by its sites' shortest path. Other nodes are in their slice."""
         from scipy import sparse
 
@@ -78,9 +80,8 @@ class Cluster(harness.Cluster):
         for node in self.nodes:
             role, index, instance = f"{node}-0".split("-")[:3]
             is_router, index = role == "router", int(index)
-            sites.append(
-                index if is_router else self.network.find_slice_sites(index)[int(instance)]
-            )
+            candidates = [index] if is_router else self.network.find_slice_sites(index)
+            sites.append(candidates[int(instance) % len(candidates)])
         graph = sparse.csr_array((topology.arc_latency_ms, (topology.arc_tail, topology.arc_head)))
         latency_ms = sparse.csgraph.dijkstra(graph)
         print(f"the longest one-way latency is {latency_ms.max():.0f} ms", flush=True)
@@ -96,4 +97,5 @@ class Cluster(harness.Cluster):
         routes = ["link set delay up txqueuelen 20000", "route add default dev delay table 77"]
         harness.run_ip(routes + rules)
         context = multiprocessing.get_context("fork")
-        context.Process(target=delay_packets, args=(descriptor, delays_s), daemon=True).start()
+        arguments = descriptor, delays_s, loss_probability
+        context.Process(target=delay_packets, args=arguments, daemon=True).start()
