@@ -1,11 +1,13 @@
-# A periodic burst loses to another slice's overload (open)
+# A periodic burst loses to another slice's overload
 
 Found by a model that tested the running cluster.
 
 **Symptom.** A lender offers 45 Gbps for 20 s of every 150 s, beside a slice that fills the link. It admitted 44% of what static shares carry,
 and the cycle carried only 92.5% of central.
 
-**Why the loan takes 13 s.** A reading is the mean of 10 s and arrives 1 s later. The rounds, the transfer and the plan take the rest. The
+## The first attempt
+
+**Why the loan took 13 s.** A reading is the mean of 10 s and arrives 1 s later. The rounds, the transfer and the plan take the rest. The
 router's exact meter knows after 1 s, but a router may tell others only its readings, and its drops depend on its controller.
 
 **The conflict.** A reserve between the bursts idles 37% of the link. Predicting them needs two bursts to learn the period, and fails for irregular ones.
@@ -25,5 +27,35 @@ So the capacity is either idle or 13 s late. We keep the 95% of central where le
 - Large frequent bursts stay retained. The 13 s after each would idle over 5% anyway, so lending would break both promises.
 - The retained size decayed between two bursts, which cost the lender 1.4% with exact readings. The table predates that fix.
 
-**Tests.** `test_small_or_rare_bursts_of_a_lender_idle_under_5_percent_of_a_full_link`, `test_repeated_bursts_carry_what_static_shares_would` and
-`test_fast_swaps_carry_what_static_shares_would`. Expected failures beside them show each side of the conflict.
+## The second attempt
+
+The first attempt took it as given that a router may tell others only its readings. That rule keeps the true demand out of the shares, and the
+offered traffic does not depend on a controller. Both still hold if the meter supplies only the *factor* of a step: the router multiplies its noisy
+rate by it, and reports at once. The exception is a pair that has never had traffic, which has the metered rate until its first reading.
+
+Percent of what fits the link, and the lender's percent of static shares, in the second cycle. Each column adds one change.
+
+| Traffic | Before | Steps are reported | Bursts are lent if a delay of 2 s keeps 95% | No rule for volatile slices | Faster updates, and every reserve is lent under drops |
+| --- | --- | --- | --- | --- | --- |
+| 45 Gbps for 20 s of 150 s | 94.8; 54 | 97.3; 90 | 97.3; 90 | 97.3; 90 | 98.2; 95 |
+| 15 Gbps for 20 s of 60 s | 96.1; 60 | 98.2; 91 | 98.2; 91 | 98.2; 91 | 98.6; 95 |
+| 45 Gbps for 20 s of 60 s | 67.9; 99 | 68.9; 97 | 95.4; 89 | 95.8; 89 | 97.3; 94 |
+| the same beside a flood of 400 Gbps | 67.9; 100 | 69.3; 99 | 69.3; 99 | 69.4; 100 | 96.8; 94 |
+| 45 Gbps for 10 s of 20 s | 75.5; 99 | 75.5; 99 | 75.5; 99 | 76.5; 100 | 94.8; 87 |
+| swaps every 10 s | 67.5; 100 | 67.5; 100 | 67.5; 100 | 67.5; 100 | 89.0; 130 |
+| swaps every 30 s | 67.5; 100 | 67.5; 100 | 67.5; 100 | 92.7; 136 | 95.7; 141 |
+
+- The two readings after a step date from before it or include it. They are ignored if they disagree with the rescaled rate.
+- A transfer took 1.7 s on four routers, because a relay spaced its updates by 0.5 s to limit refits. That interval now shrinks with the number of arcs.
+- Three rules existed only because a loan arrived after the burst that had caused it: volatile slices, the first short burst, and the size limit of a lent reserve. They are gone.
+
+On processes at 5 times real time, the lender admits 91.5% instead of 44%.
+
+**What remains.** A burst that cannot be foreseen loses the metering delay and one transfer, unless its capacity stays idle. Idle capacity breaks the brief's 95%,
+so we lend. Large frequent bursts, which had 99% of static shares and 68% of central, now have 94% and 97%.
+
+**Cost.** Shares can now move before a controller has read the new demand, and it may replan for them with the old one. In bursts of 20 times the
+traffic on `demo`, one such plan raised a slice's loss by a fifth for 7 s.
+
+**Tests.** `test_a_lent_burst_loses_under_two_seconds`, `test_the_bursts_of_a_lender_idle_under_5_percent_of_a_full_link`, `test_swaps_lose_under_5_percent`,
+`tests/te/shares/test_rates.py` and the case `core/periodic-burst-loses-to-flood`. Expected failures beside them show what remains.

@@ -116,29 +116,25 @@ def has_provisioned_shares(ring, site):
     return np.allclose(ring.get_granted_share(site), provision_ring().share[site % 2], atol=1e-4)
 
 
-def test_a_slice_lends_what_it_no_longer_needs_after_one_reading():
+def test_a_slice_lends_what_it_no_longer_needs_within_two_seconds():
     ring = Ring()
-    ring.run_until(STEP_AT_S + 10)
+    ring.run_until(STEP_AT_S + 1)
     assert ring.get_granted_share(1)[4] > 0.4
-    ring.run_until(STEP_AT_S + 15)
+    ring.run_until(STEP_AT_S + 2)
     assert ring.get_granted_share(1)[4] < 0.2
     ring.run_until(STEP_AT_S + 40)
     assert [ring.get_admitted_gbps(site) for site in (1, 2)] == pytest.approx([10, 150])
 
 
-def test_a_loan_returns_within_three_seconds_of_the_lenders_reading():
+def test_a_loan_returns_within_two_seconds_and_the_next_reading_does_not_reverse_that():
     ring = start_loan()
-    ring.run_until(RETURN_AT_S + 10)
-    assert ring.get_admitted_gbps(1) < 80
+    ring.run_until(RETURN_AT_S + 1)
+    assert ring.get_admitted_gbps(1) < 20
+    for delay_s in range(2, 14):
+        ring.run_until(RETURN_AT_S + delay_s)
+        assert ring.get_granted_share(1)[[1, 4]].sum() > 0.8, delay_s
     ring.run_until(RETURN_AT_S + 14)
     assert ring.get_admitted_gbps(1) == pytest.approx(80)
-
-
-def test_a_slice_borrows_nothing_for_bursts_that_end_before_a_loan_arrives():
-    ring = Ring(traffic=build_traffic(([[40, 5]] * 5 + [[40, 150]]) * 5, interval_s=10.0))
-    for time_s in range(150, 300):
-        ring.run_until(time_s)
-        assert (ring.get_granted_share(2) <= provision_ring().share[0] + 1e-4).all(), time_s
 
 
 @pytest.mark.parametrize(("unmet_gbps", "is_recalled"), [(0.1, False), (0.35, True)])
@@ -192,15 +188,6 @@ def test_a_slice_is_not_short_if_another_routing_fits_its_shares():
     for time_s in range(0, 60, 10):
         lending.set_rates(rate_gbps, price, share, time_s)
     assert follows_prices(lending, 20.0 * np.eye(12)[4])
-
-
-def test_a_volatile_slice_claims_the_part_of_its_sustained_load_that_is_not_dropped():
-    (lending, rate_gbps), price = build_lending(), np.full(12, 20.0)
-    for index, factor in enumerate([10, 10, 10, 40] * 4):
-        lending.set_rates(factor * rate_gbps, price, provision_ring().share[0], 10 * index)
-    claim_gbps = lending.compute_bid(lending.view, price, False)[0]
-    static_gbps = lending.bidder.compute_static_reserve() / 1.1
-    assert claim_gbps.sum() == pytest.approx(static_gbps.sum(), rel=0.1)
 
 
 def test_without_claims_the_shares_stay_and_their_leases_are_renewed():

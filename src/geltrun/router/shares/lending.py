@@ -84,7 +84,7 @@ class SliceLending:
         self._short_since_s = min(self._short_since_s, now_s) if is_short else math.inf
         if now_s > self._short_since_s + SHORTFALL_DURATION * timing.lease_s:
             self._suspended_until_s = now_s + SUSPENSION_DURATION * timing.lease_s
-        if self._is_suspended != (now_s < self._suspended_until_s or self._reserve.is_volatile):
+        if self._is_suspended != (now_s < self._suspended_until_s):
             self._is_suspended, self._bid_rate_gbps = not self._is_suspended, None
         self._load_gbps = load_gbps
         is_recalled = (lent_share > MIN_RECALLED_SHARE) & (
@@ -127,8 +127,13 @@ class SliceLending:
         return has_reserve_changed or has_traffic_changed(self._bid_rate_gbps, self._rate_gbps)
 
     def compute_bid(
-        self, view: NetworkView, price: FloatArray, has_faulty_peer: bool
+        self,
+        view: NetworkView,
+        price: FloatArray,
+        has_faulty_peer: bool,
+        has_flooding_peer: bool = False,
     ) -> FloatArray:
+        """A flooding peer returns a loan as quickly as any other, but a faulty one may not."""
         if view.link_state != self.view.link_state:
             self.view, self._suspended_until_s, self._is_suspended = view, -math.inf, False
             self.bidder.set_capacity(view.capacity_gbps, view.link_state.drained_sites)
@@ -137,22 +142,16 @@ class SliceLending:
         self._reserve_fraction = 1.0 if has_faulty_peer else self._compute_reserve_fraction(price)
         reserve_gbps = self._reserve_fraction * self._reserve.reserve_gbps
         reserves_gbps = reserve_gbps, self._reserve.soft_reserve_gbps
-        bid_gbps = self.bidder.compute_bid(
-            self._rate_gbps, price, *reserves_gbps, has_faulty_peer, self._is_suspended
+        distrusts_prices = has_faulty_peer or has_flooding_peer
+        return self.bidder.compute_bid(
+            self._rate_gbps, price, *reserves_gbps, distrusts_prices, self._is_suspended
         )
-        if self._reserve.is_volatile:  # Others would reroute for a load that has already ended.
-            # The price has already dropped a part of the load, which may be all of its rise.
-            offered_gbps = self.bidder.compute_offered_load(self._rate_gbps, price)
-            overload = np.maximum(offered_gbps / (bid_gbps[:-1].sum(axis=0) + EPSILON_GBPS), 1.0)
-            bid_gbps[:-1] *= np.minimum(overload * self._reserve.sustained_fraction, 1.0)
-        return bid_gbps
 
     def _compute_reserve_fraction(self, price: FloatArray) -> FloatArray:
-        """Where others drop traffic, lend a reserve if the throughput promise can then hold."""
-        rule, drop_price = DEFAULT_SHARE_RULE, self.bidder.drop_price
-        is_lent = self._reserve.find_lendable_arcs(rule.max_idle_margin * self.view.capacity_gbps)
-        prices = drop_price - rule.detour_margin * np.array([1.0, 0.5])
-        return np.where(is_lent, np.interp(price, prices, [1.0, 0.0]), 1.0)
+        """A reserve is lent where the price shows that other slices drop traffic."""
+        prices = self.bidder.drop_price - DEFAULT_SHARE_RULE.detour_margin * np.array([1.0, 0.5])
+        fraction: FloatArray = np.interp(price, prices, [1.0, 0.0])
+        return fraction
 
     def publish_bids(
         self, bid_gbps: FloatArray, capacity_gbps: FloatArray, is_repair: bool

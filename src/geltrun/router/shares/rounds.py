@@ -167,12 +167,12 @@ class PricingRounds:
         timeout_s = ROUND_TIMEOUT_S if len(participants.slices) > 1 else MIN_BATCH_DELAY_S
         current.timeout_at_s = now_s + timeout_s
         has_price = current.index % PRICE_PERIOD == 0 or not current.follows_round
-        has_faulty_peer = self._filter.is_active or any(
-            index in self._late_slices
-            or any(each.is_flooding for each in self._claims.get(index, ()))
-            for index in participants.lenders - {self.config.slice_index}
+        peers = participants.lenders - {self.config.slice_index}
+        has_faulty_peer = self._filter.is_active or bool(peers & self._late_slices)
+        has_flooding_peer = any(each.is_flooding for i in peers for each in self._claims.get(i, ()))
+        bid_gbps = self.lending.compute_bid(
+            participants.view, self._prices.price, has_faulty_peer, has_flooding_peer
         )
-        bid_gbps = self.lending.compute_bid(participants.view, self._prices.price, has_faulty_peer)
         return SliceClaims(
             self.config.site,
             now_s,
