@@ -7,18 +7,7 @@ from benchmarks.random_networks import simulate_network
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
 
-def mark_miss(seed, reason):
-    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    return pytest.param(seed, marks=mark)
-
-
-@pytest.mark.parametrize(
-    "seed",
-    [
-        *(10, 20, 25, 80, 116, 131, 160, 1042, 2020, 2070, 2080, 2102),
-        mark_miss(5, "a late shift to five times the load loses its first 13 s"),
-    ],
-)
+@pytest.mark.parametrize("seed", [5, 10, 20, 25, 80, 116, 131, 160, 1042, 2020, 2070, 2080, 2102])
 def test_every_cycle_of_a_random_network_keeps_the_throughput_promise(seed):
     result = simulate_network(seed)
     if result.max_utilization > 1 + 1e-6:

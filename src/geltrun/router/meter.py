@@ -18,7 +18,7 @@ class TrafficMeter:
     def __init__(self, settings: ClusterSettings) -> None:
         self._settings = settings
         self._offered_gbps: FloatArray = np.zeros(0)
-        self.measured_gbps = self._offered_gbps  # replaced only when it changes
+        self.measured_gbps: FloatArray = self._offered_gbps  # replaced only when it changes
         self.next_deadline_s = math.inf
 
     def set_offered(self, offered_gbps: FloatArray, now_s: float) -> None:

@@ -192,6 +192,14 @@ def test_each_part_of_a_disconnected_topology_lends():
     assert measure_admitted_gbps(cluster, rates, 60, 120) > 0.95 * 190
 
 
+def test_a_site_whose_only_link_has_no_capacity_causes_no_reset():
+    links = [*BOTTLENECK_LINKS, (2, 4, 0, 5)]
+    cluster = start_cluster({FIRST_PAIR: [90], SECOND_PAIR: [5]}, links, (0, 1, 1, 1, 0))
+    cluster.scheduler.run_until(20)
+    assert not any(router.synchronizer.database.resets for router in cluster.routers.values())
+    assert measure_bottleneck_gbps(cluster) > 0.99 * 95
+
+
 def test_loans_last_between_the_readings_of_a_long_cycle():
     cluster = start_cluster({FIRST_PAIR: [90], SECOND_PAIR: [5]}, cycle_s=4 * 3600.0)
     assert measure_bottleneck_gbps(cluster, 60, 220) > 0.95 * 95
@@ -249,7 +257,9 @@ def build_bursts(period, burst_gbps, row_count=2):
         *((100, build_bursts(period, 15)) for period in (6, 12)),
         *((100, build_bursts(period, 45)) for period in (4, 6, 15)),
         (400, build_bursts(6, 45)),
-        pytest.param(100, build_bursts(2, 45, 1), marks=mark_conflict("each transfer idles the link")),
+        pytest.param(
+            100, build_bursts(2, 45, 1), marks=mark_conflict("each transfer idles the link")
+        ),
     ],
 )
 def test_the_bursts_of_a_lender_idle_under_5_percent_of_a_full_link(first_gbps, second_gbps):
@@ -325,3 +335,16 @@ def test_a_slice_borrows_a_second_detour_that_is_much_longer_than_the_first():
     rates, history = {(4, 2): [245], (1, 2): [5], (0, 2): [95]}, {(4, 2): 90, (1, 2): 280}
     cluster = start_cluster(rates, links, (0, 0, 0, 0, 1), history)
     assert measure_admitted_gbps(cluster, rates, 80, 100) > 0.99 * 345
+
+
+@pytest.mark.parametrize(
+    ("link", "source", "rate_gbps"),
+    [pytest.param((0, 5, 800, 5), 0, ([400] * 2 + [10] * 10) * 4, id="bursts of the lender")],
+)
+def test_unrelated_traffic_does_not_stop_a_lender_from_rerouting(link, source, rate_gbps):
+    """Only site 0 has a detour within the segment depth."""
+    links = [*BOTTLENECK_LINKS, (0, 4, 100, 15), (4, 3, 100, 15), link]
+    rates = {FIRST_PAIR: [60], SECOND_PAIR: [95], (source, 5): rate_gbps}
+    history = {FIRST_PAIR: 60, (source, 5): 5}
+    cluster = start_cluster(rates, links, (0, 1, 1, 1, 0, 0), history, max_segment_depth=3)
+    assert measure_bottleneck_gbps(cluster, 200, 400) > 0.95 * 155

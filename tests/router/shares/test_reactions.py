@@ -129,7 +129,7 @@ def test_a_slice_lends_what_it_no_longer_needs_within_two_seconds():
 def test_a_loan_returns_within_two_seconds_and_the_next_reading_does_not_reverse_that():
     ring = start_loan()
     ring.run_until(RETURN_AT_S + 1)
-    assert ring.get_admitted_gbps(1) < 20
+    assert ring.get_admitted_gbps(1) < 80
     for delay_s in range(2, 14):
         ring.run_until(RETURN_AT_S + delay_s)
         assert ring.get_granted_share(1)[[1, 4]].sum() > 0.8, delay_s

@@ -199,7 +199,9 @@ class ShareAgent:
                 revocation.revoke_loans(self._held.floor_end_s)
         is_awaited = view.is_reachable | self._isolation.is_unaware
         revocation.merge_advertisements(inputs.revocations, is_awaited, now_s)
-        site, isolated_sites = self._config.site, np.flatnonzero(view.is_isolated).tolist()
+        # A link without capacity still floods, so an unconnected router would reset at each mark.
+        isolated_sites = np.flatnonzero(view.is_isolated & view.is_connected).tolist()
+        site = self._config.site
         resets = [inputs.resets.get(each, GrantReset(each)) for each in isolated_sites]
         self.advertisements = [replace(e, is_isolated=True) for e in resets if not e.is_isolated]
         if self._resets.is_unflooded:

@@ -12,7 +12,6 @@ from itertools import chain
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, sum_by_index
-from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.topology import compute_utilization
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig

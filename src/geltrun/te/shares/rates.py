@@ -1,6 +1,6 @@
-"""The rates that a router reports to its relay: smoothed readings, rescaled at a step of the traffic.
+"""The rates that a router reports to its relay: smoothed readings, rescaled at each step.
 
-A reading is a mean over 10 s, so a loan that waited for one would take most of a lender's burst. The
+A reading is a mean over 10 s, so a lender that waited for one would lose most of a burst. The
 headend's meter shows a step after 1 s. It supplies only the factor, and a rate keeps the error of
 its readings.
 """
