@@ -8,6 +8,7 @@ import urllib.request
 from dataclasses import replace
 from types import SimpleNamespace
 
+import numpy as np
 from pytest import approx
 
 from geltrun.model import events
@@ -205,3 +206,15 @@ def test_runs_with_other_standbys_or_shares_have_different_inputs(tmp_path):
     scenario_directory = tmp_path / "standbys"
     write_scenario(scenario, scenario_directory)
     assert dict(read_digests("second") - first).keys() == {"controllers per slice"}
+
+
+def test_the_views_omit_a_sites_traffic_to_itself(tmp_path, capsys):
+    run = RecordedRun(tmp_path, [[20, 100]])
+    traffic = replace(run.scenario.traffic, target=np.array([3, 1], np.int32))
+    run.scenario = replace(run.scenario, traffic=traffic)
+    run.log_fault(FaultKind.ROUTER_PAUSE, 1, 10, 20)
+    directory = run.write_directory()
+    status = read_view(capsys, "status", tmp_path)
+    assert (status["offered_gbps"], status["delivered_gbps"], status["limited_gbps"]) == (20, 20, 0)
+    assert read_view(capsys, "show", tmp_path, "demand", "s1", "s1")["limited_by"] == "none"
+    assert Recording(Cluster.from_directory(directory)).read_snapshot(15).unreachable_gbps == {1: 0}

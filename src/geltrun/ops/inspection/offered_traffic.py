@@ -12,7 +12,7 @@ from geltrun.model.traffic import Demands
 from geltrun.ops.formats.scenario import read_scenario
 from geltrun.ops.history.clock_steps import ClockCorrections
 from geltrun.ops.history.reading import read_corrected_events
-from geltrun.ops.inspection.snapshot import Snapshot
+from geltrun.ops.inspection.snapshot import Snapshot, omit_self_demand
 from geltrun.storage.run_directory import RunDirectory
 
 CACHED_MATRIX_COUNT = 512  # a link's history reads each slice's traffic at each of its samples
@@ -41,9 +41,10 @@ class OfferedTraffic:
                 event_types = events.OfferedRatesChanged, events.ConditionsApplied
                 event = self._read_last_event(router, snapshot.time_s, *event_types)
                 if isinstance(event, events.OfferedRatesChanged):
-                    traffic_gbps[site] = float(event.offered_gbps.sum(dtype=np.float64))
+                    offered_gbps = event.offered_gbps.astype(np.float64)
                 else:
-                    traffic_gbps[site] = float(self.find_rates(site, snapshot).sum())
+                    offered_gbps = self.find_rates(site, snapshot)
+                traffic_gbps[site] = float(omit_self_demand(offered_gbps, site).sum())
         return traffic_gbps
 
     def find_rates(self, site: int, snapshot: Snapshot) -> FloatArray:

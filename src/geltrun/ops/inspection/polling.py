@@ -25,7 +25,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.shares import decode_granted_share
 from geltrun.model.topology import Topology
 from geltrun.node.transport import OBSERVER, Connector
-from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
+from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot, omit_self_demand
 from geltrun.protocols.rpc.clients import RouterClient, fetch_controller_state
 from geltrun.protocols.rpc.deployment_files import fetch_file
 from geltrun.storage.deployment import list_node_files
@@ -263,6 +263,7 @@ def _build_snapshot(
         load_gbps[:, state.outgoing_arc] = state.slice_load_gbps
         drop_gbps[:, state.outgoing_arc] = state.policer_drop_gbps
         records = (each for each in state.status.advertisements if isinstance(each, IntentRecord))
+        offered_gbps = resize_with_zeros(state.offered_gbps, topology.site_count)
         routers[state.status.site] = RouterSnapshot(
             state.status.deployment_id,
             state.status.kind,
@@ -270,7 +271,7 @@ def _build_snapshot(
             state.status.safe_at_s,
             state.policies,
             state.allowance,
-            resize_with_zeros(state.offered_gbps, topology.site_count),
+            omit_self_demand(offered_gbps, state.status.site),
             decode_granted_share(units, topology.arc_count)
             if (units := state.status.granted_units)
             else None,

@@ -36,7 +36,7 @@ from geltrun.ops.history.reading import (
 )
 from geltrun.ops.history.stale_traffic import StaleTraffic, list_stale_traffic
 from geltrun.ops.inspection.offered_traffic import OfferedTraffic
-from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
+from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot, omit_self_demand
 from geltrun.ops.inspection.times import Calendar
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 
@@ -282,7 +282,7 @@ class Recording:
             next((p.safe_at_s for p in reversed(plans) if p.version == sample.version), np.nan),
             sample.policies,
             None,
-            resize_with_zeros(offered_gbps, topology.site_count),
+            omit_self_demand(resize_with_zeros(offered_gbps, topology.site_count), site),
             share_mode=grants.mode,
             ungranted_arc_count=grants.ungranted_arc_count,
         )

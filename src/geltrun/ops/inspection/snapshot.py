@@ -67,7 +67,7 @@ class RouterSnapshot:
     safe_at_s: float
     policies: PolicyTable
     allowance: Allowance | None  # the logs do not record it
-    offered_gbps: FloatArray  # [site] or [class, site]
+    offered_gbps: FloatArray  # [site] or [class, site]; 0 to its own site
     granted_share: FloatArray | None = None  # [arc], 0 for the floor; only a poll has it
     share_mode: ShareMode = ShareMode.STATIC
     ungranted_arc_count: int = 0  # see events.GrantsChanged
@@ -172,3 +172,8 @@ class Snapshot:
     def utilization(self) -> FloatArray:
         """[arc], of ``in_service_gbps``; 0 without capacity."""
         return compute_utilization(self.load_gbps, self.in_service_gbps)
+
+
+def omit_self_demand(offered_gbps: FloatArray, site: int) -> FloatArray:
+    """A site's traffic to itself does not enter the backbone, so no view counts it."""
+    return np.where(np.arange(offered_gbps.shape[-1]) == site, 0.0, offered_gbps)

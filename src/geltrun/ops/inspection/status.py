@@ -193,7 +193,7 @@ def describe_arc(snapshot: Snapshot, arc: int) -> ArcRow:
 def list_limited_demands(
     snapshot: Snapshot, sources: Iterable[int], row_count: int
 ) -> list[DemandRow]:
-    """Return the demands that lose most, at their headends and in transit, except self pairs."""
+    """Return the demands that lose most, at their headends and in transit."""
     names, rows = snapshot.topology.site_names, []
     for source in sources:
         router = snapshot.routers[source]
@@ -201,7 +201,6 @@ def list_limited_demands(
         limited_gbps = offered_gbps - admitted_gbps
         dropped_gbps = np.atleast_2d(compute_dropped_rates(snapshot)[source])
         lost_gbps = limited_gbps + dropped_gbps
-        lost_gbps[:, source] = 0.0
         is_limited = lost_gbps > ROUNDING_LOSS * offered_gbps
         largest = np.argwhere(is_limited)[np.argsort(-lost_gbps[is_limited])[:row_count]]
         rows += [
@@ -258,11 +257,7 @@ def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
         controller_state = "unreachable"
     offered_gbps = [router.offered_gbps.sum() for router in routers]
     unreachable_gbps = list(map(snapshot.unreachable_gbps.get, sites))
-    limited_gbps = _sum_known(  # A site's traffic to itself needs no policy.
-        np.delete(router.offered_gbps - router.admitted_gbps, site, axis=-1).sum()
-        for site in sites
-        if (router := snapshot.routers.get(site))
-    )
+    limited_gbps = _sum_known((each.offered_gbps - each.admitted_gbps).sum() for each in routers)
     dropped_gbps = compute_dropped_rates(snapshot)
     transit_gbps = [dropped_gbps[site].sum() for site in sites if site in dropped_gbps]
     return SliceRow(
