@@ -9,6 +9,10 @@
 **Fix.** It unpacks the matrix into its temporary directory and maps it, so the kernel can evict rows. This was not run
 on 1,000 machines.
 
+The matrix of drivers' traffic had the same fault, and is now mapped too. What still grows is the two logs that a check
+compares, and the records of grants: by 40 kB per cycle on `demo`, measured between 6 and 48 cycles.
+
 **Cost.** As much space under `TMPDIR`.
 
-**Test.** `test_an_evaluation_holds_no_later_traffic_rows_in_memory`.
+**Test.** `test_an_evaluation_holds_no_later_traffic_rows_in_memory` and
+`test_an_evaluation_holds_no_rows_of_driver_traffic_in_memory`.

@@ -1,11 +1,14 @@
 """Verdicts on routers whose driver is incomplete, unreadable, removed or older than the logs."""
 
 import math
+import tracemalloc
+from dataclasses import replace
 
 import numpy as np
 import pytest
 from pytest import approx
 
+from geltrun.lab.evaluation import report
 from geltrun.lab.evaluation.report import EvaluationOptions, check_run
 from geltrun.model import events
 from geltrun.model.scenario import Fault, FaultKind
@@ -110,3 +113,24 @@ def test_a_failure_that_only_one_driver_reports_is_in_the_history(tmp_path):
         run.log_router(site, events.DriverStarted(-1))
     log_link_failure(run, 2, 37, 46, sites=[3])
     assert list_periods(run, FaultKind.LINK_DOWN) == [(37, 46)]
+
+
+def test_an_evaluation_holds_no_rows_of_driver_traffic_in_memory(tmp_path):
+    def measure_array_bytes(cycle_count):
+        run = build_run(tmp_path / str(cycle_count), cycle_count)
+        run.scenario = replace(run.scenario, history=build_run(tmp_path).scenario.history)
+        for site in range(4):
+            run.log_router(site, events.DriverStarted(-1))
+            log_offered_rate(run, site, -1, 5)
+        directory = run.write_directory()
+        tracemalloc.start()
+        try:
+            with report._open_evaluation(directory, EvaluationOptions(worker_count=1)):
+                arrays = tracemalloc.DomainFilter(True, np.lib.tracemalloc_domain)
+                return sum(
+                    each.size for each in tracemalloc.take_snapshot().filter_traces([arrays]).traces
+                )
+        finally:
+            tracemalloc.stop()
+
+    assert measure_array_bytes(2000) - measure_array_bytes(2) < 2000 * 8

@@ -189,7 +189,7 @@ def _open_evaluation(
         read_at_s = get_read_time(directory)
         with pin_log_segments(directory, Path(name, "logs")) as pinned:
             history = evaluation.read_history(pinned, read_at_s)
-            scenario = apply_driver_traffic(evaluation.scenario, history, pinned)
+            scenario = apply_driver_traffic(evaluation.scenario, history, pinned, Path(name))
             yield dataclasses.replace(evaluation, scenario=scenario), pinned, history
 
 

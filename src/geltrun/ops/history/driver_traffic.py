@@ -4,6 +4,7 @@ import itertools
 import math
 from bisect import bisect_left, bisect_right
 from dataclasses import replace
+from pathlib import Path
 
 import numpy as np
 
@@ -65,7 +66,9 @@ def find_driver_periods(history: History) -> dict[int, list[LogGap]]:
     return {site: each for site, each in enumerate(map(list_driver_periods, logs)) if each}
 
 
-def apply_driver_traffic(scenario: Scenario, history: History, directory: RunDirectory) -> Scenario:
+def apply_driver_traffic(
+    scenario: Scenario, history: History, directory: RunDirectory, spill_directory: Path
+) -> Scenario:
     """Return ``scenario`` with each driver's mean offered rates in the rows that it spans."""
     site_count, settings = history.network.topology.site_count, history.manifest.settings
     periods = find_driver_periods(history)
@@ -73,7 +76,8 @@ def apply_driver_traffic(scenario: Scenario, history: History, directory: RunDir
         return scenario
     pairs, row_count = _list_pairs(scenario, sites, site_count), scenario.rows_per_cycle
     rows = [cycle * row_count + row for cycle in history.logged_cycles for row in range(row_count)]
-    rate_gbps = np.zeros((rows[-1] + 1, len(pairs.source)), np.float32)
+    shape = rows[-1] + 1, len(pairs.source)
+    rate_gbps = np.memmap(spill_directory / "driver-traffic", np.float32, "w+", shape=shape)
     columns, row_s = scenario.traffic.find_pairs_in(pairs), settings.cycle_s / row_count
     for row in rows:
         scenario_row = min(row, scenario.traffic.row_count - 1)
