@@ -392,3 +392,25 @@ def test_a_takeover_outlives_the_segment_that_recorded_it(tmp_path):
     append_with_retention(run, "controller-0", [change, *map(events.Heartbeat, range(21, 100))])
     controllers = Recording(Cluster.from_directory(directory)).read_snapshot(95).controllers.items()
     assert [str(node) for node, state in controllers if not state.is_standby] == ["controller-0-1"]
+
+
+@pytest.mark.parametrize("acknowledged_at_s", [[3], [1.5, 3], [1.5]])
+def test_a_lost_election_does_not_replace_the_leader(tmp_path, acknowledged_at_s):
+    run = build_run(tmp_path, 1)
+    run.log_controller(0, events.LeadershipChanged(1, is_standby=False))
+    for version, time_s in enumerate(acknowledged_at_s):
+        run.log_controller(0, events.PlanAcknowledged(time_s, 0, 7, version))
+    run.events["controller-0-1"] += map(events.LeadershipChanged, (2, 30), (False, True))
+    recording = read_recording(run)
+    controllers = recording.read_snapshot(40).controllers.items()
+    assert [str(node) for node, state in controllers if not state.is_standby] == ["controller-0"]
+    assert "takeover" not in {each.kind for each in list_timeline(recording)}
+
+
+@pytest.mark.parametrize("has_reads", [True, False])
+def test_a_controller_that_lacks_only_its_routers_is_reachable(tmp_path, has_reads):
+    run = build_run(tmp_path, 1)
+    run.log_controller(0, events.ControllerIdle(50, 0, has_reads, has_routers=False))
+    assert list_periods(run, FaultKind.CONTROLLER_PARTITION) == [(0, 100)]
+    controllers = read_recording(run).read_snapshot(60).controllers
+    assert ("controller-0" in map(str, controllers)) == has_reads

@@ -27,7 +27,8 @@ def list_terms(logs: NodeLogs, slice_index: int) -> list[tuple[float, NodeId]]:
     """Return when each instance became the slice's leader, in ascending order.
 
     A cut-off leader logs no change when it is replaced, nor when it leads again. It does so once a
-    router acknowledges a plan of the slice's highest election ID, as in a live poll.
+    router acknowledges a plan of the slice's highest election ID, as in a live poll. An instance
+    that lost its election before any acknowledgment has no term.
     """
     records = [
         (event, node)
@@ -42,17 +43,27 @@ def list_terms(logs: NodeLogs, slice_index: int) -> list[tuple[float, NodeId]]:
         for gap in logs.get_log(node).select_events(LogGap)
     }
     terms: list[tuple[float, NodeId]] = []
+    confirmed_count = 0  # of the terms up to the last one with an acknowledged plan
     election_id, is_leader = 0, dict[NodeId, bool]()
     for event, node in sorted(records, key=lambda record: record[0].time_s):
-        if isinstance(event, LeadershipChanged) and not event.is_standby:
-            if (event.time_s, node) not in gap_ends or not (terms and is_leader[terms[-1][1]]):
-                terms.append((event.time_s, node))
-        elif isinstance(event, PlanAcknowledged) and event.election_id > election_id:
-            if election_id and terms and terms[-1][1] != node:
-                terms.append((event.time_s, node))
-            election_id = event.election_id
+        previous, leader = [None, None, *(each for _, each in terms[-2:])][-2:]
+        is_unconfirmed = len(terms) > confirmed_count
         if isinstance(event, LeadershipChanged):
+            is_repeated = (event.time_s, node) in gap_ends and leader and is_leader.get(leader)
             is_leader[node] = not event.is_standby
+            if not (event.is_standby or is_repeated):
+                terms.append((event.time_s, node))
+            elif event.is_standby and is_unconfirmed and leader == node and previous:
+                terms.pop()
+        elif isinstance(event, PlanAcknowledged) and event.election_id >= election_id and terms:
+            is_same_term = event.election_id == election_id or len(terms) > confirmed_count + 1
+            if is_unconfirmed and is_same_term and previous == node != leader:
+                terms.pop()
+            elif leader != node and event.election_id > election_id:
+                terms.append((event.time_s, node))
+            if terms[-1][1] == node:
+                confirmed_count = len(terms)
+            election_id = event.election_id
     return terms
 
 

@@ -41,7 +41,7 @@ class OfferedTraffic:
                 event_types = events.OfferedRatesChanged, events.ConditionsApplied
                 event = self._read_last_event(router, snapshot.time_s, *event_types)
                 if isinstance(event, events.OfferedRatesChanged):
-                    offered_gbps = event.offered_gbps.astype(np.float64)
+                    offered_gbps: FloatArray = event.offered_gbps.astype(np.float64)
                 else:
                     offered_gbps = self.find_rates(site, snapshot)
                 traffic_gbps[site] = float(omit_self_demand(offered_gbps, site).sum())

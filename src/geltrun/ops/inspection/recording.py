@@ -197,8 +197,15 @@ class Recording:
     def _list_stopped_nodes(self, fault: FaultInterval) -> list[NodeId]:
         if fault.kind in CONTROLLER_FAULTS - {FaultKind.CONTROLLER_ROGUE}:
             controllers = self.history.logs.list_controllers(fault.target)
+            if fault.kind is FaultKind.CONTROLLER_PARTITION and fault.origin == "inferred":
+                return [node for node in controllers if self._lacks_reads(node, fault)]
             return [node for node in controllers if fault.instance in (node.instance, None)]
         return [NodeId(Role.ROUTER, fault.target)] if fault.kind in ROUTER_FAULTS else []
+
+    def _lacks_reads(self, node: NodeId, fault: FaultInterval) -> bool:
+        """A controller that gets reads has lost only its routers, so a poll reaches it."""
+        records = self.history.logs.get_log(node).select_events(events.ControllerIdle)
+        return any(fault.covers_time(each.time_s) and not each.has_reads for each in records)
 
     def _find_controllers(
         self, cluster: Cluster, time_s: float, node_errors: dict[NodeId, str]

@@ -569,7 +569,7 @@ with machine_faults.Cluster(
     if options.retained_log_mib:
         arguments += ["--cycles", 1]  # Retention applies only after the configured cycles.
         cluster.node_options = ["--retained-log-mib", options.retained_log_mib]
-    cluster.configure(30, *arguments)
+    cluster.configure(45, *arguments)
     record(
         "start",
         options=json.loads(json.dumps(vars(options), default=str)),
