@@ -414,3 +414,30 @@ def test_a_controller_that_lacks_only_its_routers_is_reachable(tmp_path, has_rea
     assert list_periods(run, FaultKind.CONTROLLER_PARTITION) == [(0, 100)]
     controllers = read_recording(run).read_snapshot(60).controllers
     assert ("controller-0" in map(str, controllers)) == has_reads
+
+
+@pytest.mark.parametrize(("lost_at_s", "expected_status"), [(30, "held"), (30.1, "violated")])
+def test_traffic_holds_no_share_beyond_a_neighbour_that_timed_it_out(
+    tmp_path, lost_at_s, expected_status
+):
+    run = build_run(tmp_path, 1)
+    run.log_router(2, events.NeighbourLost(lost_at_s, 0, 29.4))
+    log_link_failure(run, 0, lost_at_s, 31, sites=[2])
+    run.change_table(0, 30, build_table(90, (0, 2, 3)))
+    run.change_table(0, 30.9, SAFE_TABLES[0])
+    assert check_promises(run)["overload"].status == expected_status
+
+
+def test_a_controller_whose_plans_arrive_is_not_cut_off(tmp_path):
+    run = build_run(tmp_path, 1)
+    run.install_plan(0, 50, 20)
+    del run.events["controller-0"][-1]  # The starved router's acknowledgment timed out.
+    assert list_periods(run, FaultKind.CONTROLLER_PARTITION) == []
+
+
+def test_a_short_cut_between_emulated_routers_is_in_the_history(tmp_path):
+    run = build_run(tmp_path, 1)
+    for site, neighbour in (1, 2), (2, 1):
+        run.log_router(site, events.NeighbourLost(30.7, neighbour, 30))
+    log_link_failure(run, 1, 30.7, 30.9, sites=[1, 2])
+    assert list_periods(run, FaultKind.LINK_DOWN) == [(30, 30.9)]

@@ -26,6 +26,7 @@ from geltrun.ops.history.faults import (
     ROUTER_FAULTS,
     FaultInterval,
     find_isolated_periods,
+    find_refused_periods,
     list_disconnections,
 )
 from geltrun.ops.history.history import History
@@ -77,6 +78,8 @@ class RunContext:
     isolated_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
     # By site, the unknown periods of a driver, in which its offered traffic is unknown too.
     unmeasured_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
+    # By link, when it carried nothing because one end had briefly timed it out.
+    refused_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
 
     @classmethod
     def from_history(cls, history: History, share: FloatArray) -> "RunContext":
@@ -84,10 +87,11 @@ class RunContext:
             _extend_rogue(fault, history) if fault.kind is FaultKind.CONTROLLER_ROGUE else fault
             for fault in history.faults + history.absences
         ]
-        topology, isolated_periods = history.network.topology, {}
+        topology, isolated_periods, refused_periods = history.network.topology, {}, {}
         if not history.manifest.is_simulated:
             faults += list_disconnections(topology, history.logs, history.faults)
             isolated_periods = find_isolated_periods(topology, history.logs, faults)
+            refused_periods = find_refused_periods(topology, history.logs, faults)
         settings, drains = history.manifest.settings, history.intent_changes
         return cls(
             history.network,
@@ -109,6 +113,7 @@ class RunContext:
             find_driver_periods(history),
             isolated_periods,
             {site: _list_unmeasured_periods(history, site) for site in history.states},
+            refused_periods,
         )
 
     @property
@@ -142,8 +147,9 @@ class RunContext:
         return sorted(time_s for time_s in times_s if start_s <= time_s < end_s)
 
     def list_unknown_boundaries(self, start_s: float, end_s: float) -> list[float]:
-        """Return the starts and ends of the unknown and isolated periods between the times."""
-        gaps = itertools.chain(*self.unknown_periods.values(), *self.isolated_periods.values())
+        """Return the starts and ends of the unknown, isolated and refused periods in that time."""
+        periods = self.unknown_periods, self.isolated_periods, self.refused_periods
+        gaps = itertools.chain(*(each for by_key in periods for each in by_key.values()))
         return [
             at_s for gap in gaps for at_s in (gap.since_s, gap.time_s) if start_s < at_s < end_s
         ]
@@ -193,6 +199,10 @@ class RunContext:
                 is_down[fault.target] = True
             elif fault.kind is FaultKind.CONTROLLER_ROGUE and fault.covers_time(time_s):
                 is_rogue[fault.target] = True
+        if not is_baseline:
+            down_links += [
+                k for k, gaps in self.refused_periods.items() if is_in_gaps(time_s, gaps)
+            ]
         capacity_gbps = topology.compute_arc_capacity(down_links)
         capacity_gbps[is_down[topology.arc_tail] | is_down[topology.arc_head]] = 0.0
         is_unknown, is_isolated = np.zeros((2, topology.site_count), bool)

@@ -78,6 +78,9 @@ class ControllerActivity:
         """Return whether a router then accepted a plan whose sender's records are missing."""
         return any(start_s <= time_s < end_s for time_s in self._unlogged_plan_times_s)
 
+    def has_accepted_plan(self, start_s: float, end_s: float) -> bool:
+        return any(start_s <= time_s < end_s for time_s in self._plan_times_s)
+
     def list_outages(self, node: NodeId, until_s: float) -> Iterator[tuple[float, float]]:
         """Yield when ``node`` was paused, or lacks heartbeats.
 
@@ -100,6 +103,11 @@ class ControllerActivity:
             is_outage = was_replaced or is_last or end_s - start_s >= settings.cycle_s
             if is_outage and not self.has_unlogged_plan(start_s + MAX_RECORD_INTERVAL_S, end_s):
                 yield start_s, event.time_s
+
+    @cached_property
+    def _plan_times_s(self) -> list[float]:
+        logs = map(self._logs.get_router_log, self._sites)
+        return [plan.time_s for log in logs for plan in log.select_events(PlanAccepted)]
 
     @cached_property
     def _unlogged_plan_times_s(self) -> list[float]:

@@ -199,13 +199,16 @@ def _list_common_losses(
     """
     step_s = min(settings.cycle_s / INFERRED_STEPS_PER_CYCLE, MAX_INFERRED_STEP_S)
     drivers = [list_driver_periods(logs.get_router_log(site)) for site in range(len(losses))]
+    timeouts = [_find_timeouts(logs.get_router_log(site)) for site in range(len(losses))]
     periods_s = []
     for link, ends in enumerate(zip(topology.link_source, topology.link_target, strict=True)):
         for first, second in itertools.product(*(losses[site][link] for site in ends)):
             start_s, end_s = max(first[0], second[0]), min(first[1], second[1])
             has_driver = any(is_in_gaps(start_s, drivers[site]) for site in ends)
+            is_cut = (ends[1], first[0]) in timeouts[ends[0]]
+            is_cut &= (ends[0], second[0]) in timeouts[ends[1]]
             # Emulated routers also lack their links for an instant whenever they reconnect.
-            if end_s > start_s + (0.0 if has_driver else step_s):
+            if end_s > start_s + (0.0 if has_driver or is_cut else step_s):
                 periods_s.append((link, start_s, end_s))
     starts_s = _group_times(sorted((start_s for _, start_s, _ in periods_s), reverse=True), step_s)
     ends_s = _group_times(sorted(end_s for *_, end_s in periods_s), step_s)
@@ -213,6 +216,11 @@ def _list_common_losses(
         if starts_s[start_s] < ends_s[end_s]:
             start_s, end_s = starts_s[start_s], ends_s[end_s]
         yield FaultInterval(FaultKind.LINK_DOWN, link, start_s, end_s, "inferred")
+
+
+def _find_timeouts(log: NodeLog) -> dict[tuple[int, float], float]:
+    """Return when each hold time expired, by its neighbour and the time that was last heard."""
+    return {(e.neighbour, e.heard_at_s): e.time_s for e in log.select_events(NeighbourLost)}
 
 
 def _group_times(times_s: Iterable[float], max_distance_s: float) -> dict[float, float]:
@@ -264,10 +272,9 @@ def _infer_one_way_cuts(
     down_periods = _list_down_periods(known_faults)
     outages = [list_outages(known_faults, site) for site in range(topology.site_count)]
     for site in range(topology.site_count):
-        timeouts = logs.get_router_log(site).select_events(NeighbourLost)
-        expired_at_s = {(each.neighbour, each.heard_at_s): each.time_s for each in timeouts}
+        expired_at_s = _find_timeouts(logs.get_router_log(site))
         drivers = list_driver_periods(logs.get_router_log(site))
-        for link, peer in list_neighbours(topology, site) if timeouts or drivers else ():
+        for link, peer in list_neighbours(topology, site) if expired_at_s or drivers else ():
             for start_s, end_s in losses[site][link]:
                 time_s = expired_at_s.get((peer, start_s))
                 is_reported = time_s is None and is_in_gaps(start_s, drivers)
@@ -497,6 +504,21 @@ def find_isolated_periods(
     return periods
 
 
+def find_refused_periods(
+    topology: Topology, logs: NodeLogs, faults: Sequence[FaultInterval]
+) -> dict[int, list[LogGap]]:
+    """Return, by link, when one end had timed it out too briefly for a fault to cover that."""
+    down_periods, periods = _list_down_periods(faults), defaultdict(list)
+    for site, losses in enumerate(list_all_signal_losses(topology, logs)):
+        expired_at_s = _find_timeouts(logs.get_router_log(site))
+        for link, peer in list_neighbours(topology, site) if expired_at_s else ():
+            known = down_periods[link] + list_outages(faults, peer) + list_outages(faults, site)
+            for start_s, end_s in losses[link]:
+                if (peer, start_s) in expired_at_s and not merge_gaps(known, start_s, end_s):
+                    periods[link].append(LogGap(end_s, expired_at_s[peer, start_s]))
+    return periods
+
+
 def _list_down_periods(faults: Iterable[FaultInterval]) -> dict[int, list[LogGap]]:
     """Return them by link, with a default of none."""
     periods = defaultdict(list)
@@ -683,6 +705,8 @@ def _infer_inactivity(
         if types & {PlanAcknowledged, ControllerStarted}:
             return None
         if all(merge_gaps(outages, *period_s) for outages in router_outages):
+            return None
+        if activity.has_accepted_plan(*period_s):
             return None
         is_isolated = PlanSent in types or cycle in isolated_cycles
         return FaultKind.CONTROLLER_PARTITION if is_isolated else None
