@@ -38,3 +38,19 @@ shares differ from the routers'.
 - The limit for interactive traffic is almost zero, so solver noise could refuse harmless drains. In 18 drains of
   `backbone` the predicted interactive loss was below 0.001 Gbps each time, while bulk "gained" up to 1.3 Gbps.
 - The prediction now precedes the drain, because it can refuse it. `--force` still drains first.
+
+## The cause of the error
+
+The same setup after 0.4.0, with the losses of the slice on its safe plan, in Gbps. No other slice lost any.
+
+| Drained site | Predicted before | Measured before | Predicted loss | Measured loss |
+| --- | --- | --- | --- | --- |
+| new-york | 35.7 | 37.5 | 14.0 | 15.9 |
+| london | 35.7 | 40.3 | 12.1 | 12.8 |
+| frankfurt | 35.7 | 41.0 | 148.2 | 155.2 |
+| san-jose | 35.7 | 48.9 | 44.5 | 35.8 |
+| tokyo | 35.7 | 49.3 | 41.5 | 45.8 |
+
+The traffic was constant, and each drain was undone before the next. Yet the same state lost 37.5 to 49.3 Gbps. A safe plan's only other input
+is its shares, so those depend on the earlier drains. The prediction has no such history. Its error, at most 0.07% of the traffic, is
+within that spread. It stays, because no prediction from the present traffic alone can be closer.

@@ -246,18 +246,24 @@ class ControllerRuntime:
     async def _log_idle_cycles(self) -> None:
         """Without this record, a controller with nothing to send would look paused or killed."""
         settings = self._settings
-        while True:
-            now_s = node_clock.read_time()
-            cycle = max(settings.get_cycle(now_s + settings.cycle_s * 0.6), 0)
-            await asyncio.sleep(settings.get_time(cycle, settings.interval_s / 2) - now_s)
-            active_cycle = min(self._last_read_cycle, self._last_plan_cycle)
-            is_idle = active_cycle < cycle == settings.get_cycle(node_clock.read_time())
-            if is_idle and not self._core.is_standby:
-                # A connection outlives a partition for a while, so only a reply is evidence.
-                timeout_s = min(settings.cycle_s / 4, REQUEST_TIMEOUT_S)
-                calls = (router.get_state(timeout_s) for router in self._routers.values())
-                replies = await asyncio.gather(*calls, return_exceptions=True)
-                has_routers = any(map(_is_router_reply, replies))
+        probes: set[asyncio.Task[bool]] = set()
+        async with asyncio.TaskGroup() as tasks:
+            while True:
+                now_s = node_clock.read_time()
+                cycle = max(settings.get_cycle(now_s + settings.cycle_s * 0.6), 0)
+                await asyncio.sleep(settings.get_time(cycle, settings.interval_s / 2) - now_s)
+                active_cycle = min(self._last_read_cycle, self._last_plan_cycle)
+                is_idle = active_cycle < cycle == settings.get_cycle(node_clock.read_time())
+                if not is_idle or self._core.is_standby:
+                    probes = set()
+                    continue
+                # A connection outlives a partition for a while, so only a reply is evidence. One
+                # that is too late for a short cycle counts in the next.
+                probes |= {tasks.create_task(_probe_router(e)) for e in self._routers.values()}
+                if probes:
+                    await asyncio.wait(probes, timeout=settings.cycle_s / 4)
+                has_routers = any(probe.done() and probe.result() for probe in probes)
+                probes = {probe for probe in probes if not probe.done()}
                 has_reads = self._last_read_cycle >= cycle
                 self._log(ControllerIdle(node_clock.read_time(), cycle, has_reads, has_routers))
 
@@ -313,6 +319,11 @@ def load_kernels(config: ControllerConfig, settings: ClusterSettings) -> None:
 def _check_sender(site: int, reported_site: int) -> None:
     if reported_site != site:
         raise InputError(f"the address of router-{site} responded as router-{reported_site}")
+
+
+async def _probe_router(router: RouterClient) -> bool:
+    [outcome] = await asyncio.gather(router.get_state(REQUEST_TIMEOUT_S), return_exceptions=True)
+    return _is_router_reply(outcome)
 
 
 def _is_router_reply(outcome: object) -> bool:

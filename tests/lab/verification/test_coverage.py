@@ -233,6 +233,9 @@ def test_a_paused_replayer_and_a_migration_are_no_controller_faults(tmp_path, ca
         entries = read_view(capsys, "events", directory)["events"]
         kinds = {entry["kind"] for entry in entries if entry["start_cycle"] >= first_cycle}
         assert {"telemetry_outage", "migration"} <= kinds
+        # A busy machine can really keep a controller from running for a second, which it logs.
+        if any(list_events(directory, f"controller-{i}", events.TimerDelayed) for i in range(2)):
+            kinds.discard("controller_pause")
         assert not [kind for kind in kinds if kind.startswith("controller")]
         arguments = "link", "</script><img src=x>", "007", "--cycle", cycle
         link = read_view(capsys, "show", directory, *arguments)

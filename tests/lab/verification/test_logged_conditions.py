@@ -1,5 +1,6 @@
 """Verdicts and past states follow the logged traffic and faults, not the schedule."""
 
+import itertools
 import math
 import os
 import tracemalloc
@@ -441,3 +442,24 @@ def test_a_short_cut_between_emulated_routers_is_in_the_history(tmp_path):
         run.log_router(site, events.NeighbourLost(30.7, neighbour, 30))
     log_link_failure(run, 1, 30.7, 30.9, sites=[1, 2])
     assert list_periods(run, FaultKind.LINK_DOWN) == [(30, 30.9)]
+
+
+def test_a_controller_beside_starved_routers_is_not_cut_off(tmp_path):
+    run = build_run(tmp_path, 1)
+    run.log_controller(0, events.ControllerIdle(50, 0, has_reads=True, has_routers=False))
+    run.log_router(0, events.TimerDelayed(51, 49))
+    assert list_periods(run, FaultKind.CONTROLLER_PARTITION) == []
+
+
+@pytest.mark.parametrize(("cycle_count", "expected_periods"), [(2, []), (3, [(1.5, 6)])])
+@pytest.mark.parametrize("kind", [FaultKind.CONTROLLER_PARTITION, FaultKind.CONTROLLER_PAUSE])
+def test_a_delay_of_a_few_short_cycles_is_no_fault(tmp_path, kind, cycle_count, expected_periods):
+    run = build_run(tmp_path, 6, cycle_s=1.5)
+    for index, cycle in itertools.product(range(2), range(6)):
+        is_delayed = index == 0 and 1 <= cycle <= cycle_count
+        if kind is FaultKind.CONTROLLER_PARTITION or not is_delayed:
+            run.log_controller(
+                index, events.ControllerIdle(1.5 * cycle + 1, cycle, True, not is_delayed)
+            )
+        run.log_controller(index, events.Heartbeat(1.5 * cycle + 1.1))
+    assert list_periods(run, kind) == expected_periods

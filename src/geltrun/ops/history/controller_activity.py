@@ -73,6 +73,10 @@ class ControllerActivity:
     ) -> None:
         self._logs, self._sites, self._settings = logs, sites, settings
         self.merged_log = logs.get_controller_log(slice_index)
+        self.router_delays = [  # when each of its routers got no CPU time
+            [LogGap(each.time_s, each.due_at_s) for each in log.select_events(TimerDelayed)]
+            for log in map(logs.get_router_log, sites)
+        ]
 
     def has_unlogged_plan(self, start_s: float, end_s: float) -> bool:
         """Return whether a router then accepted a plan whose sender's records are missing."""

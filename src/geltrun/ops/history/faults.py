@@ -682,7 +682,10 @@ def _infer_inactivity(
     """Yield the complete cycles in which a controller logged nothing, or was cut off."""
     log = activity.merged_log
     gaps = log.select_events(LogGap)
-    isolated_cycles = {e.cycle for e in log.select_events(ControllerIdle) if not e.has_routers}
+    # Of the cycles in which no router replied.
+    probe_times_s = {
+        e.cycle: e.time_s for e in log.select_events(ControllerIdle) if not e.has_routers
+    }
     logged_types: dict[int, set[type]] = {}
     for event in log.events:
         if not isinstance(event, Heartbeat):
@@ -704,16 +707,24 @@ def _infer_inactivity(
         # Routers refuse the old deployment's plans just before a controller follows a migration.
         if types & {PlanAcknowledged, ControllerStarted}:
             return None
-        if all(merge_gaps(outages, *period_s) for outages in router_outages):
+        probed_at_s = probe_times_s.get(cycle, middle_s)
+        if all(
+            merge_gaps(outages, *period_s)
+            or merge_gaps(delays, middle_s - TIME_TOLERANCE_S, probed_at_s)
+            for outages, delays in zip(router_outages, activity.router_delays, strict=True)
+        ):
             return None
         if activity.has_accepted_plan(*period_s):
             return None
-        is_isolated = PlanSent in types or cycle in isolated_cycles
+        is_isolated = PlanSent in types or cycle in probe_times_s
         return FaultKind.CONTROLLER_PARTITION if is_isolated else None
 
     cycle_count = settings.get_cycle(until_s + TIME_TOLERANCE_S)
     for kind, group in itertools.groupby(range(cycle_count), classify_cycle):
         cycles = list(group)
-        if kind is not None:
-            start_s, end_s = map(settings.get_cycle_start, (cycles[0], cycles[-1] + 1))
+        start_s, end_s = map(settings.get_cycle_start, (cycles[0], cycles[-1] + 1))
+        # On a busy machine, a controller that still runs can miss a few compressed cycles.
+        is_short = len(cycles) * settings.cycle_s <= MIN_UNOBSERVED_PAUSE_S
+        is_running = log.event_counts[Heartbeat] and log.last_record_s >= start_s
+        if kind is not None and not (is_short and is_running):
             yield FaultInterval(kind, slice_index, start_s, end_s, "inferred")
