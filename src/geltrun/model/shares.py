@@ -104,7 +104,7 @@ class SliceClaims(Message, frozen=True):
     load_root: FloatArray
     price: FloatArray  # [arc], float32; empty in most rounds
     publication_rounds: tuple[int, ...]  # the pending rounds whose claims go to the owners
-    is_flooding: bool = False  # the slice offers some site far more than its links can carry
+    flooded_sites: tuple[int, ...] = ()  # whose links carry far less than the slice offers
     loss: TrafficLoss = NO_LOSS  # release 0.4 sends none
 
 

@@ -339,7 +339,10 @@ def test_a_slice_borrows_a_second_detour_that_is_much_longer_than_the_first():
 
 @pytest.mark.parametrize(
     ("link", "source", "rate_gbps"),
-    [pytest.param((0, 5, 800, 5), 0, ([400] * 2 + [10] * 10) * 4, id="bursts of the lender")],
+    [
+        pytest.param((0, 5, 800, 5), 0, ([400] * 2 + [10] * 10) * 4, id="bursts of the lender"),
+        pytest.param((2, 5, 10, 5), 1, [35], id="the borrower floods another site"),
+    ],
 )
 def test_unrelated_traffic_does_not_stop_a_lender_from_rerouting(link, source, rate_gbps):
     """Only site 0 has a detour within the segment depth."""
@@ -347,4 +350,12 @@ def test_unrelated_traffic_does_not_stop_a_lender_from_rerouting(link, source, r
     rates = {FIRST_PAIR: [60], SECOND_PAIR: [95], (source, 5): rate_gbps}
     history = {FIRST_PAIR: 60, (source, 5): 5}
     cluster = start_cluster(rates, links, (0, 1, 1, 1, 0, 0), history, max_segment_depth=3)
-    assert measure_bottleneck_gbps(cluster, 200, 400) > 0.95 * 155
+    assert measure_admitted_gbps(cluster, [FIRST_PAIR, SECOND_PAIR, (1, 5)], 200, 400) > 0.95 * 155
+
+
+def test_a_lender_reroutes_toward_a_flooded_site():
+    links = [*BOTTLENECK_LINKS, (0, 4, 100, 15), (4, 3, 100, 15)]
+    rates = {FIRST_PAIR: [60], SECOND_PAIR: [700]}
+    cluster = start_cluster(rates, links, (0, 1, 1, 1, 0), {FIRST_PAIR: 60}, max_segment_depth=3)
+    assert measure_admitted_gbps(cluster, [FIRST_PAIR], 0, 100) > 0.99 * 60
+    assert measure_bottleneck_gbps(cluster) > 0.95 * 160

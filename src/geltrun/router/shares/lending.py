@@ -7,6 +7,7 @@ its static routing.
 """
 
 import math
+from collections.abc import Sequence
 from itertools import chain
 
 import numpy as np
@@ -112,13 +113,13 @@ class SliceLending:
                 return False
         return True
 
-    @property
-    def is_flooding(self) -> bool:
-        """Whether the slice offers a site, or from a site, far more than its links carry."""
+    def find_flooded_sites(self) -> tuple[int, ...]:
+        """Return the sites to or from which the slice offers far more than their links carry."""
         network, rate_gbps = self._config.network, self._rate_gbps.sum(axis=0)
         sources = network.site_slice == self._config.slice_index
         is_flooded = rate_gbps.sum(axis=0) > self._site_gbps
-        return bool(is_flooded.any() or (rate_gbps.sum(axis=1) > self._site_gbps[sources]).any())
+        is_flooded[sources] |= rate_gbps.sum(axis=1) > self._site_gbps[sources]
+        return tuple(np.flatnonzero(is_flooded).tolist())
 
     def is_bid_stale(self) -> bool:
         change_gbps = np.abs(self._reserve.reserve_gbps - self._bid_reserve_gbps).sum()
@@ -130,9 +131,9 @@ class SliceLending:
         view: NetworkView,
         price: FloatArray,
         has_faulty_peer: bool,
-        has_flooding_peer: bool = False,
+        flooded_sites: Sequence[int] = (),
     ) -> FloatArray:
-        """A flooding peer returns a loan as quickly as any other, but a faulty one may not."""
+        """``flooded_sites`` are those that other slices flood."""
         if view.link_state != self.view.link_state:
             self.view, self._suspended_until_s, self._is_suspended = view, -math.inf, False
             self.bidder.set_capacity(view.capacity_gbps, view.link_state.drained_sites)
@@ -141,10 +142,31 @@ class SliceLending:
         self._reserve_fraction = 1.0 if has_faulty_peer else self._compute_reserve_fraction(price)
         reserve_gbps = self._reserve_fraction * self._reserve.reserve_gbps
         reserves_gbps = reserve_gbps, self._reserve.soft_reserve_gbps
-        distrusts_prices = has_faulty_peer or has_flooding_peer
-        return self.bidder.compute_bid(
-            self._rate_gbps, price, *reserves_gbps, distrusts_prices, self._is_suspended
+        bid_gbps = self.bidder.compute_bid(
+            self._rate_gbps, price, *reserves_gbps, has_faulty_peer, self._is_suspended
         )
+        if flooded_sites:
+            self._add_flood_margin(bid_gbps, price, flooded_sites)
+        return bid_gbps
+
+    def _add_flood_margin(
+        self, bid_gbps: FloatArray, price: FloatArray, flooded_sites: Sequence[int]
+    ) -> None:
+        """Few pairs use one site's arcs, so the errors of their readings do not average out."""
+        rule, topology = DEFAULT_SHARE_RULE, self._config.network.topology
+        capacity_gbps, load_gbps = self.view.capacity_gbps, bid_gbps[:-1].sum(axis=0)
+        is_flooded = np.isin([topology.arc_tail, topology.arc_head], flooded_sites).any(axis=0)
+        is_flooded &= price >= rule.contended_price
+        retained_gbps = np.minimum.reduce(
+            [
+                np.maximum(
+                    (1 + rule.reading_error) * load_gbps, self.bidder.compute_static_reserve()
+                ),
+                load_gbps + rule.max_reading_margin * capacity_gbps,
+                self._config.min_share[self._config.slice_index] * capacity_gbps,
+            ]
+        )
+        np.maximum(bid_gbps[-1], retained_gbps, out=bid_gbps[-1], where=is_flooded)
 
     def _compute_reserve_fraction(self, price: FloatArray) -> FloatArray:
         """A reserve is lent where the price shows that other slices drop traffic."""

@@ -169,9 +169,13 @@ class PricingRounds:
         has_price = current.index % PRICE_PERIOD == 0 or not current.follows_round
         peers = participants.lenders - {self.config.slice_index}
         has_faulty_peer = self._filter.is_active or bool(peers & self._late_slices)
-        has_flooding_peer = any(each.is_flooding for i in peers for each in self._claims.get(i, ()))
+        flooded_sites = [
+            site
+            for index in peers & self._claims.keys()
+            for site in self._claims[index][-1].flooded_sites
+        ]
         bid_gbps = self.lending.compute_bid(
-            participants.view, self._prices.price, has_faulty_peer, has_flooding_peer
+            participants.view, self._prices.price, has_faulty_peer, flooded_sites
         )
         return SliceClaims(
             self.config.site,
@@ -180,7 +184,7 @@ class PricingRounds:
             np.sqrt(bid_gbps).clip(max=6e4).astype(np.float16),
             price if has_price and self._finished_at_s > -math.inf else price[:0],
             tuple(sorted(self._publication_rounds)),
-            self.lending.is_flooding,
+            self.lending.find_flooded_sites(),
             self.lending.bidder.loss,
         )
 
