@@ -8,6 +8,8 @@ one path to another, both deployments carry everything, and the prepared slice d
 **Fix.** With static shares, `prepare` fits each router's plan to the smaller shares, as the router will. Dynamic shares lend the difference, so
 only safe plans shrink there. A drain beside a prepared migration is predicted on those shares too. `commit` is not refused for a loss that it ends.
 
+On six overloaded sites as processes, it predicted 3.86% and 2.05% for two targets, where 3.95% and 1.91% were lost.
+
 **Cost.** Two more predictions in those cases. With static shares, a `prepare` at the peak can need `--force`: it
 [cost `backbone` up to 2.3%](migration.md). For a drain the prediction is optimistic, since controllers plan for the old shares.
 

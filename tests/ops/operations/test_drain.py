@@ -260,3 +260,19 @@ def test_dynamic_shares_are_refused_while_only_some_routers_are_upgraded(routers
     routers.update_states(range(4), software_version="0.5.0")
     with pytest.raises(InputError, match="upgrade router-4 first"):
         select_dynamic_shares()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A drain's write supersedes a mark that it missed."
+)
+def test_drain_that_completes_just_before_another_writes_stays_enforced(routers):
+    write_drains(routers, sites=[0])
+    routers.update_states(avoided_links=frozenset([2]))
+    del routers.states[0]
+    records = write_drains(routers, [2])
+    repeat = drain.write_drains(routers.states, RING, [2], (), Version(2))
+    next(repeat)
+    write_round = repeat.send(routers.states)
+    wait_for_drains(routers, records)
+    routers.run_command(repeat, write_round)
+    assert collect_intent(routers.states).enforced_links == {2}
