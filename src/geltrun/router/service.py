@@ -242,6 +242,8 @@ class RouterService:
             with suppress(asyncio.QueueFull):  # The core retries, and so repeats the request.
                 self._incomplete_selections.put_nowait(selection)
             raise
+        # A site that going back has removed can be added again to another slice.
+        self._controller = NodeId(Role.CONTROLLER, config.slice_index)
         self._selection_changed.set()
         return config
 

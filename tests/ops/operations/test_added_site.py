@@ -4,6 +4,7 @@ import shutil
 import subprocess
 import sys
 from contextlib import ExitStack
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -14,7 +15,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import TrafficSeries
 from geltrun.node.inventory import list_nodes
-from geltrun.ops.formats.scenario import write_scenario
+from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.router.shares.view import sort_relay_candidates
 from geltrun.storage.deployment import read_network
 from tests.commands import list_events, run_command, wait_until
@@ -226,3 +227,22 @@ def test_prepare_repairs_an_address_that_no_mirror_has(cluster):
     cluster.restore_inventory([f"router-{site}" for site in range(4)], first_inventory)
     assert run_step("prepare", "new") == 0
     assert ADDED_ROUTER in (cluster.root / "router-3/inventory.json").read_text()
+
+
+def test_running_router_follows_its_site_to_another_slice(cluster):
+    network, scenario = (
+        read_network(cluster.root / "new"),
+        read_scenario(cluster.root / "new-scenario"),
+    )
+    neighbour = network.find_slice_sites(1 - network.site_slice[4])[0]
+    topology = build_topology([*RING_LINKS, (neighbour, 4, 400, 1)])
+    write_scenario(replace(scenario, topology=topology), cluster.root / "moved-scenario")
+    assert run_command("provision", "moved-scenario", "moved", "--from", "old") == 0
+    commit_added_site(cluster)
+    cluster.stop_nodes(ADDED_ROUTER)
+    assert [run_step(step, "old") for step in ("prepare", "commit")] == [0, 0]
+    cluster.wait_for_plans()
+    assert run_step("finish", "old") == 0
+    cluster.start_node(ADDED_ROUTER)
+    assert [run_step(step, "moved") for step in ("prepare", "commit")] == [0, 0]
+    cluster.wait_for_plans()

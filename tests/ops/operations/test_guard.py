@@ -380,3 +380,16 @@ def test_earlier_drain_of_an_added_circuit_is_not_concurrent(cluster):
     cluster.write_flag(IntentKind.LINK_DRAIN, 7)
     models = build_models(cluster.deployments, SETTINGS, [cluster.build_router_state(0)], [0])
     assert not Guard(Change(), cluster.states, cluster.states, models)._concurrent_proposals
+
+
+def test_drain_is_predicted_without_loans_from_a_frozen_slice(cluster, deployment):
+    topology, site_slice = circuits.set_capacity(TOPOLOGY, "4", 150), np.int32([0, 0, 0, 0, 1])
+    network = replace(deployment.network, topology=topology, slice_count=2, site_slice=site_slice)
+    share = np.full((2, topology.arc_count), 0.5)
+    cluster.deployments["old"] = replace(deployment, network=network, share=share)
+    cluster.settings = replace(SETTINGS, share_mode=ShareMode.DYNAMIC)
+    cluster.controlled_slices = [0, 1]
+    cluster.check_drain(3)
+    cluster.write_flag(IntentKind.FREEZE, 1)
+    with pytest.raises(InputError, match=r"^this would lose 12\."):
+        cluster.check_drain(3)

@@ -65,6 +65,7 @@ class ClusterModel:
     settings: ClusterSettings  # with the share mode in force
     link_state: LinkState
     headends: Mapping[int, Headend]  # by site, of the routers that responded or have a link up
+    held_share: FloatArray | None = None  # [slice, arc], the current shares of the frozen slices
     prepared_target: Deployment | None = None  # whose smaller shares limit every slice
 
     @property
@@ -152,7 +153,11 @@ class ClusterModel:
         if self.prepared_target:
             deployment = replace(deployment, share=_limit_shares(deployment, self.prepared_target))
         predictor = Predictor(
-            demands, deployment, share_mode=share_mode, drained_sites=drained_sites
+            demands,
+            deployment,
+            share_mode=share_mode,
+            drained_sites=drained_sites,
+            held_share=self.held_share,
         )
         routing = predictor.predict_baseline(self.usable_topology)
         delivered_gbps = np.zeros((routing.topology.site_count, CLASS_COUNT))
@@ -249,7 +254,10 @@ def build_models(
     network = max(networks, key=lambda each: get_topology_size(each.topology))
     database, headends, models = LinkStateDatabase(network.topology), {}, {}
     database.merge_advertisements(each for s in states for each in s.status.advertisements)
-    intent = database.intent
+    intent, held_share = (
+        database.intent,
+        np.zeros((network.slice_count, network.topology.arc_count)),
+    )
     for state in states:
         active = deployments[state.status.deployment_id]
         slice_index = int(active.network.site_slice[state.status.site])
@@ -264,7 +272,12 @@ def build_models(
         if selection and selection.is_prepared and (other := deployments.get(selection.other_id)):
             share = _limit_shares(active, other)[slice_index]
         offered_gbps = _read_offered_rates(state, network.topology.site_count)
-        routing = _read_routing(state, share)
+        share = _read_share(state, share)
+        if slice_index in intent.frozen_slices:
+            slice_share = held_share[slice_index, : len(share)]
+            np.maximum(slice_share, share, out=slice_share)
+        allowance = rescale_allowance(state.allowance, share, np.ones(len(share)))
+        routing = Routing(state.policies, allowance)
         headends[state.status.site] = Headend(offered_gbps, reaction, routing, network)
     if states:
         database.set_topology(active.network.topology)
@@ -274,7 +287,10 @@ def build_models(
     settings = replace(settings, share_mode=intent.share_mode or settings.share_mode)
     for deployment_id, deployment in deployments.items():
         database.set_topology(deployment.network.topology)
-        models[deployment_id] = ClusterModel(deployment, settings, database.link_state, headends)
+        share = resize_with_zeros(held_share, deployment.network.topology.arc_count)
+        models[deployment_id] = ClusterModel(
+            deployment, settings, database.link_state, headends, share
+        )
     return models
 
 
@@ -307,11 +323,11 @@ def _read_offered_rates(state: RouterState, site_count: int) -> FloatArray:
     return offered_gbps
 
 
-def _read_routing(state: RouterState, provisioned_share: FloatArray) -> Routing:
+def _read_share(state: RouterState, provisioned_share: FloatArray) -> FloatArray:
     share = provisioned_share
     if units := state.status.granted_units:
         share = np.maximum(decode_granted_share(units, len(share)), MIN_SHARE_FRACTION * share)
-    return Routing(state.policies, rescale_allowance(state.allowance, share, np.ones(len(share))))
+    return share
 
 
 @dataclass(frozen=True)

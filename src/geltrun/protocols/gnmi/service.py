@@ -50,7 +50,6 @@ class GnmiService:
         ]
         # Every controller estimates the whole traffic matrix, so it reads every router.
         self._readers: list[NodeId | str] = [OBSERVER, OPERATOR, *controllers]
-        self._subscribers = (OBSERVER, OPERATOR, controllers[config.slice_index])
         self._subscription_count = 0
         # One Get at a time per certificate bounds memory, and no client waits for another.
         self._get_locks: dict[tuple[bytes, ...], asyncio.Lock] = defaultdict(asyncio.Lock)
@@ -88,7 +87,8 @@ class GnmiService:
     async def Subscribe(
         self, messages: AsyncIterator[gnmi_pb2.SubscribeRequest], call: Call
     ) -> None:
-        await self._context.authorize(call, self._subscribers)
+        controller = NodeId(Role.CONTROLLER, self._get_config().slice_index)
+        await self._context.authorize(call, (OBSERVER, OPERATOR, controller))
         if self._subscription_count >= MAX_SUBSCRIPTION_COUNT:
             detail = f"{MAX_SUBSCRIPTION_COUNT} subscriptions are already open"
             await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)

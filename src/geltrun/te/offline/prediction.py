@@ -62,6 +62,7 @@ class Predictor:
     share_mode: ShareMode = ShareMode.DYNAMIC
     latency_bound: LatencyBound | None = None  # replaces the deployment's
     drained_sites: frozenset[int] = frozenset()
+    held_share: FloatArray | None = None  # [slice, arc], the dynamic shares that frozen slices keep
 
     def predict_baseline(self, topology: Topology) -> NetworkRouting:
         """Solve twice, so that a warm start from the result gains nothing by itself."""
@@ -133,7 +134,7 @@ class Predictor:
         if previous and previous.prices:
             predictor.prices, round_count = copy.deepcopy(previous.prices), WARM_ROUND_COUNT
         share = predictor.compute_shares(
-            self.demands, capacity_gbps, self.drained_sites, round_count
+            self.demands, capacity_gbps, self.drained_sites, round_count, self.held_share
         )
         return share, predictor.prices
 

@@ -36,6 +36,7 @@ class SharePredictor:
         capacity_gbps: FloatArray,
         drained_sites: frozenset[int] = frozenset(),
         round_count: int = 100,
+        held_share: FloatArray | None = None,
     ) -> FloatArray:
         """Return ``share[slice, arc]``. After one failure, 24 rounds are enough."""
         site_count, share = self._network.topology.site_count, self._provisioned_share
@@ -54,4 +55,4 @@ class SharePredictor:
                 bidder.record_bids(bid_gbps, capacity_gbps)
                 bidder.record_losses([each.loss for each in self.bidders])
         bid = compute_utilization(bid_gbps, capacity_gbps)
-        return divide_arcs(bid[:-1], bid[-1], share, settings=self._settings)
+        return divide_arcs(bid[:-1], bid[-1], share, held_share, self._settings)
