@@ -13,7 +13,7 @@ from geltrun.model.shares import ShareMode
 from geltrun.shadow import cluster
 from geltrun.shadow.prometheus.source import TrafficSource
 from geltrun.storage.run_directory import read_json
-from tests.commands import run_command, start_command
+from tests.commands import read_view, run_command, start_command
 from tests.shadow import test_shadow_command as fixtures
 from tests.shadow.test_shadow_command import read_until, wait_for_full_delivery
 
@@ -67,3 +67,16 @@ def test_traffic_may_fill_a_resized_circuit(command, directory, exporter):
         assert run_command("circuit", "resize", directory.root, 0, "--capacity-gbps", 800) == 0
         exporter.rate_gbps["A", "B", "voice"] = 530.0
         read_until(process, r" 6(69\.9|70\.0)\d Gbps offered")
+
+
+def test_a_cluster_resumes_with_reordered_rows(command, directory, capsys):
+    with start_command(*command) as process:
+        wait_for_full_delivery(process, 170)
+    header, *rows = command[1].read_text().splitlines()
+    command[1].write_text("\n".join([header, *reversed(rows)]))
+    mapping = read_json(directory.traffic_source_path, TrafficSource).mapping
+    with start_command(*command) as process:
+        assert "Resuming" in wait_for_full_delivery(process, 170)
+        demand = read_view(capsys, "show", directory.root, "demand", "A", "B")
+    assert demand["offered_gbps"] == pytest.approx(150, rel=0.01)
+    assert read_json(directory.traffic_source_path, TrafficSource).mapping == mapping

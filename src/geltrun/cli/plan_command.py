@@ -37,7 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--top N", parse_count, "rows of each table", default=10)
     add("--json", bool, "print every link, demand and path as JSON")
     add = Options(parser.add_argument_group("what-if options; --fail options may be repeated")).add
-    add("--fail-link ID", str, "a circuit ID or a row", **REPEATABLE)
+    add("--fail-link ID", str, "a circuit ID, or an index among the imported links", **REPEATABLE)
     add("--fail-group SRLG", str, "a shared-risk group", **REPEATABLE)
     add("--fail-bundle SITE", str, "shared links", nargs=2, **REPEATABLE)
     add("--fail-site SITE", str, "all its links", nargs=1, **REPEATABLE)
@@ -103,6 +103,8 @@ def run_command(arguments: argparse.Namespace) -> None:
         results |= {"classes": plan.classes, "links": plan.links, "demands": plan.demands}
         print(msgspec.json.encode(results).decode())
     else:
+        for link in dict.fromkeys(map(topology.get_link_index, arguments.fail_link)):
+            print(f"Failing {topology.describe_link(link)}.")
         print(*_format_sections(plan, results, arguments), sep="\n\n")
 
 

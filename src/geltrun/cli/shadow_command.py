@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import logging
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
@@ -12,6 +13,7 @@ from geltrun.cli.parser import Options
 from geltrun.cli.prometheus_options import add_prometheus_options, build_traffic_source
 from geltrun.cli.run_options import add_announcement_arguments, add_deployment_argument
 from geltrun.cli.shadow_text import SamplePrinter
+from geltrun.model.alignment import Alignment
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.settings import ClusterSettings
@@ -65,6 +67,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     if arguments.gobgp_port and not arguments.identifiers:
         raise InputError("--gobgp-port requires --identifiers, the network's addresses and SIDs")
     topology = import_topology(arguments.topology, build_topology_options(arguments))
+    topology = _align_topology(topology, directory, arguments.deployment)
     identifiers = arguments.identifiers and import_identifiers(arguments.identifiers, topology)
     with hold_lock(directory.root / LOCK_NAME):
         is_resumed = directory.manifest_path.exists()
@@ -87,6 +90,23 @@ def run_command(arguments: argparse.Namespace) -> None:
         )
         options = arguments.gobgp_port, arguments.retained_log_mib, SamplePrinter().print_sample
         asyncio.run(run_until_terminated(run_cluster(directory, source.poll_s, *options)))
+
+
+def _align_topology(
+    topology: Topology, directory: RunDirectory, deployment_directory: Path | None
+) -> Topology:
+    """Return ``topology`` with the indexes of a deployment that differs only in its row order."""
+    paths = [deployment_directory] if deployment_directory else []
+    if directory.manifest_path.exists():
+        paths = list(DeploymentCatalog(directory.deployment_directory).list_directories())
+    deployed_topologies = [read_network(path).topology for path in paths]
+    if not any(map(topology.is_same_network, deployed_topologies)):
+        for deployed in deployed_topologies:
+            with suppress(InputError):  # _check_networks refuses a topology that matches none.
+                aligned = Alignment.from_topologies(deployed, topology).topology
+                if aligned.is_same_network(deployed):
+                    return aligned
+    return topology
 
 
 def _build_settings(arguments: argparse.Namespace) -> ClusterSettings:

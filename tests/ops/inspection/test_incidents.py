@@ -309,3 +309,11 @@ def test_search_ignores_case_and_takes_parts_of_names(query, subject, expected_s
     topology = replace(TOPOLOGY, site_names=names, circuit_ids={2: "CK-77"})
     matches = find_matches(Network(topology, 2, np.array([0, 1, 1, 1], np.int32), 8, 8), query, 5)
     assert [match.sites for match in matches if match.subject == subject] == expected_sites
+
+
+def test_search_finds_letters_that_unicode_does_not_decompose():
+    names = {"lodz": "Łódź", "kobenhavn": "København", "da nang": "Đà Nẵng", "naes": "Næstved"}
+    topology = replace(TOPOLOGY, site_names=tuple(names.values()))
+    network = Network(topology, 2, np.array([0, 1, 1, 1], np.int32), 8, 8)
+    for query, name in names.items():
+        assert (name,) in [match.sites for match in find_matches(network, query, 5)]

@@ -33,6 +33,11 @@ _SEPARATE_PREFIX = re.compile(
     r"_(?:[kmgt]i?|kilo|mega|giga|tera|[kmgt][ie]bi|(?:thousand|[mb]illion)s?(?:_of)?|1000+)"
     r"_(?:bps|bytes|bytes_per_s)$"
 )
+# A power of ten directly before the unit, as in "Rate (100 Mbps)" but not "Port 10 (Mbps)".
+_SCALED_UNIT = re.compile(
+    r"(?<![^\W_])x?(?:10+|1(?:[, ]000)+|0\.0*1|(?:1e\+?|10\^|10\*\*)\d+|10[369])"
+    r"(?:'?s)?(?:[ _]of)?[ _]+[kmgt]?(?:bps|bytes|bytes_per_s)\W*$"
+)
 
 SITE_FIELDS = (
     Field("site", "name site_name"),
@@ -63,9 +68,11 @@ def normalize_header(header: str) -> str:
     return re.sub(r"\W+", "_", normalize_units(header)).strip("_")
 
 
-def _find_unit_suffix(name: str, units: Collection[str]) -> str:
-    """Return the unit that ends the normalized header ``name``, as in "_mbps", or ""."""
-    words = _JOINED_BYTES.sub(r"\1_bytes", f"_{name}")
+def _find_unit_suffix(header: str, units: Collection[str]) -> str:
+    """Return the unit that ends ``header``, as in "_mbps", or ""."""
+    if _SCALED_UNIT.search(normalize_units(header)):
+        return ""
+    words = _JOINED_BYTES.sub(r"\1_bytes", f"_{normalize_header(header)}")
     suffixes = (f"_{unit}" for unit in units)
     return "" if _SEPARATE_PREFIX.search(words) else next(filter(words.endswith, suffixes), "")
 
@@ -89,7 +96,8 @@ class Schema:
             exact = each.list_columns([each.name])
             unknown_columns -= exact.keys()
             if name := normalize_header(self.mapping.get(each.name, "")):
-                columns[name] = each.name + _find_unit_suffix(name, each.units)
+                header = headers[names.index(name)] if name in names else name
+                columns[name] = each.name + _find_unit_suffix(header, each.units)
             elif exact.keys().isdisjoint(self.mapping):
                 has_name = any(name in exact and name not in mapped for name in names)
                 columns = (

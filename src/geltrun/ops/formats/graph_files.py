@@ -142,7 +142,10 @@ def _parse_with_networkx(path: Path, text: str) -> _NodeLinkDocument:
             parse_graph = partial(networkx.parse_gml, label="id")
             directed_text = GML_GRAPH.sub(r"\g<0> directed 1 ", text, count=1)
         else:
-            parse_graph = partial(networkx.parse_graphml, force_multigraph=True)
+            # networkx merges parallel edges with equal keys, and numbers those without an ID.
+            parse_graph = partial(
+                networkx.parse_graphml, force_multigraph=True, edge_key_type=lambda _: object()
+            )
             directed_text = re.sub(
                 r"<(?:\w+:)?graph\b",
                 r'\g<0> edgedefault="directed"',

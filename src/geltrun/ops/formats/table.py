@@ -137,8 +137,13 @@ def normalize_cell(text: str, column: str = "") -> str:
 
 
 def fold_spelling(name: str) -> str:
-    """Return one key for names that differ only in case, character width or a final period."""
-    return normalize("NFKC", name).casefold().rstrip(".")
+    """Return one key for names that differ only in case, width or a final "." or ".0"."""
+    return strip_zero_fraction(normalize("NFKC", name).casefold().rstrip("."))
+
+
+def strip_zero_fraction(name: str) -> str:
+    """Return "2" for "2.0", which is how pandas writes an integer column that has a blank."""
+    return name[:-2] if name.endswith(".0") and name[:-2].isdecimal() else name
 
 
 def write_table(path: Path, columns: Mapping[str, Iterable[object]]) -> None:

@@ -15,7 +15,7 @@ from geltrun.model.geography import FIBER_KM_PER_MS, estimate_latency_ms
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.columns import format_names, log_count, normalize_header
 from geltrun.ops.formats.graph_files import MAX_EDGE_COUNT, GraphFile, read_graph_file
-from geltrun.ops.formats.table import MISSING_VALUES, Row, fold_spelling
+from geltrun.ops.formats.table import MISSING_VALUES, Row, fold_spelling, strip_zero_fraction
 from geltrun.ops.formats.topology_csv import (
     Link,
     Site,
@@ -39,6 +39,9 @@ MAX_IF_SPEED_GBPS = (2**32 - 1) / 1e9
 # Of a table's rows. With so many opposite rows, it has one row per interface.
 MIN_PAIRED_FRACTION = 2 / 3
 MAX_LENGTH_KM = limits.MAX_LATENCY_MS * FIBER_KM_PER_MS
+END_COLUMNS = ("source", "target")
+# Not a number, as in "#17", or a spreadsheet's error, as in "#N/A", "#REF!" or "####".
+COMMENT = re.compile(r"#++(?!\d|$|(?i:n/a)$|[A-Z/0]+[!?]$)")
 BRACKETED_LIST = re.compile(r"\[[^][]*]|\{[^{}]*}|\([^()]*\)")
 
 logger = logging.getLogger(__name__)
@@ -60,23 +63,81 @@ def import_topology(path: Path | str, options: TopologyOptions | None = None) ->
     """Read CSV, GraphML, GML, node-link JSON, REPETITA, SNDlib or Abilene's link list."""
     path, options = Path(path), options or TopologyOptions()
     graph = read_graph_file(path, options.columns)
-    edges = _select_active_edges(path, graph.edges, options.active_statuses)
     listed_sites = read_sites(options.sites_path) if options.sites_path else None
+    listed_names = {site.name for site in listed_sites or ()}
     if graph.nodes is None:
-        edges = _select_two_ended_edges(edges, {site.name for site in listed_sites or ()})
+        graph = replace(graph, edges=_remove_comments(path, graph.edges, listed_names))
+        graph = replace(graph, edges=_merge_numbered_sites(graph.edges, listed_names))
+    edges = _select_active_edges(path, graph.edges, options.active_statuses)
+    if graph.nodes is None:
+        edges = _select_two_ended_edges(edges, listed_names)
     limits.check_count(path, "edges", len(edges), 1, MAX_EDGE_COUNT)
     sites, node_index = _convert_nodes(graph.nodes or _collect_nodes(edges), listed_sites)
     if graph.has_indexed_nodes and list(node_index.values()) != list(range(len(node_index))):
         logger.warning("%s: the sites keep this file's order, to which its demands refer", path)
         order = dict.fromkeys([*node_index.values(), *range(len(sites))])
         sites, node_index = [sites[index] for index in order], index_names(node_index)
-    links = _convert_edges(path, edges, node_index, options)
+    links = _merge_group_spellings(path, _convert_edges(path, edges, node_index, options))
     is_directed = options.is_directed
     if is_directed is None:
         is_directed = graph.is_directed or _infer_directed(path, graph, edges, links)
     if is_directed:
         links = _merge_directions(path, links)
     return _fill_latency(path, build_topology(path, sites, links), options.default_latency_ms)
+
+
+def _remove_comments(path: Path, edges: list[Row], listed_names: set[str]) -> list[Row]:
+    """Omit the rows that "#" disables. It may also start the name of a site or a circuit."""
+    column = next((column for edge in edges for column in edge.cells), "")
+    marked_count = sum(edge.get_text(column).startswith("#") for edge in edges)
+    if marked_count in (0, len(edges)):
+        return edges
+    site_names = listed_names | {
+        edge.get_text(end)
+        for edge in edges
+        for end in END_COLUMNS
+        if end != column or not edge.get_text(end).startswith("#")
+    }
+
+    def is_comment(text: str) -> bool:
+        if column not in END_COLUMNS:
+            return bool(COMMENT.match(text))
+        return text not in site_names and (text.startswith("# ") or text.lstrip("# ") in site_names)
+
+    selected = [edge for edge in edges if not is_comment(edge.get_text(column))]
+    comment_count = len(edges) - len(selected)
+    log_count(path, comment_count, "rows start with '#' and are left out as comments")
+    log_count(path, marked_count - comment_count, "rows start with '#', read as part of a name")
+    return selected
+
+
+def _merge_numbered_sites(edges: list[Row], listed_names: set[str]) -> list[Row]:
+    """Read sites such as "2.0" as integers, if some site has both spellings."""
+    names = listed_names | {edge.get_text(end) for edge in edges for end in END_COLUMNS}
+    new_names = {n: n if n in listed_names else strip_zero_fraction(n) for n in names}
+    if len(set(new_names.values())) == len(names):
+        return edges
+    return [
+        replace(edge, cells={**edge.cells, **{c: new_names[edge.get_text(c)] for c in END_COLUMNS}})
+        for edge in edges
+    ]
+
+
+def _merge_group_spellings(path: Path, links: list[Link]) -> list[Link]:
+    """Give each shared-risk group its first spelling. Two would hide the failure of the whole."""
+    spellings: dict[str, str] = {}
+    new_names = {
+        name: spellings.setdefault(fold_spelling(name), name)
+        for link in links
+        for name in link.groups
+    }
+    if variants := [name for name, new_name in new_names.items() if name != new_name]:
+        message = "%s: the shared-risk groups %s are merged with their earlier spellings"
+        logger.warning(message, path, format_names(variants))
+    return [
+        link._replace(groups=tuple(dict.fromkeys(new_names[name] for name in link.groups)))
+        for link in links
+    ]
 
 
 def _select_active_edges(path: Path, edges: list[Row], statuses: Collection[str]) -> list[Row]:
@@ -115,7 +176,7 @@ def _collect_nodes(edges: list[Row]) -> dict[str, Row]:
     nodes: dict[str, Row] = {}
     spellings: dict[str, str] = {}
     for edge in edges:
-        for column in ("source", "target"):
+        for column in END_COLUMNS:
             name = edge.get_site_name(column)
             spelling = spellings.setdefault(fold_spelling(name), name)
             if spelling != name:

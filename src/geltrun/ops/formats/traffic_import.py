@@ -75,7 +75,8 @@ def import_traffic(
         return _read_long_form(samples, records, rate, interval_s)
     if rows := table.parse_table(path, text, ["source", "target"], schema):
         rows = rows if "time" in schema.mapping else _check_times(rows)
-        return _read_long_form(samples, rows, rate, interval_s)
+        capacity_gbps = float(topology.compute_link_capacity().sum())
+        return _read_long_form(samples, rows, rate, interval_s, capacity_gbps)
     if rows := _find_matrix_rows(path, text, samples):
         _add_matrix_form(samples, rows, rate)
         return samples.build_series(interval_s)
@@ -92,7 +93,11 @@ def import_traffic(
 
 
 def _read_long_form(
-    samples: TrafficSamples, rows: Iterator[table.Row], rate: Quantity, interval_s: float
+    samples: TrafficSamples,
+    rows: Iterator[table.Row],
+    rate: Quantity,
+    interval_s: float,
+    capacity_gbps: float = math.inf,
 ) -> TrafficSeries:
     if (first_row := next(rows, None)) is None:
         raise InputError(f"{rate.path} has no rows of traffic")
@@ -120,15 +125,19 @@ def _read_long_form(
         raise first_row.build_error(time_column, EXPECTED_TIME)
     has_local_times = LOCAL_TIME.search(first_row.get_text(time_column)) is not None
     series = samples.build_series(interval_s, has_local_times, is_volume)
-    return _convert_volumes(series, rate) if is_volume else series
+    return _convert_volumes(series, rate, capacity_gbps) if is_volume else series
 
 
-def _convert_volumes(series: TrafficSeries, volume: Quantity) -> TrafficSeries:
-    """``series`` holds the gigabits of each time bin."""
+def _convert_volumes(
+    series: TrafficSeries, volume: Quantity, capacity_gbps: float
+) -> TrafficSeries:
+    """``series`` holds the gigabits of each time bin. ``capacity_gbps`` is that of all links."""
     if series.row_count == 1:
         raise InputError(f"{volume.path} counts bytes; expected two times, for the length of a bin")
     change = np.diff(series.rate_gbps, axis=0)
-    if np.sum(change > 0) >= 10 * (np.sum(change < 0) + 1):
+    # A few increases suffice if no link could have carried the values as the bytes of a bin.
+    min_increase_count = 1 if series.rate_gbps.max() > capacity_gbps * series.interval_s else 10
+    if np.sum(change > 0) >= 10 * np.sum(change < 0) + min_increase_count:
         message = f"{volume.path}: the bytes grow like cumulative counters"
         if not volume.option_unit:
             raise InputError(

@@ -17,6 +17,7 @@ from geltrun.model.traffic import TrafficSeries, compute_pair_keys, split_pair_k
 from geltrun.ops.formats import polls
 from geltrun.ops.formats.blank_rates import fill_blank_rates
 from geltrun.ops.formats.columns import format_names, log_count
+from geltrun.ops.formats.repeated_polls import find_repeated_samples
 from geltrun.ops.formats.table import fold_spelling
 from geltrun.ops.formats.topology_csv import index_names
 
@@ -96,9 +97,15 @@ class TrafficSamples:
         check_traffic_size(self._path, *shape)
         if has_local_times:
             polls.check_local_times(self._path, time_s, row, pair)
+        tag = np.asarray(self._tags)
+        if (is_repeated := find_repeated_samples(time_s, pair, sample_gbps, tag)).any():
+            message = "rows repeat a whole poll, as where two exports overlap, and are left out"
+            log_count(self._path, int(is_repeated.sum()), message)
+            row, pair, tag = row[~is_repeated], pair[~is_repeated], tag[~is_repeated]
+            sample_gbps = sample_gbps[~is_repeated]
 
         blank_count = np.isnan(sample_gbps).sum()
-        sample_gbps = fill_blank_rates(sample_gbps, row, pair, np.asarray(self._tags))
+        sample_gbps = fill_blank_rates(sample_gbps, row, pair, tag)
         message = "blank rates are interpolated from their router's other rates, or 0 without any"
         log_count(self._path, blank_count - np.isnan(sample_gbps).sum(), message)
         cells, sample_cell = np.unique(row * len(keys) + pair, return_inverse=True)

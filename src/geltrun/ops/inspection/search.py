@@ -16,6 +16,10 @@ from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
 
 MAX_QUERY_LENGTH = 200
+# The capital letters that Unicode does not decompose.
+ASCII_LETTERS = str.maketrans(
+    {"Ł": "L", "Ø": "O", "Đ": "D", "Ð": "D", "Ħ": "H", "Æ": "AE", "Œ": "OE", "Þ": "TH", "ẞ": "SS"}
+)
 
 
 @dataclass(frozen=True)
@@ -79,4 +83,4 @@ def _select_matches(matches: Iterable[Match], words: list[str]) -> list[Match]:
 def _split_words(text: str) -> list[str]:
     """Return the words of ``text`` without their case, accents and separators."""
     text = re.sub("[\u0300-\u036f]", "", unicodedata.normalize("NFKD", text.upper()))
-    return re.findall(r"[^-\s_.>→↔]+", text)
+    return re.findall(r"[^-\s_.>→↔]+", text.translate(ASCII_LETTERS))

@@ -2,10 +2,15 @@
 
 const MATCHES_PER_GROUP = 8;
 const MAX_QUERY_LENGTH = 200;
+// The capital letters that Unicode does not decompose.
+const ASCII_LETTERS = {
+  Ł: "L", Ø: "O", Đ: "D", Ð: "D", Ħ: "H", Æ: "AE", Œ: "OE", Þ: "TH", ẞ: "SS",
+};
 const SUBJECT_LABELS = { router: "site", link: "link", demand: "demand", slice: "slice" };
 
 function splitWords(text) {
-  const plainText = text.toUpperCase().normalize("NFKD");
+  const letters = [...text.toUpperCase().normalize("NFKD")];
+  const plainText = letters.map((letter) => ASCII_LETTERS[letter] ?? letter).join("");
   return plainText.replace(/[\u0300-\u036f]/g, "").match(/[^-\s_.>→↔]+/g) ?? [];
 }
 

@@ -1,0 +1,96 @@
+"""Files that were concatenated, commented or rewritten by another program."""
+
+import pytest
+
+from geltrun import api
+from geltrun.cli.main import main
+from geltrun.ops.formats.topology_csv import read_topology
+from tests.ops.formats import test_misleading_files as fixtures
+
+import_links, import_rates = fixtures.import_links, fixtures.import_rates
+HEADER = "source,target,capacity_gbps"
+
+
+def list_samples(polls, cells):
+    return [(1767600000 + 300 * int(poll), cell) for poll, cell in zip(polls, cells, strict=True)]
+
+
+@pytest.mark.parametrize(
+    ("polls", "rates", "expected_gbps"),
+    [
+        ("012234", "123345", [1, 2, 3, 4, 5]),
+        ("01231234", "12342345", [1, 2, 3, 4, 5]),
+        ("00111122", "12333345", [3, 6, 9]),
+        ("001122", "123345", [3, 6, 9]),  # two routers, equal in one poll
+        ("012012", "123123", [2, 4, 6]),  # two routers, always equal
+        ("0112", "1234", [1, 5, 4]),
+    ],
+)
+def test_only_overlapping_exports_count_once(import_rates, polls, rates, expected_gbps):
+    assert import_rates("rate_gbps", list_samples(polls, rates)) == expected_gbps
+
+
+@pytest.mark.parametrize("header", ["Rate (100 Mbps)", "Rate [x10 kbit/s]", "Out 10^6 bps"])
+def test_a_multiple_of_a_unit_is_not_that_unit(import_rates, header):
+    with pytest.raises(api.InputError, match="does not state its unit"):
+        import_rates(header, list_samples("01", "55"), columns={"rate": header})
+
+
+@pytest.mark.parametrize("header", ["Port 10 (Mbps)", "rate_95_mbps", "p100 Mbps"])
+def test_another_number_may_precede_a_unit(import_rates, header):
+    assert import_rates(header, list_samples("0", "5"), columns={"rate": header}) == [0.005]
+
+
+def test_few_polls_of_a_large_counter_are_refused(import_rates):
+    with pytest.raises(api.InputError, match="cumulative"):
+        import_rates("rate_bytes", list_samples("012", [5e13, 5.01e13, 5.02e13]))
+    assert import_rates("rate_bytes", list_samples("01", [3e11, 6e11])) == pytest.approx([8, 16])
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_gbps"),
+    [
+        (f"{HEADER}\nA,B,1\n#A,B,2\n# C,B,3\n# a remark", [1]),
+        (f"{HEADER}\nA,#B,1\n#B,B,2\n#hub,A,3", [1, 2, 3]),
+        (f"cid,{HEADER}\nX1,A,B,1\n#X2,A,B,2\n#17,A,B,3\n#N/A,A,B,4", [1, 3, 4]),
+        (f"cid,{HEADER}\n#X1,A,B,1\n#X2,A,B,2", [1, 2]),
+    ],
+)
+def test_commented_rows_are_no_links(import_links, text, expected_gbps):
+    assert import_links(text).link_capacity_gbps.tolist() == expected_gbps
+
+
+def test_a_number_with_a_zero_fraction_is_the_same_site(import_links):
+    assert import_links(f"{HEADER}\n2,3.0,1\n1,2.0,1").site_names == ("1", "2", "3")
+    assert import_links(f"{HEADER}\n1.0,1.1,1\n1.1,1.10,1").site_names == ("1.0", "1.1", "1.10")
+
+
+def test_spellings_of_a_group_are_merged(import_links):
+    topology = import_links(f"{HEADER},srlg\nA,B,1,20;Duct-A\nB,C,1,20.0;duct-a;DUCT-A")
+    assert topology.group_links == {"20": (0, 1), "Duct-A": (0, 1)}
+
+
+def test_a_stored_topology_is_read_literally(tmp_path):
+    (tmp_path / "sites.csv").write_text("site\n2\n2.0\n#2")
+    (tmp_path / "links.csv").write_text(f"{HEADER},latency_ms,srlg\n2,2.0,1,1,a\n#2,2,1,1,A")
+    topology = read_topology(tmp_path)
+    assert topology.site_names == ("2", "2.0", "#2")
+    assert topology.group_links == {"a": (0,), "A": (1,)}
+
+
+@pytest.mark.parametrize("attributes", [("", 'id="0"'), ('id="e"', 'id="e"')])
+def test_parallel_graphml_edges_are_kept_whatever_their_ids(import_links, attributes):
+    edges = "".join(f'<edge {each} source="A" target="B"/>' for each in attributes)
+    text = (
+        '<graphml xmlns="http://graphml.graphdrawing.org/xmlns"><graph edgedefault="undirected">'
+        f'<node id="A"/><node id="B"/>{edges}</graph></graphml>'
+    )
+    assert import_links(text, "links.graphml", default_capacity_gbps=1).link_count == 2
+
+
+def test_plan_names_the_link_that_an_index_selects(tmp_path, capsys):
+    links, traffic = tmp_path / "links.csv", tmp_path / "traffic.csv"
+    links.write_text(f"{HEADER},status\nA,C,1,planned\nA,B,1,up\nB,C,1,up")
+    traffic.write_text("source,target,rate_gbps\nA,B,1")
+    assert main(["plan", str(links), f"--traffic={traffic}", "--fail-link=1"]) == 0
+    assert "Failing link 1 between 'B' and 'C'." in capsys.readouterr().out
