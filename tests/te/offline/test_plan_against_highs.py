@@ -134,7 +134,7 @@ def test_only_priorities_limit_an_overloaded_network(seed, has_classes):
         assert actual_gbps == pytest.approx(expected_gbps, abs=1e-7 * carried_gbps.sum())
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", [*SEEDS, 920075])  # There, a half-empty link limits a floor.
 def test_upgrades_gain_what_a_second_circuit_carries(seed):
     topology, demands = build_random_case(seed, seed % 2)
     baseline_gbps = compute_carried(topology, demands).sum()

@@ -8,6 +8,7 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components, dijkstra
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
+from geltrun.model.packing import compute_floor, compute_protected_rate
 from geltrun.model.topology import Topology, compute_utilization
 from geltrun.solver.paths import search_paths
 from geltrun.te.offline.prediction import NetworkRouting
@@ -42,6 +43,19 @@ def find_full_arcs(routing: NetworkRouting) -> BoolArray:
     """Return the arcs on which any slice is at its limit."""
     is_full: BoolArray = np.any([each for _, _, each in _list_slice_loads(routing)], axis=0)
     return is_full
+
+
+def find_narrow_arcs(routing: NetworkRouting) -> IntArray:
+    """Return the arcs whose width caps the priority of a limited demand, full or not."""
+    demands, paths = routing.demands, routing.paths
+    demand = np.repeat(paths.path_demand, np.diff(paths.path_offset))  # [hop]
+    hop_slice = routing.allocations[0].finder.network.site_slice[demands.source[demand]]
+    width_gbps = np.array([each.budget_gbps for each in routing.allocations])[hop_slice, paths.arc]
+    rate_gbps = demands.rate_gbps[demand]
+    compute_priority = compute_floor if demands.has_classes else compute_protected_rate
+    max_gbps = compute_priority(rate_gbps, np.full_like(rate_gbps, np.inf))
+    is_limited = rate_gbps - routing.carried_gbps[demand] > MIN_SHORTFALL_GBPS
+    return np.unique(paths.arc[is_limited & (compute_priority(rate_gbps, width_gbps) < max_gbps)])
 
 
 def list_series_bottlenecks(routing: NetworkRouting) -> list[tuple[int, ...]]:

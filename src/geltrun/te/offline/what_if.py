@@ -16,6 +16,7 @@ from geltrun.te.offline.bottlenecks import (
     MIN_SHORTFALL_GBPS,
     find_demands_over_cuts,
     find_full_arcs,
+    find_narrow_arcs,
     list_series_bottlenecks,
 )
 from geltrun.te.offline.prediction import NetworkRouting, Predictor
@@ -107,6 +108,7 @@ class WhatIfAnalysis:
 
         The circuit has ``added_gbps``, or for None the capacity of the bundle's largest member.
         A bundle without a live member counts as full, and ``intact`` has its members' capacities.
+        So does one whose width caps a demand's floor or protected part.
         Bundles in series are also tried together, and returned if they gain more than separately.
         """
         baseline = self._baseline
@@ -115,7 +117,7 @@ class WhatIfAnalysis:
         if added_gbps:  # it also opens a retired bundle, or the other direction of a one-way one
             is_full |= ~is_live.all(axis=1)
         is_full |= ~is_live.any(axis=1) & intact.compute_arc_capacity().reshape(-1, 2).any(axis=1)
-        bundles = np.flatnonzero(is_full).tolist()
+        bundles = np.union1d(np.flatnonzero(is_full), find_narrow_arcs(baseline) // 2).tolist()
         series = list_series_bottlenecks(baseline)[: len(bundles)]
         cases = [*((bundle,) for bundle in bundles), *series]
         results = self._evaluate_cases(partial(self._evaluate_upgrade, added_gbps, intact), cases)
