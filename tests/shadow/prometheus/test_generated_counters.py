@@ -110,6 +110,52 @@ def test_no_fault_changes_the_rate(fault, update_s):
         assert find_largest_error(seed, [fault], update_s) < (0.12 if update_s > 1 else 1e-6), seed
 
 
+@pytest.mark.parametrize(
+    ("seed", "faults", "update_s"),
+    [
+        (910036, ["failover", "stall"], 10),
+        (910079, ["stall", "replica"], 8),
+        (911092, ["stall", "instance"], 10),
+        (910092, ["reset", "stray"], 10),
+        (910956, ["reset", "stray"], 10),
+        (910972, ["gap", "stray"], 10),
+        (910353, ["stall", "gap"], 1),
+        (910829, ["gap", "relabel"], 1),
+        (910709, ["relabel", "replica"], 1),
+        (911436, ["relabel", "instance"], 10),
+    ],
+)
+def test_two_faults_do_not_change_the_rate(seed, faults, update_s):
+    assert find_largest_error(seed, faults, update_s) < (0.12 if update_s > 1 else 1e-6)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="bytes that a stall delays look like a later burst"
+)
+def test_traffic_may_move_during_a_stall():
+    assert find_largest_error(910177, ["failover", "stall"], 1) < 1e-6
+
+
+@pytest.mark.parametrize("update_s", [1, 5])
+@pytest.mark.parametrize("duration_s", [1, 2, 4, 6, 8, 20])
+def test_a_label_may_change_and_return(duration_s, update_s):
+    def get_value(time_s):
+        return count_bytes(time_s // update_s * update_s)
+
+    original = build_series(get_value, [*range(60), *range(60 + duration_s, 130)])
+    changed = build_series(get_value, range(60, 60 + duration_s), state="backup")
+    assert poll_rates([original, changed], range(50, 130)) == pytest.approx([40] * 80)
+
+
+def test_a_relabeling_does_not_merge_the_counters_of_another_router():
+    relabeled = [
+        build_series(lambda t: count_bytes(t, 20) + 1e15, times_s, instance="0", policy=name)
+        for name, times_s in {"a": range(60), "b": range(60, 130)}.items()
+    ]
+    other = [build_series(lambda t: count_bytes(t, 10), instance="1", policy=name) for name in "ab"]
+    assert poll_rates([*relabeled, *other], range(50, 130)) == pytest.approx([40] * 80)
+
+
 def test_a_removed_series_stays_removed_when_another_repeats_a_value():
     removed = build_series(lambda time_s: count_bytes(time_s, 70), range(60), policy="old")
     other = build_series(
@@ -154,9 +200,6 @@ def test_a_slow_counter_that_pauses_in_every_third_update_keeps_a_rate():
     assert poll_rates([series], range(50, 300))[40:] == pytest.approx(40)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a slow series that starts in a stall is left out"
-)
 def test_a_slow_series_may_be_relabelled_during_a_stall():
     assert find_largest_error(5, ["stall", "relabel"], 10) < 0.12
 

@@ -31,6 +31,7 @@ UPDATE_SAMPLE_COUNT = 9  # the newest runs, which give the update interval
 MAX_SCRAPE_JITTER = 1.5  # in scrape intervals; samples that are further apart have a gap
 MIN_CATCH_UP_RATIO = 1.5  # of the increment after a stall to the next; at a constant rate, over 2
 MAX_STRAY_COUNT = 3  # successive samples of one wrong value
+MIN_POINT_COUNT = 4  # the ends of an increment and of its two neighbours
 CHECKED_STEP_COUNT = 24  # the newest steps, which decide whether a series is a byte counter
 MAX_DECREASE_FRACTION = 0.2  # of those steps; about half of a gauge's are decreases
 # The time of a repeated value is wrong by up to one scrape, which is 5% of this many.
@@ -74,10 +75,10 @@ class Runs:
     def __init__(self, samples: Samples) -> None:
         samples = [sample for sample in samples if 0 <= sample[1] < math.inf]
         starts = _find_run_starts(samples)
-        stray_indexes = {  # of a run between two runs of one value
+        stray_indexes = {
             index
-            for previous, start, end in zip(starts, starts[1:], starts[2:], strict=False)
-            if samples[previous][1] == samples[end][1] and end - start <= MAX_STRAY_COUNT
+            for start, end in pairwise([*starts[1:], len(samples)])
+            if end - start <= MAX_STRAY_COUNT and _is_stray_run(samples, start, end)
             for index in range(start, end)
         }
         if stray_indexes:
@@ -144,6 +145,8 @@ class Runs:
         durations_s = [self.samples[b][0] - self.samples[a][0] for a, b in dated or runs]
         if not durations_s:
             return 0.0
+        if len(durations_s) == 2 and durations_s[0] >= IDLE_RUN_UPDATES * durations_s[1]:
+            return durations_s[1]  # The first is a pause.
         limit_s = median_high(durations_s) + MAX_SCRAPE_JITTER * self.scrape_s
         return fmean([each for each in durations_s if each <= limit_s])
 
@@ -191,13 +194,22 @@ def _find_run_starts(samples: Samples) -> list[int]:
     return [i for i, (_, value) in enumerate(samples) if not i or value != samples[i - 1][1]]
 
 
+def _is_stray_run(samples: Samples, start: int, end: int) -> bool:
+    """Return whether the run lies between equal values, or is a 0 that no reset has followed."""
+    previous, is_zero = samples[start - 1][1], not samples[start][1]
+    if end == len(samples):
+        return is_zero
+    return samples[end][1] == previous or (is_zero and samples[end][1] > previous)
+
+
 def _select_points(runs: Runs, update_s: float, is_cached: bool, is_bursty: bool) -> Samples:
     """Return the samples whose times are right to one scrape, and both ends of each pause.
 
     A pause does not read as 0 at first, so the mean of bursty traffic includes its past pauses.
     """
     samples, starts, scrape_s = runs.samples, runs.starts, runs.scrape_s
-    if len(starts) == len(samples):
+    gap_count = sum(map(runs.follows_gap, starts))
+    if len(starts) == len(samples) and not 0 < gap_count <= len(samples) - MIN_POINT_COUNT:
         return samples
     points, previous_s, uncertain_count = [], samples[0][0], 0
     span_s, resumed_at_s, stopped_at_s = AVERAGED_SCRAPE_COUNT * scrape_s, -math.inf, -math.inf
@@ -225,7 +237,7 @@ def _select_points(runs: Runs, update_s: float, is_cached: bool, is_bursty: bool
         is_overdue = elapsed_s > update_s + jitter_s and (
             abs(math.remainder(elapsed_s, update_s)) > jitter_s or duration_s < update_s - scrape_s
         )
-        is_late = is_cached and (is_overdue or runs.follows_gap(start))
+        is_late = (is_cached and is_overdue) or runs.follows_gap(start)  # A gap may hide a stall.
         previous_s = start_s
         is_uncertain = is_late or duration_s >= LONG_RUN_UPDATES * update_s
         uncertain_count = uncertain_count + 1 if is_uncertain else 0

@@ -18,6 +18,7 @@ from geltrun.ops.formats.table import normalize_cell
 from geltrun.shadow.prometheus.client import Series
 from geltrun.shadow.prometheus.counters import MAX_DELAY_UPDATES, Increment, Runs, parse_counter
 from geltrun.shadow.prometheus.pair_rate import sum_rates
+from geltrun.shadow.prometheus.relabeling import join_relabeled_series
 from geltrun.shadow.prometheus.replicas import LabelledCounter, ReplicaPairs, select_replicas
 
 # The window of each poll, in poll intervals. A series without a sample in it has been removed.
@@ -76,14 +77,15 @@ def measure_matrix(
     pair_series, warnings = _group_by_pair(all_series, mapping, counts)
     rate_gbps, errors, irregular_series = np.full(mapping.shape, np.nan), dict[str, str](), []
     window = _Window(find_last_sample_time(all_series), WINDOW_POLL_COUNT * span_s)
-    for pair, members in pair_series.items():
+    for pair, originals in pair_series.items():
+        members = join_relabeled_series(originals)
         all_runs = [Runs(series.values) for series in members]
         if any(runs.is_irregular for runs in all_runs):
-            irregular_series += members
+            irregular_series += originals
         counters = _parse_pair(members, all_runs, mapping.max_gbps[pair[0]], window, errors)
         used_count = sum(bool(each.increments) and each.end_s < math.inf for _, each in counters)
         counts["used"] += used_count
-        counts["no_rate"] += len(members) - used_count
+        counts["no_rate"] += len(originals) - used_count
         if used_count:
             total_gbps = sum_rates(select_replicas(counters, replica_pairs), span_s)
             # An idle backup series does not make a pair idle while another has no rate.

@@ -20,13 +20,17 @@ LabelledCounter = tuple[dict[str, str], ByteCounter]
 ReplicaPairs = set[frozenset[frozenset[tuple[str, str]]]]
 
 
+def is_collector_label(name: str) -> bool:
+    return "replica" in name or name == TARGET_LABEL
+
+
 def select_replicas(
     members: Iterable[LabelledCounter], known_pairs: ReplicaPairs
 ) -> list[ByteCounter]:
     """Of each set of replicas, return the one with the newest traffic. Add to ``known_pairs``."""
     groups = defaultdict[object, list[LabelledCounter]](list)
     for labels, counter in sorted(members, key=_rank_replica, reverse=True):
-        names = (name for name in labels if "replica" not in name and name != TARGET_LABEL)
+        names = (name for name in labels if not is_collector_label(name))
         group = groups[frozenset((name, labels[name]) for name in names)]
         for index, (kept_labels, kept) in enumerate(group):
             if labels.get(TARGET_LABEL) != kept_labels.get(TARGET_LABEL):
@@ -42,12 +46,14 @@ def select_replicas(
     return [counter for group in groups.values() for _, counter in group]
 
 
-def _rank_replica(member: LabelledCounter) -> tuple[bool, bool, float, float]:
+def _rank_replica(member: LabelledCounter) -> tuple[float, ...]:
     """A removed series has an infinite ``end_s``. A stall reads as a pause until just after it."""
     _, counter = member
     ends_s = (each.end_s for each in reversed(counter.increments) if each.rate_gbps)
     is_present = counter.end_s < math.inf
-    return bool(counter.increments), is_present, next(ends_s, -math.inf), counter.last_change_s
+    is_active = any(each.rate_gbps for each in counter.increments[-1:])
+    end_s = next(ends_s, -math.inf)
+    return bool(counter.increments), is_present, is_active, end_s, counter.last_change_s
 
 
 def _has_same_value(first: ByteCounter, second: ByteCounter, has_agreed: bool) -> bool:
