@@ -87,6 +87,7 @@ class Runs:
         self.samples, self.starts = samples, starts
         newest = samples[-AVERAGED_SCRAPE_COUNT:]
         self.scrape_s = median_high([b[0] - a[0] for a, b in pairwise(newest)] or [0.0])
+        self.gap_ends = list(filter(self.follows_gap, range(1, len(samples))))
         self.sporadic_steps: Samples = []  # (time, bytes), which ``samples`` omit
         if 1 < len(starts) < len(samples):
             self._remove_sporadic_steps()
@@ -94,9 +95,9 @@ class Runs:
 
     @property
     def is_irregular(self) -> bool:
-        """Whether the series decreases, or both changes and repeats values."""
+        """Whether the series decreases, has a gap, or both changes and repeats values."""
         has_decrease = any(later[1] < earlier[1] for earlier, later in pairwise(self.samples))
-        return has_decrease or 1 < len(self.starts) < len(self.samples)
+        return has_decrease or bool(self.gap_ends) or 1 < len(self.starts) < len(self.samples)
 
     def follows_gap(self, index: int) -> bool:
         elapsed_s = self.samples[index][0] - self.samples[index - 1][0]
@@ -208,8 +209,10 @@ def _select_points(runs: Runs, update_s: float, is_cached: bool, is_bursty: bool
     A pause does not read as 0 at first, so the mean of bursty traffic includes its past pauses.
     """
     samples, starts, scrape_s = runs.samples, runs.starts, runs.scrape_s
-    gap_count = sum(map(runs.follows_gap, starts))
-    if len(starts) == len(samples) and not 0 < gap_count <= len(samples) - MIN_POINT_COUNT:
+    # A gap may hide a stall, so the value on either side of it may be old.
+    gap_bounds = {index - offset for index in runs.gap_ends for offset in (0, 1)}
+    point_count = len(samples) - len(gap_bounds - {0, len(samples) - 1})
+    if len(starts) == len(samples) and not (gap_bounds and point_count >= MIN_POINT_COUNT):
         return samples
     points, previous_s, uncertain_count = [], samples[0][0], 0
     span_s, resumed_at_s, stopped_at_s = AVERAGED_SCRAPE_COUNT * scrape_s, -math.inf, -math.inf
@@ -237,7 +240,7 @@ def _select_points(runs: Runs, update_s: float, is_cached: bool, is_bursty: bool
         is_overdue = elapsed_s > update_s + jitter_s and (
             abs(math.remainder(elapsed_s, update_s)) > jitter_s or duration_s < update_s - scrape_s
         )
-        is_late = (is_cached and is_overdue) or runs.follows_gap(start)  # A gap may hide a stall.
+        is_late = (is_overdue or runs.follows_gap(start)) if is_cached else start in gap_bounds
         previous_s = start_s
         is_uncertain = is_late or duration_s >= LONG_RUN_UPDATES * update_s
         uncertain_count = uncertain_count + 1 if is_uncertain else 0

@@ -94,6 +94,7 @@ def _generate_blocks(
             yield _Block(each.end_s, duration_s, each.rate_gbps * duration_s)
         return
     times_s = {counter.first_sample_s for counter in counters}
+    window_start_s = min(times_s)  # A counter that starts within an update of it is not new.
     for counter in counters:
         times_s.update(*((each.start_s, each.end_s) for each in counter.increments))
     block_end_s, gigabits = end_s, 0.0
@@ -106,7 +107,7 @@ def _generate_blocks(
                     is_boundary &= increment.start_s == earlier_s
                     if increment.end_s > block_end_s:
                         gigabits = math.nan
-            elif later_s > counter.first_sample_s:
+            elif counter.first_sample_s < max(later_s, window_start_s + counter.update_s):
                 gigabits = math.nan
         if is_boundary:
             if not math.isnan(gigabits):

@@ -46,14 +46,12 @@ def select_replicas(
     return [counter for group in groups.values() for _, counter in group]
 
 
-def _rank_replica(member: LabelledCounter) -> tuple[float, ...]:
+def _rank_replica(member: LabelledCounter) -> tuple[bool, bool, float, float]:
     """A removed series has an infinite ``end_s``. A stall reads as a pause until just after it."""
     _, counter = member
-    ends_s = (each.end_s for each in reversed(counter.increments) if each.rate_gbps)
+    ends_s = (each.end_s for each in counter.increments[-1:] if each.rate_gbps)
     is_present = counter.end_s < math.inf
-    is_active = any(each.rate_gbps for each in counter.increments[-1:])
-    end_s = next(ends_s, -math.inf)
-    return bool(counter.increments), is_present, is_active, end_s, counter.last_change_s
+    return bool(counter.increments), is_present, next(ends_s, -math.inf), counter.last_change_s
 
 
 def _has_same_value(first: ByteCounter, second: ByteCounter, has_agreed: bool) -> bool:
