@@ -40,6 +40,9 @@ None of the 200 copies was misread. The BGP routes followed every command while 
 
 ## Leads
 
+Most were followed up in [edited exports](bug-edited-exports-are-misread.md) and
+[two counter faults](bug-two-counter-faults-distort-rate.md).
+
 - `import` sums the poll that two concatenated exports share, with a warning, so `plan` may choose that doubled matrix.
 - `import` reads cumulative counters as bytes per bin if the file has under 10 increases, and reads `Rate (100 Mbps)` as Mbps.
 - `import` keeps a row that starts with `#`. It reads sites `2` and `2.0` as two, and likewise groups `20` and `20.0` or `Duct-A` and `duct-a`.

@@ -124,6 +124,7 @@ def test_no_fault_changes_the_rate(fault, update_s):
         (910353, ["stall", "gap"], 1),
         (931361, ["stall", "gap"], 1),
         (932513, ["stall", "gap"], 1),
+        (951509, ["stall", "stray"], 1),
         (910829, ["gap", "relabel"], 1),
         (910709, ["relabel", "replica"], 1),
         (911436, ["relabel", "instance"], 10),
@@ -138,6 +139,16 @@ def test_two_faults_do_not_change_the_rate(seed, faults, update_s):
 )
 def test_traffic_may_move_during_a_stall():
     assert find_largest_error(910177, ["failover", "stall"], 1) < 1e-6
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a slow counter's stall distorts a few later polls"
+)
+@pytest.mark.parametrize(
+    ("seed", "faults"), [(950500, ["stall", "gap"]), (950612, ["failover", "stall"])]
+)
+def test_a_slow_counter_may_have_a_stall_and_another_fault(seed, faults):
+    assert find_largest_error(seed, faults, 10) < 0.12
 
 
 @pytest.mark.parametrize("update_s", [1, 5])

@@ -242,8 +242,10 @@ def _select_points(runs: Runs, update_s: float, is_cached: bool, is_bursty: bool
         )
         is_late = (is_overdue or runs.follows_gap(start)) if is_cached else start in gap_bounds
         previous_s = start_s
-        is_uncertain = is_late or duration_s >= LONG_RUN_UPDATES * update_s
-        uncertain_count = uncertain_count + 1 if is_uncertain else 0
+        is_long = duration_s >= LONG_RUN_UPDATES * update_s
+        if is_long and not is_cached and start - 1 in gap_bounds:
+            uncertain_count = 0  # The bounds of one gap already reach MAX_SKIPPED_RUN_COUNT.
+        uncertain_count = uncertain_count + 1 if is_late or is_long else 0
         if is_pause:
             end_s = samples[end][0] - update_s if is_cached and end < len(samples) else last_s
             points += [(start_s, value), (end_s, value)]
