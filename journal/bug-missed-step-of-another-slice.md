@@ -13,7 +13,9 @@ The returning router itself cannot see that the others are behind, because a nei
 A router that was only cut off must not stop. Instead, a neighbour that skips steps keeps the bundle to it down for the same 3 s. With that rule, a single router that catches up shares no link
 with one that is behind, so it no longer waits. Its 3 s had pushed the return of its shares beyond the deadline of `floor` (mixed seed 71010122).
 
-**Still open.** The routers that skip the steps admit nothing for 3 s (mixed seed 71002222). They must all have lost their disks or been restored before.
+The routers that skipped the steps also stopped for 3 s (mixed seeds 71002222 and 71030693). They now act as if they were prepared, which fits the shares from before and after the steps.
+
+**Still open.** They still stop if the steps finish the migration, which unloads the deployment of their plans. They must all have lost their disks or been restored before.
 
 **Cost.** 3 s without traffic in more cases of a missed step.
 

@@ -85,12 +85,20 @@ def test_router_that_returns_with_steps_that_all_others_lost_exceeds_no_share(cl
         assert not router.synchronizer.database.link_state.down_links
 
 
-@pytest.mark.xfail(
+LOST_MIGRATION_BUG = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="routers admit nothing for 3 s when one returns with two steps that they have lost",
+    reason="routers admit nothing for 3 s when one returns with a finished migration that they lost",
 )
-@pytest.mark.parametrize("selections", [[PREPARED, COMMITTED], [PREPARED, COMMITTED, FINISHED]])
+
+
+@pytest.mark.parametrize(
+    "selections",
+    [
+        [PREPARED, COMMITTED],
+        pytest.param([PREPARED, COMMITTED, FINISHED], marks=LOST_MIGRATION_BUG),
+    ],
+)
 def test_router_that_returns_with_steps_that_all_others_lost_stops_no_other(cluster, selections):
     end_fault = lose_steps(cluster, selections, "stop")
     require_admission(cluster, [2])

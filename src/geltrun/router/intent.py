@@ -11,6 +11,7 @@ import logging
 import math
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from dataclasses import replace
 from itertools import product
 
 from geltrun.model import events
@@ -61,6 +62,9 @@ class IntentReplica:
         self.loaded = LoadedDeployments(config.deployment_id, other_id, config.is_prepared)
         self._selected = self.loaded  # by the records
         self._load_at_s = self._save_at_s = self.settle_at_s = -math.inf  # at the earliest
+        self._keeps_shares = (
+            False  # until ``settle_at_s`` it admits traffic, as if it were prepared
+        )
         first_id, slice_count = (
             config.first_deployment_id or config.deployment_id,
             config.network.slice_count,
@@ -82,8 +86,9 @@ class IntentReplica:
         """Return whether the selected deployments are loaded, and no step was just skipped.
 
         Only routers that are one step apart can coexist, and others may have missed the same one.
+        A router that stays within its shares from before the skip can coexist with them too.
         """
-        return self.loaded is self._selected and now_s >= self.settle_at_s
+        return self.loaded is self._selected and (now_s >= self.settle_at_s or self._keeps_shares)
 
     def record_clock_step(self, step_s: float) -> None:
         self._load_at_s += step_s
@@ -99,6 +104,7 @@ class IntentReplica:
             duration_s = FLOODING_TIME_S
         if duration_s > 0:
             self.settle_at_s = max(self.settle_at_s, now_s + min(duration_s, FLOODING_TIME_S))
+            self._keeps_shares = False
 
     def select_accepted(self, write: IntentWrite, boot_nonce: int) -> list[IntentRecord]:
         """Return the records of ``write``, except for those that need another ballot."""
@@ -125,18 +131,30 @@ class IntentReplica:
         if is_starting and not self._database.intent.selections:
             # The record may arrive over links that the first deployment lacks.
             if self.loaded != self._first_selections[0]:
-                self.settle_at_s = now_s + FLOODING_TIME_S
+                self.settle_at_s, self._keeps_shares = now_s + FLOODING_TIME_S, False
             return config
         selections = self._database.intent.selections or self._first_selections
         selection = dict(enumerate(selections)).get(config.slice_index, self.loaded)
         previous = [self._selected, *self._selections]
         if not (is_isolated or _is_within_one_step(previous, [selection, *selections])):
+            stays_loaded = {*self.loaded.deployment_ids} <= {*selection.deployment_ids}
+            self._keeps_shares = stays_loaded and self.is_current(now_s) and not is_starting
             self.settle_at_s = now_s + FLOODING_TIME_S
         self._selections = selections
         if selection != self._selected:
             self._selected, self._load_at_s = selection, -math.inf
-        if self.loaded is self._selected or now_s < self._load_at_s:
-            return config
+        if self.loaded is not self._selected and now_s >= self._load_at_s:
+            config = self._load_selection(config, now_s)
+        is_settling = self._keeps_shares and now_s < self.settle_at_s and config.other is not None
+        is_prepared = self.loaded.is_prepared or is_settling
+        return (
+            config
+            if is_prepared == config.is_prepared
+            else replace(config, is_prepared=is_prepared)
+        )
+
+    def _load_selection(self, config: RouterConfig, now_s: float) -> RouterConfig:
+        selection = self._selected
         try:
             config, self.loaded = self._load_config(selection), self._selected
         except (InputError, OSError) as error:
