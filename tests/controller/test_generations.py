@@ -348,6 +348,19 @@ def test_router_gets_plans_from_a_new_leader_beside_a_majority_of_full_disks():
     assert list_kinds(cluster, [2]) == ["plan"]
 
 
+def test_refusals_before_a_restart_do_not_delay_the_retry_after_it():
+    cluster = start_cluster()
+    fill_disks(cluster, [3])
+    run_cycles(cluster, 1)
+    outcomes = iter([WriteOutcome(is_stored=False, is_reported=False)] * 2)
+    cluster.environment.draw_write_outcome = lambda node: (
+        next(outcomes, WriteOutcome()) if node.index == 3 else WriteOutcome()
+    )
+    restart_router_without_store(cluster, 3)
+    run_seconds(cluster, 4)
+    assert list_kinds(cluster, [3]) == ["plan"]
+
+
 def test_volatile_fences_of_a_majority_are_no_quorum():
     """After a restart, routers 3 and 4 would be a majority for the previous leader."""
     cluster = start_cluster()

@@ -111,6 +111,17 @@ def test_successor_does_not_renew_a_plan_without_rate_limits_or_allowance(frozen
     assert frozen.routers[SITE].core.allowance.fraction.any()
 
 
+def test_rollout_compares_allowances_of_equal_policies_on_different_arcs():
+    """Router 2 is given a larger target, of which only a part is free."""
+    cluster = start_cluster()
+    core = cluster.find_controller(CONTROLLER).core
+    result, allowance = core._rollout.result, Allowance(np.array([1, 2]), core.config.share[1:3])
+    routings = result.routings | {2: replace(result.routings[2], allowance=allowance)}
+    rollout = core._build_rollout(replace(result, routings=routings), cluster.scheduler.now_s)
+    (plan,) = rollout.build_plans(cluster.scheduler.now_s)
+    assert (plan.headend, plan.routing.allowance.arc.tolist()) == (2, [1, 2])
+
+
 def test_frozen_plan_is_renewed_without_the_paths_that_exceed_a_new_segment_depth(frozen):
     network = replace(frozen.deployment.network, max_segment_depth=1)
     frozen.deployment = replace(frozen.deployment, network=network)

@@ -46,6 +46,14 @@ def test_later_plan_is_accepted_once_a_fence_has_reported_the_drain(router):
     assert send_request(router, replace(PLAN, version=14)).refusal is None
 
 
+def test_command_on_another_subject_does_not_repeat_the_refusal(router):
+    router.receive_intent(build_write(IntentKind.LINK_DRAIN, 2), 0.0)
+    assert send_request(router, UNDRAINED_PLAN).refusal is Refusal.STALE
+    assert send_request(router, FENCE).refusal is None
+    router.receive_intent(build_write(IntentKind.FREEZE, 1), 0.0)
+    assert send_request(router, replace(PLAN, version=13)).refusal is None
+
+
 def test_plan_that_does_not_yet_follow_a_drain_is_renewed():
     router = start_planned_router()
     router.receive_intent(build_write(IntentKind.LINK_DRAIN, 2), 0.0)

@@ -88,7 +88,7 @@ def test_router_that_returns_with_steps_that_all_others_lost_exceeds_no_share(cl
 LOST_MIGRATION_BUG = pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="routers admit nothing for 3 s when one returns with a finished migration that they lost",
+    reason="routers admit nothing for 3 s when one returns with a whole migration that they lost",
 )
 
 

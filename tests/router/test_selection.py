@@ -87,9 +87,9 @@ def test_router_waits_after_missing_a_step_of_another_slice(
     for index, selections in enumerate([(PREPARED, other_selection), (COMMITTED, PREPARED)]):
         record = IntentRecord(DEPLOYMENT_KEY, Version(index), selections=selections)
         router.receive_advertisements([record], 10.0)
-    assert router.is_caught_up == is_caught_up
+    assert (router.is_caught_up, router.config.is_prepared) == (True, not is_caught_up)
     router.advance(10.0 + FLOODING_TIME_S)
-    assert router.is_caught_up
+    assert (router.is_caught_up, router.config.is_prepared) == (True, False)
 
 
 def test_returning_router_waits_with_the_neighbour_that_it_made_skip_a_step(catalog, load_config):

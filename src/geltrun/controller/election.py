@@ -111,7 +111,7 @@ class Election:
         """Check a reply for another instance. Return whether the election continues."""
         session = self.sessions[status.site]
         if session.status and session.status.boot_nonce != status.boot_nonce:
-            session.generation_id = None
+            session.record_restart()
         previous, session.status = session.status, status
         self.record_generation(status)
         self._highest_id = max(self._highest_id, status.election_id)

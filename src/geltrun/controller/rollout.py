@@ -137,8 +137,9 @@ class Rollout:
         installed = self._get_installed(plan.headend)
         if installed is None or installed.bridge_at_s != plan.bridge_at_s or self._is_final(plan):
             return True
-        target = self.result.routings[plan.headend].allowance.fraction
-        held, granted = installed.routing.allowance.fraction, plan.routing.allowance.fraction
+        # In a frozen slice, equal policies can have allowances on different arcs.
+        routings = self.result.routings[plan.headend], installed.routing, plan.routing
+        target, held, granted = (e.allowance.to_dense(len(self._config.share)) for e in routings)
         min_gain = max((target - held).sum() / 2, MIN_PARTIAL_GAIN * target.sum())
         return bool((granted - held).sum() > min_gain or np.any(held - granted > ROUNDING_MARGIN))
 

@@ -66,6 +66,9 @@ class RouterSession:
         is_empty = self.status and self.status.kind is ForwardingKind.EMPTY
         return not (self.is_unresponsive or self.is_unwritable or is_empty)
 
+    def record_restart(self) -> None:
+        self.generation_id, self._refusal_count = None, 0
+
     def is_idle(self, now_s: float) -> bool:
         return self.request is None and now_s >= self._send_at_s
 
@@ -116,7 +119,7 @@ class RouterSession:
     def close_acknowledged(self, status: RouterStatus, now_s: float) -> None:
         self.confirmed = self.sent
         self.is_voter = status.kind is not ForwardingKind.EMPTY and not status.abstains
-        self.is_volatile = status.abstains and self.is_refusing
+        self.is_volatile = status.abstains and status.has_failed_write
         if isinstance(self.request, Plan):
             self.installed, self.has_plan_in_flight, self._refusal_count = self.request, False, 0
         elif self.request:

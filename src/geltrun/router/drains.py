@@ -9,7 +9,7 @@ may know of an undrain that this router has missed.
 
 from dataclasses import replace
 
-from geltrun.model.intent import IntentRecord, OperationalState
+from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, OperationalState
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import Refusal
 from geltrun.model.plan import Plan
@@ -43,8 +43,12 @@ class DrainFilter:
         links = (state.avoided_links - next_state.avoided_links) & intent.drained_links
         sites = (next_state.transit_sites - state.transit_sites) & intent.drained_sites
         records = self._database.intent_records
+        keys = {IntentKey(IntentKind.FREEZE, plan.slice_index)}
+        keys |= {IntentKey(IntentKind.LINK_DRAIN, link) for link in links}
+        keys |= {IntentKey(IntentKind.SITE_DRAIN, site) for site in sites}
+        is_unreported = any(e.key in keys and e not in self._reported_records for e in records)
         if (links or (sites and plan.slice_index not in intent.frozen_slices)) and (
-            plan.version <= self._refused_version or records != self._reported_records
+            plan.version <= self._refused_version or is_unreported
         ):
             self._refused_version, self._refused_records = plan.version, records
             target = f"link {min(links)}" if links else f"site {min(sites)}"
