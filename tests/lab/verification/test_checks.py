@@ -1,5 +1,6 @@
 """Each check holds on a correct log, and fails when one record is altered."""
 
+import itertools
 import subprocess
 import sys
 
@@ -15,6 +16,7 @@ from geltrun.model.codec import compute_digest
 from geltrun.model.errors import InputError
 from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.shares import ShareMode
 from geltrun.ops.history.faults import PAUSE_DETECTION_DELAY_S
 from tests.recorded_runs import SAFE_TABLES, RecordedRun, build_history, build_table
 
@@ -314,6 +316,32 @@ def test_isolation_compares_other_slices_with_the_reference(run, tmp_path):
     run.change_table(1, 310, build_table(45 + 1e-12, (1, 2, 3)))
     run.change_table(1, 311, build_table(45, (1, 2, 3)))
     assert_violated(run.compute_report(**options).promises["isolation"], "'s1' in cycle 3 differs")
+
+
+@pytest.mark.parametrize(
+    ("share_mode", "changed_at_s", "kind", "expected_status"),
+    [
+        (ShareMode.STATIC, 310, ForwardingKind.REPAIR, "violated"),
+        (ShareMode.STATIC, 10, ForwardingKind.REPAIR, "held"),
+        (ShareMode.DYNAMIC, 310, ForwardingKind.REPAIR, "held"),
+        (ShareMode.DYNAMIC, 310, ForwardingKind.SAFE, "violated"),
+    ],
+)
+def test_processes_are_compared_only_with_a_reference_that_they_can_repeat(
+    tmp_path, share_mode, changed_at_s, kind, expected_status
+):
+    run, reference = (
+        RecordedRun(tmp_path / name, [[20, 20]] * 4, is_simulated=False, share_mode=share_mode)
+        for name in ("run", "other")
+    )
+    for each, index in itertools.product((run, reference), range(2)):
+        each.install_plan(index, 1, 30)
+        for cycle in range(4):
+            each.log_controller(index, events.ControllerIdle(100 * cycle + 50, cycle, True, True))
+    run.log_fault(FaultKind.CONTROLLER_PARTITION, 0, 100)
+    run.change_table(1, changed_at_s, build_table(31, (1, 2, 3)), kind)
+    report = run.compute_report(reference=reference.write_directory(), has_baselines=False)
+    assert report.promises["isolation"].status == expected_status
 
 
 def test_a_reference_with_a_controller_fault_is_refused(run):

@@ -463,3 +463,11 @@ def test_a_delay_of_a_few_short_cycles_is_no_fault(tmp_path, kind, cycle_count, 
             )
         run.log_controller(index, events.Heartbeat(1.5 * cycle + 1.1))
     assert list_periods(run, kind) == expected_periods
+
+
+def test_a_quarantined_router_is_empty_in_past_states(tmp_path):
+    run = build_run(tmp_path, 1)
+    run.install_plan(0, 1, 20)
+    run.events["router-0"] += map(events.QuarantineChanged, (20, 40), (True, False))
+    snapshots = map(read_recording(run).read_snapshot, (10, 30, 50))
+    assert [each.routers[0].lease_state for each in snapshots] == ["plan", "empty", "plan"]

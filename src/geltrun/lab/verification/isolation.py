@@ -197,8 +197,8 @@ def _check_controller_faults(
         if cycle.rogue_damage_gbps > DAMAGE_TOLERANCE * cycle.offered_gbps
     ]
     if reference is None:
-        return _check_leases(history, faults, violations)
-    router_count = 0
+        return _check_leases(history, faults, violations, "no reference run")
+    router_count, differences = 0, list[str]()
     for slice_index in range(history.network.slice_count):
         # A slice's own fault changes its controller's state, and so its policies, from then on.
         own_faults = history.find_controller_faults(slice_index)
@@ -207,12 +207,26 @@ def _check_controller_faults(
         if faults[0].start_s < until_s:
             sites = history.network.find_slice_sites(slice_index)
             router_count += len(sites)
-            violations += _compare_policies(history, reference, sites, until_s)
+            differences += _compare_policies(history, reference, sites, until_s)
+    if differences and not _is_repeatable(history, reference, faults[0].start_s):
+        return _check_leases(
+            history, faults, violations, "timing prevents a comparison of policies"
+        )
     evidence = f"{router_count} routers of other slices match the fault-free run bit for bit"
-    return build_verdict(violations, evidence, router_count > 0)
+    return build_verdict(violations + differences, evidence, router_count > 0)
 
 
-def _check_leases(history: History, faults: list[FaultInterval], violations: list[str]) -> Verdict:
+def _is_repeatable(history: History, reference: History, failed_at_s: float) -> bool:
+    """The timing of processes changes their dynamic shares, and may change their plans."""
+    if history.manifest.is_simulated and reference.manifest.is_simulated:
+        return True
+    differences = _compare_policies(history, reference, list(history.states), failed_at_s)
+    return history.manifest.settings.share_mode is ShareMode.STATIC and not any(differences)
+
+
+def _check_leases(
+    history: History, faults: list[FaultInterval], violations: list[str], reason: str
+) -> Verdict:
     """After another slice's controller fails, no router falls back without a cause in its own."""
     kept_count = excused_count = 0
     for slice_index in range(history.network.slice_count):
@@ -239,7 +253,7 @@ def _check_leases(history: History, faults: list[FaultInterval], violations: lis
             ][:1]
             kept_count += not times_s and history.is_state_known(site, starts_s[0])
             excused_count += bool(times_s)
-    evidence = f"{kept_count} routers of other slices kept their leases (no reference run)"
+    evidence = f"{kept_count} routers of other slices kept their leases ({reason})"
     if excused_count:
         evidence += f"; {excused_count} lost them to faults of their own slice"
     return build_verdict(violations, evidence, kept_count > 0)
