@@ -108,6 +108,12 @@ class LeaseStateRetained(Event, frozen=True):
     kind: ForwardingKind
 
 
+class QuarantineChanged(Event, frozen=True):
+    """Whether a router process reports itself as empty, as a revoked one does beside its plan."""
+
+    is_quarantined: bool
+
+
 class LinkStatusChanged(Event, frozen=True):
     """A router lost or regained the signal of one of its own links."""
 

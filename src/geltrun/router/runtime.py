@@ -11,7 +11,7 @@ from dataclasses import replace
 from geltrun.clock import node_clock
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import RouterConfig
-from geltrun.model.events import NeighbourLost, TimerDelayed
+from geltrun.model.events import NeighbourLost, QuarantineChanged, TimerDelayed
 from geltrun.model.intent import IntentWrite, OperationalState
 from geltrun.model.messages import (
     Advertisement,
@@ -22,6 +22,7 @@ from geltrun.model.messages import (
     RouterStatus,
     is_status_poll,
 )
+from geltrun.model.plan import ForwardingKind
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
 from geltrun.model.topology import Topology
@@ -94,6 +95,7 @@ class RouterRuntime:
         self._is_log_synced.set()
         self._signalless_links: frozenset[int] = frozenset()
         self._status = self._core.get_status()
+        log.append(QuarantineChanged(now_s, self._status.kind is ForwardingKind.EMPTY))
         self._down_links: frozenset[int] = frozenset()  # anywhere, as of that status
         self._status_changed = asyncio.Event()
         self._throttle = AdvertisementThrottle(self._synchronizer.database)
@@ -345,6 +347,9 @@ class RouterRuntime:
         if not down_links <= previous:
             failed_links = find_partial_failures(self.topology, down_links) - previous
             self.data_plane.expedite_repair(failed_links, now_s)
+        is_empty = status.kind is ForwardingKind.EMPTY
+        if is_empty != (self._status.kind is ForwardingKind.EMPTY):
+            self._log.append(QuarantineChanged(now_s, is_empty))
         self._status, self._down_links = status, down_links
         self._status_changed.set()
         self._status_changed = asyncio.Event()

@@ -20,6 +20,7 @@ from geltrun.model.events import (
     LinkStatusChanged,
     MigrationStepApplied,
     OfferedRatesChanged,
+    QuarantineChanged,
     RouterStarted,
     SharesChanged,
 )
@@ -37,6 +38,7 @@ StateEvent = (
     | LinkStatusChanged
     | MigrationStepApplied
     | OfferedRatesChanged
+    | QuarantineChanged
     | SharesChanged
 )
 

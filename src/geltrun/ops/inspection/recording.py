@@ -284,7 +284,7 @@ class Recording:
         is_added = site >= self.cluster.network.topology.site_count
         return RouterSnapshot(
             snapshot.cluster.deployment_id if is_added else self._find_deployment_id(site, time_s),
-            sample.lease_state,
+            ForwardingKind.EMPTY if self._is_quarantined(site, time_s) else sample.lease_state,
             sample.version,
             next((p.safe_at_s for p in reversed(plans) if p.version == sample.version), np.nan),
             sample.policies,
@@ -306,6 +306,10 @@ class Recording:
             return {}
         sites = range(self.history.network.topology.site_count)
         return {site: list(list_stale_traffic(scenario, self.history, site)) for site in sites}
+
+    def _is_quarantined(self, site: int, time_s: float) -> bool:
+        changes = self.history.logs.get_router_log(site).select_events(events.QuarantineChanged)
+        return next((e.is_quarantined for e in reversed(changes) if e.time_s <= time_s), False)
 
     def _find_grants(self, site: int, time_s: float) -> events.GrantsChanged:
         changes = self.history.logs.get_router_log(site).select_events(events.GrantsChanged)
