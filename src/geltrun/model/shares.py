@@ -87,10 +87,11 @@ class RelayReport(Message, frozen=True):
 
 
 class TrafficLoss(NamedTuple):
-    """What the prices would drop of a slice's traffic, if interactive traffic kept its bound."""
+    """What the prices would drop of a slice's traffic, if no other promise yielded."""
 
     offered_gbps: float = 0.0  # to reachable sites
     lost_gbps: float = 0.0
+    displaced_gbps: float = 0.0  # by its guaranteed traffic on several full arcs, less that traffic
 
 
 NO_LOSS = TrafficLoss()

@@ -56,7 +56,7 @@ def _check_claims(claims: SliceClaims) -> None:
     _check_array("load_root", claims.load_root, "f2", (None, None))
     _check_class_array("load_root", claims.load_root[:-1], (None,))
     _check_array("price", claims.price, "f4", (claims.price.size and claims.load_root.shape[1],))
-    _check_array("loss", np.array(claims.loss), "f", (2,))
+    _check_array("loss", np.array(claims.loss), "f", (None,))
     last_round = max(claims.publication_rounds, default=0)
     if last_round > claims.round_index + MAX_PENDING_ROUNDS:
         raise InputError(

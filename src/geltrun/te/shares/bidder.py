@@ -3,6 +3,7 @@
 A slice reroutes for others at any price, but drops nothing for them. A second, private price
 iteration against its provisioned shares tells it how much of each pair those would carry, and it
 claims at least that. All slices' static routings fit together, so the common prices still converge.
+Only a pair that crosses several full arcs gives up traffic, if the throughput promise needs that.
 
 A slice that cannot rely on loans retains the load of its static routing, and lends the rest.
 """
@@ -26,6 +27,8 @@ _STATIC_STEPS_PER_ROUND = 3  # until they converge, the common prices rise in va
 # Where steps are cheap, new rates get more of them: up to this many, and times arcs times sources.
 _MAX_FIRST_STEP_COUNT = 60
 _MAX_FIRST_STEP_WORK = 200_000
+# From the first to the second count of full arcs on its routes, a pair's guarantee can end.
+_FULL_ARC_COUNTS = (1.2, 1.9)
 _MAX_CHEAP_ROUND_WORK = 1000  # arcs times sites
 
 
@@ -61,6 +64,8 @@ class SliceBidder:
         self._displacing_gbps: FloatArray | None = None
         self.loss = TrafficLoss()  # of the last bid
         self._may_exceed_bound = False  # of interactive traffic's latency
+        self._max_waived_fraction = 0.0  # of the guarantee of a pair on several full arcs
+        self._waived_fraction: FloatArray | float = 0.0  # [class, source, site], in the last bid
 
     def set_capacity(self, capacity_gbps: FloatArray, drained_sites: frozenset[int]) -> None:
         self._provisioned_gbps = (self._slice_share[self._slice_index] + _MIN_SHARE) * capacity_gbps
@@ -83,8 +88,11 @@ class SliceBidder:
 
     def compute_guaranteed_load(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
         """Return the load by arc of the traffic that the provisioned shares would carry."""
-        fraction = self._static_fraction if self._static_fraction.shape == rate_gbps.shape else 1.0
-        return self.compute_offered_load(fraction * rate_gbps, price)
+        if self._static_fraction.shape == rate_gbps.shape:
+            rate_gbps = self._static_fraction * rate_gbps
+        if np.shape(self._waived_fraction) == rate_gbps.shape:
+            rate_gbps = (1 - self._waived_fraction) * rate_gbps
+        return self.compute_offered_load(rate_gbps, price)
 
     def iterate_guaranteed_loads(
         self, rate_gbps: FloatArray, price: FloatArray, share_gbps: FloatArray
@@ -132,6 +140,8 @@ class SliceBidder:
         static_gbps = self._static_fraction * rate_gbps
         self._may_exceed_bound &= not (has_faulty_peer or keeps_static_routes)
         may_exceed_bound = self._may_exceed_bound
+        displaced_gbps = self._update_waived_fraction(static_gbps, price)
+        static_gbps *= 1 - self._waived_fraction
         claim_gbps, carried_gbps = self._model.compute_claims(
             rate_gbps, price, static_gbps, may_exceed_bound
         )
@@ -142,7 +152,9 @@ class SliceBidder:
             claim_gbps, carried_gbps = self._model.compute_claims(excess_gbps, price, 0 * rate_gbps)
             claim_gbps += self._static_load_gbps
             carried_gbps += static_gbps
-        self.loss = self._model.compute_loss(rate_gbps, carried_gbps, price, may_exceed_bound)
+        loss = self._model.compute_loss(rate_gbps, carried_gbps, price, may_exceed_bound)
+        avoided_gbps = self._max_waived_fraction * displaced_gbps
+        self.loss = TrafficLoss(loss.offered_gbps, loss.lost_gbps + avoided_gbps, displaced_gbps)
         error = settings.reading_error * np.linalg.norm(carried_gbps.ravel())
         margin = max(error / (carried_gbps.sum() + EPSILON_GBPS) - settings.tolerated_loss, 0.0)
         load_gbps, max_price = claim_gbps.sum(axis=0), settings.max_price
@@ -183,11 +195,25 @@ class SliceBidder:
             self._displacing_gbps = np.maximum(needed_gbps.sum(axis=0) - capacity_gbps, 0.0)
 
     def record_losses(self, losses: Sequence[TrafficLoss]) -> None:
-        """Decide from all slices' ``losses`` whether the latency bound yields to promise 5."""
+        """Decide from all slices' ``losses`` how far other promises yield to promise 5."""
         settings = self._settings
         limit = settings.min_bound_loss if self._may_exceed_bound else settings.max_bound_loss
         excess_gbps = sum(each.lost_gbps - limit * each.offered_gbps for each in losses)
         self._may_exceed_bound = excess_gbps > 0
+        displaced_gbps = sum(each.displaced_gbps for each in losses)
+        carried_gbps = sum(max(each.offered_gbps - each.lost_gbps, 0.0) for each in losses)
+        excess_gbps = max(displaced_gbps - settings.max_guarantee_loss * carried_gbps, 0.0)
+        self._max_waived_fraction = excess_gbps / (displaced_gbps + EPSILON_GBPS)
+
+    def _update_waived_fraction(self, static_gbps: FloatArray, price: FloatArray) -> float:
+        """Return the Gbps that the network would gain without the guarantee of ``static_gbps``."""
+        self._waived_fraction = 0.0
+        if not self._may_exceed_bound:
+            return 0.0
+        arc_count = self._model.count_full_arcs(price, len(static_gbps))
+        fraction = np.interp(arc_count, _FULL_ARC_COUNTS, [0.0, 1.0])
+        self._waived_fraction = self._max_waived_fraction * fraction
+        return float(np.vdot(fraction * static_gbps, arc_count - 1))
 
     def _update_static_fraction(self, rate_gbps: FloatArray) -> None:
         prices = self._static_prices

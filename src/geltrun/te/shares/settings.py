@@ -23,6 +23,8 @@ class ShareRuleSettings:
     # its traffic, and returns below the second. Promise 5 allows 5%.
     max_bound_loss: float = 0.03
     min_bound_loss: float = 0.02
+    # Meanwhile, the guarantees of pairs on several full arcs may cost this part of the throughput.
+    max_guarantee_loss: float = 0.02
     # A pair's claim falls once its routes cost this much more than when idle. On a sparse network
     # it is raised to a margin above the costliest detour or arc, which would else stay unclaimed.
     drop_price: float = 30.0
@@ -50,7 +52,7 @@ class ShareRuleSettings:
     # By class. Traffic without classes has the last value of each.
     price_sensitivity: tuple[float, ...] = (0.1, 0.5, 1.0)
     claim_margin: tuple[float, ...] = (1.6, 1.1, 1.0)  # granted before any claim of a lower class
-    max_idle_margin: float = 0.04  # of an arc; below the 5% of promise 5
+    max_idle_margin: float = 0.04  # of an arc, with its idle floors; below the 5% of promise 5
     # Of a slice's traffic: what it may lose to reading errors, or to others' interactive traffic.
     tolerated_loss: float = 0.015
     unclaimed_floor: float = 0.1  # of the provisioned share; lent for claims, but not as headroom
