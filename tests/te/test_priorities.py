@@ -6,17 +6,20 @@ import numpy as np
 import pytest
 from pytest import approx
 
-from benchmarks.random_networks import RandomNetwork
+from benchmarks.random_networks import RandomNetwork, draw_pairs, draw_topology
 from benchmarks.simulated_run import simulate_and_evaluate
+from geltrun.lab.evaluation.baselines import CLASS_VALUE
 from geltrun.lab.evaluation.report import EvaluationOptions
 from geltrun.model.classes import NO_CLASSES, LatencyBound, TrafficClass
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import DemandEstimate, Demands
 from geltrun.router.headend import fit_policies
+from geltrun.solver.throughput import Tiers, maximize_throughput
 from geltrun.te.planner import Planner
 from tests.te.test_planner import build_config
 from tests.test_classes import DETOUR, LINKS, build_scenario, get_last_rates, run_scenario
+from tests.test_random_networks import simulate_constant_traffic
 from tests.topologies import build_topology
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
@@ -149,6 +152,32 @@ def test_the_latency_bound_costs_under_five_percent_of_central(slice_count):
 def test_interactive_traffic_keeps_its_bound_while_bulk_is_dropped(bulk_gbps, slice_count):
     for cycle in simulate_two_routes(bulk_gbps, slice_count):
         assert cycle.classes["interactive"].above_bound_gbps == approx(0, abs=0.1)
+
+
+@pytest.mark.parametrize("seed", [2, 19, 59, 202, 271, 396])
+def test_every_plan_of_an_overloaded_slice_with_classes_carries_95_percent(seed):
+    generator = np.random.default_rng(seed)
+    topology = draw_topology(generator)
+    pairs = draw_pairs(generator, topology.site_count, generator.random() < 0.7)
+    capacity_gbps = topology.compute_arc_capacity()
+    rate_gbps = generator.lognormal(0, 1.3, pairs.shape[1])
+    rate_gbps *= capacity_gbps.sum() / rate_gbps.sum() * generator.uniform(0.1, 0.7)
+    demands = Demands(*pairs[:2], rate_gbps, np.int8(pairs[2]))
+    merged = demands.merge_classes()
+    tiers = Tiers(demands.split_by_class(merged).T.copy(), CLASS_VALUE)
+    central = maximize_throughput(topology, capacity_gbps, merged, tiers=tiers)
+    ends = topology.link_source, topology.link_target
+    links = list(zip(*ends, topology.link_capacity_gbps, topology.link_latency_ms, strict=True))
+    rates = dict(zip(map(tuple, pairs.T.tolist()), rate_gbps, strict=True))
+    for admitted in admit_traffic(links, rates):
+        assert sum(admitted.values()) >= 0.95 * central.throughput_gbps
+
+
+@pytest.mark.parametrize("idle_count", [1, 2])
+def test_pairs_that_may_resume_idle_under_five_percent_of_a_full_link(idle_count):
+    history = {(site, 4): 200 for site in range(idle_count + 1)}
+    for cycle in simulate_constant_traffic(HUB, history, [150] + [0] * idle_count, 1)[1:]:
+        assert cycle.throughput_vs_central >= 0.95
 
 
 @pytest.mark.parametrize("arc_count", [18, 30])

@@ -29,6 +29,7 @@ from geltrun.solver.compiled_paths import compute_demand_minimum, merge_flows, m
 from geltrun.solver.flows import NewPaths, finish_solve, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 from geltrun.te.anchor import Anchor
+from geltrun.te.class_optimum import limit_class_cost
 from geltrun.te.joint_routing import JointProblem, route_interactive_jointly
 from geltrun.te.latency import compute_latency_cost
 from geltrun.te.objective import MAX_LOG_HEADROOM, Utility, build_utility, compute_default_value
@@ -126,8 +127,11 @@ def allocate_flows(
     first, first_gbps = interactive.solve()
     result = lower.solve_beside(first.problem.paths, first_gbps, traffic.class_gbps)
     result = _reroute_interactive(interactive, lower, result)
-    paths, class_flow_gbps = result.divide_classes(
+    flows = result.divide_classes(
         *result.stage.limit_throughput_cost(result.solution, result.flow_gbps)
+    )
+    paths, class_flow_gbps = limit_class_cost(
+        finder, traffic.class_gbps, budget_gbps, interactive.max_latency_ms, flows, settings
     )
     solutions = first, result.solution
     return Allocation(paths, class_flow_gbps, solutions, finder, traffic, is_steady, anchor)
@@ -451,11 +455,11 @@ class _Interactive(_Stage):
         return self.settings.congestion_cost * self.lower_price
 
     @cached_property
-    def _max_latency_ms(self) -> FloatArray:
+    def max_latency_ms(self) -> FloatArray:
         network, paths = self.finder.network, self.finder.shortest_paths
         lowest_ms = paths.sum_by_demand(paths.sum_along_paths(network.topology.arc_latency_ms))
         return network.compute_latency_bound(lowest_ms)
 
     def find_unbounded_paths(self, paths: PathSet) -> BoolArray:
         latency_ms = paths.sum_along_paths(self.finder.network.topology.arc_latency_ms)
-        return latency_ms > self._max_latency_ms.take(paths.path_demand)
+        return latency_ms > self.max_latency_ms.take(paths.path_demand)

@@ -26,6 +26,7 @@ _MIN_WIDTH = 1e-6  # of the rate; paths without spare budget divide a burst even
 _GROWTH_ROUNDS = 2
 _RESUME_DEVIATION = 0.5  # of an idle pair, as a fraction of its last active rate
 _RESUME_FLOOR = 0.05  # the least allowance, as a fraction of that rate
+_MAX_RESUME_COST = 0.025  # of a full arc's budget, which those allowances leave idle
 _MAX_PEAK_FRACTION = 0.95  # of the last spare budget; the rest lets an idle router start sending
 
 
@@ -101,6 +102,7 @@ def _divide_budget(
     flow_gbps, repair_gbps = selection.class_flow_gbps.sum(axis=0), selection.repair_gbps
     entry_gbps = entry_paths.compute_arc_load(flow_gbps, len(entry_arc))
     spare_gbps = np.maximum(budget_gbps - sum_by_arc(entry_gbps), 0.0)
+    max_resume_gbps = spare_gbps + _MAX_RESUME_COST * budget_gbps
     variance, deviation = _compute_variance(traffic, entry_paths, flow_gbps, spare_gbps[entry_arc])
     # An allowance scales with the slice's share, so a backup needs a part of the arc beforehand.
     backup_gbps = np.maximum(
@@ -131,7 +133,9 @@ def _divide_budget(
     resumed_gbps = flow_gbps * traffic.resume_factor.take(entry_paths.path_demand)
     resumed_gbps = entry_paths.compute_arc_load(resumed_gbps, len(entry_arc))
     floor_gbps = _RESUME_FLOOR * np.minimum(resumed_gbps, 2 * budget_gbps[entry_arc])
-    entry_gbps = np.maximum(entry_gbps, floor_gbps)
+    missing_gbps = np.maximum(floor_gbps - entry_gbps, 0.0)
+    added_gbps = np.minimum(sum_by_arc(missing_gbps), max_resume_gbps)
+    entry_gbps += divide_by_claim(added_gbps, missing_gbps)
     if settings.floor_fraction:
         # Without a replan, the floor of a new pair or of a failed primary needs allowance too.
         min_gbps = settings.floor_fraction * budget_gbps

@@ -46,6 +46,7 @@ EXACT_SETTINGS = PlannerSettings(
     max_throughput_cost=1.0,  # refine_routing takes the place of these corrections
     max_default_loss=1.0,
     max_total_loss=1.0,
+    max_bound_loss=1.0,
     path_rounds=30,
     cold_path_rounds=30,
     min_path_gain=0.002,
