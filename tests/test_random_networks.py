@@ -50,7 +50,16 @@ def test_a_long_pair_yields_several_full_links_to_another_slice(full_arc_count, 
 
 
 @pytest.mark.parametrize(
-    "full_arc_count", [1, mark_miss(3, "the static share would cost 43% of central")]
+    "full_arc_count",
+    [
+        1,
+        pytest.param(
+            3,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="that would cost 43% of central"
+            ),
+        ),
+    ],
 )
 def test_a_long_pair_keeps_what_its_static_share_would_carry(full_arc_count):
     # The short pairs carry at most 10 Gbps each beside 90 Gbps of the long one.

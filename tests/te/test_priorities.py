@@ -173,10 +173,10 @@ def test_every_plan_of_an_overloaded_slice_with_classes_carries_95_percent(seed)
         assert sum(admitted.values()) >= 0.95 * central.throughput_gbps
 
 
-@pytest.mark.parametrize("idle_count", [1, 2])
-def test_pairs_that_may_resume_idle_under_five_percent_of_a_full_link(idle_count):
+@pytest.mark.parametrize(("idle_count", "active_gbps"), [(1, 150), (2, 150), (2, 100)])
+def test_pairs_that_may_resume_idle_under_five_percent_of_a_full_link(idle_count, active_gbps):
     history = {(site, 4): 200 for site in range(idle_count + 1)}
-    for cycle in simulate_constant_traffic(HUB, history, [150] + [0] * idle_count, 1)[1:]:
+    for cycle in simulate_constant_traffic(HUB, history, [active_gbps] + [0] * idle_count, 1)[1:]:
         assert cycle.throughput_vs_central >= 0.95
 
 

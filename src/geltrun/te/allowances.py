@@ -102,7 +102,6 @@ def _divide_budget(
     flow_gbps, repair_gbps = selection.class_flow_gbps.sum(axis=0), selection.repair_gbps
     entry_gbps = entry_paths.compute_arc_load(flow_gbps, len(entry_arc))
     spare_gbps = np.maximum(budget_gbps - sum_by_arc(entry_gbps), 0.0)
-    max_resume_gbps = spare_gbps + _MAX_RESUME_COST * budget_gbps
     variance, deviation = _compute_variance(traffic, entry_paths, flow_gbps, spare_gbps[entry_arc])
     # An allowance scales with the slice's share, so a backup needs a part of the arc beforehand.
     backup_gbps = np.maximum(
@@ -119,6 +118,7 @@ def _divide_budget(
     margin_gbps = np.minimum(margin_gbps, settings.margin_fraction * spare_gbps)
     entry_gbps += divide_by_claim(margin_gbps, error_gbps)
     spare_gbps -= margin_gbps
+    max_resume_gbps = np.maximum(spare_gbps, _MAX_RESUME_COST * budget_gbps)
     max_headroom_gbps = settings.max_headroom_deviations * sum_by_arc(np.sqrt(variance))
     headroom_gbps = np.minimum(spare_gbps, max_headroom_gbps)
     entry_gbps += divide_by_claim(headroom_gbps, variance**settings.variance_exponent)
@@ -132,10 +132,9 @@ def _divide_budget(
     # A headend serves floors first, so an idle pair can resume on any allowance of this size.
     resumed_gbps = flow_gbps * traffic.resume_factor.take(entry_paths.path_demand)
     resumed_gbps = entry_paths.compute_arc_load(resumed_gbps, len(entry_arc))
-    floor_gbps = _RESUME_FLOOR * np.minimum(resumed_gbps, 2 * budget_gbps[entry_arc])
-    missing_gbps = np.maximum(floor_gbps - entry_gbps, 0.0)
-    added_gbps = np.minimum(sum_by_arc(missing_gbps), max_resume_gbps)
-    entry_gbps += divide_by_claim(added_gbps, missing_gbps)
+    floor_gbps: FloatArray = _RESUME_FLOOR * np.minimum(resumed_gbps, 2 * budget_gbps[entry_arc])
+    floor_gbps = divide_by_claim(np.minimum(sum_by_arc(floor_gbps), max_resume_gbps), floor_gbps)
+    entry_gbps = np.maximum(entry_gbps, floor_gbps)
     if settings.floor_fraction:
         # Without a replan, the floor of a new pair or of a failed primary needs allowance too.
         min_gbps = settings.floor_fraction * budget_gbps

@@ -61,6 +61,8 @@ def _solve_exactly(
 
     network, (paths, flow_gbps), rate_gbps = finder.network, flows, class_gbps.ravel()
     pair_class, pair = np.indices(class_gbps.shape).reshape(2, -1)
+    is_open = paths.compute_path_minimum(budget_gbps) > 0
+    paths, flow_gbps = paths.select_paths(is_open), flow_gbps[:, is_open]
     stacked = paths.select_demands(pair)
     floor_gbps = compute_floor(rate_gbps, compute_width(stacked, budget_gbps))
     # By class, the powers for the floor and for the rest. Bulk's floor precedes default's rest.

@@ -119,13 +119,14 @@ class ClaimModel:
         The count of interactive traffic is 0.
         """
         settings = self._settings
-        count = np.zeros((class_count, *self._is_source.shape))
+        count: FloatArray = np.zeros((class_count, *self._is_source.shape))
         for index in range(-max(class_count - 1, 1), 0):
             excess = settings.price_sensitivity[index] * price - self.drop_price
             arc_price = self.drop_price * np.clip(1 + excess / settings.detour_margin, 0.0, 1.0)
             total, _ = self._sum_walks(self._idle_weight * np.exp(-arc_price))
             count[index] = 1 + np.log(self._drop_weight / (total + _MIN_WEIGHT)) / self.drop_price
-        return (count * self._is_routed)[:, self._site_row].swapaxes(1, 2)
+        count *= self._is_routed
+        return count[:, self._site_row].swapaxes(1, 2)
 
     def compute_loss(
         self,
