@@ -36,7 +36,7 @@ _ENDS = np.array([[0, 1], [1, 2]])
 _TOPOLOGY = Topology(("a", "b", "c"), *np.zeros((2, 3)), *_ENDS, *np.ones((2, 2)))
 _NETWORK, _SHARE = Network(_TOPOLOGY, 2, SITE_SLICE, 2, 2), np.full((2, 4), 0.5)
 CONFIGS = [
-    ShareConfig(_NETWORK, *each, _SHARE[0], _SHARE, _SHARE, np.ones(3, int))
+    ShareConfig(_NETWORK, *each, _SHARE[0], _SHARE, _SHARE, _SHARE[None], np.ones(3, int))
     for each in enumerate(SITE_SLICE)
 ]
 VIEW = build_view(CONFIGS[0], LinkState())

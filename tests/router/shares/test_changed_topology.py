@@ -1,4 +1,4 @@
-"""The share protocol through a migration that adds links or a site, and back."""
+"""The share protocol through a migration that adds links or a site, or changes shares, and back."""
 
 from collections import deque
 from dataclasses import replace
@@ -13,7 +13,7 @@ from geltrun.model.messages import LinkAdvertisement
 from geltrun.model.migration import LoadedDeployments, Step
 from geltrun.model.plan import NO_POLICIES, Allowance, Routing
 from geltrun.model.settings import ClusterSettings
-from geltrun.model.shares import MemberReport, ShareMode
+from geltrun.model.shares import MemberReport, ShareMode, decode_granted_share
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.shares.agent import ShareAgent, ShareInputs
 from tests.topologies import build_topology
@@ -23,13 +23,13 @@ SITE_SLICE = np.int32([0, 0, 0, 1, 1, 1, 0])
 SETTINGS = ClusterSettings(share_mode=ShareMode.DYNAMIC)
 
 
-def build_configs(links):
+def build_configs(links, first_share=0.5):
     topology = build_topology(links)
     network = Network(topology, 2, SITE_SLICE[: topology.site_count], 8, 100)
-    share = np.full((2, topology.arc_count), 0.5)
+    share = np.full((2, topology.arc_count), [[first_share], [1 - first_share]])
     routing = Routing(NO_POLICIES, Allowance.from_dense(np.zeros(0)))
     return [
-        RouterConfig(str(len(links)), network, site, share, share[:, arcs], routing)
+        RouterConfig(f"{len(links)}-{first_share}", network, site, share, share[:, arcs], routing)
         for site, arcs in enumerate(map(topology.find_outgoing_arcs, range(6)))
     ]
 
@@ -37,8 +37,9 @@ def build_configs(links):
 class AgentNetwork:
     """The ring's routers, whose messages take no time. An added router never starts."""
 
-    def __init__(self, added_links):
-        old, new = build_configs(RING_LINKS), build_configs(RING_LINKS + added_links)
+    def __init__(self, old, new):
+        self.rate_gbps = 5.0 * (1 - np.eye(6))
+        self.lost_sites = ()  # these receive no messages
         self.configs = {each[0].deployment_id: each for each in (new, old)}
         self.selections = [LoadedDeployments(old[0].deployment_id)] * 2
         self._now_s = 0.0
@@ -46,22 +47,34 @@ class AgentNetwork:
             ShareAgent(self._build_inputs(s, False), SETTINGS, 0.0, True) for s in range(6)
         ]
 
-    def run_protocol(self, are_added_links_down):
+    def run_protocol(self, are_added_links_down=False, duration_s=3):
         for site, agent in enumerate(self.agents):
             agent.update_inputs(self._build_inputs(site, are_added_links_down), self._now_s)
-        for _ in range(30):
+        for _ in range(10 * duration_s):
             self._now_s += 0.1
             envelopes = deque()
             for site, agent in enumerate(self.agents):
-                agent.record_reading(np.where(np.arange(6) == site, 0.0, 5.0), self._now_s)
+                agent.record_reading(self.rate_gbps[site], self._now_s)
                 envelopes += agent.run_protocol(self._now_s)
             while envelopes:
                 site, message = envelopes.popleft()
+                if site in self.lost_sites:
+                    continue
                 for agent in self.agents[site : site + 1]:
                     agent.receive_message(message, self._now_s)
                     envelopes += agent.run_protocol(self._now_s)
                 if isinstance(message, MemberReport):
                     self.last_report = message
+                self.check_shares()
+            self.check_shares()
+
+    def check_shares(self):
+        share = self.get_shares()
+        assert (share[:3].max(axis=0) + share[3:].max(axis=0)).max() <= 1
+
+    def get_shares(self):
+        """Return ``[site, arc of the first topology]``."""
+        return np.array([decode_granted_share(e.shares.granted_units, 12) for e in self.agents])
 
     def _build_inputs(self, site, are_added_links_down):
         selection = self.selections[SITE_SLICE[site]]
@@ -85,7 +98,8 @@ class AgentNetwork:
     ids=["distant site", "adjacent site", "bundle", "member"],
 )
 def test_relays_price_through_every_step(added_ends, caplog):
-    network = AgentNetwork([(*ends, 100, 1) for ends in added_ends])
+    links = RING_LINKS + [(*ends, 100, 1) for ends in added_ends]
+    network = AgentNetwork(build_configs(RING_LINKS), build_configs(links))
     network.run_protocol(are_added_links_down=False)
     for target_id in network.configs:
         for step, index in ((step, index) for step in Step for index in (1, 0)):
@@ -97,3 +111,20 @@ def test_relays_price_through_every_step(added_ends, caplog):
     assert not caplog.text
     relays = [agent._relay for agent in network.agents if agent._get_active_relay()]
     assert [relay._rounds.lending.published_bid.shape[-1] for relay in relays] == [12, 12]
+
+
+@pytest.mark.parametrize("step_count", [2, 3, 6])
+def test_loans_continue_in_a_migration_that_swaps_the_provisioned_shares(step_count):
+    """Slice 0 gets no share message after ``step_count`` steps, so its loans must expire first."""
+    links = [*RING_LINKS[:5], (3, 5, 100, 1)]
+    network = AgentNetwork(build_configs(links, 0.75), build_configs(links, 0.25))
+    network.rate_gbps = np.zeros((6, 6))
+    network.rate_gbps[[2, 3], 0] = 45.0
+    arcs = build_topology(links).arc_head == 0
+    network.run_protocol(duration_s=12)
+    for count, (step, index) in enumerate((step, index) for step in Step for index in (1, 0)):
+        network.lost_sites = (0, 1, 2) if count >= step_count else ()
+        network.selections[index] = network.selections[index].apply_step(step, "6-0.25")
+        network.run_protocol(duration_s=45 if count == step_count else 12)
+        if not network.lost_sites:
+            assert network.get_shares()[2:4, arcs].min() >= 0.45, (step, index)

@@ -88,10 +88,10 @@ def test_a_revocation_from_a_clock_that_was_far_ahead_is_withdrawn():
 
 def test_a_recall_reserves_a_provisioned_share_that_a_migration_has_raised():
     share, raised_share = np.array([[0.6], [0.1]]), np.array([[0.6], [0.6]])
-    reservations = ShareReservations(share, share, TIMING, 0.0, is_first_start=False)
+    reservations = ShareReservations(share[None], TIMING, 0.0, is_first_start=False)
     reservations.issue_grant(share, np.inf, 5.0)
     reservations.record_acknowledgments(np.array([[5.0], [45.0]]), True)
-    reservations.set_provisioned_shares(share, raised_share)
+    reservations.set_provisioned_shares(np.array([share, raised_share]))
     assert reservations.compute_reservations(6.0) == pytest.approx(raised_share)
 
 

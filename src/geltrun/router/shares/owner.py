@@ -25,9 +25,7 @@ class ShareOwner:
     ) -> None:
         self._timing = timing
         self._load_config(config)
-        self.reservations = ShareReservations(
-            self._min_share, self._max_share, timing, now_s, is_first_start
-        )
+        self.reservations = ShareReservations(self._deployment_share, timing, now_s, is_first_start)
         self._claim: FloatArray = np.zeros_like(self._min_share)[None]
         self._target = self._retained_share = self._min_share
         self._retained_at_s = np.full(config.network.slice_count, -math.inf)
@@ -36,7 +34,7 @@ class ShareOwner:
 
     def set_config(self, config: ShareConfig) -> None:
         self._load_config(config)
-        self.reservations.set_provisioned_shares(self._min_share, self._max_share)
+        self.reservations.set_provisioned_shares(self._deployment_share)
         self._claim, self._target, self._retained_share = (
             resize_with_zeros(each, len(self._arcs))
             for each in (self._claim, self._target, self._retained_share)
@@ -76,7 +74,7 @@ class ShareOwner:
         if not (self._is_settled and is_lending.all()):
             self._target = self._compute_target(is_lending, view, sorted(frozen_slices))
         # Late acknowledgments would otherwise shorten, and so multiply, grants that hold no loan.
-        has_lent = (self._target < self._min_share - 1e-9).any(axis=1)
+        has_lent = (self._target < self._max_share - 1e-9).any(axis=1)
         first_end_s = float(lease_end_s[is_lending & has_lent].min(initial=math.inf))
         reservations.issue_grant(self._target, first_end_s, now_s)
         changes_at_s = reservations.find_next_change(now_s)
@@ -111,6 +109,7 @@ class ShareOwner:
         self._arcs, self._site_slice = owners.arcs, network.site_slice
         # The records have a column for each arc of a self-loop, but the data plane has no port.
         self._has_policer = np.isin(owners.arcs, network.topology.find_outgoing_arcs(config.site))
+        self._deployment_share = config.deployment_share.take(owners.arcs, axis=2)
         self._min_share: FloatArray = config.min_share.take(owners.arcs, axis=1)
         self._max_share: FloatArray = config.max_share.take(owners.arcs, axis=1)
         self._grant_checksum = RecordChecksum(owners, slices, config.deployment_hash[owners.sites])

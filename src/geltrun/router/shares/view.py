@@ -22,7 +22,7 @@ MAX_RELAY_PEER_COUNT = 96
 
 @dataclass(frozen=True, eq=False)
 class ShareConfig:
-    """Outside a migration, all three shares are the provisioned ones."""
+    """Outside a migration, all of its shares are the provisioned ones."""
 
     network: Network
     site: int
@@ -30,6 +30,7 @@ class ShareConfig:
     own_share: FloatArray  # [arc], what this headend uses without a grant
     min_share: FloatArray  # [slice, arc], the least that any headend uses without a grant
     max_share: FloatArray  # likewise, the most
+    deployment_share: FloatArray  # [deployment, slice, arc], one of which bounds all headends
     # [site], a positive hash of the deployments whose shares that owner must assume.
     deployment_hash: IntArray
     keeps_shares: bool = False  # it is in a migration that changes no provisioned share
@@ -42,11 +43,13 @@ class ShareConfig:
         arc_count = network.topology.arc_count
         own_share = resize_with_zeros(migration.compute_usable_share(config), arc_count)
         min_share = max_share = config.slice_share
+        deployment_share = config.slice_share[None]
         if config.other:
             shares = [resize_with_zeros(c.slice_share, arc_count) for c in (config, config.other)]
             max_share = np.maximum(*shares)
             is_common = shares[0].any(axis=0) & shares[1].any(axis=0)
             min_share = np.where(is_common, np.minimum(*shares), max_share)
+            deployment_share = np.maximum(shares, min_share)
         ids = {index: {each.active_id, each.other_id} for index, each in enumerate(selections)}
         ids[config.slice_index] = own_ids = {c.deployment_id for c in (config, config.other) if c}
         names = ("".join(sorted(ids.get(index, own_ids))) for index in range(network.slice_count))
@@ -59,6 +62,7 @@ class ShareConfig:
             own_share,
             min_share,
             max_share,
+            deployment_share,
             hashes,
             keeps_shares,
         )
