@@ -62,6 +62,17 @@ def test_only_a_new_plan_has_new_paths(deployment, reaction, links, sites, expec
     assert [loss.total_gbps, loss.interactive_gbps] == pytest.approx(expected_gbps)
 
 
+@pytest.mark.parametrize("reaction", [Reaction.NEW_PLAN, Reaction.SAFE_PLAN])
+def test_without_classes_each_class_loses_the_same_fraction(deployment, reaction):
+    history = TrafficSeries(0 * ENDPOINTS[:1], ENDPOINTS[:1], np.array([[40.0]]), 0.0, 300.0)
+    target = provision_deployment(RING, history, ProvisionSettings(slice_count=1))
+    before, after = build_model(deployment, reaction), build_model(target, reaction)
+    assert Loss.from_models(before, after) == Loss(40.0, 0.0, 0.0)
+    loss = Loss.from_models(before, after.limit_capacity({0: 10.0, 3: 10.0}))
+    assert loss.total_gbps == pytest.approx(20, rel=0.1)  # A safe plan leaves some capacity unused.
+    assert loss.interactive_gbps == pytest.approx(loss.total_gbps / 40)
+
+
 def test_any_interactive_loss_or_over_one_percent_needs_force():
     Loss(1000.0, 10.0, 0.0).check_limits()
     with pytest.raises(InputError, match=r"1\.01% of all traffic"):

@@ -24,7 +24,7 @@ from geltrun.model.migration import get_topology_size
 from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, Routing
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings, Mode
 from geltrun.model.shares import ShareMode, decode_granted_share
-from geltrun.model.topology import Topology
+from geltrun.model.topology import Topology, compute_utilization
 from geltrun.model.traffic import Demands
 from geltrun.router.headend import fit_policies
 from geltrun.router.migration import compute_safe_allowance, rescale_allowance
@@ -162,9 +162,15 @@ class ClusterModel:
         routing = predictor.predict_baseline(self.usable_topology)
         delivered_gbps = np.zeros((routing.topology.site_count, CLASS_COUNT))
         np.add.at(delivered_gbps, (demands.source, demands.pair_class), routing.carried_gbps)
-        for site, headend in self.headends.items():
-            if headend.reaction is not Reaction.NEW_PLAN and site < len(delivered_gbps):
+        for site in self.headends.keys() & range(len(delivered_gbps)):
+            if self.headends[site].reaction is not Reaction.NEW_PLAN:
                 delivered_gbps[site] = self._fit_headend(site, routing.topology, routing.share)
+            elif not deployment.network.has_classes:
+                is_source = demands.source == site
+                offered_gbps = self.headends[site].offered_gbps[:, demands.target[is_source]]
+                delivered_gbps[site] = _divide_by_class(
+                    routing.carried_gbps[is_source], offered_gbps
+                )
         return delivered_gbps
 
     def find_routed_pairs(self) -> BoolArray:
@@ -198,6 +204,8 @@ class ClusterModel:
         rate_gbps = np.zeros((site_count, site_count, CLASS_COUNT))
         for site in self.headends.keys() & range(site_count):
             rate_gbps[site] = resize_with_zeros(self.headends[site].offered_gbps, site_count).T
+        if not network.has_classes:
+            rate_gbps = rate_gbps.sum(axis=2, keepdims=True)
         source, target, pair_class = np.array(np.nonzero(rate_gbps), np.int32)
         traffic_class = pair_class.astype(np.int8) if network.has_classes else NO_CLASSES
         return Demands(source, target, rate_gbps[source, target, pair_class], traffic_class)
@@ -220,7 +228,15 @@ class ClusterModel:
         offered_gbps = resize_with_zeros(headend.offered_gbps, network.topology.site_count)
         policies = fit_policies(routing.policies, budget_gbps, offered_gbps, network)
         admitted_gbps = policies.paths.sum_by_demand(policies.compute_path_flow(offered_gbps))
+        if not policies.has_classes:
+            return _divide_by_class(admitted_gbps, offered_gbps[:, policies.endpoint])
         return np.asarray(policies.scatter_rates(admitted_gbps, offered_gbps.shape).sum(axis=1))
+
+
+def _divide_by_class(carried_gbps: FloatArray, offered_gbps: FloatArray) -> FloatArray:
+    """Without classes, ``carried_gbps[pair]`` has the mix of ``offered_gbps[class, pair]``."""
+    fraction = compute_utilization(carried_gbps, offered_gbps.sum(axis=0))
+    return offered_gbps @ np.where(fraction > 1 - MIN_LOSS_FRACTION, 1.0, fraction)
 
 
 def find_site_links(topology: Topology, sites: Collection[int]) -> frozenset[int]:
