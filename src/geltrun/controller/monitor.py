@@ -53,6 +53,8 @@ class RouterMonitor:
         self._takeover_delay_s = TAKEOVER_DELAYS_S[: instance.index + 1][-1]
         self._contacts = {site: _Contact() for site in sorted(config.safe_allowances)}
         self.answering_sites = set(self._contacts)
+        # Sites whose circuits are all retired. While such a router answers, it gets empty plans.
+        self._retired_sites = self._contacts.keys() - config.network.topology.linked_sites
         self.takeover_at_s = math.inf
         self.revocable_at_s = -math.inf  # when the disconnected routers may be revoked
         self._cut: object = None
@@ -63,8 +65,8 @@ class RouterMonitor:
     def is_quorum(self, sites: Set[int]) -> bool:
         """Return whether ``sites`` are a majority, or include all that are connected."""
         is_majority = 2 * len(sites) + (min(self._contacts) in sites) > len(self._contacts)
-        has_connected_sites = self._contacts.keys() - sites <= self.disconnected_sites
-        return is_majority or (bool(sites) and has_connected_sites)
+        missing_sites = self._contacts.keys() - sites - self._retired_sites
+        return is_majority or (bool(sites) and missing_sites <= self.disconnected_sites)
 
     def set_down_links(self, down_links: frozenset[int]) -> None:
         """If a bundle has failed or returned, find out at once which routers answer."""
@@ -130,6 +132,8 @@ class RouterMonitor:
                 contact.poll_delay_s = MIN_POLL_INTERVAL_S
             if is_new_role or now_s >= contact.polled_at_s + contact.poll_delay_s:
                 contact.polled_at_s, contact.poll_delay_s = now_s, self._interval_s
+                if site in self._retired_sites:  # No link state shows that it is switched off.
+                    contact.poll_delay_s = min(self._interval_s, HEARTBEAT_INTERVAL_S)
                 contact.timeout_at_s = min(contact.timeout_at_s, now_s + POLL_TIMEOUT_S)
                 contact.request_id, contact.active_id = contact.request_id + 1, active_id
                 poll = Fence(config.deployment_id, config.slice_index, site, election_id=0)
@@ -161,10 +165,15 @@ class RouterMonitor:
             self.clocks.discard_peer(site)
         sources = self._reached_sites or self._linked_sites
         self.is_connected = topology.find_reachable_sites(sources, self._is_live_arc)  # [site]
-        self.disconnected_sites = frozenset(s for s in self._contacts if not self.is_connected[s])
+        running_sites = self.answering_sites & self._retired_sites
+        self.disconnected_sites = frozenset(
+            site for site in self._contacts.keys() - running_sites if not self.is_connected[site]
+        )
+        if len(self._retired_sites) == len(self._contacts):
+            self._reached_sites = running_sites
 
     def _reaches_more_than_leader(self) -> bool:
         reached_count = len(self._reached_sites)
         missed_count = sum(not self._contacts[site].has_heartbeats for site in self._reached_sites)
-        max_leader_count = len(self._linked_sites) - missed_count
+        max_leader_count = len(self._linked_sites or self._retired_sites) - missed_count
         return missed_count == reached_count or reached_count > max_leader_count

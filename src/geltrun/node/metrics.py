@@ -31,7 +31,10 @@ class Metric(Enum):
 
     ROUTER_INFO = "Always 1.", "deployment_id"
     ROUTER_LEASE_STATE = "1 for the state in force: plan, bridge, safe or empty.", "state"
-    ROUTER_LEASE_REMAINING_SECONDS = "The time until the safe plan takes over; 0 without a lease."
+    ROUTER_LEASE_REMAINING_SECONDS = (
+        "The time until the safe plan takes over; 0 without a lease. "
+        "Absent at a site without circuits."
+    )
     ROUTER_POLICIES = "Policies in force."
     ROUTER_REFUSED_PLANS_TOTAL = "Plans refused.", "reason"
     ROUTER_OFFERED_BYTES_TOTAL = "Traffic offered to this headend for other sites."

@@ -1,5 +1,7 @@
 """The metrics of dynamic shares, from the events and the state of simulated routers."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from geltrun.model.events import GrantsChanged
@@ -37,7 +39,7 @@ def test_the_arcs_of_a_stopped_router_do_not_count_as_ungranted():
     assert [event.ungranted_arc_count for event in list_grant_events(ring)] == [0]
 
 
-def list_router_samples():
+def list_router_samples(retired_links=frozenset()):
     core = Ring().cluster.routers[2].core
     state = RouterState(
         core.get_status(),
@@ -56,7 +58,15 @@ def list_router_samples():
         delivered_gbps=0.0,
         policer_share=np.array([[0.05, 0.05], [0.95, 0.95]]),
     )
-    return list(collect_router_samples(core.config, state))
+    network = core.config.network
+    network = replace(network, topology=network.topology.fail_links(retired_links))
+    return list(collect_router_samples(replace(core.config, network=network), state))
+
+
+def test_only_a_site_with_a_circuit_exports_its_remaining_lease():
+    metric = Metric.ROUTER_LEASE_REMAINING_SECONDS
+    assert select_values(list_router_samples(frozenset({1})), metric) == [0]
+    assert select_values(list_router_samples(frozenset({1, 2})), metric) == []
 
 
 def test_exhaustion_is_relative_to_the_share_in_force():

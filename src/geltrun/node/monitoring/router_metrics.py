@@ -24,7 +24,8 @@ def collect_router_samples(config: RouterConfig, state: RouterState) -> Iterator
     yield Sample(Metric.ROUTER_INFO, 1, (status.deployment_id,))
     for kind in lease_states:
         yield Sample(Metric.ROUTER_LEASE_STATE, kind is status.kind, (kind.value,))
-    yield Sample(Metric.ROUTER_LEASE_REMAINING_SECONDS, remaining_s)
+    if config.site in config.network.topology.linked_sites:
+        yield Sample(Metric.ROUTER_LEASE_REMAINING_SECONDS, remaining_s)
     yield Sample(Metric.ROUTER_POLICIES, len(state.policies.endpoint))
     # The uint64 sums wrap to near 0, which Prometheus treats as a counter reset.
     yield Sample(Metric.ROUTER_OFFERED_BYTES_TOTAL, float(state.offered_byte_count.sum()))
