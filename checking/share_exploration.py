@@ -149,7 +149,7 @@ def _issue_grant(state: State, slice_index: int, bug: RelayBug) -> State:
     owner.reservations = copy.deepcopy(owner.reservations)
     update = _relay_records(replace(state, now_s=clock_s), owner.build_grants(0), 0, bug)
     owner.receive_update(structs.replace(update, claim=np.eye(2)[None, :, [slice_index]]), clock_s)
-    owner.issue_grant(VIEW, frozenset(), -math.inf, clock_s)
+    owner.issue_grant(VIEW, -math.inf, clock_s)
     grants = owner.build_grants(state.resets[OWNER].digest)
     return replace(state, now_s=now_s, owner=owner, grants=(*state.grants, grants))
 

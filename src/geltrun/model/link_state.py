@@ -13,6 +13,7 @@ from geltrun.model.intent import Intent, IntentRecord
 from geltrun.model.limits import MAX_SITE_COUNT, MAX_TIME_S
 from geltrun.model.messages import (
     Advertisement,
+    FrozenShares,
     Generation,
     GrantReset,
     LinkAdvertisement,
@@ -73,6 +74,11 @@ class LinkStateDatabase:
         entry = self.advertisements.get(origin)
         return entry if isinstance(entry, LinkAdvertisement) else LinkAdvertisement(origin, 0, ())
 
+    def get_frozen_shares(self, origin: int) -> FrozenShares:
+        default = FrozenShares(origin)
+        entry = self.advertisements.get(default.key)
+        return entry if isinstance(entry, FrozenShares) else default
+
     def is_newer(self, advertisement: Advertisement) -> bool:
         current = self.advertisements.get(advertisement.key)
         if advertisement is current or advertisement == current:
@@ -86,6 +92,13 @@ class LinkStateDatabase:
         elif isinstance(advertisement, GrantReset):
             origin, time_s = advertisement.origin, advertisement.time_s
             is_valid = 0 <= origin < MAX_SITE_COUNT and time_s < MAX_TIME_S
+        elif isinstance(advertisement, FrozenShares):
+            is_valid = (
+                0 <= advertisement.origin < MAX_SITE_COUNT
+                and advertisement.sequence <= MAX_SEQUENCE
+                and len(advertisement.freeze_ids) == len(advertisement.share_units)
+                and not any(len(units) % 2 for units in advertisement.share_units)
+            )
         elif isinstance(advertisement, Generation):
             is_valid = (
                 0 <= advertisement.slice_index < self.topology.site_count

@@ -71,7 +71,23 @@ class GrantReset:
         return "grant_reset", self.origin
 
 
-Advertisement = LinkAdvertisement | IntentRecord | Generation | LoanRevocation | GrantReset
+@dataclass(frozen=True)
+class FrozenShares:
+    """The shares of the origin's arcs when slices were frozen, which it reads after a restart."""
+
+    origin: int
+    sequence: int = 0
+    freeze_ids: tuple[int, ...] = ()  # checksums of the freezes' intent records
+    share_units: tuple[bytes, ...] = ()  # by freeze, uint16[outgoing arc]
+
+    @property
+    def key(self) -> tuple[str, int]:
+        return "frozen_shares", self.origin
+
+
+Advertisement = (
+    LinkAdvertisement | IntentRecord | Generation | LoanRevocation | GrantReset | FrozenShares
+)
 
 
 # The sequence of a router's first record.

@@ -28,6 +28,7 @@ from geltrun.model.link_state import LinkState
 from geltrun.model.messages import (
     Advertisement,
     Fence,
+    FrozenShares,
     Generation,
     GrantReset,
     LinkStateUpdate,
@@ -55,7 +56,7 @@ from geltrun.router.synchronization import Synchronizer
 from geltrun.router.validation import RefusalError, validate_fence, validate_plan
 from geltrun.router.witnesses import SAVE_DELAY_S
 
-_SHARE_TYPES = GrantReset, LoanRevocation  # advertisements that no controller reads
+_SHARE_TYPES = FrozenShares, GrantReset, LoanRevocation  # advertisements that no controller reads
 
 logger = logging.getLogger(__name__)
 

@@ -1,10 +1,13 @@
 """What a restart, a wrong clock or one silent router does to a loan on the ring."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 
 from checking.share_exploration import CONFIGS, TIMING, VIEW
 from geltrun.model.events import ClockStepped
+from geltrun.model.intent import IntentKind
 from geltrun.model.messages import LoanRevocation
 from geltrun.model.shares import RelayUpdate
 from geltrun.router.shares.agent import GRANT_TIMEOUT_S
@@ -12,6 +15,7 @@ from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.owner import ShareOwner
 from geltrun.router.shares.reservations import ShareReservations
 from geltrun.router.shares.timing import FLOODING_BOUND_S
+from tests.intent_writes import build_write
 from tests.router.shares.test_reactions import (
     LOAN_AT_S,
     TOPOLOGY,
@@ -31,6 +35,34 @@ def test_a_router_uses_its_loans_within_two_seconds_of_a_restart(site):
     assert not any(each.core.shares.ungranted_arc_count for each in ring.cluster.routers.values())
     ring.run_until(LOAN_AT_S + 2)
     assert ring.get_admitted_gbps(2) == pytest.approx(150)
+
+
+@pytest.mark.parametrize(
+    "restarted_sites",
+    [
+        [2],
+        [],
+        pytest.param(
+            range(6),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="No disk holds a frozen slice's shares."
+            ),
+        ),
+    ],
+    ids=["owner", "message outage", "all routers"],
+)
+def test_a_frozen_slice_lends_again_after_its_loans_have_ended(restarted_sites):
+    ring = start_loan(lambda _, each: not restarted_sites and each.sent_at_s < LOAN_AT_S + 50)
+    router = ring.cluster.routers[0]
+    router.run_step(partial(router.core.receive_intent, build_write(IntentKind.FREEZE, 1)))
+    ring.run_until(LOAN_AT_S + 1)
+    frozen_share = ring.get_granted_share(1)
+    for change_router in ring.cluster.stop_router, ring.cluster.start_router:
+        for site in restarted_sites:
+            change_router(site)
+    ring.run_until(LOAN_AT_S + (3 if restarted_sites == [2] else 100))
+    assert ring.get_admitted_gbps(2) == pytest.approx(150)
+    assert (ring.get_granted_share(1) > frozen_share - 1e-4).all()
 
 
 def test_a_restart_that_no_neighbour_notices_ends_the_owners_loans_without_share_messages():
@@ -73,7 +105,7 @@ def test_an_owner_replaces_a_recall_whose_shares_are_already_its_target():
 
     owner = ShareOwner(CONFIGS[0], TIMING, 0.0, is_first_start=False)
     receive_acknowledgments(-1.0, 1.0)
-    owner.issue_grant(VIEW, frozenset(), -np.inf, 1.0)
+    owner.issue_grant(VIEW, -np.inf, 1.0)
     receive_acknowledgments(1.0, 2.0)
     assert owner.issue_at_s == 2.0
 

@@ -20,6 +20,7 @@ from geltrun.model.limits import MAX_LINK_COUNT, check_count
 from geltrun.model.messages import (
     Advertisement,
     Fence,
+    FrozenShares,
     Generation,
     GrantReset,
     LinkAdvertisement,
@@ -133,6 +134,7 @@ def encode_advertisements(entries: Collection[Advertisement]) -> dict[str, Any]:
         "generations": [vars(each) for each in entries if isinstance(each, Generation)],
         "loan_revocations": [vars(each) for each in entries if isinstance(each, LoanRevocation)],
         "grant_resets": [vars(each) for each in entries if isinstance(each, GrantReset)],
+        "frozen_shares": [vars(each) for each in entries if isinstance(each, FrozenShares)],
     }
 
 
@@ -148,6 +150,10 @@ def decode_advertisements(
             for each in message.loan_revocations
         ),
         *(decode_fields(each, GrantReset) for each in message.grant_resets),
+        *(
+            FrozenShares(e.origin, e.sequence, tuple(e.freeze_ids), tuple(e.share_units))
+            for e in message.frozen_shares
+        ),
     )
 
 

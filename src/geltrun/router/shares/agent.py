@@ -16,7 +16,7 @@ from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_ze
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord
 from geltrun.model.link_state import LinkState, LinkStateDatabase
-from geltrun.model.messages import Advertisement, GrantReset, LoanRevocation
+from geltrun.model.messages import Advertisement, FrozenShares, GrantReset, LoanRevocation
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import (
@@ -48,7 +48,7 @@ class ShareInputs(NamedTuple):
     link_state: LinkState
     mode: ShareMode
     mode_record: IntentRecord | None  # None if no operator has selected a mode
-    frozen_slices: frozenset[int]
+    frozen_shares: FrozenShares  # this router's own
     revocations: Mapping[int, LoanRevocation]
     resets: Mapping[int, GrantReset]
     intent_records: tuple[IntentRecord, ...]
@@ -68,7 +68,7 @@ class ShareInputs(NamedTuple):
             database.link_state,
             database.intent.share_mode or settings.share_mode,
             cast(IntentRecord | None, database.advertisements.get(SHARE_MODE_KEY)),
-            database.intent.frozen_slices,
+            database.get_frozen_shares(config.site),
             database.revocations,
             database.resets,
             database.intent_records,
@@ -208,6 +208,9 @@ class ShareAgent:
             self.advertisements.append(self._resets.own_reset)
         if revocation.advertisement != inputs.revocations.get(site, LoanRevocation(site)):
             self.advertisements.append(revocation.advertisement)
+        frozen_shares = self._owner.hold_frozen_shares(inputs.intent_records, inputs.frozen_shares)
+        if frozen_shares != inputs.frozen_shares:
+            self.advertisements.append(frozen_shares)
 
     def _get_advertisement_deadline(self) -> float:
         timeout_at_s = self._revocation.get_next_deadline()
@@ -304,11 +307,11 @@ class ShareAgent:
         return min(self._get_issue_time(), relay.get_next_deadline() if relay else math.inf)
 
     def _run_protocol(self, now_s: float, is_overloaded: bool) -> list[Envelope]:
-        inputs, reports, is_renewal = self._inputs, self._reports, False
+        reports, is_renewal = self._reports, False
         if now_s >= self._get_issue_time():
             is_renewal, self._shares_change_at_s = now_s >= reports.renew_at_s, now_s
             reports.is_urgent |= self._owner.issue_grant(
-                self._view, inputs.frozen_slices, self._revocation.revoked_until_s, now_s
+                self._view, self._revocation.revoked_until_s, now_s
             )
         envelopes: list[Envelope] = []
         if relay := self._get_active_relay():

@@ -5,11 +5,21 @@ not retain, so a faulty relay can deny a loan, but takes nothing that another sl
 """
 
 import math
+import zlib
+from collections.abc import Iterable
 
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
-from geltrun.model.shares import SHARE_UNIT_COUNT, Records, RelayUpdate, quantize_shares
+from geltrun.model.intent import IntentKind, IntentRecord
+from geltrun.model.messages import FrozenShares
+from geltrun.model.shares import (
+    SHARE_UNIT_COUNT,
+    Records,
+    RelayUpdate,
+    decode_granted_share,
+    quantize_shares,
+)
 from geltrun.router.shares.records import OwnerSet, RecordChecksum
 from geltrun.router.shares.reservations import SUM_TOLERANCE, ShareReservations
 from geltrun.router.shares.timing import ShareTiming
@@ -29,6 +39,7 @@ class ShareOwner:
         self._claim: FloatArray = np.zeros_like(self._min_share)[None]
         self._target = self._retained_share = self._min_share
         self._retained_at_s = np.full(config.network.slice_count, -math.inf)
+        self._frozen_share: dict[IntentRecord, FloatArray] = {}  # [arc], by the slice's freeze
         self._is_settled = False  # every slice lends, and the grant is the target of the inputs
         self.issue_at_s = now_s if is_first_start else -math.inf  # when the grant can next change
 
@@ -39,6 +50,30 @@ class ShareOwner:
             resize_with_zeros(each, len(self._arcs))
             for each in (self._claim, self._target, self._retained_share)
         )
+
+    def hold_frozen_shares(
+        self, records: Iterable[IntentRecord], flooded: FrozenShares
+    ) -> FrozenShares:
+        """Hold the share that each slice had when it was frozen, and return the entry to flood.
+
+        A restarted owner begins at the provisioned shares, so those need no entry.
+        """
+        flooded_units = dict(zip(flooded.freeze_ids, flooded.share_units, strict=True))
+        previous, self._frozen_share, units = self._frozen_share, {}, {}
+        for record in (e for e in records if e.key.kind is IntentKind.FREEZE and e.is_set):
+            index, freeze_id = record.key.target, zlib.crc32(repr(record).encode())
+            if index >= len(self._target):
+                continue
+            share = previous.get(record, self._target[index])
+            if freeze_id in flooded_units:
+                units[freeze_id] = flooded_units[freeze_id]
+                share = decode_granted_share(units[freeze_id], len(self._arcs))
+            elif not np.array_equal(share, self._min_share[index]):
+                units[freeze_id] = quantize_shares(share).tobytes()
+            self._frozen_share[record] = share
+        if units.keys() <= flooded_units.keys():
+            return flooded
+        return FrozenShares(flooded.origin, flooded.sequence + 1, (*units,), (*units.values(),))
 
     def receive_update(self, update: RelayUpdate, now_s: float) -> None:
         claim, retained_share = self._claim, self._retained_share
@@ -62,9 +97,7 @@ class ShareOwner:
     def request_division(self, now_s: float) -> None:
         self._is_settled, self.issue_at_s = False, now_s
 
-    def issue_grant(
-        self, view: NetworkView, frozen_slices: frozenset[int], revoked_until_s: float, now_s: float
-    ) -> bool:
+    def issue_grant(self, view: NetworkView, revoked_until_s: float, now_s: float) -> bool:
         """Return whether the new grant is more than a renewal."""
         reservations, timing, previous = self.reservations, self._timing, self.reservations.grant
         self._acknowledge_isolated_slices(view, now_s)
@@ -72,7 +105,7 @@ class ShareOwner:
         is_lending = lease_end_s - timing.min_lease_s > now_s
         is_lending &= np.minimum(lease_end_s, now_s + timing.lease_s) > revoked_until_s
         if not (self._is_settled and is_lending.all()):
-            self._target = self._compute_target(is_lending, view, sorted(frozen_slices))
+            self._target = self._compute_target(is_lending, view)
         # Late acknowledgments would otherwise shorten, and so multiply, grants that hold no loan.
         has_lent = (self._target < self._max_share - 1e-9).any(axis=1)
         first_end_s = float(lease_end_s[is_lending & has_lent].min(initial=math.inf))
@@ -124,9 +157,7 @@ class ShareOwner:
             self._retained_share = self._retained_share * ~is_isolated[:, None]
             self._is_settled = False
 
-    def _compute_target(
-        self, is_lending: BoolArray, view: NetworkView, frozen_slices: list[int]
-    ) -> FloatArray:
+    def _compute_target(self, is_lending: BoolArray, view: NetworkView) -> FloatArray:
         """A frozen or dead slice cannot replan, so freezes and drains hold the shares it uses.
 
         A drain holds only what no slice claims, since a drained site still has its own traffic.
@@ -134,6 +165,7 @@ class ShareOwner:
         provisioned, is_lending = self._min_share, is_lending[:, None]
         retained = np.where(is_lending, self._retained_share, provisioned)
         held_share = np.zeros_like(provisioned)
-        held_share[frozen_slices] = self._target[frozen_slices]
+        for record, share in self._frozen_share.items():
+            held_share[record.key.target] = resize_with_zeros(share, len(self._arcs))
         claim, drained_share = self._claim * is_lending, self._target * view.is_drained[self._arcs]
         return divide_arcs(claim, retained, provisioned, held_share, preferred_share=drained_share)

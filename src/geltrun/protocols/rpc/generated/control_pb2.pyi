@@ -232,12 +232,24 @@ class GrantReset(_message.Message):
     is_isolated: bool
     def __init__(self, origin: _Optional[int] = ..., time_s: _Optional[float] = ..., is_isolated: bool = ...) -> None: ...
 
+class FrozenShares(_message.Message):
+    __slots__ = ("origin", "sequence", "freeze_ids", "share_units")
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    FREEZE_IDS_FIELD_NUMBER: _ClassVar[int]
+    SHARE_UNITS_FIELD_NUMBER: _ClassVar[int]
+    origin: int
+    sequence: int
+    freeze_ids: _containers.RepeatedScalarFieldContainer[int]
+    share_units: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, origin: _Optional[int] = ..., sequence: _Optional[int] = ..., freeze_ids: _Optional[_Iterable[int]] = ..., share_units: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
 class WatchStatusRequest(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class RouterStatus(_message.Message):
-    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units", "abstains", "generations", "heartbeat_age_s", "loan_revocations", "grant_resets", "has_failed_write")
+    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units", "abstains", "generations", "heartbeat_age_s", "loan_revocations", "grant_resets", "frozen_shares", "has_failed_write")
     SITE_FIELD_NUMBER: _ClassVar[int]
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
@@ -256,6 +268,7 @@ class RouterStatus(_message.Message):
     HEARTBEAT_AGE_S_FIELD_NUMBER: _ClassVar[int]
     LOAN_REVOCATIONS_FIELD_NUMBER: _ClassVar[int]
     GRANT_RESETS_FIELD_NUMBER: _ClassVar[int]
+    FROZEN_SHARES_FIELD_NUMBER: _ClassVar[int]
     HAS_FAILED_WRITE_FIELD_NUMBER: _ClassVar[int]
     site: int
     deployment_id: str
@@ -275,8 +288,9 @@ class RouterStatus(_message.Message):
     heartbeat_age_s: float
     loan_revocations: _containers.RepeatedCompositeFieldContainer[LoanRevocation]
     grant_resets: _containers.RepeatedCompositeFieldContainer[GrantReset]
+    frozen_shares: _containers.RepeatedCompositeFieldContainer[FrozenShares]
     has_failed_write: bool
-    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ..., abstains: bool = ..., generations: _Optional[_Iterable[_Union[Generation, _Mapping]]] = ..., heartbeat_age_s: _Optional[float] = ..., loan_revocations: _Optional[_Iterable[_Union[LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[GrantReset, _Mapping]]] = ..., has_failed_write: bool = ...) -> None: ...
+    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ..., abstains: bool = ..., generations: _Optional[_Iterable[_Union[Generation, _Mapping]]] = ..., heartbeat_age_s: _Optional[float] = ..., loan_revocations: _Optional[_Iterable[_Union[LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[FrozenShares, _Mapping]]] = ..., has_failed_write: bool = ...) -> None: ...
 
 class GetStateRequest(_message.Message):
     __slots__ = ()
