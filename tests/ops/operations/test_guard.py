@@ -45,6 +45,7 @@ class Cluster(ScriptedRouters):
         super().__init__(5, "old")
         self.deployments, self.policies, self.link_advertisements = {"old": deployment}, {}, ()
         self.controlled_slices, self.settings = [0], SETTINGS
+        self.offered_byte_count = 1
 
     def fail_links(self, *links):
         self.link_advertisements = tuple(LinkAdvertisement(site, 1, links) for site in range(5))
@@ -82,6 +83,7 @@ class Cluster(ScriptedRouters):
             status=status,
             time_s=0.0,
             offered_gbps=OFFERED_GBPS.get(site, 0.0) * np.eye(5)[0],
+            offered_byte_count=np.full(5, self.offered_byte_count),
             policies=self.policies.get(site, active.safe_routings[site].policies),
             allowance=Allowance.from_dense(active.share[0]),
         )
@@ -392,4 +394,14 @@ def test_drain_is_predicted_without_loans_from_a_frozen_slice(cluster, deploymen
     cluster.check_drain(3)
     cluster.write_flag(IntentKind.FREEZE, 1)
     with pytest.raises(InputError, match=r"^this would lose 12\."):
+        cluster.check_drain(3)
+
+
+def test_router_that_has_counted_no_traffic_yet_counts_with_its_forecast(cluster, monkeypatch):
+    topology = circuits.set_capacity(TOPOLOGY, "4", 10)
+    cluster.deployments["old"] = circuits.replace_topology(cluster.deployments["old"], topology)
+    monkeypatch.setitem(OFFERED_GBPS, 3, 0.0)
+    cluster.check_drain(3)
+    cluster.offered_byte_count = 0
+    with pytest.raises(InputError, match="of all traffic"):
         cluster.check_drain(3)

@@ -288,6 +288,10 @@ def build_models(
         if selection and selection.is_prepared and (other := deployments.get(selection.other_id)):
             share = _limit_shares(active, other)[slice_index]
         offered_gbps = _read_offered_rates(state, network.topology.site_count)
+        if not (state.offered_gbps.any() or state.offered_byte_count.any()):
+            # A restarted router reports no traffic until its first measurement.
+            (estimate,) = estimate_headends(active, [state.status.site], ()).values()
+            offered_gbps = resize_with_zeros(estimate.offered_gbps, network.topology.site_count)
         share = _read_share(state, share)
         if slice_index in intent.frozen_slices:
             slice_share = held_share[slice_index, : len(share)]
