@@ -98,8 +98,15 @@ def test_restart_needs_no_standard_streams_or_working_directory(cluster, start_m
         machine = start_machine(stdout=full, stderr=full, cwd=working_directory, env=environment)
     processes = wait_for_routers(cluster, machine)
     working_directory.rmdir()
-    processes["router-0"].parent().kill()  # The next fork server starts without them too.
-    check_one_restart(cluster, machine, processes)
+    fork_server = processes["router-0"].parent()
+    fork_server.suspend()
+    nodes = fork_server.children()
+    fork_server.kill()  # The next fork server starts without them too.
+    try:
+        check_one_restart(cluster, machine, processes)
+    finally:
+        for process in machine, *filter(is_running, nodes):
+            kill_process_tree(process.pid)
 
 
 def test_exit_of_the_fork_server_is_no_exit_of_a_node(cluster, start_machine):
