@@ -24,6 +24,9 @@ from geltrun.te.sampled_program import Division
 
 _MIN_WIDTH = 1e-6  # of the rate; paths without spare budget divide a burst evenly
 _GROWTH_ROUNDS = 2
+# Backups get this multiple of their traffic where all of them fit, since the share can shrink. They
+# get nothing more where they would need twice the spare budget, which then serves bursts better.
+_DETOUR_FACTOR = 1.25
 _RESUME_DEVIATION = 0.5  # of an idle pair, as a fraction of its last active rate
 _RESUME_FLOOR = 0.05  # the least allowance, as a fraction of that rate
 _MAX_RESUME_COST = 0.025  # of a full arc's budget, which those allowances leave idle
@@ -119,6 +122,13 @@ def _divide_budget(
     entry_gbps += divide_by_claim(margin_gbps, error_gbps)
     spare_gbps -= margin_gbps
     max_resume_gbps = np.maximum(spare_gbps, _MAX_RESUME_COST * budget_gbps)
+    # The slice may lend a primary's arcs in exchange for a detour, and get no further plan.
+    path_gbps = flow_gbps + _DETOUR_FACTOR * repair_gbps
+    unmet_gbps = (entry_paths.compute_arc_load(path_gbps, len(entry_arc)) - entry_gbps).clip(min=0)
+    detour_gbps = sum_by_arc(unmet_gbps)
+    detour_gbps = np.clip(2 * spare_gbps - detour_gbps, 0.0, detour_gbps)
+    entry_gbps += divide_by_claim(detour_gbps, unmet_gbps)
+    spare_gbps = np.maximum(spare_gbps - detour_gbps, 0.0)
     max_headroom_gbps = settings.max_headroom_deviations * sum_by_arc(np.sqrt(variance))
     headroom_gbps = np.minimum(spare_gbps, max_headroom_gbps)
     entry_gbps += divide_by_claim(headroom_gbps, variance**settings.variance_exponent)
