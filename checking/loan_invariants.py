@@ -37,8 +37,6 @@ from geltrun.model.shares import SHARE_UNIT_COUNT, ShareMode, decode_granted_sha
 from geltrun.model.topology import Topology
 from geltrun.router.liveness import MAX_HOLD_TIME_S
 from geltrun.router.migration import compute_usable_share
-from geltrun.router.shares.isolation import REGION_DELAY_S
-from geltrun.router.shares.timing import FLOODING_BOUND_S
 
 SETTINGS = ClusterSettings(cycle_s=20.0, interval_s=40.0, share_mode=ShareMode.DYNAMIC)
 # A lender renews its lease for 0.4 leases after the last grant, whose clock may have been ahead.
@@ -47,7 +45,7 @@ MAX_EXPIRY_S = 1.4 * SETTINGS.share_lease_s + 2 * SETTINGS.clock_error_s + 0.1
 MAX_FLOOR_S = 6.0
 # Of the provisioned share. It is not imported, so an owner that reserves less is a violation.
 FLOOR_FRACTION = 0.03
-MAX_RELEASE_DELAY_S = REGION_DELAY_S + FLOODING_BOUND_S
+MAX_RELEASE_DELAY_S = 3.0  # after a break has been detected
 
 
 class SlowDetectionLinkLayer(LinkLayer):
@@ -177,7 +175,7 @@ class LoanCluster(SimulatedCluster):
 
         has_expired = self._outage_since_s + MAX_EXPIRY_S < self.scheduler.now_s
         is_settled = ~is_paused & (self._inputs_changed_at_s + MAX_FLOOR_S < self.scheduler.now_s)
-        # A release waits for the routers behind a break, until they must have detected it.
+        # A release waits for the routers behind a break, until it has been detected.
         is_settled &= (
             self.link_layer.last_detected_at_s + MAX_RELEASE_DELAY_S < self.scheduler.now_s
         )

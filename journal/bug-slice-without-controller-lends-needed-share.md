@@ -1,4 +1,4 @@
-# A slice without plans lends the share that its last plan needs (open)
+# A slice without plans lends the share that its last plan needs (partly fixed)
 
 Found by a model that tested the running cluster.
 
@@ -19,4 +19,18 @@ Routers could divide their slice's share among themselves. That would be a secon
 
 We keep isolation and throughput. The loss stays inside the slice whose controller is down, which the brief allows, and ends with its next plan.
 
-**Test.** The open case `core/slice-without-controller-lends-needed-share`.
+**The second attempt.** The third row was wrong about the reported case. Its detour had room for both routers: 197 Gbps for 120. But the plan divided the spare
+share by the variance of the planned load, so nearly all of it went to the router that was already there. After the margins for noise, a plan now gives the backups
+1.25 times their traffic on every arc where all of that fits. The factor allows for a share that shrinks when the borrower takes the detour too.
+
+| The detour's capacity, Gbps | The router admits, of 60 Gbps, before | After |
+| --- | --- | --- |
+| 200, on processes | 34 to 37 | 60 |
+| 150, simulated | 42 | 60 |
+| 130, simulated | 36 | 45 |
+
+**Cost.** At most 0.01 points of throughput on `demo`, `demo-on-off`, `longhaul`, `longhaul-on-off`, `half-load` and `peak` (seed 101, 2 to 6 cycles).
+
+**What remains.** Where a detour lacks room for all of its backups beside the margins of its own traffic, the conflict above stands.
+
+**Tests.** `test_a_slice_without_a_controller_can_use_the_detour_for_which_it_lends`, with an expected failure for the narrow detour, and the case `core/slice-without-controller-lends-needed-share`.

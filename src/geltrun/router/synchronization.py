@@ -37,6 +37,7 @@ from geltrun.model.messages import Advertisement, Generation, LinkAdvertisement,
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.router.damping import FlapDamper
+from geltrun.router.heal_delay import HealDelay
 from geltrun.router.probes import Probes
 from geltrun.router.throttle import find_partial_failures
 from geltrun.router.witnesses import Witnesses
@@ -72,6 +73,7 @@ class Synchronizer:
         self.clocks = ClockVoting(settings.clock_error_s, topology, site, is_first_start)
         self.witnesses = Witnesses()
         self.probes = Probes()
+        self._heal_delay = HealDelay(site, self.database)
         self._known_down_links: frozenset[int] = frozenset()  # anywhere
         self.down_links: frozenset[int] = frozenset()  # this router's own, as advertised
         self.up_neighbours = list(self.bundles)  # those with a link that is advertised as up
@@ -122,6 +124,7 @@ class Synchronizer:
             self.clocks.get_announcement_time(),
             self.damper.release_at_s,
             self.probes.get_next_deadline(),
+            self._heal_delay.get_next_deadline(),
         )
 
     def set_topology(self, topology: Topology) -> None:
@@ -238,14 +241,20 @@ class Synchronizer:
         self.damper.record_failures(self._failed_links, now_s)
         if now_s >= self.settle_at_s:
             self._settling_links = frozenset()
+        previous_neighbours = self._adjacent_neighbours
         self._adjacent_neighbours = {
             neighbour
             for neighbour, state in self._adjacencies.items()
             if state is AdjacencyState.UP or (state is AdjacencyState.PENDING and not was_starting)
         }
+        new_neighbours = self._adjacent_neighbours - previous_neighbours
+        self._heal_delay.advance(
+            [link for n in new_neighbours for link in self.bundles.get(n, ())], now_s
+        )
+        delayed_links = self._settling_links | self._heal_delay.delayed_links
         withheld_links, unverified_links = self._find_unverified_links()
         self.down_links = self._failed_links.union(
-            select_own_links(self.database.topology, self._site, self._settling_links),
+            select_own_links(self.database.topology, self._site, delayed_links),
             self.damper.suppressed_links,
             self._collect_links(AdjacencyState.DOWN),
             withheld_links,

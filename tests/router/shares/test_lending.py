@@ -359,3 +359,21 @@ def test_a_lender_reroutes_toward_a_flooded_site():
     cluster = start_cluster(rates, links, (0, 1, 1, 1, 0), {FIRST_PAIR: 60}, max_segment_depth=3)
     assert measure_admitted_gbps(cluster, [FIRST_PAIR], 0, 100) > 0.99 * 60
     assert measure_bottleneck_gbps(cluster) > 0.95 * 160
+
+
+@pytest.mark.parametrize(
+    "detour_gbps",
+    [
+        200,
+        150,
+        pytest.param(130, marks=mark_conflict("the other router's margin fills the detour")),
+    ],
+)
+def test_a_slice_without_a_controller_can_use_the_detour_for_which_it_lends(detour_gbps):
+    links = [*BOTTLENECK_LINKS, (0, 4, 400, 8), (5, 4, 400, 5), (4, 3, detour_gbps, 13)]
+    rates = {FIRST_PAIR: [60], (5, 3): [60], SECOND_PAIR: [30] * 6 + [130]}
+    history = {FIRST_PAIR: 60, (5, 3): 60, SECOND_PAIR: 30}
+    cluster = start_cluster(rates, links, (0, 1, 1, 1, 0, 0), history)
+    cluster.scheduler.run_until(50)
+    cluster.stop_controller(cluster.controllers[0][0])
+    assert measure_admitted_gbps(cluster, [FIRST_PAIR, (5, 3)], 70, 150) > 0.99 * 120

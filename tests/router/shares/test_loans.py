@@ -31,6 +31,7 @@ def test_loans_on_a_sparse_network_keep_every_invariant(seed):
         pytest.param(102965, (), id="a router resumes while others are isolated"),
         pytest.param(3952, (), id="a relay returns from a minority"),
         pytest.param(42000130, (), id="an outage closely follows the grants after a reset"),
+        pytest.param(55000136, (), id="an owner resumes beside a cut"),
     ],
 )
 def test_a_rare_schedule_keeps_every_invariant(seed, kinds):

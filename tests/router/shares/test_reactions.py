@@ -259,11 +259,6 @@ def test_a_borrower_stays_inside_the_policer_of_a_restarted_owner():
         assert (ring.get_granted_share(2)[arcs] <= policer_share + 1e-4).all(), time_s
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a router that restarts in a share outage stays on the floor until 14 s after a cut",
-)
 def test_a_restarted_router_leaves_the_floor_within_six_seconds_beside_a_recent_cut():
     ring = start_loan(lambda *_: True)
     for site in 4, 5:
@@ -271,6 +266,38 @@ def test_a_restarted_router_leaves_the_floor_within_six_seconds_beside_a_recent_
     restart_router(ring, 1)
     ring.run_until(LOAN_AT_S + 6)
     assert ring.get_admitted_gbps(1) == pytest.approx(10)
+
+
+def test_a_healed_link_stays_down_until_the_borrower_behind_it_has_heard_of_a_revocation():
+    ring = start_loan(lambda *_: True)
+    borrower, link_layer = ring.cluster.routers[2], ring.cluster.link_layer
+    borrower.set_paused(True)  # It detects no cut, and its neighbours do not notice the pause.
+    for link in 0, 2:
+        link_layer.set_link_failure(link, True)
+    restart_router(ring, 5)
+    ring.cluster.scheduler.run_until(LOAN_AT_S + 6)
+    assert ring.get_granted_share(2)[11] + ring.get_granted_share(5)[11] > 1
+    link_layer.set_link_failure(0, False)
+    ring.cluster.scheduler.run_until(LOAN_AT_S + 6.7)
+    assert 0 in ring.cluster.routers[0].synchronizer.blocked_links
+    borrower.set_paused(False)
+    ring.cluster.scheduler.run_until(LOAN_AT_S + 6.8)
+    assert ring.get_granted_share(2)[11] + ring.get_granted_share(5)[11] <= 1
+    assert not ring.cluster.routers[0].synchronizer.blocked_links
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restarted owner does not know its loans"
+)
+def test_a_restarted_owner_passes_a_loan_until_the_borrower_has_heard_of_the_restart():
+    def check_policer():
+        owner = ring.cluster.routers[1].core
+        if owner.admits_traffic:
+            assert (ring.get_granted_share(2)[arcs] <= owner.shares.policer_share[0] + 1e-4).all()
+
+    ring, arcs = start_loan(), TOPOLOGY.find_outgoing_arcs(1)
+    restart_router(ring, 1)
+    ring.cluster.scheduler.run_until(LOAN_AT_S + 1, check_policer)
 
 
 def test_a_dead_router_does_not_keep_its_slice_from_lending():

@@ -60,7 +60,7 @@ class IsolationTimer:
         is_inner = ~is_reachable[topology.arc_tail] & ~is_reachable[topology.arc_head]
         region = find_components(topology, is_inner)
         delay_s = np.where(np.bincount(region)[region] > 1, REGION_DELAY_S, SINGLE_DELAY_S)
-        times_s = np.array([np.full(site_count, math.inf), self._cut_at_s + delay_s])
+        times_s = np.array([np.full(site_count, math.inf), self._cut_at_s + SINGLE_DELAY_S])
         isolated_at_s, aware_at_s = times_s
         if is_majority and not is_reachable.all():
             earliest_s = self._joined_at_s + SINGLE_DELAY_S
