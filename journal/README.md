@@ -121,21 +121,20 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Tests of the running cluster
 
-- [Retaining what static shares would carry, and no more](bounded-retention.md)
-- [A sweep of random networks](random-networks.md)
-- [Fault schedules after the routers' fixes](schedules-after-the-router-fixes.md)
 - [Testing BGP, gNMI, drivers and verdicts](testing-bgp-gnmi-and-verdicts.md)
 - [Testing classes and standbys under faults](testing-classes-and-standbys-under-faults.md)
+- [Testing imports, plans, shadow mode and alerts](testing-imports-plans-and-shadow.md)
 - [Testing supervised machines and upgrades](testing-supervised-machines-and-upgrades.md)
 - [Testing the command fixes](testing-the-command-fixes.md)
 - [Testing the connectors](testing-the-connectors.md)
 - [Testing the core's fixes](testing-the-core-fixes.md)
-- [Testing the core on processes](testing-the-core.md)
 - [Testing the core under load](testing-the-core-under-load.md)
+- [Testing the core on processes](testing-the-core.md)
+- [Testing the guard and controller fixes](testing-the-guard-and-controller-fixes.md)
 - [Testing the fixes of importers, shadow mode and live views](testing-the-import-shadow-and-view-fixes.md)
-- [Testing imports, plans, shadow mode and alerts](testing-imports-plans-and-shadow.md)
 - [Testing the operator's tools](testing-the-operator-tools.md)
 - [Testing the supervisor and guard fixes](testing-the-supervisor-and-guard-fixes.md)
+- [Testing the verdict fixes](testing-the-verdict-fixes.md)
 - [Testing upgrades and restores](testing-upgrades-and-restores.md)
 
 ## Bugs
@@ -149,14 +148,20 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Announcer stops after lost connection](bug-announcer-stops-after-lost-connection.md)
 - [Api accepts invalid input](bug-api-accepts-invalid-input.md)
 - [Blank row hides falling traffic](bug-blank-row-hides-falling-traffic.md)
+- [A controller that blocked its own event loop counted as paused](bug-blocked-controller-counts-as-paused.md)
 - [Bulk displaced default on a long path](bug-bulk-displaces-default-on-long-path.md)
 - [Bulk was served before default](bug-bulk-served-before-default.md)
 - [A returning burst found its allowance given to idle routers](bug-burst-finds-allowance-given-away.md)
 - [A bursty series delays its pair](bug-bursty-series-delays-its-pair.md)
+- [A busy machine's controller was shown as cut off](bug-busy-machine-shows-controller-cut-off.md)
 - [A pause during timer work left no record](bug-busy-router-pause-missing-from-logs.md)
 - [Bytes read as bits](bug-bytes-read-as-bits.md)
 - [A cancelled deployment counted as going back](bug-cancelled-deployment-counts-as-return.md)
+- [A plan without allowance arrived after a migration was cancelled](bug-cancelled-migration-leaves-no-allowance.md)
 - [The central baseline ignored traffic classes](bug-central-baseline-ignores-classes.md)
+- [The central baseline used paths that no router can encode](bug-central-baseline-ignores-segment-depth.md)
+- [A chain of detours was never claimed, or only after minutes](bug-chain-of-detours-is-never-claimed.md)
+- [A `chown`, or a missing count file, excused a lost write](bug-chown-excuses-lost-write.md)
 - [An upgraded router lacked a migration's share files](bug-circuit-change-during-upgrade-stops-routers.md)
 - [A circuit command reversed an open migration](bug-circuit-command-reverts-migration.md)
 - [A network with classes carried under 95%](bug-classes-carry-under-95-percent.md)
@@ -171,6 +176,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Controllers left a long link idle](bug-controller-leaves-long-link-idle.md)
 - [A controller's pause outlasted its supervisor](bug-controller-pause-never-ends.md)
 - [A controller's restart and its following of a migration were confused](bug-controller-restart-confused-with-migration.md)
+- [A copy of the logs could show a running cluster as stopped](bug-copied-logs-hide-running-nodes.md)
 - [A node that was down kept a mistyped address](bug-corrected-address-misses-stopped-node.md)
 - [A corrected address was ignored](bug-corrected-inventory-ignored.md)
 - [A store's corrupt format number stopped its node](bug-corrupt-format-number-stops-node.md)
@@ -187,6 +193,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Digit groups read as decimals](bug-digit-groups-read-as-decimals.md)
 - [Disconnected halves never lent](bug-disconnected-halves-never-lend.md)
 - [A link that was down and drained was listed only as down](bug-down-link-hides-drain.md)
+- [A drain beside a frozen slice lost more than it predicted](bug-drain-beside-frozen-slice-exceeds-limit.md)
 - [A drain beside a prepared migration cut a site off](bug-drain-beside-prepared-migration-cuts-site.md)
 - [`drain` crashed during a migration that adds a bundle](bug-drain-crashes-during-migration.md)
 - [A drain left a pair only a path above the segment depth](bug-drain-ignores-segment-depth.md)
@@ -201,18 +208,23 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A driver's repair of 0.4 s counted as an overload](bug-driver-first-second-counts-as-overload.md)
 - [Short link failures were missing from the history](bug-driver-link-failure-missing-from-history.md)
 - [Throughput was judged on a driver's mean traffic](bug-driver-mean-traffic-wrong-verdict.md)
+- [`verify` exempted two seconds of a driver's overload](bug-driver-overload-exempt-for-two-seconds.md)
 - [`--dry-run` missed a refusal](bug-dry-run-misses-refusal.md)
 - [Duplex rows read as directions](bug-duplex-rows-read-as-directions.md)
+- [`shares dynamic` accepted a partly upgraded cluster](bug-dynamic-shares-during-upgrade.md)
 - [An earlier command reversed a later one](bug-earlier-command-reverses-later-one.md)
+- [Concatenated, commented and rewritten exports are misread](bug-edited-exports-are-misread.md)
 - [An empty disk and an early clock looked like a first start](bug-empty-disk-with-early-clock-admits.md)
 - [A restored store brought an ended drain back into the logs](bug-ended-drain-returns-in-logs.md)
 - [Ended drains slowed every command](bug-ended-drains-slow-every-command.md)
 - [Equal readings stopped the price rounds](bug-equal-readings-stop-pricing.md)
 - [A failback counts traffic twice](bug-failback-counts-traffic-twice.md)
+- [A repeated drain that failed let a returning router use the link](bug-failed-drain-cancels-enforcement.md)
 - [A failed `fsync` replaced the acknowledged plan](bug-failed-fsync-causes-quarantine.md)
 - [A disk that failed each fsync stopped a router's start](bug-failing-fsync-stops-start.md)
 - [A member's failure overloaded its bundle behind a paused router](bug-failure-behind-paused-router.md)
 - [The failure of a 1 Mbps link was charged 7,007 Gb and 271 s](bug-failure-charged-with-traffic-changes.md)
+- [A clock step or a restore removed the fallback's deadline](bug-fallback-check-has-no-deadline.md)
 - [A router that started on a fast clock kept later traffic and link signals](bug-fast-clock-applies-conditions-early.md)
 - [One fast clock reordered later commands](bug-fast-clock-reorders-later-commands.md)
 - [A fault or a freeze hid the loss of a drain](bug-fault-hides-loss-of-drain.md)
@@ -244,6 +256,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [gNMI refuses an advertised model](bug-gnmi-refuses-advertised-model.md)
 - [With gNMI, a stopped pair keeps its capacity](bug-gnmi-stopped-pair-keeps-capacity.md)
 - [Going back ignored the limit on loss](bug-going-back-skips-loss-limit.md)
+- [Edges of undirected graphs lost their direction](bug-graph-edges-lose-direction.md)
 - [A group of routers that starts with one clock error uses it](bug-group-starts-with-wrong-clock.md)
 - [A healthy relay counted as late](bug-healthy-relay-counts-as-late.md)
 - [A held pair is planned as idle](bug-held-pair-is-planned-as-idle.md)
@@ -259,10 +272,12 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Interactive traffic took a link that another class needed](bug-interactive-takes-needed-link.md)
 - [An interim plan sent interactive traffic on a path of 80 ms](bug-interim-plan-ignores-latency-bound.md)
 - [An invalid write marker decided the durability verdict](bug-invalid-marker-excuses-lost-plan.md)
+- [A node was restarted before its predecessor had released the lock](bug-killed-node-still-holds-its-lock.md)
 - [Repeating a killed `prepare` left its proposals set](bug-killed-prepare-keeps-proposals.md)
 - [The last slice could not borrow](bug-last-slice-cannot-borrow.md)
 - [A router counted as up before its first start](bug-late-router-shown-as-up.md)
 - [Latency bound after a member's failure](bug-latency-bound-after-member-failure.md)
+- [The latency bound cost up to 17% of central](bug-latency-bound-costs-throughput.md)
 - [One empty router renewed every lease without telemetry](bug-leases-renewed-without-telemetry.md)
 - [A leftover lineage file blocked a rerun](bug-leftover-lineage-blocks-rerun.md)
 - [A large lender's margin idled 7% of a link](bug-lender-margin-idles-link.md)
@@ -271,6 +286,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A live `status` omitted the traffic of a router that was down](bug-live-status-omits-down-router.md)
 - [A loan was never returned](bug-loan-is-never-returned.md)
 - [The logs ended five cycles after half of the nodes did](bug-logs-cut-when-half-is-down.md)
+- [Three tests of access failed now and then](bug-lone-router-test-races-with-cycle-0.md)
 - [Loans lapsed between the readings of a long cycle](bug-long-cycles-lapse-loans.md)
 - [A long host name stopped the routers](bug-long-host-name-stops-routers.md)
 - [Lowest peak misses small link](bug-lowest-peak-misses-small-link.md)
@@ -278,12 +294,18 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [`chown`, `chmod` or a hard link cost a router its plan](bug-metadata-change-discards-plan.md)
 - [A migration could escape the check of its loss](bug-migration-escapes-loss-check.md)
 - [A migration reversed later changes of circuits](bug-migration-replaces-added-circuit.md)
+- [A migration to a deployment without classes predicted a loss](bug-migration-without-classes-predicts-loss.md)
+- [A minority stayed on the floor for 14 s beside single stopped routers](bug-minority-waits-for-single-router.md)
 - [A router committed beside a slice that was not prepared](bug-missed-step-of-another-slice.md)
+- [One load of NaN hid every measured overload](bug-missing-link-load-hides-overload.md)
+- [A missing and an unresponsive router left the others no share](bug-missing-report-leaves-no-share.md)
 - [Routers got over 60 plans in a cycle](bug-more-than-60-plans-per-cycle.md)
 - [A store that was moved back resumed an old plan](bug-moved-back-store-resumes-old-plan.md)
 - [A moved circuit made the logs unreadable](bug-moved-circuit-disables-history.md)
+- [A surviving node with a moved data directory kept running](bug-moved-data-directory-leaves-node-running.md)
 - [A moved node that had outlived its supervisor kept running](bug-moved-orphan-keeps-running.md)
 - [An added circuit could not be drained before the last commit](bug-new-circuit-cannot-be-drained.md)
+- [A new cluster took the commands of an old one](bug-new-cluster-inherits-old-commands.md)
 - [A new cluster ran the old cluster's deployment](bug-new-cluster-runs-old-clusters-deployment.md)
 - [A frozen controller reported "not frozen" just after a start](bug-new-controller-reports-no-freeze.md)
 - [A new gNMI cache reads as repeated stops](bug-new-gnmi-cache-reads-as-stop.md)
@@ -297,16 +319,21 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [One down row doubles every link](bug-one-down-row-doubles-every-link.md)
 - [One node that could not start blocked its machine](bug-one-node-blocks-machine-start.md)
 - [One refusing router blocked every command](bug-one-refusing-router-blocks-commands.md)
+- [A router could lower the baseline by keeping a link down](bug-one-sided-timeout-lowers-baseline.md)
+- [An open migration stopped the loans of links whose shares it changes](bug-open-migration-stops-loans.md)
+- [A flood of one small site stopped rerouting everywhere](bug-overloaded-stub-stops-rerouting.md)
 - [A plan with millions of paths stalled a router](bug-oversized-plan-stalls-router.md)
 - [A plan with millions of paths stopped transit traffic](bug-oversized-plan-stops-transit.md)
+- [No check covered the end of only some faults](bug-partial-recovery-is-unchecked.md)
 - [Past states used the old capacity during a migration](bug-past-capacity-in-open-migration.md)
 - [Past states had no leader after a cut-off leader returned](bug-past-state-loses-returning-leader.md)
+- [Past states lacked a leader after a contested election, and a controller beside cut-off routers](bug-past-state-misjudges-controllers.md)
 - [The limit of 16 paths lost throughput](bug-path-limit-loses-throughput.md)
 - [A pause that no neighbour could see was ignored](bug-pause-behind-paused-routers-unlogged.md)
 - [A pause during a drain failed the fallback check](bug-pause-during-drain-fails-fallback.md)
 - [A node that was paused at its start outlived `run`](bug-paused-node-outlives-run.md)
 - [A paused router counts traffic](bug-paused-router-counts-traffic.md)
-- [A periodic burst loses to another slice's overload (open)](bug-periodic-burst-loses-to-flood.md)
+- [A periodic burst loses to another slice's overload](bug-periodic-burst-loses-to-flood.md)
 - [Plan below bound under overload](bug-plan-below-bound-under-overload.md)
 - [Plan leaves long backup link idle](bug-plan-leaves-long-backup-link-idle.md)
 - [Plan with classes drops traffic that fits](bug-plan-with-classes-drops-traffic-that-fits.md)
@@ -314,6 +341,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A power loss emptied the inventory](bug-power-loss-empties-inventory.md)
 - [A backup from before an upgrade resumed an old plan](bug-pre-upgrade-backup-resumes-old-plan.md)
 - [`prepare` skipped its check after a `circuit add`](bug-prepare-skips-loss-check.md)
+- [The check of a migration omitted the shares of a prepared slice](bug-prepared-shares-are-unchecked.md)
 - [Protecting long pairs lost a tenth of the throughput](bug-protected-fraction-loses-throughput.md)
 - [`provision --from` moved circuit IDs to other links](bug-provision-from-mismatches-circuits.md)
 - [`provision --from` reset the segment depth](bug-provision-from-resets-segment-depth.md)
@@ -325,17 +353,21 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A negative or NaN offset raised an internal error](bug-read-offset-not-a-number.md)
 - [A read-only disk stopped a node's start](bug-read-only-disk-stops-start.md)
 - [A circuit that was added again lost its drain](bug-readded-circuit-loses-its-drain.md)
+- [A router that was added to another slice refused its controller](bug-readded-router-refuses-its-controller.md)
 - [Reading noise recalled all loans](bug-reading-noise-recalls-all-loans.md)
 - [Link readings differed from the replay in cycles with faults](bug-readings-differ-from-replay.md)
 - [A rebooted router admitted nothing beside two silent neighbours](bug-reboot-beside-silent-neighbours.md)
 - [A site whose bundles were all replaced never returned](bug-recabled-site-never-returns.md)
+- [`verify --reference` failed runs of processes that had no bug](bug-reference-fails-every-process-run.md)
 - [A refused migration made the logs unreadable](bug-refused-prepare-disables-history.md)
+- [A router that restarted without its driver kept that driver's traffic](bug-removed-driver-keeps-its-traffic.md)
 - [A removed series returns](bug-removed-series-returns.md)
 - [Going back left a removed site's policies in GoBGP](bug-removed-site-keeps-bgp-policies.md)
 - [`prepare` could not repair mirrors that lacked an address](bug-repair-omits-added-address.md)
 - [A repeated `freeze` reset the plan's age in a live `status`](bug-repeated-freeze-resets-plan-age.md)
 - [A replaced machine's missing log caused violations](bug-replaced-machine-false-violations.md)
 - [A local user could replay captured tokens](bug-replayable-tokens.md)
+- [Replayed shares diverged from those of whole routers](bug-replayed-shares-diverge.md)
 - [A replayer kept the wrong clock of its start](bug-replayer-keeps-wrong-clock.md)
 - [The history had traffic and failures that no router received](bug-replayer-outage-invents-traffic.md)
 - [A replayer's restart recomputed the cluster's whole age](bug-replayer-restart-replays-whole-history.md)
@@ -343,28 +375,42 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [`report` held the traffic of all cycles in memory](bug-report-memory-grows-per-cycle.md)
 - [A rerun deleted the user's files](bug-rerun-deletes-user-files.md)
 - [A rerun overwrote an edited scenario in a run of 0.4.0](bug-rerun-overwrites-edited-scenario-of-release-4.md)
+- [Replicas counted twice after a reset](bug-reset-counts-replicas-twice.md)
 - [A reset of a slow counter idles its pair](bug-reset-of-slow-counter-idles-pair.md)
 - [A resize and a concurrent drain lost 30%](bug-resize-beside-drain-unchecked.md)
+- [The resize of a failed link was not checked for its heal](bug-resize-of-failed-link-is-unchecked.md)
 - [Traffic above a circuit's old capacity is omitted](bug-resized-circuit-traffic-omitted.md)
+- [A restart ended the loans of a frozen slice](bug-restart-ends-loans-of-frozen-slice.md)
 - [A restarted router was exempt for as long as its links stayed down](bug-restart-exemption-has-no-limit.md)
 - [Rate limits were counted on links that their traffic could not reach](bug-restart-races-with-revocation.md)
 - [A restart repeated a quarantine that had ended](bug-restart-repeats-ended-quarantine.md)
+- [A failed member with unequal directions was advertised as up](bug-restart-revives-asymmetric-member.md)
 - [A failed member was advertised as up after both of its routers restarted](bug-restart-revives-failed-member.md)
 - [A lost reading after a restart stopped a slice's loans](bug-restart-with-lost-reading-stops-loans.md)
 - [Restart with standby withdraws policies](bug-restart-with-standby-withdraws-policies.md)
+- [A restarted owner polices borrowed traffic (open)](bug-restarted-owner-polices-loans.md)
+- [The check of a drain believed a restarted router's zero traffic](bug-restarted-router-hides-its-traffic.md)
 - [A restore left routers on two deployments](bug-restore-splits-cluster-between-deployments.md)
 - [An operator's directory from before a migration could not drain](bug-restored-directory-cannot-drain.md)
+- [A migration from a restored directory reversed a retirement](bug-restored-directory-reverses-retirement.md)
 - [A restored disk image resumed an old plan](bug-restored-image-resumes-old-plan.md)
 - [A controller with a restored inventory exited at every start](bug-restored-inventory-lacks-added-site.md)
 - [A resume accepts a partial result](bug-resume-accepts-partial-result.md)
 - [A resume counts its start as loss](bug-resume-counts-startup-as-loss.md)
+- [Deleted log segments took a driver, a fallback and a takeover with them](bug-retention-forgets-driver.md)
+- [`circuit retire` cut off a drained site while its router restarted](bug-retire-cuts-off-restarting-site.md)
 - [A retirement cut off a small site of a frozen slice](bug-retire-cuts-off-site-beside-frozen-slice.md)
+- [A retirement loses more than it predicts](bug-retire-loses-more-than-predicted.md)
 - [A retirement read as 250% on an emulated link](bug-retire-reports-false-overload.md)
 - [Retired circuits kept a rebooted router in quarantine](bug-retired-circuits-quarantine-rebooted-router.md)
+- [A second attempt at a migration reversed a retirement](bug-retried-migration-reverses-retirement.md)
+- [A recovering replica made its pair idle](bug-returning-replica-zeroes-pair.md)
 - [A router that a drain had skipped returned to the link](bug-returning-site-uses-drained-link.md)
 - [A revocation on a cut that was younger than one flooding time](bug-revocation-during-a-heal.md)
+- [A revocation waited 14 s for a region that was cut off](bug-revocation-waits-for-cut-region.md)
 - [A router that was revoked without telemetry stayed empty](bug-revoked-during-telemetry-outage.md)
 - [A revoked router and a member used the same allowance after a heal](bug-revoked-router-shares-link-after-heal.md)
+- [A revoked router was on its plan in past states](bug-revoked-router-shown-on-its-plan.md)
 - [A revoked router admits nothing while no controller runs](bug-revoked-router-waits-without-controller.md)
 - [A router's restart made `prepare` fail as refused](bug-router-restart-refuses-migration.md)
 - [A gap in scrapes distorts a slow counter](bug-scrape-gap-distorts-slow-counter.md)
@@ -372,7 +418,10 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A router's second stall in a cycle had no timeout](bug-second-outage-has-no-timeout.md)
 - [A second `start` emptied the process list](bug-second-supervisor-empties-process-list.md)
 - [Traffic from a site to itself fires the alerts on drops](bug-self-demand-fires-drop-alerts.md)
+- [The views showed a site's traffic to itself as lost](bug-self-demand-shown-as-lost.md)
 - [A self-loop crashed its router](bug-self-loop-crashes-router.md)
+- [A shadow cluster took no sample after a site was added](bug-shadow-added-site-stops-samples.md)
+- [A migration to classes tripled the traffic of a shadow report](bug-shadow-classes-triple-traffic.md)
 - [The shadow report is wrong after a drain](bug-shadow-report-wrong-after-drain.md)
 - [Shadow with classes never plans](bug-shadow-with-classes-never-plans.md)
 - [The floors of idle slices left a link idle](bug-share-floors-idle-a-link.md)
@@ -380,18 +429,22 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A link of high latency was never lent](bug-shares-never-lend-long-link.md)
 - [One shift between slices cost a tenth of a cycle](bug-shift-between-slices-costs-a-tenth.md)
 - [A controller's pause of under a cycle was missing from the history](bug-short-controller-pause-fails-throughput.md)
+- [Short timeouts were missing from the history and the replay](bug-short-timeouts-missing-from-verdicts.md)
 - [A live `show router` omitted drops beyond the first hop](bug-show-router-omits-transit-loss.md)
 - [Simulate crashes with rogue and one way link](bug-simulate-crashes-with-rogue-and-one-way-link.md)
 - [Single pairs got under 1% of their demand](bug-single-pairs-starve.md)
+- [The router of a site without circuits got no plan](bug-site-without-circuits-gets-no-plan.md)
+- [A site without circuits made all grants lapse](bug-site-without-circuits-lapses-all-grants.md)
 - [Sites option permutes repetita demands](bug-sites-option-permutes-repetita-demands.md)
 - [A slice that lost half of its traffic with a paused router showed the lowest loss](bug-slice-with-stopped-router-looks-healthy.md)
-- [A slice without plans lends the share that its last plan needs (open)](bug-slice-without-controller-lends-needed-share.md)
+- [A slice without plans lends the share that its last plan needs (partly fixed)](bug-slice-without-controller-lends-needed-share.md)
 - [A slow counter reads zero early](bug-slow-counter-reads-zero-early.md)
 - [A slow drain missed a retirement](bug-slow-drain-misses-retirement.md)
 - [A clock error of 0.96 s left a slice without plans](bug-small-clock-error-stops-plans.md)
 - [Small input faults](bug-small-input-faults.md)
 - [The solver needed a writable cache](bug-solver-import-needs-writable-cache.md)
 - [A sparse export gets a longer interval](bug-sparse-export-gets-longer-interval.md)
+- [Lists of shared-risk groups were misread](bug-srlg-cell-hides-shared-risk.md)
 - [Srlg list is garbled](bug-srlg-list-is-garbled.md)
 - [Logs copied 7 s apart showed an overload](bug-staggered-copy-false-overload.md)
 - [Staggered polls split the matrix](bug-staggered-polls-split-the-matrix.md)
@@ -419,12 +472,22 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A killed supervisor stopped its nodes](bug-supervisor-kill-stops-nodes.md)
 - [A surge stopped the loans on its bottleneck](bug-surge-stops-loans.md)
 - [A healthy slice returned to its static routing for good](bug-suspension-renews-itself.md)
+- [A sweep hid lost interactive traffic](bug-sweep-hides-interactive-loss.md)
 - [A plan of an unloaded deployment failed durability](bug-switched-off-site-fails-durability.md)
+- [A switched-off site's BGP policies crossed a drained link](bug-switched-off-site-keeps-bgp-policies.md)
 - [Traffic option ignores latency bound](bug-traffic-option-ignores-latency-bound.md)
 - [A truncated store kept a node from starting](bug-truncated-store-never-starts.md)
+- [Two faults of a counter distort its pair's rate](bug-two-counter-faults-distort-rate.md)
+- [Four unexplained reports of an audit](bug-unexplained-audit-reports.md)
 - [Going back took an unreachable router as stopped](bug-unreachable-added-router-counts-as-stopped.md)
 - [An unreadable driver was verified on its last reading](bug-unreadable-driver-verified-as-held.md)
+- [An unreadable device without traffic passed the throughput check](bug-unreadable-idle-device-passes-throughput.md)
+- [Polls with unrecognized times were summed](bug-unrecognized-times-are-summed.md)
+- [Bursts on one link stopped a slice's rerouting on all](bug-unrelated-bursts-stop-rerouting.md)
+- [A policy without flow was announced with an even split](bug-unweighted-policy-is-announced.md)
 - [Upgrade adds reverse capacity](bug-upgrade-adds-reverse-capacity.md)
+- [Upgrades omitted a failed bundle](bug-upgrades-omit-failed-bundle.md)
+- [`--upgrades` omits a link that is not full](bug-upgrades-omit-narrow-link.md)
 - [Upgrades omits overloaded link](bug-upgrades-omits-overloaded-link.md)
 - [`verify` said "held" for what it had excused](bug-verify-excuses-too-much.md)
 - [`verify` said "violated" after correct restarts](bug-verify-false-alarms-after-restarts.md)
