@@ -83,6 +83,10 @@ class PlanningScheduler:
         elif "telemetry" in self._requests and self._requests["telemetry"].due_at_s > now_s:
             self._requests["telemetry"] = _Request(now_s, now_s)
 
+    def request_replan(self, now_s: float) -> None:
+        """For a change of the estimate that ``replan_policy`` would classify as noise."""
+        self._request_job("demand", now_s)
+
     def set_link_state(self, link_state: LinkState, now_s: float) -> None:
         if link_state != self._inputs.link_state:
             delay_s = self._backoff.record_event(now_s / self._settings.reaction_scale)

@@ -336,6 +336,7 @@ class Router:
             heartbeat_age_s=self._now_s - self._heartbeat_at_s,
             granted_units=self.shares.granted_units,
             has_failed_write=self._recovery.has_failed_write,
+            saturated_limits_gbps=self.forwarding.saturated_limits_gbps,
         )
 
     def get_operational_state(self) -> OperationalState:
