@@ -83,6 +83,12 @@ class PlanningScheduler:
         elif "telemetry" in self._requests and self._requests["telemetry"].due_at_s > now_s:
             self._requests["telemetry"] = _Request(now_s, now_s)
 
+    def revise_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
+        """Replace the last read's estimate, between two reads."""
+        if estimate is not self._estimate:
+            self._estimate = estimate
+            self._record_change("demand", now_s)
+
     def request_replan(self, now_s: float) -> None:
         """For a change of the estimate that ``replan_policy`` would classify as noise."""
         self._request_job("demand", now_s)

@@ -162,6 +162,8 @@ class RouterStatus:
     has_failed_write: bool = False  # the last one; the router retries it
     # (endpoint, rate limit) of each interactive policy that drops traffic, by ascending endpoint
     saturated_limits_gbps: tuple[tuple[int, float], ...] = ()
+    # (endpoint * CLASS_COUNT + class, metered rate) of each pair with a recent step, ascending
+    stepped_rates_gbps: tuple[tuple[int, float], ...] = ()
 
     def find_generation(self, slice_index: int) -> Generation:
         default = Generation(slice_index)

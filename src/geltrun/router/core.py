@@ -337,6 +337,7 @@ class Router:
             granted_units=self.shares.granted_units,
             has_failed_write=self._recovery.has_failed_write,
             saturated_limits_gbps=self.forwarding.saturated_limits_gbps,
+            stepped_rates_gbps=self.forwarding.meter.stepped_rates_gbps,
         )
 
     def get_operational_state(self) -> OperationalState:

@@ -67,7 +67,7 @@ class Forwarding:
         self.next_deadline_s = min(self.next_deadline_s, self.meter.next_deadline_s)
 
     def record_clock_step(self, step_s: float) -> None:
-        self.meter.next_deadline_s += step_s
+        self.meter.record_clock_step(step_s)
         self.expires_at_s = math.inf  # until the next ``update``
 
     def update(self, inputs: ForwardingInputs) -> None:

@@ -41,6 +41,7 @@ _get_watched_fields = operator.attrgetter(
     "granted_units",
     "has_failed_write",
     "saturated_limits_gbps",
+    "stepped_rates_gbps",
 )
 
 

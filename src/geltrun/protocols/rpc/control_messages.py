@@ -112,6 +112,7 @@ def encode_status(status: RouterStatus) -> control_pb2.RouterStatus:
         control_pb2.RouterStatus,
         kind=kind,
         saturated_limits_gbps=dict(status.saturated_limits_gbps),
+        stepped_rates_gbps=dict(status.stepped_rates_gbps),
         **encode_advertisements(entries),
     )
 
@@ -128,6 +129,7 @@ def decode_status(message: control_pb2.RouterStatus) -> RouterStatus:
         granted_units=unpack_array(message, "granted_units", np.dtype("<u2")).tobytes(),
         heartbeat_age_s=message.heartbeat_age_s if has_heartbeat else math.inf,
         saturated_limits_gbps=tuple(sorted(message.saturated_limits_gbps.items())),
+        stepped_rates_gbps=tuple(sorted(message.stepped_rates_gbps.items())),
     )
 
 
