@@ -157,7 +157,8 @@ def find_saturated_limits(
     """Return (endpoint, rate limit) of each interactive policy that drops a part of its traffic."""
     if not policies.has_classes:
         return ()
-    limit_gbps = policies.rate_limit_gbps * (policies.policy_class == TrafficClass.INTERACTIVE)
+    is_interactive = policies.policy_class == TrafficClass.INTERACTIVE
+    limit_gbps = np.where(is_interactive, policies.rate_limit_gbps, 0.0)
     index = np.flatnonzero((limit_gbps > 0) & (limit_gbps < policies.select_rates(offered_gbps)))
     return tuple(zip(policies.endpoint[index].tolist(), limit_gbps[index].tolist(), strict=True))
 
