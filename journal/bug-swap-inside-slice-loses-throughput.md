@@ -21,7 +21,10 @@ Reads every second multiply the telemetry by ten, and devices that cache their c
 while they differ from the reads by over 10% of the slice's traffic (`controller/reported_steps.py`). The rollout is unchanged, so no link can be overloaded.
 
 At ten times real time, processes still carried only 94.5 to 95.6%. A read that included the first 0.2 s of a swap caused a useless plan, and the
-step's plan waited for the pause after it. It now skips that pause.
+step's plan waited for the pause after it. It now skips that pause, and the case carries 96.5%.
+
+A plan at once also preceded the recall of a loan, and left a lender with rate limits for its smaller share. So where slices lend, the plan waits 1.2 s
+for the transfer. The table has one slice, and no such wait.
 
 **Cost.** One field in the status, and a push per metering for 30 s after a step. A burst that is shorter than a read now causes two plans.
 The emulated meter is exact, so until the reads show a large step, a controller has the true rates of those of its own pairs. The central baseline gets the same estimates.

@@ -88,6 +88,9 @@ class PlanningScheduler:
         """Replace the last read's estimate, between two reads. Its plan waits for no pause."""
         if estimate is not self._estimate:
             self._estimate, self._is_revised = estimate, True
+            may_cause_transfer = self._shares.granted_units and self._network.slice_count > 1
+            if may_cause_transfer and now_s > self._transfer_ends_at_s:
+                self._transfer_ends_at_s = now_s + SHARE_TRANSFER_S * self._settings.reaction_scale
             self._record_change("demand", now_s)
 
     def request_replan(self, now_s: float) -> None:
