@@ -132,6 +132,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Testing the core on processes](testing-the-core.md)
 - [Testing the guard and controller fixes](testing-the-guard-and-controller-fixes.md)
 - [Testing the fixes of importers, shadow mode and live views](testing-the-import-shadow-and-view-fixes.md)
+- [Testing the fixes of the history, the importer and shadow mode](testing-the-history-and-input-fixes.md)
 - [Testing the operator's tools](testing-the-operator-tools.md)
 - [Testing the supervisor and guard fixes](testing-the-supervisor-and-guard-fixes.md)
 - [Testing the verdict fixes](testing-the-verdict-fixes.md)
