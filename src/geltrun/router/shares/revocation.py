@@ -54,7 +54,8 @@ class RevocationState:
         self._timeout_at_s = math.inf
         self._unheard_until_s = end_s + FLOODING_BOUND_S + self._timing.clock_margin_s
         self.policed_until_s = min(self.policed_until_s, self._unheard_until_s)
-        self.released_until_s = self.released_until_s.clip(max=end_s)
+        if self.advertisement.until_s < math.inf:  # With static shares no new lease begins.
+            self.released_until_s = self.released_until_s.clip(max=end_s)
 
     def merge_advertisements(
         self, entries: Mapping[int, LoanRevocation], is_awaited: BoolArray, now_s: float
