@@ -15,9 +15,10 @@ Ordering generations by their end would need no rate, but one from a clock that 
 **Still open.** After a power loss, a revoked router can boot before every member, and resume its plan. When a member then resumes its own, both hold the same allowance.
 One must stop, or a link is overloaded. The member's plan is the later acknowledged one, so the revoked router stops. The exemption in `checking/containment.py` now covers only that conflict.
 
-A router that was paused or cut off also returns with a forgotten generation, and so does one whose wall clock stays unset after a stop. The checker reports these.
+A router that was paused or cut off also returns with a forgotten generation, and so does one whose wall clock stays unset after a stop. The checker reports these (seed 71061049).
+An unbuilt fix: a plan could say that every router reported in its election, which makes all generations with lower IDs obsolete.
 Discarding generations at a resume was rejected by reasoning: a pause can end before the neighbours have noticed it, and that router may be the one that must tell a revoked neighbour.
 
 **Cost.** An ID may now be 2⁵² above a router's, so that a router without a store accepts a fence for as many cycles as before. A router of 0.4.0 refuses a jump of 2²⁴ rounds, which the first version made in a cluster of 1.12 million cycles (`upgraded-controller-exceeds-election-increment`, found by a model that tested the running cluster). So the round now leads the cycle by at most 2²³, and after 559,000 cycles grows by one per cycle, as before.
 
-**Test.** `test_delayed_status_of_an_earlier_start_revives_no_generation` and the tests with "expired" or "forgotten" in their names, in `tests/controller/test_generations.py`. The conflict and the unset clock are expected failures.
+**Test.** `test_delayed_status_of_an_earlier_start_revives_no_generation` and the tests with "expired" or "forgotten" in their names, in `tests/controller/test_generations.py`. The conflict, the pause and the unset clock are expected failures.

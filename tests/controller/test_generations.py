@@ -303,6 +303,38 @@ def test_member_that_returns_with_its_plan_after_a_power_loss_stops_no_revoked_r
     assert cluster.routers[4].core.admits_traffic
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a router that resumes with a forgotten generation stops routers with later plans",
+)
+def test_paused_router_that_returns_with_a_forgotten_generation_stops_no_other():
+    cluster = start_cluster()
+    cluster.stop_router(4)
+    run_seconds(cluster, 5)
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    cluster.link_layer.set_paused(0, True)
+    links = [0, 1, *(get_link(site, 0) for site in (2, 3, 4))]
+    set_links_failed(cluster, links, True)
+    run_seconds(cluster, 2)
+    for site in 1, 2, 3:
+        cluster.stop_router(site)
+    for site in 2, 3:
+        cluster.log_external_fault(FaultKind.ROUTER_DISK_LOSS, site, is_active=True)
+        cluster.machines[NodeId(Role.ROUTER, site)].record = None
+    for site in 1, 2, 3, 4:
+        cluster.start_router(site)
+    run_seconds(cluster, 5)
+    cluster.start_controller(cluster.machines[CONTROLLER])
+    run_seconds(cluster, 5)
+    if list_kinds(cluster, [2, 3, 4]) != ["plan"] * 3:
+        pytest.fail("a router has no plan before hub 0 resumes")
+    require_admission(cluster, [2, 3, 4])
+    cluster.link_layer.set_paused(0, False)
+    set_links_failed(cluster, links, False)
+    run_seconds(cluster, 5)
+
+
 def fill_disks(cluster, sites):
     failure = WriteOutcome(is_stored=False, is_reported=False)
     cluster.environment.draw_write_outcome = lambda node: (
