@@ -23,7 +23,8 @@ def directory(tmp_path):
 
 def compute_remaining_days(directory, name):
     authority = (directory / "authority.pem").read_bytes()
-    return (compute_expiry(build_tls_context(directory, name), authority) - time.time()) / DAY_S
+    expiry_s = compute_expiry(build_tls_context(directory, name), authority, name)
+    return (expiry_s - time.time()) / DAY_S
 
 
 def test_certificates_pass_strict_verification_across_a_renewal(directory, tmp_path):

@@ -1,5 +1,6 @@
 """A node's start with unusual host names, damaged files and a failing disk."""
 
+import asyncio
 import errno
 import json
 import shutil
@@ -10,6 +11,7 @@ from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
 
+import grpc
 import pytest
 
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
@@ -18,11 +20,14 @@ from geltrun.model.events import ControllerStarted, RouterStarted
 from geltrun.model.node import NodeId
 from geltrun.node.entry import NodeOptions
 from geltrun.node.inventory import Inventory, InventoryEntry, read_inventory
+from geltrun.node.transport import OBSERVER, Connector
 from geltrun.ops.operations.client import OperatorClient
+from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.protocols.rpc.unix_streams import get_socket_path
 from geltrun.storage.run_directory import RunDirectory
 from tests.bottleneck_network import NODES, write_bottleneck_scenario
 from tests.commands import list_events, run_command, start_command, wait_until
+from tests.programs import require_program
 
 ROUTER = NodeId.from_name("router-0")
 FAILING_DRIVER = """
@@ -144,6 +149,21 @@ def test_damaged_files_of_the_first_deployment_are_fetched(cluster, node, start_
         assert paths[0].read_bytes() == paths[1].read_bytes()
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(pytest.fail.Exception, match="router-0.msgpack.zst"),
+    reason="a node does not start without any intact copy of its file of the first deployment",
+)
+def test_router_starts_without_any_copy_of_its_file_of_the_first_deployment(cluster):
+    (cluster / "deployment/router-0.msgpack.zst").write_bytes(b"damaged")
+    with start_command("node", cluster, "router-1") as peer:
+        wait_until_listening(cluster, "router-1", peer)
+        with start_command("node", cluster, ROUTER) as process:
+            wait_until(lambda: list_events(cluster, ROUTER, RouterStarted) or process.poll())
+            if process.poll():
+                pytest.fail(process.stdout.readlines()[-1])
+
+
 READ_ONLY_MAIN = """
 import errno, io, sys
 from geltrun.cli.main import main
@@ -158,19 +178,23 @@ sys.exit(main())
 """
 
 
-def test_node_starts_with_a_read_only_data_directory(cluster):
+def wait_until_listening(cluster, node, process):
     def is_listening():
         assert process.poll() is None
         with socket.socket() as client:
             return client.connect_ex((entry.host, entry.port)) == 0
 
-    entry = read_inventory(cluster / "inventory.json").entries["replayer-0"]
+    entry = read_inventory(cluster / "inventory.json").entries[str(node)]
+    wait_until(is_listening)
+
+
+def test_node_starts_with_a_read_only_data_directory(cluster):
     (cluster / "replayer-0").mkdir()
     (cluster / "replayer-0/node.lock").touch()
     command = [sys.executable, "-c", READ_ONLY_MAIN, "node", cluster, "replayer-0"]
     with subprocess.Popen(command) as process:
         try:
-            wait_until(is_listening)
+            wait_until_listening(cluster, "replayer-0", process)
         finally:
             process.kill()
 
@@ -183,3 +207,85 @@ def test_unwritable_node_log_is_replaced_by_standard_error(cluster):
         )
         assert json.loads(line)["node"] == "router-0"
         wait_until(lambda: list_events(cluster, ROUTER, RouterStarted))
+
+
+@pytest.fixture
+def certificate_directory(cluster, tmp_path):
+    assert run_command("certify", cluster, tmp_path / "authority", "--days", 365) == 0
+    return cluster / "certificates"
+
+
+def copy_credentials_of_router_1(directory, suffixes):
+    for suffix in suffixes:
+        shutil.copy(directory / f"router-1.{suffix}", directory / f"router-0.{suffix}")
+
+
+@pytest.mark.parametrize(
+    ("suffixes", "expected_status", "expected_text"),
+    [
+        (["pem", "key"], 2, "router-0.pem was not issued to router-0"),
+        (["pem"], 3, "cannot load router-0.pem, router-0.key"),
+    ],
+)
+def test_lone_router_refuses_the_certificate_of_another_node(
+    cluster, certificate_directory, suffixes, expected_status, expected_text
+):
+    copy_credentials_of_router_1(certificate_directory, suffixes)
+    with start_command("node", cluster, ROUTER) as process:
+        wait_until(lambda: list_events(cluster, ROUTER, RouterStarted) or process.poll())
+        assert process.poll() == expected_status
+        assert expected_text in process.stdout.read()
+
+
+def test_router_with_unix_peers_reports_the_certificate_of_another_node(
+    cluster, certificate_directory
+):
+    copy_credentials_of_router_1(certificate_directory, ["pem", "key"])
+    log_path = cluster / "router-0/node.log"
+    with start_command("start", cluster, "--host", "127.0.0.1"):
+        wait_until(lambda: log_path.exists() and "RouterStarted" in log_path.read_text())
+    assert "certificate is not valid for 'router-0'" in log_path.read_text()
+
+
+CLOCK_OFFSET_SOURCE = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec *now) {
+    int status = syscall(SYS_clock_gettime, clock, now);
+    if (clock == CLOCK_REALTIME) now->tv_sec += OFFSET_DAYS * 86400L;
+    return status;
+}
+
+time_t time(time_t *result) {
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME, &now);
+    if (result) *result = now.tv_sec;
+    return now.tv_sec;
+}
+"""
+EXPIRED_CLOCK_BUG = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(grpc.aio.AioRpcError, match="UNAVAILABLE"),
+    reason="a clock past the certificates' expiry cuts its node off",
+)
+
+
+@pytest.mark.parametrize("offset_days", [300, pytest.param(400, marks=EXPIRED_CLOCK_BUG)])
+@pytest.mark.usefixtures("certificate_directory")
+def test_router_whose_clock_is_ahead_is_reachable(cluster, tmp_path, monkeypatch, offset_days):
+    async def read_state():
+        connector = Connector.from_directory(RunDirectory(cluster), OBSERVER)
+        async with connector.open_channel(ROUTER) as channel:
+            return await RouterClient(channel).get_state(60)
+
+    library = tmp_path / "clock_offset.so"
+    options = f"-DOFFSET_DAYS={offset_days}", "-shared", "-fPIC", "-o", library, "-xc", "-"
+    subprocess.run(
+        [require_program("gcc"), *options], input=CLOCK_OFFSET_SOURCE, text=True, check=True
+    )
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    with start_command("node", cluster, ROUTER) as process:
+        wait_until_listening(cluster, ROUTER, process)
+        assert asyncio.run(read_state()).status.version == 0

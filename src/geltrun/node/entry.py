@@ -21,7 +21,7 @@ from geltrun.node.authentication import Authenticator
 from geltrun.node.context import STORE_FILE_NAME, NodeContext
 from geltrun.node.inventory import Inventory, InventoryEntry
 from geltrun.node.metrics import Metric, Sample, SampleSource
-from geltrun.node.monitoring.certificate_expiry import compute_expiry
+from geltrun.node.monitoring.certificate_expiry import compute_expiry, has_name_mismatch
 from geltrun.node.monitoring.endpoint import build_tls_context, collect_node_samples, serve_metrics
 from geltrun.node.monitoring.event_metrics import MonitoredEventLog
 from geltrun.node.monitoring.logs import configure_logging, log_in_background
@@ -133,6 +133,8 @@ def run_node(
             _limit_malloc_arenas()
         message_counts = configure_logging(options.node, log_path)
         connector = options.build_connector()
+        if connector.credentials:
+            _check_certificate(options, connector.credentials.authority)
         if options.node.role is not Role.REPLAYER:
             with closing(SqliteStore(options.data_directory / STORE_FILE_NAME)) as store:
                 owner = f"{options.node} of cluster {connector.authenticator.cluster_id}"
@@ -146,6 +148,18 @@ def run_node(
         with _log_crash(), log_in_background():
             service = _serve_node(serve, options, connector, message_counts, completion_flag)
             asyncio.run(run_until_terminated(service))
+
+
+def _check_certificate(options: NodeOptions, authority: bytes) -> None:
+    """Refuse a router that can have no link. One with Unix streams still carries its safe plan."""
+    node, directory = options.node, options.directory.certificate_directory
+    routers = {peer for peer in options.unix_peers | {node} if peer.role is Role.ROUTER}
+    tls = build_tls_context(directory, node)
+    if routers == {node} and has_name_mismatch(tls, authority, str(node)):
+        raise InputError(
+            f"{directory / f'{node}.pem'} was not issued to {node}, so its peers would refuse it;"
+            f" copy {node}.pem and {node}.key from the output of `geltrun certify`"
+        )
 
 
 @contextmanager
@@ -179,7 +193,7 @@ async def _serve_node(
     sources: list[SampleSource] = [partial(collect_node_samples, manifest.settings, message_counts)]
     if connector.credentials:
         tls = build_tls_context(directory.certificate_directory, options.node)
-        expiry_s = compute_expiry(tls, connector.credentials.authority)
+        expiry_s = compute_expiry(tls, connector.credentials.authority, str(options.node))
         sources.append(lambda: [Sample(Metric.CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS, expiry_s)])
     last_expiry_s = manifest.settings.get_cycle_start(manifest.cycle_count + LEASE_CYCLES)
     retention = Retention(last_expiry_s, options.retained_log_mib << 20)

@@ -11,6 +11,7 @@ from pathlib import Path
 import prometheus_client
 
 from geltrun.clock import node_clock
+from geltrun.model.errors import RunError
 from geltrun.model.node import NodeId
 from geltrun.model.settings import ClusterSettings
 from geltrun.node.http_server import Request, Response, serve_http
@@ -64,10 +65,16 @@ def build_tls_context(certificate_directory: Path, node: NodeId) -> ssl.SSLConte
     """Return a server context that requires a client certificate of the cluster's authority."""
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.verify_mode = ssl.CERT_REQUIRED
-    context.load_verify_locations(certificate_directory / "authority.pem")
-    context.load_cert_chain(
-        certificate_directory / f"{node}.pem", certificate_directory / f"{node}.key"
-    )
+    try:
+        context.load_verify_locations(certificate_directory / "authority.pem")
+        context.load_cert_chain(
+            certificate_directory / f"{node}.pem", certificate_directory / f"{node}.key"
+        )
+    except ssl.SSLError as error:  # A retry can succeed if the files are being copied.
+        raise RunError(
+            f"cannot load {node}.pem, {node}.key and authority.pem from {certificate_directory}:"
+            f" {error}"
+        ) from error
     return context
 
 
