@@ -73,6 +73,18 @@ def test_first_instance_leads_without_interruption():
     assert writers == {"controller-0"}
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match=r"\[0, 1\] == \[1\]"),
+    reason="a cut-off leader cannot hear of its successor, so its metric says that it leads",
+)
+def test_cut_off_leader_reports_that_it_was_replaced():
+    cluster = start_cluster(len(SITES), instance_count=2)
+    block_messages(cluster, 0, SITES)
+    run_seconds(cluster, 70)
+    assert list_leaders(cluster) == [1]
+
+
 @pytest.mark.parametrize("fault", FAULTS)
 @pytest.mark.parametrize("delay_s", [0.0, 0.7, 1.4])
 def test_standby_installs_plans_within_10_s_and_keeps_the_slice(fault, delay_s):

@@ -443,6 +443,21 @@ def test_an_invalid_marker_excuses_a_lost_plan_only_in_restored_files(
     assert check_durability(build_history(run)).status == expected_status
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="restarted with version 1 after acknowledging 2"),
+    reason="a restore that preserves the files' identities and times looks like a lost write",
+)
+@pytest.mark.parametrize("has_valid_marker", [True, False], ids=["disk image", "no markers"])
+def test_a_restore_that_preserves_file_times_is_no_lost_write(run, has_valid_marker):
+    run.log_router(0, events.StoreOpened(2, "boot", True, "", 7))
+    run.install_plan(0, 50, 40)
+    run.log_router(0, events.RouterStarted(80, True, 1, "d1"))
+    run.log_router(0, events.StoreOpened(80, "next boot", has_valid_marker, "", 7, 79))
+    verdict = check_durability(build_history(run))
+    assert verdict.status == "held", verdict.detail
+
+
 def test_files_that_are_overwritten_just_after_a_power_loss_count_as_restored(run):
     run.log_router(0, events.StoreOpened(2, "boot", True, "", 7))
     run.install_plan(0, 50, 40)

@@ -94,6 +94,24 @@ def test_an_overload_by_the_other_routers_counts_in_an_unknown_interval(tmp_path
     assert "exceeded the shares by 10.000%" in verdict.detail
 
 
+LOST_OVERLOAD_BUG = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="unknown for 62.00 s"),
+    reason="an overload whose records are lost is only an unknown interval",
+)
+
+
+@pytest.mark.parametrize("is_lost", [False, pytest.param(True, marks=LOST_OVERLOAD_BUG)])
+def test_an_overload_at_the_end_of_a_log_is_a_violation(tmp_path, is_lost):
+    run = build_share_transfer(tmp_path)
+    run.change_table(0, 41, build_table(50, (0, 2, 3)))
+    log_final_heartbeats(run)
+    if is_lost:
+        run.events["router-0"] = [event for event in run.events["router-0"] if event.time_s < 40]
+    verdict = run.compute_report().promises["overload"]
+    assert verdict.status == "violated", verdict.detail
+
+
 def test_an_empty_log_proves_nothing(tmp_path, capsys):
     run = RecordedRun(tmp_path, [[20, 20]], is_simulated=False)
     run.events["router-0"].clear()

@@ -146,6 +146,35 @@ def test_a_controller_whose_heartbeats_have_stopped_is_down(tmp_path):
     assert (50, math.inf) in list_periods(run, FaultKind.CONTROLLER_KILL)
 
 
+EARLY_COPY_BUG = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a log that was copied over 10 s early shows a kill"
+)
+
+
+@pytest.mark.parametrize("copied_at_s", [95, pytest.param(80, marks=EARLY_COPY_BUG)])
+def test_a_controller_whose_log_was_copied_early_is_not_down(tmp_path, copied_at_s):
+    run = build_run(tmp_path, 1)
+    run.log_estimate(0, 0, [20, 20])
+    run.events["controller-0"] += map(events.Heartbeat, range(5, copied_at_s + 1, 5))
+    assert (copied_at_s, math.inf) not in list_periods(run, FaultKind.CONTROLLER_KILL)
+
+
+CLOCK_SKEW_BUG = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="0 of 2 cycles above 100%"),
+    reason="on several machines, rate limits are exempt for 3 s after a failure",
+)
+
+
+@pytest.mark.parametrize("delay_s", [3.5, pytest.param(2.5, marks=CLOCK_SKEW_BUG)])
+def test_a_repair_after_over_one_second_is_an_overload_on_several_machines(tmp_path, delay_s):
+    run = build_run(tmp_path, 2, rate_gbps=30, faults=(Fault(FaultKind.LINK_DOWN, 3, 1),))
+    for site in 0, 1:
+        run.change_table(site, 100 + delay_s, build_table(25, (site, 2, 3)))
+    verdict = check_promises(run)["overload"]
+    assert verdict.status == "violated", verdict.detail
+
+
 def test_a_router_that_is_down_does_not_fall_back(tmp_path):
     run = build_run(tmp_path, 6)
     run.install_plan(0, 1, 20)

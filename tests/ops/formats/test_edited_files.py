@@ -30,6 +30,14 @@ def test_only_overlapping_exports_count_once(import_rates, polls, rates, expecte
     assert import_rates("rate_gbps", list_samples(polls, rates)) == expected_gbps
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="copies that differ look like two routers of a site"
+)
+def test_a_shared_poll_counts_once_if_one_export_rounds_it(import_rates):
+    samples = list_samples("012234", [3, 3, 3.001, 3, 3, 3])
+    assert max(import_rates("rate_gbps", samples)) < 4
+
+
 @pytest.mark.parametrize("header", ["Rate (100 Mbps)", "Rate [x10 kbit/s]", "Out 10^6 bps"])
 def test_a_multiple_of_a_unit_is_not_that_unit(import_rates, header):
     with pytest.raises(api.InputError, match="does not state its unit"):

@@ -174,3 +174,24 @@ def test_a_sparse_export_keeps_its_interval(import_polls, site_bins, interval_s)
 )
 def test_pairs_may_be_active_in_alternate_bins(import_polls):
     assert import_polls([(300 * index, index % 2, 10) for index in range(6)]).interval_s == 300
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="evenly spaced routers look like more frequent polls"
+)
+def test_routers_of_one_site_may_be_polled_half_an_interval_apart(import_polls):
+    polls = [
+        (300 * poll + 150 * router, site, rate_gbps)
+        for poll, site, (router, rate_gbps) in product(
+            range(24), range(SITE_COUNT), enumerate([3, 7])
+        )
+    ]
+    assert_constant(import_polls(polls), 24)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a pair that is polled less often looks idle between"
+)
+def test_a_site_with_a_longer_interval_keeps_its_rate(import_polls):
+    polls = [*product(range(0, 1801, 60), range(1, SITE_COUNT), [10])]
+    assert import_polls([*polls, *product(range(0, 1801, 300), [0], [10])]).rate_gbps.all()

@@ -247,6 +247,15 @@ def test_a_cache_without_timestamps_is_not_idle_before_its_first_change(estimate
     assert rate_gbps[:, 1].all()
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a cached counter has its forecast for over 200 s"
+)
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_cached_counter_is_measured_within_200_s(estimate_rates):
+    rate_gbps = estimate_rates(lambda t: build_response(t, count_bytes(t // 5 * 5)))
+    assert rate_gbps[19, 1] != OFFERED_GBPS
+
+
 @pytest.mark.parametrize("stop_s", [599.99, 600.01])
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
 def test_a_live_counter_that_stops_loses_its_estimate_at_the_next_read(estimate_rates, stop_s):
