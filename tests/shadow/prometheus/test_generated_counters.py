@@ -293,6 +293,30 @@ def test_a_slow_series_does_not_delay_a_fall_of_another():
     assert poll_rates([live, slow], range(50, 130))[20:] == pytest.approx(12, abs=3)
 
 
+@pytest.mark.parametrize(("old_gbps", "new_gbps"), [(80, 10), (10, 80)])
+@pytest.mark.parametrize("step_time_s", range(60, 65))
+def test_missed_scrapes_do_not_delay_a_step(old_gbps, new_gbps, step_time_s):
+    def get_value(time_s):
+        return count_bytes(
+            old_gbps * time_s + (new_gbps - old_gbps) * max(time_s - step_time_s, 0), 0.5
+        )
+
+    all_series = [
+        build_series(get_value, [t for t in range(100) if t % 5 != index], path=str(index))
+        for index in (0, 2)
+    ]
+    assert poll_rates(all_series, range(50, 100))[step_time_s - 50 + 6 :] == pytest.approx(new_gbps)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a stop takes 7 updates of the slowest replica"
+)
+def test_a_slow_replica_does_not_delay_a_stop():
+    live = build_series(lambda t: count_bytes(min(t, 60)), replica="0")
+    slow = build_series(lambda t: count_bytes(min(t // 5 * 5, 60)), replica="1")
+    assert poll_rates([live, slow], range(50, 90))[20:] == pytest.approx(0)
+
+
 def build_delayed_replicas(reset_at_s):
     def get_value(time_s):
         return count_bytes(time_s) - count_bytes(reset_at_s) * (time_s > reset_at_s)

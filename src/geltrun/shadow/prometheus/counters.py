@@ -30,6 +30,7 @@ MIN_STEADY_RATIO = 0.8  # of the lower to the higher rate of successive divisibl
 UPDATE_SAMPLE_COUNT = 9  # the newest runs, which give the update interval
 MAX_SCRAPE_JITTER = 1.5  # in scrape intervals; samples that are further apart have a gap
 MIN_CATCH_UP_RATIO = 1.5  # of the increment after a stall to the next; at a constant rate, over 2
+MAX_STALE_RATIO = 0.9  # of the rate before an old value to the rate after it
 MAX_STRAY_COUNT = 3  # successive samples of one wrong value
 MIN_POINT_COUNT = 4  # the ends of an increment and of its two neighbours
 CHECKED_STEP_COUNT = 24  # the newest steps, which decide whether a series is a byte counter
@@ -102,6 +103,14 @@ class Runs:
     def follows_gap(self, index: int) -> bool:
         elapsed_s = self.samples[index][0] - self.samples[index - 1][0]
         return elapsed_s > MAX_SCRAPE_JITTER * self.scrape_s
+
+    def may_be_stale(self, index: int) -> bool:
+        """An old value lowers the rate before its sample, and raises the rate after it."""
+        if not 0 < index < len(self.samples) - 1:
+            return True
+        (first_s, first), (time_s, value), (last_s, last) = self.samples[index - 1 : index + 2]
+        before, after = (value - first) * (last_s - time_s), (last - value) * (time_s - first_s)
+        return not 0 < MAX_STALE_RATIO * after < before
 
     def count_recent_interruptions(self, update_s: float) -> int:
         """Count the long runs that ended within twice the span of a mean."""
@@ -211,6 +220,7 @@ def _select_points(runs: Runs, update_s: float, is_cached: bool, is_bursty: bool
     samples, starts, scrape_s = runs.samples, runs.starts, runs.scrape_s
     # A gap may hide a stall, so the value on either side of it may be old.
     gap_bounds = {index - offset for index in runs.gap_ends for offset in (0, 1)}
+    gap_bounds = set(filter(runs.may_be_stale, gap_bounds))
     point_count = len(samples) - len(gap_bounds - {0, len(samples) - 1})
     if len(starts) == len(samples) and not (gap_bounds and point_count >= MIN_POINT_COUNT):
         return samples
