@@ -187,6 +187,19 @@ def test_orphan_at_an_outdated_address_is_stopped(cluster, start_machine, orphan
     assert all(is_running(orphans[name]) for name in orphans.keys() - names)
 
 
+def test_orphans_that_are_listed_without_a_data_directory_are_adopted(
+    cluster, start_machine, orphans
+):
+    """Version 0.4.0 lists none."""
+    rows = json.loads((path := cluster / "processes.json").read_text())
+    for row in rows:
+        del row["data_directory"]
+    path.write_text(json.dumps(rows))
+    start_machine()
+    wait_until(lambda: all(row.get("data_directory") for row in json.loads(path.read_text())))
+    assert all(map(is_running, orphans.values()))
+
+
 def test_supervisor_leaves_the_orphans_of_another_host(cluster, start_machine, orphans):
     machine = start_machine(host="127.0.0.3")
     wait_for_routers(cluster, machine, ["router-1"])

@@ -75,10 +75,12 @@ class ProcessList:
         """
         for row in self._read_rows():
             entry = self._inventory.entries.get(row.node)
-            location = entry and (entry.address, entry.data_directory)
-            if location == (row.address, row.data_directory) or not (
-                lock := find_node_lock(row.pid)
-            ):
+            is_current = (
+                entry
+                and row.address == entry.address
+                and row.data_directory in ("", entry.data_directory)
+            )
+            if is_current or not (lock := find_node_lock(row.pid)):
                 continue
             supervisor_lock = lock.with_name(SUPERVISOR_LOCK_NAME)
             if any(supervisor_lock in list_open_paths(pid) for pid in psutil.pids()):
