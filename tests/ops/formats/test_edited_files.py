@@ -23,6 +23,7 @@ def list_samples(polls, cells):
         ("00111122", "12333345", [3, 6, 9]),
         ("001122", "123345", [3, 6, 9]),  # two routers, equal in one poll
         ("012012", "123123", [2, 4, 6]),  # two routers, always equal
+        ("01122334", "12233441", [1, 4, 6, 8, 1]),  # the second is absent at both ends
         ("0112", "1234", [1, 5, 4]),
     ],
 )
@@ -60,7 +61,8 @@ def test_few_polls_of_a_large_counter_are_refused(import_rates):
     [
         (f"{HEADER}\nA,B,1\n#A,B,2\n# C,B,3\n# a remark", [1]),
         (f"{HEADER}\nA,#B,1\n#B,B,2\n#hub,A,3", [1, 2, 3]),
-        (f"cid,{HEADER}\nX1,A,B,1\n#X2,A,B,2\n#17,A,B,3\n#N/A,A,B,4", [1, 3, 4]),
+        (f"cid,{HEADER}\nX1,A,B,1\n#X2,A,B,2\n#17,A,B,3\n#N/A,A,B,4\n# a remark", [1, 2, 3, 4]),
+        (f"ticket,{HEADER}\n,A,B,1\n#INC123,A,B,2", [1, 2]),
         (f"cid,{HEADER}\n#X1,A,B,1\n#X2,A,B,2", [1, 2]),
     ],
 )

@@ -15,7 +15,8 @@ def find_repeated_samples(
     """
     is_omitted = np.zeros(len(pair), bool)
     time_index, pair_count = np.unique(time_s, return_inverse=True)[1], pair.max() + 1
-    cells, row_count = np.unique(time_index * pair_count + pair, return_counts=True)
+    sample_cells = time_index * pair_count + pair
+    cells, row_count = np.unique(sample_cells, return_counts=True)
     if len(cells) == len(pair):
         return is_omitted
     keys = tag, np.nan_to_num(sample_gbps, nan=-1), pair, time_index
@@ -25,7 +26,10 @@ def find_repeated_samples(
     copy_count = np.zeros(time_index.max() + 1, np.int64)  # [time]
     np.gcd.at(copy_count, time_index[order[starts]], identical_count)
     is_single = copy_count == 1
-    if not (is_single.mean() > 0.5 or (is_single[0] and is_single[-1])):
+    # A pair's rows return to an earlier time where a second export starts.
+    ordered_cells = sample_cells[np.argsort(pair, kind="stable")]
+    is_concatenated = np.count_nonzero(np.diff(ordered_cells)) >= len(cells)
+    if not (is_single.mean() > 0.5 or (is_concatenated and is_single[0] and is_single[-1])):
         return is_omitted  # routers that share the load equally, and miss some polls
     cell_time, cell_pair = np.divmod(cells, pair_count)
     max_count = np.zeros(pair_count, np.int64)

@@ -40,8 +40,6 @@ MAX_IF_SPEED_GBPS = (2**32 - 1) / 1e9
 MIN_PAIRED_FRACTION = 2 / 3
 MAX_LENGTH_KM = limits.MAX_LATENCY_MS * FIBER_KM_PER_MS
 END_COLUMNS = ("source", "target")
-# Not a number, as in "#17", or a spreadsheet's error, as in "#N/A", "#REF!" or "####".
-COMMENT = re.compile(r"#++(?!\d|$|(?i:n/a)$|[A-Z/0]+[!?]$)")
 BRACKETED_LIST = re.compile(r"\[[^][]*]|\{[^{}]*}|\([^()]*\)")
 
 logger = logging.getLogger(__name__)
@@ -99,12 +97,13 @@ def _remove_comments(path: Path, edges: list[Row], listed_names: set[str]) -> li
         if end != column or not edge.get_text(end).startswith("#")
     }
 
-    def is_comment(text: str) -> bool:
+    def is_comment(edge: Row) -> bool:
+        text = edge.get_text(column)
         if column not in END_COLUMNS:
-            return bool(COMMENT.match(text))
+            return text.startswith("#") and not any(map(edge.get_text, END_COLUMNS))
         return text not in site_names and (text.startswith("# ") or text.lstrip("# ") in site_names)
 
-    selected = [edge for edge in edges if not is_comment(edge.get_text(column))]
+    selected = [edge for edge in edges if not is_comment(edge)]
     comment_count = len(edges) - len(selected)
     log_count(path, comment_count, "rows start with '#' and are left out as comments")
     log_count(path, marked_count - comment_count, "rows start with '#', read as part of a name")
