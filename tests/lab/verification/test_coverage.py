@@ -14,6 +14,7 @@ from geltrun.model.scenario import FaultKind
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster
 from geltrun.ops.inspection.timeline import list_timeline
+from geltrun.storage.run_directory import RunDirectory
 from tests.bottleneck_network import start_tls_cluster
 from tests.commands import list_events, read_process_ids, read_view, run_command, wait_until
 from tests.recorded_runs import SAFE_TABLES, RecordedRun, build_history, build_table
@@ -23,6 +24,21 @@ def build_cluster_run(directory, row_count, stopped_at_s):
     run = RecordedRun(directory, [[53, 53]] * row_count, is_simulated=False)
     run.events["supervisor-router-0"] = [events.NodesStopped(stopped_at_s)]
     return run
+
+
+def is_logged_pause(directory, entry):
+    """A busy machine can really keep a controller from running for a second, which it logs."""
+    if entry["kind"] != "controller_pause":
+        return False
+    settings = RunDirectory(directory).read_manifest().settings
+    return any(
+        [entry["start_cycle"], entry["end_cycle"]]
+        == pytest.approx(
+            [(t - settings.epoch_s) / settings.cycle_s for t in (each.due_at_s, each.time_s)],
+            abs=0.1,
+        )
+        for each in list_events(directory, f"controller-{entry['slice']}", events.TimerDelayed)
+    )
 
 
 def install_plans(run, time_s, limit_gbps):
@@ -231,11 +247,9 @@ def test_a_paused_replayer_and_a_migration_are_no_controller_faults(tmp_path, ca
         wait_until(lambda: read_view(capsys, "status", directory)["cycle"] > cycle + 1)
 
         entries = read_view(capsys, "events", directory)["events"]
+        entries = [entry for entry in entries if not is_logged_pause(directory, entry)]
         kinds = {entry["kind"] for entry in entries if entry["start_cycle"] >= first_cycle}
         assert {"telemetry_outage", "migration"} <= kinds
-        # A busy machine can really keep a controller from running for a second, which it logs.
-        if any(list_events(directory, f"controller-{i}", events.TimerDelayed) for i in range(2)):
-            kinds.discard("controller_pause")
         assert not [kind for kind in kinds if kind.startswith("controller")]
         arguments = "link", "</script><img src=x>", "007", "--cycle", cycle
         link = read_view(capsys, "show", directory, *arguments)
