@@ -121,6 +121,9 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Tests of the running cluster
 
+- [Retaining what static shares would carry, and no more](bounded-retention.md)
+- [A sweep of random networks](random-networks.md)
+- [Fault schedules after the routers' fixes](schedules-after-the-router-fixes.md)
 - [Testing BGP, gNMI, drivers and verdicts](testing-bgp-gnmi-and-verdicts.md)
 - [Testing classes and standbys under faults](testing-classes-and-standbys-under-faults.md)
 - [Testing imports, plans, shadow mode and alerts](testing-imports-plans-and-shadow.md)
