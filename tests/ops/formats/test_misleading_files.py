@@ -369,8 +369,20 @@ def test_polls_with_unsupported_times_are_not_summed(tmp_path, import_links, hea
         api.import_traffic(tmp_path / "traffic.csv", import_links(LINKS))
 
 
-@pytest.mark.parametrize("prefix", ["marseille-", "dec-0", "xe-0/0/0:1", "10.0.0.", "2001:db8::"])
+@pytest.mark.parametrize(
+    "prefix", ["marseille-", "dec-0", "xe-0/0/0:1", "10.0.0.", "2001:db8::", "up 3d 04:1"]
+)
 def test_a_column_of_router_names_is_no_time(tmp_path, import_links, prefix):
     text = f"router,source,target,rate_gbps\n{prefix}1,A,B,10\n{prefix}2,A,B,5\n"
     (tmp_path / "traffic.csv").write_text(text)
     assert api.import_traffic(tmp_path / "traffic.csv", import_links(LINKS)).rate_gbps.sum() == 15
+
+
+def test_opposite_parallel_edges_keep_their_order(import_links):
+    text = (
+        'graph [ node [ id 0 label "a" ] node [ id 1 label "b" ]\n'
+        "edge [ source 1 target 0 capacity_gbps 10 ] edge [ source 0 target 1 capacity_gbps 100 ] ]"
+    )
+    topology = import_links(text, "links.gml")
+    assert topology.link_capacity_gbps.tolist() == [10, 100]
+    assert topology.link_source.tolist() == [1, 0]

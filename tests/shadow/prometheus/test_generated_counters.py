@@ -334,3 +334,14 @@ def test_replicas_count_once_after_a_reset():
 )
 def test_replicas_count_once_after_a_reset_before_the_first_poll():
     assert poll_rates(build_delayed_replicas(-10), range(50, 130)) == pytest.approx([40] * 80)
+
+
+def test_two_routers_count_again_after_their_counters_have_crossed():
+    def get_value(time_s, lead_gigabits):
+        return count_bytes(3000 + time_s + lead_gigabits / 20, 20) - count_bytes(0)
+
+    all_series = [
+        build_series(lambda time_s: get_value(time_s, 0), instance="0"),
+        build_series(lambda time_s: get_value(time_s, min(time_s - 65, 15)), instance="1"),
+    ]
+    assert poll_rates(all_series, range(50, 130))[-20:] == pytest.approx([40] * 20)

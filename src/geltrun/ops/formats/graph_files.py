@@ -3,7 +3,8 @@
 import logging
 import math
 import re
-from collections.abc import Mapping
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
@@ -31,6 +32,7 @@ MAX_EDGE_COUNT = 2 * MAX_LINK_COUNT  # a directed file has two edges per link
 MAX_GRAPH_BYTES = 64 * 2**20  # a parsed document takes up to 30 times its size
 GML_GRAPH = re.compile(r"(?m)^[ \t]*graph\s*\[")
 GRAPHML_DIRECTION = re.compile(r"""\s(?:edgedefault|directed)\s*=\s*["']\w*["']""")
+_Edge = tuple[object, object, dict[str, Any]]  # source, target and attributes
 _NODE_SCHEMA = Schema([Field("id"), Field("label"), Field("name"), *SITE_FIELDS[1:]])
 _EDGE_FIELDS = (*LINK_FIELDS, Field("length_km", "dist"))  # as TopoHub names it
 
@@ -170,11 +172,22 @@ def _parse_with_networkx(path: Path, text: str) -> _NodeLinkDocument:
     return _NodeLinkDocument(
         nodes=[node_default | values | {"id": node} for node, values in graph.nodes(data=True)],
         edges=[
-            edge_default | values | {"source": source, "target": target}
-            for source, target, values in directed_graph.edges(data=True)
+            edge_default | edge
+            for edge in _orient_edges(graph.edges(data=True), directed_graph.edges(data=True))
         ],
         directed=graph.is_directed(),
     )
+
+
+def _orient_edges(
+    edges: Iterable[_Edge], directed_edges: Iterable[_Edge]
+) -> Iterator[dict[str, Any]]:
+    """Keep the order of ``edges``, which numbers the links, with the ends of ``directed_edges``."""
+    counts = Counter((source, target, repr(values)) for source, target, values in directed_edges)
+    for source, target, values in edges:
+        ends = (source, target) if counts[source, target, repr(values)] else (target, source)
+        counts[*ends, repr(values)] -= 1
+        yield values | {"source": ends[0], "target": ends[1]}
 
 
 def _convert_document(path: Path, document: _NodeLinkDocument, schema: Schema) -> GraphFile:

@@ -32,7 +32,7 @@ _MONTH_AND_DAY = r"(?:0[1-9]|1[012])(?:0[1-9]|[12]\d|3[01])"
 _HOUR = r"(?:[01]\d|2[0-3])"
 TIME_LIKE = re.compile(
     r"\d{1,4}([-/.])\d\d?\1\d{2,4}(?:[ T,_]|$)"  # 05/01/2026
-    r"|(?:.* )?\d\d?:\d\d"  # Monday 14:00
+    rf"|(?:(?i:mon|tue|wed|thu|fri|sat|sun|{_MONTH_NAME}).* )?\d\d?:\d\d"  # Monday 14:00
     rf"|\d\d?[-/. ]+{_MONTH_NAME}[-/., ]+\d\d|{_MONTH_NAME}[-. ]+(?:\d\d?,? )?20\d\d$"
     rf"|20\d\d(?:-W?\d\d$|{_MONTH_AND_DAY}(?:[-_T]?(?:\d\d){{1,3}}Z?)?$)"  # 2026-01, 2026010514
     r"|1\d{9}(?:000)*(?:\.\d+)?$"  # Unix time

@@ -72,7 +72,7 @@ def measure_matrix(
     replica_pairs: ReplicaPairs | None = None,
 ) -> Measurement:
     """Return each pair's rate over ``span_s``: the sum over its series, without their replicas."""
-    replica_pairs = set() if replica_pairs is None else replica_pairs
+    replica_pairs = {} if replica_pairs is None else replica_pairs
     counts = dict.fromkeys(("used", "no_rate", "local", "unknown_site"), 0)
     pair_series, warnings = _group_by_pair(all_series, mapping, counts)
     rate_gbps, errors, irregular_series = np.full(mapping.shape, np.nan), dict[str, str](), []

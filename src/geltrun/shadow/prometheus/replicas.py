@@ -16,8 +16,8 @@ MAX_VALUE_AGE_UPDATES = 1.5  # the largest delay of one replica's values behind 
 COMPARED_INCREMENT_COUNT = 9
 
 LabelledCounter = tuple[dict[str, str], ByteCounter]
-# The labels of two series whose values have agreed. After a reset, 0.01% of a value is too little.
-ReplicaPairs = set[frozenset[frozenset[tuple[str, str]]]]
+# The value at which two series last agreed, by their labels. After a reset, 0.01% is too little.
+ReplicaPairs = dict[frozenset[frozenset[tuple[str, str]]], float]
 
 
 def is_collector_label(name: str) -> bool:
@@ -35,9 +35,12 @@ def select_replicas(
         for index, (kept_labels, kept) in enumerate(group):
             if labels.get(TARGET_LABEL) != kept_labels.get(TARGET_LABEL):
                 pair = frozenset(frozenset(each.items()) for each in (labels, kept_labels))
-                if not _has_same_value(counter, kept, pair in known_pairs):
+                newest = counter.increments[-1:] + kept.increments[-1:]
+                value = min((each.start_bytes for each in newest), default=0.0)
+                agreed_value = known_pairs.get(pair, 0.0)
+                if not _has_same_value(counter, kept, has_reset=value < agreed_value):
                     continue
-                known_pairs.add(pair)
+                known_pairs[pair] = max(value, agreed_value)
             first_sample_s = min(kept.first_sample_s, counter.first_sample_s)
             group[index] = kept_labels, kept._replace(first_sample_s=first_sample_s)
             break
@@ -54,7 +57,7 @@ def _rank_replica(member: LabelledCounter) -> tuple[bool, bool, float, float]:
     return bool(counter.increments), is_present, next(ends_s, -math.inf), counter.last_change_s
 
 
-def _has_same_value(first: ByteCounter, second: ByteCounter, has_agreed: bool) -> bool:
+def _has_same_value(first: ByteCounter, second: ByteCounter, has_reset: bool) -> bool:
     """Return whether most of the newest increments in which both grew have about equal values."""
     pairs = (
         (own, other)
@@ -66,7 +69,7 @@ def _has_same_value(first: ByteCounter, second: ByteCounter, has_agreed: bool) -
     for own, other in islice(pairs, COMPARED_INCREMENT_COUNT):
         bytes_per_s = other.rate_gbps * BYTES_PER_GIGABIT
         error = other.start_bytes + bytes_per_s * (own.start_s - other.start_s) - own.start_bytes
-        max_difference = math.inf if has_agreed else MAX_REPLICA_DIFFERENCE * own.start_bytes
+        max_difference = math.inf if has_reset else MAX_REPLICA_DIFFERENCE * own.start_bytes
         max_error = min(bytes_per_s * max_age_s, max_difference)
         is_equal.append(abs(error) <= max_error)
     return 2 * sum(is_equal) > len(is_equal)

@@ -46,7 +46,7 @@ class TooFewSamplesError(InputError):
 class _PollState:
     last_sample_s: float = -math.inf
     retained: RetainedSamples = field(default_factory=RetainedSamples)
-    replica_pairs: ReplicaPairs = field(default_factory=set)
+    replica_pairs: ReplicaPairs = field(default_factory=dict)
 
 
 @dataclass
