@@ -18,11 +18,10 @@ Release 0.4.0 lost 0.1%.
 
 Headroom goes to the overestimated routers too, so it uses up the 5% before the loss ends.
 
-**Fix.** A router's status lists the interactive rate limits that drop traffic. Each is a lower bound of its pair's rate, and each read raises
-the estimate to 2% above it (`controller/rate_corrections.py`). Under real overload the limit is below the estimate, so nothing changes.
-On processes the case loses 0.0%, and 0.2% of one pair.
+**Built and undone.** A router's status listed the interactive rate limits that dropped traffic, and each read raised those estimates by 2%.
+On processes the case then lost 0.0%. But that leads a controller to the exact rates, and the scenario format allows a router to tell other
+nodes only noisy readings of its traffic.
 
-**Cost.** One field in the status, and about one plan per 2% of the bias. These repeat when a correction expires, in every fourth cycle.
-The pair drops traffic until the last of them, 10 s per plan.
+**Open.** The limit on headroom stays, because the bug that it fixed broke the promise of 95%.
 
-**Tests.** `tests/controller/test_rate_corrections.py`, and the case `core/interactive-dropped-beside-own-bulk`.
+**Test.** The case `core/interactive-dropped-beside-own-bulk` is an expected failure.

@@ -26,9 +26,7 @@ from geltrun.controller.planning_job import (
     PlanningResult,
     RoutingPlanner,
 )
-from geltrun.controller.rate_corrections import RateCorrections
 from geltrun.controller.reported_link_state import ReportedLinkState
-from geltrun.controller.reported_steps import ReportedSteps
 from geltrun.controller.reservations import ROUNDING_MARGIN, ReservationTable
 from geltrun.controller.rollout import Rollout
 from geltrun.controller.scheduler import PlanningScheduler
@@ -72,10 +70,6 @@ class Controller:
         self._log = log
         self._now_s = now_s
         self._estimator = Estimator(config, settings.interval_s)
-        self._corrections = RateCorrections()
-        sites = sorted(config.safe_allowances)
-        self._steps = ReportedSteps(sites, self._estimator.site_capacity_gbps, settings)
-        self._read_estimate: DemandEstimate | None = None  # without the reported steps
         self._estimated_cycle = -1
         self._logged_estimate: DemandEstimate | None = None
         self._link_state = ReportedLinkState(config.network.topology)
@@ -150,14 +144,10 @@ class Controller:
             cycle = max(cycle, sample.cycle)
         if cycle >= 0:
             estimate = self._estimator.compute_estimate(cycle)
-            estimate, needs_replan = self._corrections.correct_estimate(estimate)
-            self._read_estimate, estimate = estimate, self._steps.apply_steps(estimate, now_s)
             if cycle > self._estimated_cycle:
                 self._log_estimate(estimate, now_s)
             self._estimated_cycle = cycle
             self._scheduler.set_estimate(estimate, now_s)
-            if needs_replan and not self.is_frozen:
-                self._scheduler.request_replan(now_s)
 
     def receive_reply(self, reply: RouterReply, now_s: float) -> None:
         status, session = reply.status, self._sessions[reply.status.site]
@@ -187,10 +177,6 @@ class Controller:
         self._merge_status(status, polled_at_s, now_s)
         if polled_at_s == -math.inf:
             self._monitor.record_push(status)
-        self._corrections.record_status(status)
-        if self._steps.record_status(status, now_s) and self._read_estimate:
-            estimate = self._steps.apply_steps(self._read_estimate, now_s)
-            self._scheduler.revise_estimate(estimate, now_s)
         self._scheduler.set_granted_units(status.site, status.granted_units, now_s)
         session = self._sessions[status.site]
         # A successor's generation would start a campaign, and an earlier start's may be forgotten.

@@ -82,7 +82,7 @@ class Estimator:
         forecast = config.planning_model.build_estimate().demands
         self._has_classes = forecast.has_classes
         self._interval_s = interval_s
-        self.site_capacity_gbps = sum_by_index(
+        self._site_capacity_gbps = sum_by_index(
             topology.arc_tail,
             topology.compute_arc_capacity() * (topology.arc_tail != topology.arc_head),
             topology.site_count,
@@ -115,14 +115,14 @@ class Estimator:
             self._filter, self._trusted_read, float(cycle), float(self._interval_s),
             rate_gbps, log_deviation,
         )  # fmt: skip
-        rate_gbps = np.minimum(rate_gbps, self.site_capacity_gbps.take(source))
+        rate_gbps = np.minimum(rate_gbps, self._site_capacity_gbps.take(source))
         demands = Demands(
             source, target, rate_gbps, pair_class if self._has_classes else NO_CLASSES
         )
         return DemandEstimate(cycle, demands, log_deviation)
 
     def _update_counters(self, reads: CounterReads, max_time_s: float) -> None:
-        site_count = len(self.site_capacity_gbps)
+        site_count = len(self._site_capacity_gbps)
         self._has_classes |= reads.has_classes
         # A timestamp from the future would make every later read look late. A cycle's first
         # read is requested early.
@@ -146,7 +146,7 @@ class Estimator:
             self._key, self._filter, self._trusted_read, self._suspect_read,
             self._earlier_filter, self._earlier_read,
             read_index, reads.byte_count.astype(np.uint64), reads.read_time_s.astype(np.float64),
-            has_reported, self.site_capacity_gbps, _MIN_ELAPSED_CYCLES * self._interval_s,
+            has_reported, self._site_capacity_gbps, _MIN_ELAPSED_CYCLES * self._interval_s,
             measured_gbps, innovation, score_sums,
         )  # fmt: skip
         # At constant rates, the mean of n scores is 1 with a standard error of sqrt(2 / n).

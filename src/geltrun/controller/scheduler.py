@@ -72,7 +72,6 @@ class PlanningScheduler:
         self._replan_at_s = math.inf  # from when the changes justify a plan
         self._transfer_ends_at_s = self._idle_until_s = -math.inf
         self._has_discarded_result = False
-        self._is_revised = False  # the estimate, since the last job started
 
     def set_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
         self._estimate = estimate
@@ -83,19 +82,6 @@ class PlanningScheduler:
             self._request_job("telemetry", now_s, self._compute_deferral(now_s))
         elif "telemetry" in self._requests and self._requests["telemetry"].due_at_s > now_s:
             self._requests["telemetry"] = _Request(now_s, now_s)
-
-    def revise_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
-        """Replace the last read's estimate, between two reads. Its plan waits for no pause."""
-        if estimate is not self._estimate:
-            self._estimate, self._is_revised = estimate, True
-            may_cause_transfer = self._shares.granted_units and self._network.slice_count > 1
-            if may_cause_transfer and now_s > self._transfer_ends_at_s:
-                self._transfer_ends_at_s = now_s + SHARE_TRANSFER_S * self._settings.reaction_scale
-            self._record_change("demand", now_s)
-
-    def request_replan(self, now_s: float) -> None:
-        """For a change of the estimate that ``replan_policy`` would classify as noise."""
-        self._request_job("demand", now_s)
 
     def set_link_state(self, link_state: LinkState, now_s: float) -> None:
         if link_state != self._inputs.link_state:
@@ -154,7 +140,7 @@ class PlanningScheduler:
         if self._estimate is None or now_s < self.get_start_time(now_s):
             return None
         self._charge_wait(now_s)
-        self._max_wait_until_s, self._is_revised = math.inf, False
+        self._max_wait_until_s = math.inf
         inputs, requests, self._requests = self._inputs, self._requests, {}
         if "telemetry" in requests and requests["telemetry"].due_at_s > now_s:
             self._requests["telemetry"] = requests.pop("telemetry")
@@ -196,8 +182,7 @@ class PlanningScheduler:
         return not self._has_discarded_result
 
     def _get_due_time(self, is_budgeted: bool) -> float:
-        idle_until_s = -math.inf if self._is_revised else self._idle_until_s
-        replan_at_s = max(self._replan_at_s, idle_until_s, self._transfer_ends_at_s)
+        replan_at_s = max(self._replan_at_s, self._idle_until_s, self._transfer_ends_at_s)
         due_times_s = {trigger: request.due_at_s for trigger, request in self._requests.items()}
         due_times_s["demand"] = min(replan_at_s, due_times_s.get("demand", math.inf))
         return min(

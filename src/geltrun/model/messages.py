@@ -160,10 +160,6 @@ class RouterStatus:
     abstains: bool = False  # it has no vote, like an empty router, as its fence is volatile
     heartbeat_age_s: float = math.inf  # since the last heartbeat of the active instance
     has_failed_write: bool = False  # the last one; the router retries it
-    # (endpoint, rate limit) of each interactive policy that drops traffic, by ascending endpoint
-    saturated_limits_gbps: tuple[tuple[int, float], ...] = ()
-    # (endpoint * CLASS_COUNT + class, metered rate) of each pair with a recent step, ascending
-    stepped_rates_gbps: tuple[tuple[int, float], ...] = ()
 
     def find_generation(self, slice_index: int) -> Generation:
         default = Generation(slice_index)

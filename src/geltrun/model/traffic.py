@@ -20,8 +20,6 @@ from geltrun.model.errors import InputError
 
 BYTES_PER_GIGABIT = 1e9 / 8
 MIN_READ_INTERVAL_S = 10.0  # scenario seconds between two reads of the same counters
-# How long a headend reports a step of its metered rates. A stop takes three reads to confirm.
-STEP_REPORT_DURATION_S = 3 * MIN_READ_INTERVAL_S
 
 _CLASS_BITS = 2  # of a pair's key
 

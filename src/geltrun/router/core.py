@@ -336,8 +336,6 @@ class Router:
             heartbeat_age_s=self._now_s - self._heartbeat_at_s,
             granted_units=self.shares.granted_units,
             has_failed_write=self._recovery.has_failed_write,
-            saturated_limits_gbps=self.forwarding.saturated_limits_gbps,
-            stepped_rates_gbps=self.forwarding.meter.stepped_rates_gbps,
         )
 
     def get_operational_state(self) -> OperationalState:

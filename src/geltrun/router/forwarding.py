@@ -24,7 +24,7 @@ from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, Plan, 
 from geltrun.model.settings import TIMER_LATENESS, ClusterSettings, Mode
 from geltrun.model.shares import RouterShares, decode_granted_share
 from geltrun.router import migration
-from geltrun.router.headend import find_saturated_limits, fit_policies
+from geltrun.router.headend import fit_policies
 from geltrun.router.lease import RouterRecord
 from geltrun.router.meter import TrafficMeter
 from geltrun.te.shares.settings import MIN_SHARE_FRACTION
@@ -56,7 +56,6 @@ class Forwarding:
         self._budget_key: object = None
         self._source_policies = self.policies = NO_POLICIES  # before and after the fit
         self.allowance = NO_ALLOWANCE
-        self.saturated_limits_gbps: tuple[tuple[int, float], ...] = ()  # see RouterStatus
         self.next_deadline_s = math.inf
         # When the data plane must stop admitting by the policies, even if no timer has run.
         self.expires_at_s = math.inf
@@ -67,7 +66,7 @@ class Forwarding:
         self.next_deadline_s = min(self.next_deadline_s, self.meter.next_deadline_s)
 
     def record_clock_step(self, step_s: float) -> None:
-        self.meter.record_clock_step(step_s)
+        self.meter.next_deadline_s += step_s
         self.expires_at_s = math.inf  # until the next ``update``
 
     def update(self, inputs: ForwardingInputs) -> None:
@@ -153,7 +152,6 @@ class Forwarding:
         policies = fit_policies(
             routing.policies, budget_gbps, measured_gbps, network, unusable_links
         )
-        self.saturated_limits_gbps = find_saturated_limits(policies, measured_gbps)
         if kind is not ForwardingKind.REPAIR or not (
             np.array_equal(policies.weight, self.policies.weight)
             and np.array_equal(policies.rate_limit_gbps, self.policies.rate_limit_gbps)

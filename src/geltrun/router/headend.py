@@ -151,18 +151,6 @@ def fit_policies(
     return replace(fitted, rate_limit_gbps=_round_headroom(fitted.rate_limit_gbps, demand_gbps))
 
 
-def find_saturated_limits(
-    policies: PolicyTable, offered_gbps: FloatArray
-) -> tuple[tuple[int, float], ...]:
-    """Return (endpoint, rate limit) of each interactive policy that drops a part of its traffic."""
-    if not policies.has_classes:
-        return ()
-    is_interactive = policies.policy_class == TrafficClass.INTERACTIVE
-    limit_gbps = np.where(is_interactive, policies.rate_limit_gbps, 0.0)
-    index = np.flatnonzero((limit_gbps > 0) & (limit_gbps < policies.select_rates(offered_gbps)))
-    return tuple(zip(policies.endpoint[index].tolist(), limit_gbps[index].tolist(), strict=True))
-
-
 def _compute_arc_latency(network: Network, unusable_links: frozenset[int]) -> FloatArray:
     topology = network.topology
     # During a migration, the link state can name links of a later topology.

@@ -35,13 +35,7 @@ OVERLOADED_INTERVAL_S = 2.0
 SendReply = Callable[[RouterReply], None]
 
 _get_watched_fields = operator.attrgetter(
-    "kind",
-    "advertisements",
-    "deployment_id",
-    "granted_units",
-    "has_failed_write",
-    "saturated_limits_gbps",
-    "stepped_rates_gbps",
+    "kind", "advertisements", "deployment_id", "granted_units", "has_failed_write"
 )
 
 

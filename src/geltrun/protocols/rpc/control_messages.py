@@ -108,12 +108,7 @@ def decode_reply(message: control_pb2.RouterReply) -> RouterReply:
 def encode_status(status: RouterStatus) -> control_pb2.RouterStatus:
     kind, entries = f"FORWARDING_KIND_{status.kind.name}", status.advertisements
     return encode_fields(
-        status,
-        control_pb2.RouterStatus,
-        kind=kind,
-        saturated_limits_gbps=dict(status.saturated_limits_gbps),
-        stepped_rates_gbps=dict(status.stepped_rates_gbps),
-        **encode_advertisements(entries),
+        status, control_pb2.RouterStatus, kind=kind, **encode_advertisements(entries)
     )
 
 
@@ -128,8 +123,6 @@ def decode_status(message: control_pb2.RouterStatus) -> RouterStatus:
         advertisements=decode_advertisements(message),
         granted_units=unpack_array(message, "granted_units", np.dtype("<u2")).tobytes(),
         heartbeat_age_s=message.heartbeat_age_s if has_heartbeat else math.inf,
-        saturated_limits_gbps=tuple(sorted(message.saturated_limits_gbps.items())),
-        stepped_rates_gbps=tuple(sorted(message.stepped_rates_gbps.items())),
     )
 
 

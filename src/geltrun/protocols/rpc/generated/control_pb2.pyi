@@ -249,21 +249,7 @@ class WatchStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class RouterStatus(_message.Message):
-    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units", "abstains", "generations", "heartbeat_age_s", "loan_revocations", "grant_resets", "frozen_shares", "has_failed_write", "saturated_limits_gbps", "stepped_rates_gbps")
-    class SaturatedLimitsGbpsEntry(_message.Message):
-        __slots__ = ("key", "value")
-        KEY_FIELD_NUMBER: _ClassVar[int]
-        VALUE_FIELD_NUMBER: _ClassVar[int]
-        key: int
-        value: float
-        def __init__(self, key: _Optional[int] = ..., value: _Optional[float] = ...) -> None: ...
-    class SteppedRatesGbpsEntry(_message.Message):
-        __slots__ = ("key", "value")
-        KEY_FIELD_NUMBER: _ClassVar[int]
-        VALUE_FIELD_NUMBER: _ClassVar[int]
-        key: int
-        value: float
-        def __init__(self, key: _Optional[int] = ..., value: _Optional[float] = ...) -> None: ...
+    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units", "abstains", "generations", "heartbeat_age_s", "loan_revocations", "grant_resets", "frozen_shares", "has_failed_write")
     SITE_FIELD_NUMBER: _ClassVar[int]
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
@@ -284,8 +270,6 @@ class RouterStatus(_message.Message):
     GRANT_RESETS_FIELD_NUMBER: _ClassVar[int]
     FROZEN_SHARES_FIELD_NUMBER: _ClassVar[int]
     HAS_FAILED_WRITE_FIELD_NUMBER: _ClassVar[int]
-    SATURATED_LIMITS_GBPS_FIELD_NUMBER: _ClassVar[int]
-    STEPPED_RATES_GBPS_FIELD_NUMBER: _ClassVar[int]
     site: int
     deployment_id: str
     boot_nonce: int
@@ -306,9 +290,7 @@ class RouterStatus(_message.Message):
     grant_resets: _containers.RepeatedCompositeFieldContainer[GrantReset]
     frozen_shares: _containers.RepeatedCompositeFieldContainer[FrozenShares]
     has_failed_write: bool
-    saturated_limits_gbps: _containers.ScalarMap[int, float]
-    stepped_rates_gbps: _containers.ScalarMap[int, float]
-    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ..., abstains: bool = ..., generations: _Optional[_Iterable[_Union[Generation, _Mapping]]] = ..., heartbeat_age_s: _Optional[float] = ..., loan_revocations: _Optional[_Iterable[_Union[LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[FrozenShares, _Mapping]]] = ..., has_failed_write: bool = ..., saturated_limits_gbps: _Optional[_Mapping[int, float]] = ..., stepped_rates_gbps: _Optional[_Mapping[int, float]] = ...) -> None: ...
+    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ..., abstains: bool = ..., generations: _Optional[_Iterable[_Union[Generation, _Mapping]]] = ..., heartbeat_age_s: _Optional[float] = ..., loan_revocations: _Optional[_Iterable[_Union[LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[FrozenShares, _Mapping]]] = ..., has_failed_write: bool = ...) -> None: ...
 
 class GetStateRequest(_message.Message):
     __slots__ = ()
