@@ -106,3 +106,17 @@ These ran on a shared machine. `verify` fails promise 2 for each restored store,
   Without that router, the sums hold on seeds 215 and 414. The checks were left as they are.
 - **Three of its reports are unexplained.** A plan exceeded its allowance on a partly drained bundle by 0.18 Gbps for 0.6 s (seed 226). One owner's grants were missing for
   at least 5 s (seed 215). A restored router of a frozen slice changed its paths again at a migration step (seed 226, twice).
+
+## Promise 5, repeated after 0.4.0
+
+A model simulated this network with classes, at peak load and without shifts or commands, shortly before e742c019. Each figure is the worst cycle of one run, in percent of central.
+
+| Faults (seed) | Cycles of 20 s | 60 s | 300 s |
+| --- | --- | --- | --- |
+| The two partitions and their heals (406) | 95.7 | 96.6 | 98.2 |
+| A router resumes 4 s before a cycle, in which a link is down and another router loses power or its disk (226) | 98.3 | | 99.9 |
+| The audit's scheduled faults, without those of controllers (215) | 99.1 | | |
+
+So the misses do not repeat where nodes start and compute in simulated time. That does not clear the processes. The supervised audit (215, e742c019) had only
+two cores of a busy machine, and routers took up to 22 s to get a plan. It had 8 of 23 cycles under 95%, the worst at 63%, and one link at 105.5% by `verify`,
+though no router measured over 100%. None of that was traced.

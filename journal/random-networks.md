@@ -9,7 +9,7 @@ Of the first 220 networks, 8 had a cycle under 95% of central. They and the near
 [no detour for interactive traffic](bug-interactive-excess-claims-no-detour.md), [no second detour](bug-second-detour-is-never-claimed.md),
 [a large margin](bug-lender-margin-idles-link.md) and [a volatile slice's claims](bug-volatile-slice-claims-too-little.md).
 
-## What remains
+## What remained
 
 Nine of the 300 later networks miss, so the rate of misses has hardly fallen. Each of the nine is higher than with the earlier share rule and the same planner, or within a point of it.
 
@@ -23,7 +23,25 @@ Nine of the 300 later networks miss, so the rate of misses has hardly fallen. Ea
 | 80 | 85.0% | the same | Central uses a path above the segment depth, which no router can install. |
 | 116 | about 91% | 87.7% | Interactive traffic overloads several links, and the prices converge slowly. It had 93.2% before the second detour raised its drop price. |
 
-`tests/test_random_networks.py` has seeds 5, 80, 116 and 2020 as expected failures.
+## Later sweeps
+
+Solving each miss with HiGHS, once inside its final shares and once with the latency bound, gave the causes: [that bound](bug-latency-bound-costs-throughput.md),
+[chains of detours](bug-chain-of-detours-is-never-claimed.md) and [the baseline's depth](bug-central-baseline-ignores-segment-depth.md).
+Both sweeps below ran on new seeds, against the corrected baseline. No link exceeded 100%.
+
+| Seeds | Commit | Mean of central | Misses |
+| --- | --- | --- | --- |
+| 4000 to 4299 | 97e14ee6 | 99.58% | 4108 (94.2%), 4202 (94.7%) and 4241 (92.8%), all with bursts |
+| 5000 to 5299 | d0e242a2 | 99.86% | 5191 (94.3%) |
+
+Three known seeds still miss:
+
+- **76 and 5191.** A lender's large pair is read 5 to 6% too high, and it retains another 3% of the full link for the opposite error. A margin of 1% gives
+  96.3 and 95.6%, but a lender without a controller then fails its test, at 98.5% of its traffic. Seeds 5191 and 4108 are expected failures in `tests/test_random_networks.py`.
+- **4108** carries 93.6%, with classes, bursts and overload. Its final shares could carry only 96.6%. The cause is not established.
+
+An overestimated `default` pair on 18 full links stays open too. Its controller sees the same estimate whether or not that is right. So the only remedy in the planner
+is to drop `default` traffic for `bulk` also where the estimate is exact, although both promises hold there today.
 
 ## What did not help
 

@@ -14,7 +14,26 @@ from tests.topologies import build_topology
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
 
-@pytest.mark.parametrize("seed", [5, 10, 20, 25, 80, 116, 131, 160, 1042, 2020, 2070, 2080, 2102])
+@pytest.mark.parametrize(
+    "seed",
+    [
+        *(5, 10, 20, 25, 80, 116, 131, 160, 1042, 2020, 2070, 2080, 2102),
+        pytest.param(
+            4108,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="classes, bursts and overload"
+            ),
+        ),
+        pytest.param(
+            5191,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="a lender's bias and margin idle 7% of a full link",
+            ),
+        ),
+    ],
+)
 def test_every_cycle_of_a_random_network_keeps_the_throughput_promise(seed):
     result = simulate_network(seed)
     if result.max_utilization > 1 + 1e-6:

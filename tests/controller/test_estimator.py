@@ -81,6 +81,7 @@ def test_a_counter_fault_does_not_disturb_a_steady_estimate(counts):
         pytest.param([10, 20, 30, 90, 50], 10, id="high value within the capacity"),
         pytest.param([10, 20, 30, 47, 50], 10, id="high value below the next"),
         pytest.param([10, 20, 30, 33, 50], 10, id="low value"),
+        pytest.param([10, 20, 30, 47, 50, 53], 3, id="rise, and then an equal fall"),
         pytest.param([10, 20, 30, 120], 90, id="surge within the capacity, at once"),
         pytest.param([10, 20, 30, 50, 50, 50], 0, id="burst before a pause"),
         pytest.param([10, 20, 30, 330, 630], 100, id="surge beyond the capacity"),
@@ -167,3 +168,13 @@ def test_constant_rates_are_averaged_and_a_change_of_the_whole_source_is_followe
 def test_a_corrupt_value_within_the_capacity_changes_no_estimate():
     rate_gbps, _ = estimate_series([10, 20, 30, 90, 50])
     assert rate_gbps[1:] == pytest.approx(10)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a rise and an equal fall give the same counts as one corrupt value",
+)
+def test_a_fall_after_an_equal_rise_is_followed_at_once():
+    rate_gbps, _ = estimate_series([10, 20, 30, 47, 50])
+    assert rate_gbps[-1] == pytest.approx(3)
