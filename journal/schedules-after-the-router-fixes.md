@@ -14,6 +14,9 @@ and only the last 209 mixed ones ran on the final routers and controllers. Every
 | 57000131, 163 | containment | A router was fenced during a migration, when its safe allowance was empty, and the migration was then undone. By reading: the leader still had the empty one in its table, so its next plan kept nothing for that router. | [fixed](bug-cancelled-migration-leaves-no-allowance.md) |
 | 55000136, `--loans` | provisioned | An owner resumed beside a cut, and waited 14 s for the routers behind it before it released the floor. | open, like the expected failure in `tests/router/shares/test_reactions.py` |
 
+A later campaign ran 7,058 mixed schedules from seed 71000000, on seven commits while its finds were fixed. Eight failed. The last 2,072 ran on the fixed routers and controllers, and two of them
+failed: [a forgotten generation](bug-forgotten-generation-stops-routers.md) and [a stale vote](bug-vote-outlasts-clock-step.md).
+
 ## Two checks that a second reader called weaker
 
 - **A starting router is no time source.** The old rule required a right clock of a router that had received no message, which no protocol can meet.

@@ -348,3 +348,18 @@ def test_a_controller_serves_a_router_whose_time_only_its_neighbours_tolerate():
     cluster.start_nodes()
     run_cycles(cluster, 1.5)
     assert cluster.routers[4].status.kind == "plan"
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a vote outlasts a step within the tolerance, so a minority can confirm a wrong time",
+)
+def test_a_vote_does_not_count_for_a_time_that_the_voter_would_not_tolerate():
+    clocks = ClockVoting(1.0, TOPOLOGY, 1, is_first_start=False)
+    response = LinkStateUpdate(clock_s=98.4, is_clock_provisional=True)
+    clocks.record_sample(0, response, 0.01, 100.0)
+    clocks.select_time(2, is_starting=False)
+    clocks.correction_s = 2.07
+    clocks.record_correction()
+    assert 0 not in clocks.voters
