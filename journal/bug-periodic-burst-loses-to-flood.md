@@ -55,7 +55,18 @@ On processes at 5 times real time, the lender admits 91.5% instead of 44%.
 so we lend. Large frequent bursts, which had 99% of static shares and 68% of central, now have 94% and 97%.
 
 **Cost.** Shares can now move before a controller has read the new demand, and it may replan for them with the old one. In bursts of 20 times the
-traffic on `demo`, one such plan raised a slice's loss by a fifth for 7 s.
+traffic on `demo`, one such plan raised a slice's loss by a fifth for 7 s. With seed 101:
+
+| Measure | Before | After |
+| --- | --- | --- |
+| `on-off-1.3`, two cycles: of central; refits per router and cycle | 99.33%; 127 | 99.76%; 113 |
+| `heavy-drift-1.3`, three cycles | 100.43%; 26 | 100.42%; 27 |
+| `demo-on-off` | 100.11%; 23 | 100.24%; 48 |
+| `shared-link`, fast traffic, of static: worst run; worst cycle | 99.5%; 98.2% | 100.0%; 99.7% |
+| `demo`, the same | 99.3%; 98.2% | 99.0%; 97.7% |
+| `demo`, toward a flooded site, of static | 97.3% | 95.2% |
+
+The last three rows also include other changes of the claims, whose effects we did not separate.
 
 **Tests.** `test_a_lent_burst_loses_under_two_seconds`, `test_the_bursts_of_a_lender_idle_under_5_percent_of_a_full_link`, `test_swaps_lose_under_5_percent`,
 `tests/te/shares/test_rates.py` and the case `core/periodic-burst-loses-to-flood`. Expected failures beside them show what remains.

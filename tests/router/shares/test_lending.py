@@ -377,3 +377,21 @@ def test_a_slice_without_a_controller_can_use_the_detour_for_which_it_lends(deto
     cluster.scheduler.run_until(50)
     cluster.stop_controller(cluster.controllers[0][0])
     assert measure_admitted_gbps(cluster, [FIRST_PAIR, (5, 3)], 70, 150) > 0.99 * 120
+
+
+@pytest.mark.parametrize("rates_gbps", [(22, 45), (45, 22)], ids=["sudden falls", "sudden rises"])
+def test_loans_follow_the_gradual_changes_between_repeated_steps(rates_gbps, monkeypatch):
+    monkeypatch.setattr(f"{__name__}.ROW_S", 1.0)
+    second_gbps = np.linspace(*rates_gbps, 15).tolist() * 12
+    cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: second_gbps})
+    admitted_gbps = measure_admitted_gbps(cluster, [SECOND_PAIR], 30, 90, FINE_STEP_S)
+    assert admitted_gbps > 0.9 * np.mean(second_gbps)
+    assert measure_bottleneck_gbps(cluster, 90, 150, FINE_STEP_S) > 94
+
+
+def test_loans_do_not_follow_fluctuations_of_one_second(monkeypatch):
+    monkeypatch.setattr(f"{__name__}.ROW_S", 1.0)
+    second_gbps = 30 * np.random.default_rng(0).lognormal(0, 0.2, 300)
+    cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: second_gbps})
+    admitted_gbps = measure_admitted_gbps(cluster, [SECOND_PAIR], 0, 300, FINE_STEP_S)
+    assert admitted_gbps > 0.91 * second_gbps.mean()

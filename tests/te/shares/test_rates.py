@@ -17,7 +17,7 @@ def compute_rates(*inputs):
 
 
 def test_a_rate_keeps_the_error_of_its_readings_across_steps_and_idle_periods():
-    assert compute_rates(11, (10, 40), (40, 0), (0, 20)) == pytest.approx([11, 44, 0, 22])
+    assert compute_rates(21, (20, 80), (80, 0), (0, 40)) == pytest.approx([21, 84, 0, 42])
 
 
 def test_a_small_change_of_the_meter_is_left_to_the_readings():
