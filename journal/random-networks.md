@@ -34,7 +34,8 @@ Both sweeps below ran on new seeds, against the corrected baseline. No link exce
 | 4000 to 4299 | 97e14ee6 | 99.58% | 4108 (94.2%), 4202 (94.7%) and 4241 (92.8%), all with bursts |
 | 5000 to 5299 | d0e242a2 | 99.86% | 5191 (94.3%) |
 
-Three known seeds still miss:
+At d0e242a2, routers also reported large steps of their metered traffic to controllers. That was undone in 2e6847c5, and the sweep was not repeated,
+so its figures may be too high. Three known seeds still miss:
 
 - **76 and 5191.** A lender's large pair is read 5 to 6% too high, and it retains another 3% of the full link for the opposite error. A margin of 1% gives
   96.3 and 95.6%, but a lender without a controller then fails its test, at 98.5% of its traffic. Seeds 5191 and 4108 are expected failures in `tests/test_random_networks.py`.
