@@ -12,6 +12,8 @@ on clusters of four to six routers, with the same scripts on 0.4.0 for compariso
 | `short-dip-drops-interactive` | After a dip of 2 s, most interactive traffic is dropped for 1.2 s. The step reports behind it have since been removed. | No such gap |
 | `large-constant-lender-idles-link` | Constant traffic of two slices on one link carries 91% of central. | 87% |
 
+The sawtooth has since had a fix, on which this test did not run the case again.
+
 ## What held
 
 - Three runs of random freezes, migration steps, share modes, router kills and pauses under changing traffic had no overload, no crash
