@@ -1,7 +1,5 @@
 # Retaining what static shares would carry, and no more
 
-**Partly reversed:** loans now [return in 2 s](bug-periodic-burst-loses-to-flood.md), and the rule for volatile slices is gone.
-
 ## The problem
 
 Five rules made a slice retain its whole provisioned share: volatile load, a lasting shortfall, an expected shortfall, a price at its maximum, and a faulty peer.

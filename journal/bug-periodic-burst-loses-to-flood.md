@@ -1,4 +1,4 @@
-# A periodic burst loses to another slice's overload
+# A periodic burst loses to another slice's overload (open)
 
 Found by a model that tested the running cluster.
 
@@ -27,7 +27,12 @@ So the capacity is either idle or 13 s late. We keep the 95% of central where le
 - Large frequent bursts stay retained. The 13 s after each would idle over 5% anyway, so lending would break both promises.
 - The retained size decayed between two bursts, which cost the lender 1.4% with exact readings. The table predates that fix.
 
-## The second attempt
+## The second attempt, which was undone
+
+**Why it was undone.** Whatever a router tells another node about its traffic must come from readings with their noise, bias and loss. The argument below,
+that a factor respects this, was wrong. The rates had the meter's exact ratios and timing, with no fresh noise and no loss. None of this section's code or new
+tests remains, except that the rule for volatile slices [stays removed](bug-unrelated-bursts-stop-rerouting.md). Nothing of the meter reaches a relay.
+The open case and the expected failures in `tests/router/shares/test_lending.py` show the bug.
 
 The first attempt took it as given that a router may tell others only its readings. That rule keeps the true demand out of the shares, and the
 offered traffic does not depend on a controller. Both still hold if the meter supplies only the *factor* of a step: the router multiplies its noisy

@@ -1,6 +1,7 @@
 # A lender with repeated steps stayed at its minimum
 
 Found by a model that tested the running cluster. It was a regression from [reporting steps](bug-periodic-burst-loses-to-flood.md), and is in no release.
+That change was later undone, and with it this fix and its tests.
 
 **Symptom.** A lender's traffic halved every 15 s and recovered gradually. It admitted 64% of it. With sudden rises and gradual falls, a cycle carried 78% of central.
 

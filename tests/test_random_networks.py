@@ -17,7 +17,13 @@ pytestmark = pytest.mark.usefixtures("silence_logging")
 @pytest.mark.parametrize(
     "seed",
     [
-        *(5, 10, 20, 25, 80, 116, 131, 160, 1042, 2020, 2070, 2080, 2102),
+        *(10, 20, 25, 80, 116, 131, 160, 1042, 2020, 2070, 2080, 2102),
+        pytest.param(
+            5,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a late shift loses its first 13 s"
+            ),
+        ),
         pytest.param(
             4108,
             marks=pytest.mark.xfail(

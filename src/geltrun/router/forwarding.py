@@ -26,9 +26,11 @@ from geltrun.model.shares import RouterShares, decode_granted_share
 from geltrun.router import migration
 from geltrun.router.headend import fit_policies
 from geltrun.router.lease import RouterRecord
-from geltrun.router.meter import TrafficMeter
 from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 
+# A headend needs this long to measure a change of its offered rates and to reprogram its policers.
+METERING_DELAY_SCENARIO_S = 1.0
+MIN_METERING_DELAY_S = 0.05
 # Absorbs the rounding error of summing the loads of many headends.
 BUDGET_FRACTION = 1 - 1e-12
 
@@ -50,7 +52,9 @@ class Forwarding:
     def __init__(self, settings: ClusterSettings, log: events.EventSink) -> None:
         self._settings = settings
         self._log = log
-        self.meter = TrafficMeter(settings)
+        self._offered_gbps: FloatArray = np.zeros(0)
+        self._measured_gbps: FloatArray = self._offered_gbps
+        self._meter_at_s = math.inf
         # What the routing and its budget were last computed from.
         self._routing_key: object = None
         self._budget_key: object = None
@@ -62,18 +66,23 @@ class Forwarding:
 
     def set_offered(self, offered_gbps: FloatArray, now_s: float) -> None:
         """Record the rate offered to each site. The policies follow after the metering delay."""
-        self.meter.set_offered(offered_gbps, now_s)
-        self.next_deadline_s = min(self.next_deadline_s, self.meter.next_deadline_s)
+        previous_gbps = resize_with_zeros(self._offered_gbps, offered_gbps.shape[-1])
+        if self._settings.mode is Mode.BUDGETED and np.any(offered_gbps != previous_gbps):
+            self._offered_gbps = offered_gbps.astype(np.float64)
+            delay_s = METERING_DELAY_SCENARIO_S * self._settings.cycle_s / self._settings.interval_s
+            self._meter_at_s = min(self._meter_at_s, now_s + max(delay_s, MIN_METERING_DELAY_S))
+            self.next_deadline_s = min(self.next_deadline_s, self._meter_at_s)
 
     def record_clock_step(self, step_s: float) -> None:
-        self.meter.next_deadline_s += step_s
+        self._meter_at_s += step_s
         self.expires_at_s = math.inf  # until the next ``update``
 
     def update(self, inputs: ForwardingInputs) -> None:
         config, record, link_state, shares, admits_traffic, now_s, delayed_sites, _ = inputs
         self._inputs = inputs
         self.kind, lease_end_s = record.get_lease_state(now_s)
-        if self.meter.advance(now_s):
+        if now_s >= self._meter_at_s:
+            self._measured_gbps, self._meter_at_s = self._offered_gbps, math.inf
             self._budget_key = None
         has_grants = now_s < shares.expires_at_s
         source = config if self.kind is ForwardingKind.SAFE else record.empty_until_s
@@ -96,7 +105,7 @@ class Forwarding:
         is_plan = self.kind is ForwardingKind.PLAN
         self.expires_at_s = min(lease_end_s if is_plan else math.inf, shares.expires_at_s)
         grants_end_s = shares.expires_at_s if has_grants else math.inf
-        self.next_deadline_s = min(lease_end_s, grants_end_s, self.meter.next_deadline_s)
+        self.next_deadline_s = min(lease_end_s, grants_end_s, self._meter_at_s)
 
     def find_plan_routing(self) -> Routing | None:
         """Return the last accepted plan's routing, if its deployment is loaded."""
@@ -146,7 +155,7 @@ class Forwarding:
         allowance = migration.rescale_allowance(routing.allowance, config.share, share)
         self.allowance = allowance if admits_traffic else NO_ALLOWANCE
         network = migration.build_forwarding_config(config).network
-        measured_gbps = resize_with_zeros(self.meter.measured_gbps, network.topology.site_count)
+        measured_gbps = resize_with_zeros(self._measured_gbps, network.topology.site_count)
         unusable_links = self._inputs.link_state.down_links | self.get_avoided_links()
         budget_gbps = self._compute_budget(unusable_links)
         policies = fit_policies(

@@ -171,7 +171,6 @@ class Sequencer:
             if agent.advertisements:
                 self._router.receive_advertisements(agent.advertisements, now_s)
             agent.update_inputs(self._router.get_share_inputs(), now_s)
-            agent.record_metered_rates(self._router.forwarding.meter.measured_gbps, now_s)
             self._router.set_shares(agent.shares, now_s)
 
     def _begin_write(self, now_s: float) -> tuple[PendingWrite, SendReply | None] | None:

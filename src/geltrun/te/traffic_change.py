@@ -6,7 +6,7 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.packing import EPSILON_GBPS
 
 _MIN_GAIN = 0.5
-STEP_CHANGE = 0.2  # a reading that differs from the level by this fraction replaces it
+_STEP_CHANGE = 0.2  # a reading that differs from the level by this fraction replaces it
 _NOISE_CHANGE = 0.08  # of a smoothed rate; smaller changes of one pair do not count
 _MIN_PAIR_CHANGE = 0.004  # of all traffic, summed over the pairs
 _MIN_TOTAL_CHANGE = 0.03  # of all traffic, in one direction
@@ -15,7 +15,7 @@ _MIN_TOTAL_CHANGE = 0.03  # of all traffic, in one direction
 def smooth_rates(level_gbps: FloatArray, reading_gbps: FloatArray) -> FloatArray:
     """Return the next level. A lost reading is NaN."""
     change_gbps = np.where(np.isnan(reading_gbps), 0.0, reading_gbps - level_gbps)
-    gain = np.abs(change_gbps) / (STEP_CHANGE * level_gbps + EPSILON_GBPS)
+    gain = np.abs(change_gbps) / (_STEP_CHANGE * level_gbps + EPSILON_GBPS)
     next_gbps: FloatArray = level_gbps + gain.clip(_MIN_GAIN, 1.0) * change_gbps
     return next_gbps
 

@@ -20,7 +20,6 @@ from tests.topologies import build_topology
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
 ROW_S = 10.0
-FINE_STEP_S = 0.1  # resolves the duration of a transfer
 # Sites 0 and 1 are in different slices, and both send to site 3 across the link of 100 Gbps.
 BOTTLENECK_LINKS = [(0, 2, 400, 5), (1, 2, 400, 5), (2, 3, 100, 10)]
 FIRST_PAIR, SECOND_PAIR = (0, 3), (1, 3)
@@ -63,9 +62,9 @@ def start_cluster(
     return cluster
 
 
-def measure_admitted_gbps(cluster, pairs, start_s, end_s, step_s=2):
+def measure_admitted_gbps(cluster, pairs, start_s, end_s):
     """Return the mean of what the (source, target) ``pairs`` admit together."""
-    times_s, total_gbps = np.arange(start_s, end_s, step_s).tolist(), 0.0
+    times_s, total_gbps = np.arange(start_s, end_s, 2).tolist(), 0.0
     for time_s in times_s:
         cluster.scheduler.run_until(time_s)
         for source, target in pairs:
@@ -76,8 +75,8 @@ def measure_admitted_gbps(cluster, pairs, start_s, end_s, step_s=2):
     return total_gbps / len(times_s)
 
 
-def measure_bottleneck_gbps(cluster, start_s=100, end_s=200, step_s=2):
-    return measure_admitted_gbps(cluster, [FIRST_PAIR, SECOND_PAIR], start_s, end_s, step_s)
+def measure_bottleneck_gbps(cluster, start_s=100, end_s=200):
+    return measure_admitted_gbps(cluster, [FIRST_PAIR, SECOND_PAIR], start_s, end_s)
 
 
 @pytest.fixture
@@ -243,78 +242,52 @@ def test_the_margin_of_a_large_lender_takes_under_5_percent_of_a_full_link():
     assert measure_bottleneck_gbps(cluster, 60, 80) > 95
 
 
+@pytest.mark.parametrize(("period", "burst_gbps"), [(6, 15), (12, 15), (15, 35)])
+def test_small_or_rare_bursts_of_a_lender_idle_under_5_percent_of_a_full_link(period, burst_gbps):
+    second_gbps = ([2] * (period - 2) + [burst_gbps] * 2) * 10
+    cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: second_gbps})
+    assert measure_bottleneck_gbps(cluster, 300, 600) > 95
+
+
 def mark_conflict(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-
-
-def build_bursts(period, burst_gbps, row_count=2):
-    return ([2] * (period - row_count) + [burst_gbps] * row_count) * (150 // period)
-
-
-@pytest.mark.parametrize(
-    ("first_gbps", "second_gbps"),
-    [
-        *((100, build_bursts(period, 15)) for period in (6, 12)),
-        *((100, build_bursts(period, 45)) for period in (4, 6, 15)),
-        (400, build_bursts(6, 45)),
-        pytest.param(
-            100, build_bursts(2, 45, 1), marks=mark_conflict("each transfer idles the link")
-        ),
-    ],
-)
-def test_the_bursts_of_a_lender_idle_under_5_percent_of_a_full_link(first_gbps, second_gbps):
-    cluster = start_cluster({FIRST_PAIR: [first_gbps], SECOND_PAIR: second_gbps})
-    assert measure_bottleneck_gbps(cluster, 300, 600, FINE_STEP_S) > 95
-
-
-@pytest.mark.parametrize(("period", "burst_gbps"), [(6, 15), (6, 45), (15, 45)])
-def test_a_lent_burst_loses_under_two_seconds(period, burst_gbps):
-    cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: build_bursts(period, burst_gbps)})
-    admitted_gbps = [
-        measure_admitted_gbps(cluster, [SECOND_PAIR], end_s - 20, end_s, FINE_STEP_S)
-        for end_s in ROW_S * period * np.arange(1, 4)
-    ]
-    assert np.mean(admitted_gbps) > 18 / 20 * burst_gbps
-
-
-LENT_BURST = mark_conflict("a burst whose capacity is lent loses its first 1.4 s")
 
 
 @pytest.mark.parametrize(
     ("first_gbps", "period", "burst_gbps"),
     [
+        *((100, period, 45) for period in (4, 6, 9)),
         *((70, period, 15) for period in (6, 12)),
-        *(pytest.param(100, period, 45, marks=LENT_BURST) for period in (6, 15)),
-        pytest.param(100, 6, 15, marks=LENT_BURST),
+        pytest.param(100, 15, 45, marks=mark_conflict("a rare burst loses its first 13 s")),
+        pytest.param(100, 6, 15, marks=mark_conflict("a small burst loses its first 13 s")),
     ],
 )
 @pytest.mark.usefixtures("exact_readings")
 def test_repeated_bursts_carry_what_static_shares_would(first_gbps, period, burst_gbps):
-    second_gbps = build_bursts(period, burst_gbps)
+    second_gbps = ([2] * (period - 2) + [burst_gbps] * 2) * 5
     cluster = start_cluster({FIRST_PAIR: [first_gbps], SECOND_PAIR: second_gbps})
-    times_s = 30 * period + FINE_STEP_S / 2, 50 * period, FINE_STEP_S
-    assert measure_admitted_gbps(cluster, [SECOND_PAIR], *times_s) > 0.99 * np.mean(second_gbps)
-
-
-def start_swaps(row_count):
-    high_gbps, low_gbps = [76] * row_count, [4] * row_count
-    rates = {FIRST_PAIR: (high_gbps + low_gbps) * 20, SECOND_PAIR: (low_gbps + high_gbps) * 20}
-    return start_cluster(rates)
-
-
-@pytest.mark.parametrize("row_count", [1, 2, 3])
-def test_fast_swaps_carry_what_static_shares_would(row_count):
-    cluster = start_swaps(row_count)
-    for start_s in 0, 240:
-        admitted_gbps = measure_bottleneck_gbps(cluster, start_s + 1.5, start_s + 120, FINE_STEP_S)
-        assert admitted_gbps > 0.99 * (50 + 4)
+    admitted_gbps = measure_admitted_gbps(cluster, [SECOND_PAIR], 30 * period + 1.5, 50 * period)
+    assert admitted_gbps > 0.99 * np.mean(second_gbps)
 
 
 @pytest.mark.parametrize(
-    "row_count", [3, 6, pytest.param(1, marks=mark_conflict("each swap loses its first 1.4 s"))]
+    ("row_count", "start_s"),
+    [
+        *((row_count, 240) for row_count in (1, 2, 3)),
+        pytest.param(2, 0, marks=mark_conflict("the first swap is lent like a lasting shift")),
+    ],
 )
-def test_swaps_lose_under_5_percent(row_count):
-    assert measure_bottleneck_gbps(start_swaps(row_count), 120, 360, FINE_STEP_S) > 0.95 * 80
+def test_fast_swaps_carry_what_static_shares_would(row_count, start_s):
+    high_gbps, low_gbps = [76] * row_count, [4] * row_count
+    rates = {FIRST_PAIR: (high_gbps + low_gbps) * 20, SECOND_PAIR: (low_gbps + high_gbps) * 20}
+    cluster = start_cluster(rates)
+    assert measure_bottleneck_gbps(cluster, start_s + 1.5, start_s + 120) > 0.99 * (50 + 4)
+
+
+@mark_conflict("the lender retains the capacity between its bursts")
+def test_large_frequent_bursts_of_a_lender_idle_under_5_percent_of_a_full_link():
+    cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: ([2] * 4 + [45] * 2) * 5})
+    assert measure_bottleneck_gbps(cluster, 180, 300) > 95
 
 
 @pytest.mark.usefixtures("exact_readings")
@@ -377,21 +350,3 @@ def test_a_slice_without_a_controller_can_use_the_detour_for_which_it_lends(deto
     cluster.scheduler.run_until(50)
     cluster.stop_controller(cluster.controllers[0][0])
     assert measure_admitted_gbps(cluster, [FIRST_PAIR, (5, 3)], 70, 150) > 0.99 * 120
-
-
-@pytest.mark.parametrize("rates_gbps", [(22, 45), (45, 22)], ids=["sudden falls", "sudden rises"])
-def test_loans_follow_the_gradual_changes_between_repeated_steps(rates_gbps, monkeypatch):
-    monkeypatch.setattr(f"{__name__}.ROW_S", 1.0)
-    second_gbps = np.linspace(*rates_gbps, 15).tolist() * 12
-    cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: second_gbps})
-    admitted_gbps = measure_admitted_gbps(cluster, [SECOND_PAIR], 30, 90, FINE_STEP_S)
-    assert admitted_gbps > 0.9 * np.mean(second_gbps)
-    assert measure_bottleneck_gbps(cluster, 90, 150, FINE_STEP_S) > 94
-
-
-def test_loans_do_not_follow_fluctuations_of_one_second(monkeypatch):
-    monkeypatch.setattr(f"{__name__}.ROW_S", 1.0)
-    second_gbps = 30 * np.random.default_rng(0).lognormal(0, 0.2, 300)
-    cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: second_gbps})
-    admitted_gbps = measure_admitted_gbps(cluster, [SECOND_PAIR], 0, 300, FINE_STEP_S)
-    assert admitted_gbps > 0.91 * second_gbps.mean()

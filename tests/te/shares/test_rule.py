@@ -162,14 +162,14 @@ def test_only_lower_classes_on_a_narrow_arc_are_ignored_and_lending_continues(
     ("load_gbps", "expected_gbps"),
     [
         ([40, 5], 0),
-        ([5, 5, 40, 5], 0),
-        ([5, 5, 40, 5, 40, 5], 35),
-        ([5, 5, 40, 40, 5], 0),
+        ([5, 5, 40, 5], 35),
+        ([5, 5, 40, 5, 5], 0),
+        ([5, 5, 40, 40, 5], 0),  # one more reading would not reach the next such burst
         ([5, 40, *[5] * 20, 40, 5], 0),  # the bursts are known to be far apart
         ([40, 5, 5, 5], 0),
         ([40, 5, 5, 5, 40, 5, 5, 5], 35),  # it has returned quickly before
         ([40, 5, 5, 5, 40, *[5] * 8], 0),  # but now it is overdue
-        ([40, *[5] * 12, 40, 5, 5, 5], 35),  # a second short burst
+        ([40, *[5] * 12, 40, 5, 5, 5], 35),  # a loan would have returned after this burst
         ([40, *[5] * 12, 40, 40, 40, 5, 5, 5], 0),
     ],
 )

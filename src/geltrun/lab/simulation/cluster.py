@@ -230,36 +230,28 @@ class SimulatedCluster:
             )
             if self.share_network:
                 config = self.deployment.build_router_config(site)
-                speaker = TransitShareSpeaker(
-                    config, synchronizer, self.share_network, is_first_start
-                )
-                self._schedule_traffic(site, speaker)
-                return speaker
+                return TransitShareSpeaker(config, synchronizer, self.share_network, is_first_start)
             return TransitSpeaker(site, synchronizer, self.link_layer, self.scheduler)
         router = self.routers[site] = RouterProcess(self, machine, is_first_start)
         if self.share_network:
             self.share_network.attach_speaker(site, router)
         elif self._replays_shares:
             router.core.clear_shares()
-        self._schedule_traffic(site, router)
+        router.schedule_step(0.0, partial(self._offer_traffic, router))
         router.schedule_step(0.0, router.push_status)
         return router
 
-    def _schedule_traffic(self, site: int, speaker: RouterProcess | TransitShareSpeaker) -> None:
-        def offer_traffic(now_s: float) -> None:
-            cycle = self.get_cycle()
-            offset_s = self.settings.get_offset(cycle, self.scheduler.now_s)
-            headend.set_offered(self.scenario.get_offered_rates(site, cycle, offset_s), now_s)
-
-        headend = speaker.core if isinstance(speaker, RouterProcess) else speaker
-        self.scheduler.call_later(0.0, partial(speaker.run_step, offer_traffic))
+    def _offer_traffic(self, router: RouterProcess, now_s: float) -> None:
+        cycle = self.get_cycle()
+        offset_s = self.settings.get_offset(cycle, self.scheduler.now_s)
+        offered_gbps = self.scenario.get_offered_rates(router.node.index, cycle, offset_s)
+        router.core.set_offered(offered_gbps, now_s)
 
     def _schedule_row(self, row: int) -> None:
         def start_row() -> None:
             self._schedule_row(row + 1)
-            for site, speaker in self.link_layer.speakers.items():
-                if isinstance(speaker, RouterProcess | TransitShareSpeaker):
-                    self._schedule_traffic(site, speaker)
+            for router in self.routers.values():
+                router.schedule_step(0.0, partial(self._offer_traffic, router))
 
         cycle, index = divmod(row, self.scenario.rows_per_cycle)
         start_s = self.settings.get_time(cycle, index * self.scenario.traffic.interval_s)

@@ -23,7 +23,6 @@ from geltrun.model.messages import Advertisement
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import Envelope, RouterShares, ShareMessage
-from geltrun.router.meter import TrafficMeter
 from geltrun.router.shares.agent import ShareAgent, ShareInputs
 from geltrun.router.synchronization import Synchronizer
 
@@ -129,7 +128,6 @@ class TransitShareSpeaker(TransitSpeaker):
         self._is_first_start = is_first_start
         self.agent: ShareAgent | None = None  # until it is synchronized, as in a router
         self._reading_gbps: FloatArray | None = None  # until the agent has it
-        self._meter = TrafficMeter(network.settings)
         self._recorded_shares = RouterShares(b"", np.zeros(0))
         self._timer_at_s = np.inf
         network.attach_speaker(config.site, self)
@@ -156,11 +154,6 @@ class TransitShareSpeaker(TransitSpeaker):
             self._advance_agent(now_s)
 
         self.run_step(record_reading)
-
-    def set_offered(self, offered_gbps: FloatArray, now_s: float) -> None:
-        self._meter.advance(now_s)
-        self._meter.set_offered(offered_gbps, now_s)
-        self._advance_agent(now_s)
 
     def _advance_protocols(self, now_s: float) -> None:
         super()._advance_protocols(now_s)
@@ -195,15 +188,12 @@ class TransitShareSpeaker(TransitSpeaker):
         if self._reading_gbps is not None:
             agent.record_reading(self._reading_gbps, now_s)
             self._reading_gbps = None
-        self._meter.advance(now_s)
-        agent.record_metered_rates(self._meter.measured_gbps, now_s)
         if message:
             agent.receive_message(message, now_s)
         self._network.send_messages(agent.run_protocol(now_s))
         if _have_shares_changed(self._recorded_shares, agent.shares):
             self._record_change(agent.shares, [], now_s)
-        deadline_s = min(agent.get_next_deadline(), self._meter.next_deadline_s)
-        deadline_s = max(deadline_s, now_s + TIMER_RESOLUTION_S)
+        deadline_s = max(agent.get_next_deadline(), now_s + TIMER_RESOLUTION_S)
         if not now_s < self._timer_at_s <= deadline_s:
             self._timer_at_s = deadline_s
             self._scheduler.call_at(deadline_s, partial(self.run_step, self._advance_agent))

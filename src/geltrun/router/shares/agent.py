@@ -109,10 +109,6 @@ class ShareAgent:
         if self._inputs.mode is ShareMode.DYNAMIC:
             self._reports.record_reading(reading_gbps, now_s)
 
-    def record_metered_rates(self, metered_gbps: FloatArray, now_s: float) -> None:
-        """Take the offered rates that the headend has metered, before any rate limit."""
-        self._reports.record_metered_rates(metered_gbps, now_s)
-
     def receive_message(self, message: ShareMessage, now_s: float) -> None:
         if self._inputs.mode is ShareMode.STATIC:
             return
