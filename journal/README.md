@@ -139,6 +139,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Testing the operator's tools](testing-the-operator-tools.md)
 - [Testing the router and command fixes](testing-the-router-and-command-fixes.md)
 - [Testing the share and planner fixes](testing-the-share-and-planner-fixes.md)
+- [Testing the step reports](testing-the-step-reports.md)
 - [Testing the supervisor and guard fixes](testing-the-supervisor-and-guard-fixes.md)
 - [Testing the verdict fixes](testing-the-verdict-fixes.md)
 - [Testing upgrades and restores](testing-upgrades-and-restores.md)
