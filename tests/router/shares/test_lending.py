@@ -350,3 +350,10 @@ def test_a_slice_without_a_controller_can_use_the_detour_for_which_it_lends(deto
     cluster.scheduler.run_until(50)
     cluster.stop_controller(cluster.controllers[0][0])
     assert measure_admitted_gbps(cluster, [FIRST_PAIR, (5, 3)], 70, 150) > 0.99 * 120
+
+
+@mark_conflict("the lender's share is the mean of its last reading")
+def test_a_lender_with_sudden_rises_idles_under_5_percent_of_a_full_link(monkeypatch):
+    monkeypatch.setattr(f"{__name__}.ROW_S", 1.0)
+    cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: np.linspace(45, 22, 15).tolist() * 20})
+    assert measure_bottleneck_gbps(cluster, 60, 300) > 95
