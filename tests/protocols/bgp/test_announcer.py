@@ -272,6 +272,18 @@ def test_enforced_drain_applies_to_a_router_without_a_new_plan(
     wait_for_policies(daemons[1], {0: replace(SPLIT_TABLE, weight=np.uint32(expected_weights))})
 
 
+def test_inherited_policies_of_adjacent_drained_sites_end_once_both_are_cut_off(daemons):
+    """No router reports the link between them as down."""
+    previous, restarted = Announcer([0], 0.0), Announcer([0], math.inf, topology=TRIANGLE)
+    previous.record_acknowledged(build_plan(0, 1, SPLIT_TABLE))
+    send_changes(previous, daemons[0])
+    cases = ([], [0, 1, 2], 0), ([1], [0, 1], 0), ([1, 2], [0, 1], 1)
+    for down_links, sites, expected_count in cases:
+        link_state = LinkState(frozenset(down_links), drained_sites=frozenset(sites))
+        restarted.set_link_state(link_state, Intent(drained_sites=frozenset(sites)))
+        assert send_changes(restarted, daemons[0], is_connecting=True) == expected_count
+
+
 def test_inherited_policies_of_a_drained_site_end_once_its_links_are_down(daemons):
     previous, restarted = Announcer([0], 0.0), Announcer([0], math.inf, topology=TRIANGLE)
     previous.record_acknowledged(build_plan(0, 1, SPLIT_TABLE))

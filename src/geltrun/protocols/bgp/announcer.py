@@ -66,7 +66,7 @@ class Announcer:
         self._sites = frozenset(sites)
         self._path_id = PATH_ID + 1 + slice_index
         self._link_state, self._intent = LinkState(), Intent()
-        self._offline_sites: frozenset[int] = frozenset()  # drained, with every link down
+        self._offline_sites: frozenset[int] = frozenset()  # drained, and cut off
         self._inherited_until_s = inherited_until_s
         self._identifiers = identifiers
         self._plans: dict[int, tuple[Plan, _Announcement]] = {}
@@ -90,8 +90,13 @@ class Announcer:
         if self._topology is None or (link_state, intent) == (self._link_state, self._intent):
             return
         previous_intent, self._link_state, self._intent = self._intent, link_state, intent
-        live_sites = self._topology.fail_links(link_state.down_links).linked_sites
-        self._offline_sites = link_state.drained_sites - live_sites
+        # No router reports a link between two sites that are switched off.
+        sites = self._topology.linked_sites
+        is_online = self._topology.find_reachable_sites(
+            sites - link_state.drained_sites or sites,
+            self._topology.compute_arc_capacity(link_state.down_links) > 0,
+        )
+        self._offline_sites = link_state.drained_sites - set(np.flatnonzero(is_online).tolist())
         if intent != previous_intent:
             for plan, announcement in list(self._plans.values()):
                 self.record_acknowledged(plan, announcement.election_round)
