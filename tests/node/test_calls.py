@@ -65,6 +65,38 @@ async def test_token_counts_only_from_the_user_who_computed_it(tmp_path, monkeyp
             assert await send_fence(user_id, metadata) is grpc.StatusCode.OK
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="beyond loopback, as with --insecure, a token counts from any user",
+)
+@run_in_event_loop
+async def test_token_of_another_user_is_refused_beyond_loopback(tmp_path, monkeypatch):
+    monkeypatch.setattr(context_module.NodeContext, "_is_on_loopback", False)
+    async with LoopbackCluster(tmp_path, ROUTERS, has_unix_streams=True) as cluster:
+        await cluster.install_plan()
+        monkeypatch.setattr(context_module, "find_peer_user", lambda *_: 54321)
+        with pytest.raises(grpc.aio.AioRpcError, match="PERMISSION_DENIED"):
+            await cluster.install_plan(version=2)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="without certificates, a server does not prove that it is the node",
+)
+@run_in_event_loop
+async def test_reply_of_a_server_without_the_cluster_key_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr(context_module.NodeContext, "_identify_caller", lambda *_: "operator")
+    async with LoopbackCluster(tmp_path, ["router-0"], has_unix_streams=True) as cluster:
+        connector = cluster._build_connector("operator")
+        authenticator = replace(connector.authenticator, key=b"a key that the server lacks")
+        async with replace(connector, authenticator=authenticator).open_channel(ROUTER) as channel:
+            await channel.channel_ready()
+            with pytest.raises(grpc.aio.AioRpcError):
+                await RouterClient(channel).get_state(TIMEOUT_S)
+
+
 @run_in_event_loop
 async def test_one_caller_cannot_hold_all_calls_of_a_router(tmp_path, monkeypatch):
     async def open_stream(caller):
