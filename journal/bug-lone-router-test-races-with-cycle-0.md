@@ -8,3 +8,6 @@
 takes no request until a neighbour has responded, as in 0.4.0, because it may have missed a revocation. It has no link to forward on meanwhile.
 
 **Fix.** These tests check who may call, so their cycle 0 now begins after 600 s. Their assertions are unchanged.
+
+`test_a_second_start_changes_nothing` once ran until its timeout. By reading, its second cluster took the port of a node that was still loading,
+and so did not exit. The test now waits until every node listens.

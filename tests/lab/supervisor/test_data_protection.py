@@ -4,6 +4,7 @@ import asyncio
 import json
 import resource
 import shutil
+import socket
 import subprocess
 import sys
 from contextlib import suppress
@@ -95,11 +96,19 @@ def test_no_command_replaces_the_files_of_a_cluster(root, capsys):
         assert read_files(cluster) == expected
 
 
+def is_listening(entry):
+    with socket.socket() as probe:
+        return probe.connect_ex((entry["host"], entry["port"])) == 0
+
+
 def test_a_second_start_changes_nothing(root, capsys):
     cluster = configure_cluster(root, "cluster", start_delay_s=3)
     with start_command("start", cluster, "--host", "127.0.0.1"):
         wait_until(lambda: list_events(cluster, ROUTER, PlanAccepted))
         process_ids = wait_until(lambda: read_process_ids(cluster))
+        # The other cluster could take the port of a node that is still loading.
+        entries = json.loads((cluster / "inventory.json").read_text())["entries"].values()
+        wait_until(lambda: all(map(is_listening, entries)))
         other = configure_cluster(root, "other")
         for command in (
             "start cluster --host 127.0.0.1",
