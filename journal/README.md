@@ -134,8 +134,8 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Testing the core under load](testing-the-core-under-load.md)
 - [Testing the core on processes](testing-the-core.md)
 - [Testing the guard and controller fixes](testing-the-guard-and-controller-fixes.md)
-- [Testing the fixes of importers, shadow mode and live views](testing-the-import-shadow-and-view-fixes.md)
 - [Testing the fixes of the history, the importer and shadow mode](testing-the-history-and-input-fixes.md)
+- [Testing the fixes of importers, shadow mode and live views](testing-the-import-shadow-and-view-fixes.md)
 - [Testing the operator's tools](testing-the-operator-tools.md)
 - [Testing the router and command fixes](testing-the-router-and-command-fixes.md)
 - [Testing the share and planner fixes](testing-the-share-and-planner-fixes.md)
@@ -150,6 +150,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A new circuit ID swapped two members of a bundle](bug-added-id-swaps-bundle-members.md)
 - [An added router did not start on its own machine](bug-added-router-never-starts.md)
 - [Adding a site crashed a relay](bug-adding-a-site-crashes-relay.md)
+- [Adjacent switched-off sites kept their BGP policies](bug-adjacent-offline-sites-keep-bgp-policies.md)
 - [Routers that resumed together showed a false overload](bug-adjacent-pauses-false-overload.md)
 - [An adopted node's pause started late](bug-adopted-pause-starts-late.md)
 - [Announcer stops after lost connection](bug-announcer-stops-after-lost-connection.md)
@@ -171,6 +172,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A `chown`, or a missing count file, excused a lost write](bug-chown-excuses-lost-write.md)
 - [An upgraded router lacked a migration's share files](bug-circuit-change-during-upgrade-stops-routers.md)
 - [A circuit command reversed an open migration](bug-circuit-command-reverts-migration.md)
+- [A class's margin and an idle slice's floor added up](bug-class-margin-and-floor-idle-link.md)
 - [A network with classes carried under 95%](bug-classes-carry-under-95-percent.md)
 - [A cluster without replayers cannot be configured](bug-cluster-without-replayers.md)
 - [`commit` took an expired lease as a new plan](bug-commit-succeeds-after-lease.md)
@@ -237,6 +239,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A fault or a freeze hid the loss of a drain](bug-fault-hides-loss-of-drain.md)
 - [`finish` did not wait for an added router](bug-finish-omits-added-router.md)
 - [A floor's lease outlasted the bound of a share outage](bug-floor-lease-outlasts-outage.md)
+- [A router started with another node's certificate](bug-foreign-certificate-is-accepted.md)
 - [One fence stopped another slice](bug-foreign-generation-stops-other-slice.md)
 - [A forgotten generation stopped healthy routers](bug-forgotten-generation-stops-routers.md)
 - [The fork server's exit counted as every node's](bug-fork-server-exit-invents-restarts.md)
@@ -270,10 +273,13 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [The history omitted one-way cuts, late nodes and delays at a start](bug-history-omits-cuts-and-late-nodes.md)
 - [A host name bound only loopback](bug-host-name-binds-only-loopback.md)
 - [A controller was shown as cut off while its routers were down](bug-idle-controller-shown-as-cut-off.md)
+- [Idle routers kept 5 to 10% of a full link each](bug-idle-routers-keep-allowances.md)
+- [`import` omitted a live circuit, and a router's rows](bug-import-omits-live-rows.md)
 - [Import utilization samples one cycle](bug-import-utilization-samples-one-cycle.md)
 - [Import vary drops classes](bug-import-vary-drops-classes.md)
 - [A router erased an intact store](bug-intact-store-is-erased.md)
 - [Interactive traffic above a link's capacity stopped its loans](bug-interactive-at-capacity-stops-loans.md)
+- [Constant interactive traffic was dropped beside its own slice's bulk](bug-interactive-dropped-beside-own-bulk.md)
 - [Interactive traffic claimed no detour for its excess](bug-interactive-excess-claims-no-detour.md)
 - [Interactive headroom idled a link](bug-interactive-headroom-idles-link.md)
 - [Interactive traffic took a link that another class needed](bug-interactive-takes-needed-link.md)
@@ -296,6 +302,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Three tests of access failed now and then](bug-lone-router-test-races-with-cycle-0.md)
 - [Loans lapsed between the readings of a long cycle](bug-long-cycles-lapse-loans.md)
 - [A long host name stopped the routers](bug-long-host-name-stops-routers.md)
+- [A long pair kept other slices off several links](bug-long-pair-blocks-other-slices.md)
 - [Lowest peak misses small link](bug-lowest-peak-misses-small-link.md)
 - [Megabytes read as bytes](bug-megabytes-read-as-bytes.md)
 - [`chown`, `chmod` or a hard link cost a router its plan](bug-metadata-change-discards-plan.md)
@@ -303,6 +310,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A migration reversed later changes of circuits](bug-migration-replaces-added-circuit.md)
 - [A migration to a deployment without classes predicted a loss](bug-migration-without-classes-predicts-loss.md)
 - [A minority stayed on the floor for 14 s beside single stopped routers](bug-minority-waits-for-single-router.md)
+- [Missed scrapes delayed a pair's rate by 27 scrapes](bug-missed-scrapes-delay-a-fall.md)
 - [A router committed beside a slice that was not prepared](bug-missed-step-of-another-slice.md)
 - [One load of NaN hid every measured overload](bug-missing-link-load-hides-overload.md)
 - [A missing and an unresponsive router left the others no share](bug-missing-report-leaves-no-share.md)
@@ -328,6 +336,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [One refusing router blocked every command](bug-one-refusing-router-blocks-commands.md)
 - [A router could lower the baseline by keeping a link down](bug-one-sided-timeout-lowers-baseline.md)
 - [An open migration stopped the loans of links whose shares it changes](bug-open-migration-stops-loans.md)
+- [An overloaded slice with classes carried 87 to 95% of the maximum](bug-overloaded-classes-lose-throughput.md)
 - [A flood of one small site stopped rerouting everywhere](bug-overloaded-stub-stops-rerouting.md)
 - [A plan with millions of paths stalled a router](bug-oversized-plan-stalls-router.md)
 - [A plan with millions of paths stopped transit traffic](bug-oversized-plan-stops-transit.md)
@@ -340,7 +349,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A pause during a drain failed the fallback check](bug-pause-during-drain-fails-fallback.md)
 - [A node that was paused at its start outlived `run`](bug-paused-node-outlives-run.md)
 - [A paused router counts traffic](bug-paused-router-counts-traffic.md)
-- [A periodic burst loses to another slice's overload](bug-periodic-burst-loses-to-flood.md)
+- [A periodic burst loses to another slice's overload (open)](bug-periodic-burst-loses-to-flood.md)
 - [Plan below bound under overload](bug-plan-below-bound-under-overload.md)
 - [Plan leaves long backup link idle](bug-plan-leaves-long-backup-link-idle.md)
 - [Plan with classes drops traffic that fits](bug-plan-with-classes-drops-traffic-that-fits.md)
@@ -366,12 +375,14 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A rebooted router admitted nothing beside two silent neighbours](bug-reboot-beside-silent-neighbours.md)
 - [A site whose bundles were all replaced never returned](bug-recabled-site-never-returns.md)
 - [`verify --reference` failed runs of processes that had no bug](bug-reference-fails-every-process-run.md)
+- [A refitted allowance crashed a controller](bug-refitted-allowance-crashes-controller.md)
 - [A refused migration made the logs unreadable](bug-refused-prepare-disables-history.md)
 - [A router that restarted without its driver kept that driver's traffic](bug-removed-driver-keeps-its-traffic.md)
 - [A removed series returns](bug-removed-series-returns.md)
 - [Going back left a removed site's policies in GoBGP](bug-removed-site-keeps-bgp-policies.md)
 - [`prepare` could not repair mirrors that lacked an address](bug-repair-omits-added-address.md)
 - [A repeated `freeze` reset the plan's age in a live `status`](bug-repeated-freeze-resets-plan-age.md)
+- [A repeated `shares static` put a restarted router back on the floor](bug-repeated-static-command-restores-floor.md)
 - [A replaced machine's missing log caused violations](bug-replaced-machine-false-violations.md)
 - [A local user could replay captured tokens](bug-replayable-tokens.md)
 - [Replayed shares diverged from those of whole routers](bug-replayed-shares-diverge.md)
@@ -419,7 +430,9 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A revoked router and a member used the same allowance after a heal](bug-revoked-router-shares-link-after-heal.md)
 - [A revoked router was on its plan in past states](bug-revoked-router-shown-on-its-plan.md)
 - [A revoked router admits nothing while no controller runs](bug-revoked-router-waits-without-controller.md)
+- [A rise and an equal fall look like a corrupt read](bug-rise-and-equal-fall-is-retracted.md)
 - [A router's restart made `prepare` fail as refused](bug-router-restart-refuses-migration.md)
+- [A lender with repeated steps stayed at its minimum](bug-sawtooth-lender-stays-at-minimum.md)
 - [A gap in scrapes distorts a slow counter](bug-scrape-gap-distorts-slow-counter.md)
 - [A long second detour was never claimed](bug-second-detour-is-never-claimed.md)
 - [A router's second stall in a cycle had no timeout](bug-second-outage-has-no-timeout.md)
@@ -479,6 +492,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A killed supervisor stopped its nodes](bug-supervisor-kill-stops-nodes.md)
 - [A surge stopped the loans on its bottleneck](bug-surge-stops-loans.md)
 - [A healthy slice returned to its static routing for good](bug-suspension-renews-itself.md)
+- [Swaps between two routers of one slice lost a fifth](bug-swap-inside-slice-loses-throughput.md)
 - [A sweep hid lost interactive traffic](bug-sweep-hides-interactive-loss.md)
 - [A plan of an unloaded deployment failed durability](bug-switched-off-site-fails-durability.md)
 - [A switched-off site's BGP policies crossed a drained link](bug-switched-off-site-keeps-bgp-policies.md)
@@ -491,8 +505,10 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [An unreadable device without traffic passed the throughput check](bug-unreadable-idle-device-passes-throughput.md)
 - [Polls with unrecognized times were summed](bug-unrecognized-times-are-summed.md)
 - [Bursts on one link stopped a slice's rerouting on all](bug-unrelated-bursts-stop-rerouting.md)
+- [Unrelated commands kept a router without a plan](bug-unrelated-commands-repeat-refusals.md)
 - [A policy without flow was announced with an even split](bug-unweighted-policy-is-announced.md)
 - [Upgrade adds reverse capacity](bug-upgrade-adds-reverse-capacity.md)
+- [An upgraded `start` killed the nodes that it should adopt](bug-upgraded-start-kills-surviving-nodes.md)
 - [Upgrades omitted a failed bundle](bug-upgrades-omit-failed-bundle.md)
 - [`--upgrades` omits a link that is not full](bug-upgrades-omit-narrow-link.md)
 - [Upgrades omits overloaded link](bug-upgrades-omits-overloaded-link.md)
@@ -501,6 +517,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [`verify` did not compare a router's weights with its plan](bug-verify-ignores-weights.md)
 - [`verify` crashed when retention deleted a segment](bug-verify-traceback-during-rotation.md)
 - [A volatile slice claimed too little under overload](bug-volatile-slice-claims-too-little.md)
+- [Two wrong clocks of five confirmed a wrong time](bug-vote-outlasts-clock-step.md)
 - [`web` exited if it was started just after `run`](bug-web-exits-before-run-starts.md)
 - [An open page showed an added router as unreachable, and its panel failed](bug-web-ignores-added-nodes.md)
 - [A replayer without its disk made every counter jump](bug-wiped-replayer-corrupts-estimate.md)
