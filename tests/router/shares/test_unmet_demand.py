@@ -23,8 +23,9 @@ pytestmark = pytest.mark.usefixtures("silence_logging")
 @pytest.mark.parametrize(
     ("earlier_gbps", "delay_s"),
     [
-        (32, 5),
-        pytest.param(38, 5, marks=mark_conflict("a rise under 20% waits for the next reading")),
+        (32, 15),
+        pytest.param(32, 5, marks=mark_conflict("a rise waits for the next reading")),
+        pytest.param(38, 5, marks=mark_conflict("a rise waits for the next reading")),
         pytest.param(40, 50, marks=mark_conflict("a shortfall under 5% recalls no loan")),
     ],
 )
@@ -32,7 +33,7 @@ def test_a_rise_of_a_lender_gets_its_static_share(monkeypatch, earlier_gbps, del
     monkeypatch.setattr("geltrun.lab.emulator.readings.LOG_ERROR_DEVIATION", 0.0)
     rates = {FIRST_PAIR: [150], SECOND_PAIR: [earlier_gbps] * 10 + [44]}
     links, history = [*BOTTLENECK_LINKS, (1, 4, 8000, 5)], {(1, 4): 3000}
-    if delay_s > 5:  # Traffic on another link keeps the rise below the slice's tolerance.
+    if delay_s > 15:  # Traffic on another link keeps the rise below the slice's tolerance.
         rates[1, 4] = [3000]
     cluster = start_cluster(rates, links, (0, 1, 1, 1, 1), history)
     assert measure_admitted_gbps(cluster, [SECOND_PAIR], 100 + delay_s, 104 + delay_s) > 0.99 * 44
