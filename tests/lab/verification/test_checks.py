@@ -318,6 +318,22 @@ def test_isolation_compares_other_slices_with_the_reference(run, tmp_path):
     assert_violated(run.compute_report(**options).promises["isolation"], "'s1' in cycle 3 differs")
 
 
+def compare_process_runs(directory, share_mode, changed_at_s, table, kind=ForwardingKind.REPAIR):
+    """Return the verdict if s1, with 20 Gbps, changes to ``table`` beside slice 0's outage."""
+    run, reference = (
+        RecordedRun(directory / name, [[20, 20]] * 4, is_simulated=False, share_mode=share_mode)
+        for name in ("run", "other")
+    )
+    for each, index in itertools.product((run, reference), range(2)):
+        each.install_plan(index, 1, 30)
+        for cycle in range(4):
+            each.log_controller(index, events.ControllerIdle(100 * cycle + 50, cycle, True, True))
+    run.log_fault(FaultKind.CONTROLLER_PARTITION, 0, 100)
+    run.change_table(1, changed_at_s, table, kind)
+    report = run.compute_report(reference=reference.write_directory(), has_baselines=False)
+    return report.promises["isolation"]
+
+
 @pytest.mark.parametrize(
     ("share_mode", "changed_at_s", "kind", "expected_status"),
     [
@@ -330,18 +346,29 @@ def test_isolation_compares_other_slices_with_the_reference(run, tmp_path):
 def test_processes_are_compared_only_with_a_reference_that_they_can_repeat(
     tmp_path, share_mode, changed_at_s, kind, expected_status
 ):
-    run, reference = (
-        RecordedRun(tmp_path / name, [[20, 20]] * 4, is_simulated=False, share_mode=share_mode)
-        for name in ("run", "other")
-    )
-    for each, index in itertools.product((run, reference), range(2)):
-        each.install_plan(index, 1, 30)
-        for cycle in range(4):
-            each.log_controller(index, events.ControllerIdle(100 * cycle + 50, cycle, True, True))
-    run.log_fault(FaultKind.CONTROLLER_PARTITION, 0, 100)
-    run.change_table(1, changed_at_s, build_table(31, (1, 2, 3)), kind)
-    report = run.compute_report(reference=reference.write_directory(), has_baselines=False)
-    assert report.promises["isolation"].status == expected_status
+    table = build_table(31, (1, 2, 3))
+    verdict = compare_process_runs(tmp_path, share_mode, changed_at_s, table, kind)
+    assert verdict.status == expected_status
+
+
+@pytest.mark.parametrize(
+    ("share_mode", "changed_at_s"), [(ShareMode.DYNAMIC, 110), (ShareMode.STATIC, 10)]
+)
+def test_processes_whose_policies_vary_must_deliver_what_the_reference_does(
+    tmp_path, share_mode, changed_at_s
+):
+    verdict = compare_process_runs(tmp_path, share_mode, changed_at_s, build_table(18, (1, 2, 3)))
+    assert_violated(verdict, "against 20 in the fault-free run")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="Between processes with dynamic shares, a change that costs little looks like timing.",
+)
+def test_a_small_change_of_another_slices_process_violates_isolation(tmp_path):
+    verdict = compare_process_runs(tmp_path, ShareMode.DYNAMIC, 110, build_table(19.5, (1, 2, 3)))
+    assert verdict.status == "violated"
 
 
 def test_a_reference_with_a_controller_fault_is_refused(run):

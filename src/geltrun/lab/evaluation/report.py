@@ -27,7 +27,7 @@ from geltrun.lab.evaluation.cycle_range import CycleRange, RangeResult
 from geltrun.lab.evaluation.network_events import list_timeline_cycles, measure_events
 from geltrun.lab.evaluation.schema import Report
 from geltrun.lab.evaluation.summary import RunSummary
-from geltrun.lab.verification.isolation import References
+from geltrun.lab.verification.isolation import Deliveries, References, are_simulated
 from geltrun.lab.verification.traffic import MIN_THROUGHPUT_VS_CENTRAL
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.codec import compute_digest
@@ -278,15 +278,22 @@ class _Evaluation:
     def read_references(
         self, run_directory: RunDirectory, history: History, result: RangeResult
     ) -> References:
-        fault_free, static_deliveries = self._read_fault_free(history), {}
+        fault_free, cycles = self._read_fault_free(history), list(result.cycles)
+        static_deliveries, fault_free_deliveries = {}, {}
         if (directory := run_directory.static_reference).manifest_path.exists():
-            options = EvaluationOptions(has_baselines=False, has_statistics=False)
-            static_deliveries = (
-                dataclasses.replace(self, options=options)
-                .evaluate_cycles(directory, self.read_history(directory), list(result.cycles))
-                .deliveries
-            )
-        return References(fault_free, result.deliveries, static_deliveries)
+            static = self.read_history(directory)
+            static_deliveries = self._compute_deliveries(directory, static, cycles)
+        if self.options.reference and fault_free and not are_simulated(history, fault_free):
+            arguments = self.options.reference, fault_free, cycles
+            fault_free_deliveries = self._compute_deliveries(*arguments)
+        return References(fault_free, result.deliveries, static_deliveries, fault_free_deliveries)
+
+    def _compute_deliveries(
+        self, directory: RunDirectory, history: History, cycles: Sequence[int]
+    ) -> dict[int, Deliveries]:
+        options = EvaluationOptions(has_baselines=False, has_statistics=False)
+        evaluation = dataclasses.replace(self, options=options)
+        return evaluation.evaluate_cycles(directory, history, cycles).deliveries
 
     def _read_fault_free(self, history: History) -> History | None:
         if (directory := self.options.reference) is None:

@@ -28,6 +28,8 @@ DAMAGE_TOLERANCE = 1e-9  # of offered traffic
 # Of what a slice delivers with static shares: beside a faulty slice, and in its own share outage.
 MIN_VS_STATIC = 0.98
 MIN_OUTAGE_VS_STATIC = 0.97
+# Timing changes what a router process delivers by this fraction, and moves loss between routers.
+DELIVERY_TOLERANCE = 0.05
 FLOOD_FACTOR = 2.0  # a flood is one slice's traffic to a site, above this times the site's capacity
 # A lender renews its lease for 0.4 leases after its last grant.
 MAX_UNGRANTED_LEASES = 1.4
@@ -38,12 +40,19 @@ class Deliveries(NamedTuple):
 
     slice_gbps: FloatArray  # [slice]
     flooded_gbps: dict[tuple[int, int], float]  # by slice and by each site that another one floods
+    source_gbps: FloatArray  # [site]
+    source_offered_gbps: FloatArray  # [site]
 
     @classmethod
     def from_pairs(cls, network: Network, demands: Demands, pair_gbps: FloatArray) -> "Deliveries":
         gbps = _sum_by_slice_and_target(network, demands.build_demands(pair_gbps))
         keys = _list_flooded_pairs(network, demands)
-        return cls(gbps.sum(axis=1), {key: gbps[key] for key in keys})
+        is_remote, site_count = demands.source != demands.target, network.topology.site_count
+        source_gbps, offered_gbps = (
+            sum_by_index(demands.source, each * is_remote, site_count)
+            for each in (pair_gbps, demands.rate_gbps)
+        )
+        return cls(gbps.sum(axis=1), {key: gbps[key] for key in keys}, source_gbps, offered_gbps)
 
 
 @dataclass(frozen=True)
@@ -51,9 +60,10 @@ class References:
     """What other runs of the same scenario and deployment show."""
 
     fault_free: History | None = None  # without the controller faults
-    # By cycle: in this run, and in one with static shares if there is one.
+    # By cycle: in this run, in one with static shares, and in ``fault_free`` unless it is exact.
     deliveries: Mapping[int, Deliveries] = field(default_factory=dict)
     static_deliveries: Mapping[int, Deliveries] = field(default_factory=dict)
+    fault_free_deliveries: Mapping[int, Deliveries] = field(default_factory=dict)
 
 
 NO_REFERENCES = References()
@@ -63,7 +73,7 @@ def check_isolation(
     history: History, cycles: Sequence[CycleSummary] = (), references: References = NO_REFERENCES
 ) -> Verdict:
     verdicts = [
-        _check_controller_faults(history, cycles, references.fault_free),
+        _check_controller_faults(history, cycles, references),
         _check_share_faults(history, cycles, references),
         _check_floods(history, references),
     ]
@@ -185,7 +195,7 @@ def _check_loan_expiry(history: History) -> Iterator[str]:
 
 
 def _check_controller_faults(
-    history: History, cycles: Sequence[CycleSummary], reference: History | None
+    history: History, cycles: Sequence[CycleSummary], references: References
 ) -> Verdict:
     faults = [fault for fault in history.faults if fault.kind in CONTROLLER_FAULTS]
     if not faults:
@@ -196,9 +206,9 @@ def _check_controller_faults(
         for cycle in cycles
         if cycle.rogue_damage_gbps > DAMAGE_TOLERANCE * cycle.offered_gbps
     ]
-    if reference is None:
+    if (reference := references.fault_free) is None:
         return _check_leases(history, faults, violations, "no reference run")
-    router_count, differences = 0, list[str]()
+    router_count, differences, traffic_differences = 0, list[str](), list[str]()
     for slice_index in range(history.network.slice_count):
         # A slice's own fault changes its controller's state, and so its policies, from then on.
         own_faults = history.find_controller_faults(slice_index)
@@ -208,20 +218,43 @@ def _check_controller_faults(
             sites = history.network.find_slice_sites(slice_index)
             router_count += len(sites)
             differences += _compare_policies(history, reference, sites, until_s)
+            period_s = faults[0].start_s, until_s
+            traffic_differences += _compare_deliveries(history, references, sites, *period_s)
     if differences and not _is_repeatable(history, reference, faults[0].start_s):
-        return _check_leases(
-            history, faults, violations, "timing prevents a comparison of policies"
-        )
+        reason = "policies vary with timing; deliveries match the fault-free run"
+        return _check_leases(history, faults, violations + traffic_differences, reason)
     evidence = f"{router_count} routers of other slices match the fault-free run bit for bit"
     return build_verdict(violations + differences, evidence, router_count > 0)
 
 
+def are_simulated(history: History, reference: History) -> bool:
+    return history.manifest.is_simulated and reference.manifest.is_simulated
+
+
 def _is_repeatable(history: History, reference: History, failed_at_s: float) -> bool:
     """The timing of processes changes their dynamic shares, and may change their plans."""
-    if history.manifest.is_simulated and reference.manifest.is_simulated:
+    if are_simulated(history, reference):
         return True
     differences = _compare_policies(history, reference, list(history.states), failed_at_s)
     return history.manifest.settings.share_mode is ShareMode.STATIC and not any(differences)
+
+
+def _compare_deliveries(
+    history: History, references: References, sites: list[int], since_s: float, until_s: float
+) -> Iterator[str]:
+    """Compare each router's traffic in the cycles that end between ``since_s`` and ``until_s``."""
+    get_start = history.manifest.settings.get_cycle_start
+    cycles = [c for c in references.fault_free_deliveries if since_s < get_start(c + 1) <= until_s]
+    for site in sites if cycles else ():
+        expected = [references.fault_free_deliveries[cycle] for cycle in cycles]
+        expected_gbps = np.mean([each.source_gbps[site] for each in expected])
+        loss_gbps = np.mean([each.source_offered_gbps[site] for each in expected]) - expected_gbps
+        gbps = np.mean([references.deliveries[cycle].source_gbps[site] for cycle in cycles])
+        if abs(gbps - expected_gbps) > DELIVERY_TOLERANCE * expected_gbps + loss_gbps:
+            yield (
+                f"{history.describe_router(site, since_s)} and later delivered {gbps:.4g} Gbps, "
+                f"against {expected_gbps:.4g} in the fault-free run"
+            )
 
 
 def _check_leases(
