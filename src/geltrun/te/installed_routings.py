@@ -16,7 +16,7 @@ from geltrun.model.arrays import (
     expand_offsets,
 )
 from geltrun.model.classes import TrafficClass
-from geltrun.model.packing import fill_flows, shrink_flows
+from geltrun.model.packing import compute_spare, fill_flows, shrink_flows
 from geltrun.model.plan import Routing
 from geltrun.solver.compiled_paths import CompiledPathSet
 from geltrun.te.entries import list_entries
@@ -70,6 +70,11 @@ class InstalledRoutings:
             budget_gbps = self._compute_budget(capacity_gbps)
             flow_gbps -= planned_gbps - shrink_flows(paths, planned_gbps, budget_gbps)
         return np.maximum(rate_gbps - paths.sum_by_demand(flow_gbps), 0.0)
+
+    def predict_spare(self, rate_gbps: FloatArray, capacity_gbps: FloatArray) -> FloatArray:
+        """Return ``spare_gbps[arc]``, the unused allowance of all headends together."""
+        budget_gbps = (self.fraction * capacity_gbps).sum(axis=0)
+        return compute_spare(self.paths, self.predict_flows(rate_gbps, capacity_gbps), budget_gbps)
 
     def _compute_budget(self, capacity_gbps: FloatArray) -> FloatArray:
         budget_gbps: FloatArray = (self.fraction * capacity_gbps).take(self._entry_key)

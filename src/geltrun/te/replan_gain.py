@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, sum_by_index
-from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.packing import EPSILON_GBPS, fill_flows
 from geltrun.model.plan import Routing
 from geltrun.te.installed_routings import InstalledRoutings
 
@@ -18,6 +18,8 @@ _NOISE_MULTIPLE = 15.0
 _MAX_NOISE_FRACTION = 0.12
 _NOISE_READ_COUNT = 5
 _BUDGET_VALUE = 0.03  # the Gbps of unserved traffic that one more Gbps of an arc's budget admits
+_MAX_FULL_SPARE = 0.05  # the unused fraction of a full arc's budget, which holds margins
+_FILL_ROUNDS = 2
 # A policy is *underserved* below this fraction of its rate. However small it is, a new one counts
 # as the second fraction of the slice's traffic.
 MIN_SERVED_FRACTION = 0.1
@@ -67,6 +69,10 @@ class GainEstimator:
         )
         self._rate_gbps = installed.select_rates({s: each.rate_gbps for s, each in planned.items()})
         self._loss_gbps = installed.predict_loss(self._rate_gbps, self._capacity_gbps)
+        self._spare_gbps = installed.predict_spare(self._rate_gbps, self._capacity_gbps)
+        self._recoverable_gbps = self._compute_recoverable_loss(self._loss_gbps, self._spare_gbps)
+        budget_gbps = (installed.fraction * self._capacity_gbps).sum(axis=0)
+        self._is_full = self._spare_gbps < _MAX_FULL_SPARE * budget_gbps
 
     def estimate_gain(
         self, matrix_gbps: FloatArray, capacity_gbps: FloatArray, noise_fraction: float
@@ -84,6 +90,8 @@ class GainEstimator:
         loss_gbps = installed.predict_loss(rate_gbps, capacity_gbps)
         added_gbps = np.vdot(installed.fraction, np.maximum(capacity_gbps - self._capacity_gbps, 0))
         change_gbps = np.abs(loss_gbps - self._loss_gbps).sum() + _BUDGET_VALUE * added_gbps
+        if change_gbps < loss_gbps.sum():
+            change_gbps += self._estimate_release_gain(rate_gbps, capacity_gbps, loss_gbps)
         gain = float(min(loss_gbps.sum(), change_gbps) / total_gbps)
         planned_loss = float(self._loss_gbps.sum() / (self._rate_gbps.sum() + EPSILON_GBPS))
 
@@ -96,3 +104,20 @@ class GainEstimator:
         score = sum_by_index(installed.policy_site, score + is_underserved, len(matrix_gbps))
         ranked_sites = tuple(sorted(self._sites, key=lambda s: -score[s]))
         return ReplanGain(gain, planned_loss, ranked_sites, float(loss_gbps.sum() / total_gbps))
+
+    def _estimate_release_gain(
+        self, rate_gbps: FloatArray, capacity_gbps: FloatArray, loss_gbps: FloatArray
+    ) -> float:
+        """Return the Gbps that other headends could send on allowance that has become unused.
+
+        The installed paths give a lower bound. Other paths may use any arc that is no longer full.
+        """
+        spare_gbps = self._installed.predict_spare(rate_gbps, capacity_gbps)
+        direct_gbps = self._compute_recoverable_loss(loss_gbps, spare_gbps) - self._recoverable_gbps
+        released_gbps = np.maximum(spare_gbps - self._spare_gbps, 0.0) @ self._is_full
+        return max(direct_gbps, _BUDGET_VALUE * float(released_gbps))
+
+    def _compute_recoverable_loss(self, loss_gbps: FloatArray, spare_gbps: FloatArray) -> float:
+        paths = self._installed.paths
+        no_flow_gbps = np.zeros(paths.path_count)
+        return float(fill_flows(paths, no_flow_gbps, loss_gbps, spare_gbps, _FILL_ROUNDS).sum())

@@ -1,0 +1,46 @@
+"""A simulated slice follows changes of demand on a full link, with 95% of central in each cycle."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
+from geltrun.lab.evaluation.report import EvaluationOptions
+from geltrun.model.classes import TrafficClass
+from geltrun.model.scenario import Scenario, TelemetryModel
+from geltrun.model.traffic import TrafficSeries
+from tests.topologies import build_topology
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
+
+INTERACTIVE, DEFAULT, BULK = TrafficClass
+HUB = [(0, 2, 400, 5), (1, 2, 400, 5), (2, 3, 100, 5)]
+
+
+def simulate_rows(links, rows, row_s=10.0, model=TelemetryModel.COUNTERS, seed=1):
+    """Return the cycles. ``rows`` has the Gbps of each row by (source, target[, class])."""
+    source, target, *classes = np.array(list(rows), np.int32).T.copy()
+    rate_gbps = np.array(list(rows.values()), float).T.copy()
+    traffic = TrafficSeries(source, target, rate_gbps, 0.0, row_s, *map(np.int8, classes))
+    history = traffic.build_series(np.tile(rate_gbps.mean(axis=0), (3, 1)), 0.0, 300.0)
+    scenario = Scenario(
+        build_topology(links), traffic, history, 1, seed=seed, rows_per_cycle=round(300 / row_s)
+    )
+    scenario = replace(scenario, telemetry=replace(scenario.telemetry, model=model))
+    options = EvaluationOptions(breakdown_cycle_count=0, worker_count=1)
+    return simulate_and_evaluate(scenario, provision_scenario(scenario, 1), options).cycles
+
+
+@pytest.mark.parametrize(
+    ("interactive_gbps", "bulk_gbps"),
+    [
+        pytest.param([80] * 6 + [5] * 24, 80, id="step"),
+        pytest.param([80] * 6 + [0] * 24, 390, id="stop beside a flood"),
+        pytest.param(np.linspace(80, 5, 30), 200, id="ramp"),
+    ],
+)
+def test_the_fall_of_a_fully_served_pair_releases_its_allowance(interactive_gbps, bulk_gbps):
+    rows = {(0, 3, INTERACTIVE): interactive_gbps, (1, 3, BULK): [bulk_gbps] * 30}
+    [cycle] = simulate_rows(HUB, rows, model=TelemetryModel.UNIFORM)
+    assert cycle.throughput_vs_central >= 0.95
