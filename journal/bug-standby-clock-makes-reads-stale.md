@@ -9,6 +9,7 @@ repeated the leader's last read.
 
 **Fix.** A sample [depends only on its time](bug-wiped-replayer-corrupts-estimate.md), so no reader affects another.
 
-**Cost.** The feed no longer repeats a read within 10 s of another. Such reads share one draw of noise, so reading more often gains no accuracy.
+**A regression.** At first the feed then served reads under 10 s apart, which the scenario format forbids. It limits them again, now for each
+controller instance separately. That record decides only which sample a request gets, so losing it changes no counter.
 
-**Test.** `test_a_sample_does_not_depend_on_other_reads`.
+**Tests.** `test_a_sample_does_not_depend_on_other_reads` and `test_a_read_within_ten_seconds_of_another_repeats_the_one_before`.

@@ -47,8 +47,8 @@ def test_every_cycle_of_a_random_network_keeps_the_throughput_promise(seed):
     assert min(result.cycle_ratios) >= 0.95
 
 
-def simulate_constant_traffic(links, history, rates, slice_count):
-    """Return the cycles. A key of ``history`` is (source, target) or (source, target, class)."""
+def evaluate_constant_traffic(links, history, rates, slice_count):
+    """Return the report. A key of ``history`` is (source, target) or (source, target, class)."""
     source, target, *classes = np.array(list(history), np.int32).T.copy()
     traffic, past = (
         TrafficSeries(
@@ -58,19 +58,23 @@ def simulate_constant_traffic(links, history, rates, slice_count):
     )
     scenario = Scenario(build_topology(links), traffic, past, slice_count)
     options = EvaluationOptions(breakdown_cycle_count=0, worker_count=1)
-    return simulate_and_evaluate(scenario, provision_scenario(scenario, 1), options).cycles
+    return simulate_and_evaluate(scenario, provision_scenario(scenario, 1), options)
+
+
+def simulate_constant_traffic(links, history, rates, slice_count):
+    return evaluate_constant_traffic(links, history, rates, slice_count).cycles
 
 
 def simulate_long_pair(full_arc_count, short_gbps):
     """s0 sends its forecast along a line, and the other sites more than theirs over one arc."""
     links = [(site, site + 1, 100, 5) for site in range(full_arc_count + 1)]
     history = {(0, len(links)): 90} | {link[:2]: 5 for link in links[1:]}
-    return simulate_constant_traffic(links, history, [90] + [short_gbps] * full_arc_count, 2)
+    return evaluate_constant_traffic(links, history, [90] + [short_gbps] * full_arc_count, 2)
 
 
 @pytest.mark.parametrize(("full_arc_count", "short_gbps"), [(2, 90), (3, 30), (3, 90), (5, 150)])
 def test_a_long_pair_yields_several_full_links_to_another_slice(full_arc_count, short_gbps):
-    for cycle in simulate_long_pair(full_arc_count, short_gbps):
+    for cycle in simulate_long_pair(full_arc_count, short_gbps).cycles:
         assert cycle.throughput_vs_central >= 0.95
 
 
@@ -88,7 +92,11 @@ def test_a_long_pair_yields_several_full_links_to_another_slice(full_arc_count, 
 )
 def test_a_long_pair_keeps_what_its_static_share_would_carry(full_arc_count):
     # The short pairs carry at most 10 Gbps each beside 90 Gbps of the long one.
-    for cycle in simulate_long_pair(full_arc_count, 90):
+    report = simulate_long_pair(full_arc_count, 90)
+    long_pairs = [each for each in report.most_limited_demands if each.source == "s0"]
+    assert min((each.delivered_gbps for each in long_pairs), default=90) >= 88
+    for cycle in report.cycles:
+        assert cycle.delivered_gbps >= 88
         assert cycle.delivered_gbps <= 90 + 12 * full_arc_count
         assert cycle.min_pair_satisfaction <= 12 / 90
 

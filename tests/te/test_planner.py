@@ -105,9 +105,17 @@ def test_no_path_uses_a_dead_link_or_transits_a_drained_site(mode):
     assert list(routings[1].policies.endpoint) == [0, 2, 3, 4]
 
 
-def test_long_pair_does_not_starve_behind_two_short_pairs():
-    routings = plan_ladder({(0, 1): 20, (0, 3): 1.5, (1, 3): 20}, down_links=[0, 3])
-    assert get_limits(routings[0])[3] == pytest.approx(0.3, rel=0.05)
+PROTECTION_CONFLICT = pytest.mark.xfail(
+    reason="This protected fifth would cost a tenth of the throughput; a plan gives up at most 2%.",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize("long_gbps", [1.5, pytest.param(10, marks=PROTECTION_CONFLICT)])
+def test_long_pair_does_not_starve_behind_two_short_pairs(long_gbps):
+    routings = plan_ladder({(0, 1): 20, (0, 3): long_gbps, (1, 3): 20}, down_links=[0, 3])
+    assert get_limits(routings[0])[3] == pytest.approx(long_gbps / 5, rel=0.05)
 
 
 FLOOR_CONFLICT = pytest.mark.xfail(

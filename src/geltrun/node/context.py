@@ -116,8 +116,8 @@ class NodeContext:
         finally:
             await server.stop(grace=None)
 
-    async def authorize(self, call: Call, allowed: Collection[NodeId | str]) -> None:
-        """Abort ``call`` unless it is for this cluster and its caller is one of ``allowed``.
+    async def authorize(self, call: Call, allowed: Collection[NodeId | str]) -> str:
+        """Return the caller; abort ``call`` unless it is for this cluster, by one of ``allowed``.
 
         A slice's controllers all have the rights of its first one.
         """
@@ -134,6 +134,7 @@ class NodeContext:
             await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)
         self.call_counts[caller] += 1
         call.add_done_callback(cast(Any, lambda _: self.call_counts.subtract([caller])))
+        return caller
 
     def _identify_caller(self, call: Call) -> str:
         authenticator = self.connector.authenticator

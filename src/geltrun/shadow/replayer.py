@@ -88,7 +88,7 @@ class _LiveReplayer:
         return self._error
 
     async def read_counters(
-        self, first_cycle: int, last_cycle: int, offset_s: float
+        self, first_cycle: int, last_cycle: int, offset_s: float, _reader: str
     ) -> list[CounterReads]:
         """A controller that may lack an earlier read of these counters gets two."""
         settings = self._context.settings

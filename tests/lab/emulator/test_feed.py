@@ -110,9 +110,17 @@ def test_each_read_inside_a_cycle_has_fresh_noise_and_only_past_traffic():
     assert np.diff(error, axis=0).std() == pytest.approx(0.042 * 2**0.5, rel=0.05)
 
 
-def test_reads_within_one_interval_have_the_same_noise():
+@pytest.mark.parametrize("read_interval_s", [None, 10])
+def test_a_read_within_ten_seconds_of_another_repeats_the_one_before(read_interval_s):
+    feed = build_feeds(read_interval_s=read_interval_s)[0]
+    reads = [feed.read(1, 1, offset_s)[0] for offset_s in (9, 12, 21, 22, 291, 17)]
+    assert [each.read_time_s[0] for each in reads] == [300, 312, 312, 322, 322, 312]
+    assert encode_value(reads[1]) == encode_value(reads[2])
+
+
+def test_different_readers_have_the_same_noise_within_one_interval():
     feed = build_feeds(read_interval_s=10, peak_read_loss=0)[0]
-    reads = [feed.read(1, 1, offset_s)[0] for offset_s in (10, 12, 16, 20)]
+    reads = [feed.read(1, 1, offset_s, f"reader-{offset_s}")[0] for offset_s in (10, 12, 16, 20)]
     assert [each.read_time_s[0] for each in reads] == [310, 312, 316, 320]
     first, second, third = compute_raw_rates(reads)
     np.testing.assert_allclose([second, third], [2 * first] * 2, rtol=1e-6)

@@ -9,7 +9,7 @@ closed form, so that a restart does not recompute the cluster's whole age.
 """
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from dataclasses import dataclass
 
 import numpy as np
@@ -29,6 +29,7 @@ from geltrun.model.scenario import ROUTER_CRASHES, Scenario, TelemetryModel
 from geltrun.model.settings import TIME_TOLERANCE_S
 from geltrun.model.traffic import (
     BYTES_PER_GIGABIT,
+    MIN_READ_INTERVAL_S,
     CounterReads,
     DemandView,
     Telemetry,
@@ -40,6 +41,7 @@ STEADY_DELAY_CYCLES = 128  # from the scenario's end
 # The counters jump by this at the steady cycle. No rate explains it, so a controller discards that
 # increment, as after a reset. It would accept the smaller jump between two kinds of noise.
 _STEADY_JUMP_BYTES = np.uint64(2**63)
+_REMEMBERED_READ_COUNT = 512  # of each reader
 
 
 @dataclass(frozen=True, eq=False)
@@ -67,18 +69,35 @@ class TelemetryFeed:
         self._is_own_pair = site_slice[self._traffic.source] == slice_index
         self._router_crashes = [fault for fault in scenario.faults if fault.kind in ROUTER_CRASHES]
         self._read_interval_s = read_interval_s or scenario.cycle_s
+        # By reader, the (cycle, offset_s) of its last reads inside a cycle.
+        self._reads: dict[str, deque[tuple[int, float]]] = defaultdict(
+            lambda: deque(maxlen=_REMEMBERED_READ_COUNT)
+        )
         self._state: _CounterState
         self._initialize_counters()
 
-    def read(self, first_cycle: int, last_cycle: int, offset_s: float = 0.0) -> list[Telemetry]:
+    def read(
+        self, first_cycle: int, last_cycle: int, offset_s: float = 0.0, reader: str = ""
+    ) -> list[Telemetry]:
         """Return one sample per cycle of an inclusive range, without those before FIRST_CYCLE.
 
-        The last is taken ``offset_s`` into its cycle.
+        The last is taken ``offset_s`` into its cycle. If that is within ``MIN_READ_INTERVAL_S`` of
+        a cycle's start or of another read by ``reader``, it repeats the read before it.
         """
+        offset_s = self._admit_read(last_cycle, offset_s, reader)
         has_counters = self._scenario.telemetry.model is TelemetryModel.COUNTERS
         take_sample = self._read_counters if has_counters else self._build_view
         cycles = range(max(first_cycle, FIRST_CYCLE), last_cycle + 1)
         return [take_sample(cycle, offset_s * (cycle == last_cycle)) for cycle in cycles]
+
+    def _admit_read(self, cycle: int, offset_s: float, reader: str) -> float:
+        """Return the offset of the read that serves a request for ``offset_s``."""
+        offsets_s = [0.0, *(each_s for index, each_s in self._reads[reader] if index == cycle)]
+        spacing_s = min(abs(offset_s - each) for each in (*offsets_s, self._scenario.cycle_s))
+        if spacing_s < MIN_READ_INTERVAL_S - TIME_TOLERANCE_S:
+            return max(each for each in offsets_s if each <= offset_s)
+        self._reads[reader].append((cycle, offset_s))
+        return offset_s
 
     def _create_generator(self, stream: Stream, cycle: int, offset_s: float) -> np.random.Generator:
         slice_index = 0 if stream is Stream.VIEW_EXTREMES else self._slice_index

@@ -26,12 +26,16 @@ MAX_PENDING_CONDITIONS = 6
 async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
     """Run the replayer until the task is cancelled."""
 
-    async def read_samples(first_cycle: int, cycle: int, offset_s: float) -> list[Telemetry]:
+    async def read_samples(
+        first_cycle: int, cycle: int, offset_s: float, reader: str
+    ) -> list[Telemetry]:
         settings = context.settings
         # The last sample is prepared early, which keeps it off the cycle's critical path.
         await sleep_until(settings.get_time(cycle, offset_s) - settings.cycle_s / 2)
         loop = asyncio.get_running_loop()
-        samples = await loop.run_in_executor(executor, feed.read, first_cycle, cycle, offset_s)
+        samples = await loop.run_in_executor(
+            executor, feed.read, first_cycle, cycle, offset_s, reader
+        )
         await sleep_until(settings.get_time(cycle, offset_s))
         return samples
 

@@ -262,7 +262,7 @@ class ControllerProcess(Process):
         if is_due and self.node not in cluster.partitioned_controllers:
             started_s = time.perf_counter()
             feed = cluster.feeds[self.node.index]
-            samples = feed.read(read.first_cycle, read.last_cycle, read.offset_s)
+            samples = feed.read(read.first_cycle, read.last_cycle, read.offset_s, str(self.node))
             self._wall_s -= time.perf_counter() - started_s  # the feed is the replayer's work
             self._read_schedule.record_read(read, now_s)
             self.core.receive_telemetry(samples, now_s)

@@ -20,7 +20,7 @@ MAX_CYCLES_PER_READ = 64
 @dataclass(frozen=True)
 class TelemetryService:
     context: NodeContext
-    read_samples: Callable[[int, int, float], Awaitable[Sequence[Telemetry]]]
+    read_samples: Callable[[int, int, float, str], Awaitable[Sequence[Telemetry]]]
     get_error: Callable[[], str | None] = lambda: None
 
     def add_to_server(self, server: grpc.aio.Server) -> None:
@@ -30,7 +30,9 @@ class TelemetryService:
     async def Read(
         self, request: telemetry_pb2.ReadRequest, call: Call
     ) -> AsyncIterator[telemetry_pb2.TelemetrySample]:
-        await self.context.authorize(call, [NodeId(Role.CONTROLLER, self.context.node.index)])
+        caller = await self.context.authorize(
+            call, [NodeId(Role.CONTROLLER, self.context.node.index)]
+        )
         if not 0 <= request.last_cycle - request.first_cycle < MAX_CYCLES_PER_READ:
             raise InputError(
                 f"first_cycle {request.first_cycle} and last_cycle {request.last_cycle} "
@@ -40,7 +42,7 @@ class TelemetryService:
         if not 0 <= request.offset_s < interval_s:
             raise InputError(f"offset_s is {request.offset_s}; expected 0 to below {interval_s:g}")
         cycles = request.first_cycle, request.last_cycle
-        for sample in await self.read_samples(*cycles, request.offset_s):
+        for sample in await self.read_samples(*cycles, request.offset_s, caller):
             yield encode_telemetry(sample)
 
     async def GetFreeze(self, _: object, call: Call) -> None:
