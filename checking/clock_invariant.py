@@ -9,6 +9,7 @@ A router cannot know its error in the following cases (see docs/design/time.md).
 - It has no *time source*: it is connected neither to a majority of all routers with right wall
   clocks, nor to a router that has run on their time without a pause. The routers that it reaches
   could then be the faulty ones. A stop of its clocks removes it until its wall clock is set.
+  A starting router becomes a source after at most one round trip to the farthest connected router.
 - It was connected to a faulty router while it had no source. A right wall clock votes for any time
   within twice ``clock_error_s`` of itself, so the tolerance grows by that much.
 - A wall clock is wrong by less than the latency of a link, which no neighbour can measure.
@@ -19,6 +20,7 @@ A router cannot know its error in the following cases (see docs/design/time.md).
 import math
 
 from checking.invariants import TIMER_TOLERANCE_S, CheckedCluster, InvariantError
+from geltrun.lab.simulation.flooding import HOP_PROCESSING_S
 from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.model.clock import MIN_STEP_S, SLEW_RATE
 from geltrun.model.node import NodeId, Role
@@ -37,6 +39,10 @@ class ClockChecker:
         self._checked_length = 0  # of the history
         self._stopped_sites: set[int] = set()  # until their clocks are right again
         self._time_sources: set[object] = set()  # of the link layer's speakers
+        # By starting speaker with a source: when the time of that source must have reached it.
+        self._arrival_times_s: dict[object, float] = {}
+        latency_s = cluster.scenario.topology.arc_latency_ms.max() / 1000
+        self._max_round_trip_s = 2 * (latency_s + HOP_PROCESSING_S)
         self._deadlines_s: dict[int, float] = {}  # by site, for a right clock
 
     def record_change(self, node: NodeId, was_stopped: bool = False) -> None:
@@ -44,6 +50,7 @@ class ClockChecker:
         self._checked_length = 0
         self._measurement_error_s = self._cluster.scenario.topology.arc_latency_ms.max() / 1000
         self._time_sources.discard(self._cluster.find_process(node))
+        self._arrival_times_s.pop(self._cluster.find_process(node), None)
         if was_stopped and node.role is Role.ROUTER:
             self._stopped_sites.add(node.index)
             self._deadlines_s[node.index] = self._cluster.clock_tolerances_s[node.index] = math.inf
@@ -71,6 +78,8 @@ class ClockChecker:
         self._drift_rate = SLEW_RATE * any(
             2 * len(each & faulty_sites) > len(each) for each in neighbours.values()
         )
+        arrival_times_s, self._arrival_times_s = self._arrival_times_s, {}
+        self._time_sources |= {each for each, at_s in arrival_times_s.items() if at_s < now_s}
         self._time_sources -= set(map(speakers.get, link_layer.paused_at_s))
         for site in speakers:
             sites = [site]
@@ -87,10 +96,13 @@ class ClockChecker:
             elif self._deadlines_s.setdefault(site, now_s) == math.inf:
                 self._deadlines_s[site] = now_s + CORRECTION_DEADLINE_S
             elif has_source and now_s >= self._deadlines_s[site]:
-                synchronizer = speakers[site].synchronizer
+                speaker, synchronizer = speakers[site], speakers[site].synchronizer
                 is_first_vote = synchronizer.clocks.is_provisional and now_s < CORRECTION_DEADLINE_S
-                if not (synchronizer.is_starting or is_first_vote):  # It has taken the time.
-                    self._time_sources.add(speakers[site])
+                if synchronizer.is_starting or is_first_vote:
+                    arrival_s = now_s + (len(sites) - 1) * self._max_round_trip_s
+                    self._arrival_times_s[speaker] = arrival_times_s.get(speaker, arrival_s)
+                else:
+                    self._time_sources.add(speaker)
                 self._stopped_sites.discard(site)
 
     def _check_router(self, router: RouterProcess) -> None:

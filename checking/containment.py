@@ -13,6 +13,7 @@ import math
 from checking.invariants import CheckedCluster, InvariantError
 from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.model.clock import ClockState
+from geltrun.model.messages import Generation
 
 STABLE_S = 5.0
 
@@ -76,5 +77,13 @@ def _holds_allowance(member: RouterProcess, router: RouterProcess) -> bool:
     """Return whether ``member`` forwards by a plan of a generation that revokes ``router``."""
     core, generation = member.core, member.core._generation
     has_plan = core.forwarding.get_leased_plan() and member.status.kind != "empty"
-    is_revoked = not router.core._record.is_member(generation)
-    return bool(has_plan and core._record.is_member(generation) and is_revoked)
+    return bool(has_plan and core._record.is_member(generation) and _is_revoked(router, generation))
+
+
+def _is_revoked(router: RouterProcess, generation: Generation | None) -> bool:
+    """A generation revokes no plan, and no safe plan, of a cycle that began after its end."""
+    core, plan = router.core, router.core.forwarding.get_leased_plan()
+    if generation is None or core._record.is_member(generation):
+        return False
+    cycle = plan.cycle if plan else core.settings.get_cycle(core._now_s)
+    return generation.until_s > core.settings.get_cycle_start(cycle)

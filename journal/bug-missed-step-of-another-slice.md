@@ -19,4 +19,4 @@ The routers that skipped the steps also stopped for 3 s (mixed seeds 71002222 an
 
 **Cost.** 3 s without traffic in more cases of a missed step.
 
-**Test.** `test_router_waits_after_missing_a_step_of_another_slice` and `test_returning_router_waits_with_the_neighbour_that_it_made_skip_a_step` in `tests/router/test_selection.py`, and the first three tests of `tests/router/test_migration_faults.py`.
+**Test.** `test_router_uses_the_smaller_share_after_missing_a_step_of_another_slice` and `test_returning_router_waits_with_the_neighbour_that_it_made_skip_a_step` in `tests/router/test_selection.py`, and the first three tests of `tests/router/test_migration_faults.py`.

@@ -6,8 +6,8 @@
 
 **Cause.** It ignores steps of its wall clock like every node, but had no peers to correct it.
 
-**Fix.** Every 5 s it reads the status of up to five of its routers. If most have another time, it steps its clock and restarts its streams.
+**Fix.** Every 5 s it reads the clocks of up to five of its routers. If most have another time, it steps its clock and restarts its streams.
 
-**Cost.** A replayer may now call `WatchStatus` on its slice's routers. Routers of 0.4.0 refuse that, and so correct nothing.
+**Cost.** The new method `GetTime`. Routers of 0.4.0 lack it, and so correct nothing. The first version used `WatchStatus`, which also showed a replayer the link state, shares and boot nonce.
 
 **Test.** `test_a_replayer_with_a_wrong_clock_takes_the_time_of_its_routers` in `tests/router/test_service.py`.

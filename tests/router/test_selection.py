@@ -18,6 +18,7 @@ from geltrun.protocols.rpc.forwarding_messages import decode_link_state, encode_
 from geltrun.router.core import Router, build_initial_record
 from geltrun.router.intent import FLOODING_TIME_S, IntentReplica
 from geltrun.router.lease import RouterRecord
+from geltrun.router.migration import compute_usable_share
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.selection import DeploymentCatalog
 
@@ -79,17 +80,27 @@ def test_stored_plan_of_an_unrecorded_migration_becomes_a_record(load_config):
     assert database.intent.selections == (NEW, NEW)
 
 
-@pytest.mark.parametrize(("other_selection", "is_caught_up"), [(PREPARED, True), (OLD, False)])
-def test_router_waits_after_missing_a_step_of_another_slice(
-    load_config, other_selection, is_caught_up
+@pytest.mark.parametrize(("other_selection", "has_missed_step"), [(PREPARED, False), (OLD, True)])
+def test_router_uses_the_smaller_share_after_missing_a_step_of_another_slice(
+    tmp_path, load_config, other_selection, has_missed_step
 ):
+    deployment = replace(DEPLOYMENT, deployment_id=OLD_ID, share=DEPLOYMENT.share[::-1].copy())
+    write_deployment(deployment, tmp_path / "deployment")
     router = start_router(load_config, OLD)
     for index, selections in enumerate([(PREPARED, other_selection), (COMMITTED, PREPARED)]):
         record = IntentRecord(DEPLOYMENT_KEY, Version(index), selections=selections)
         router.receive_advertisements([record], 10.0)
-    assert (router.is_caught_up, router.config.is_prepared) == (True, not is_caught_up)
-    router.advance(10.0 + FLOODING_TIME_S)
-    assert (router.is_caught_up, router.config.is_prepared) == (True, False)
+    old_share, new_share = load_config(OLD).share, load_config(NEW).share
+    assert (new_share > old_share).any()
+    first_share = new_share.clip(max=old_share) if has_missed_step else new_share
+    for delay_s, expected_share in (
+        (0.0, first_share),
+        (FLOODING_TIME_S - 0.01, first_share),
+        (FLOODING_TIME_S, new_share),
+    ):
+        router.advance(10.0 + delay_s)
+        assert router.is_caught_up
+        assert compute_usable_share(router.config) == pytest.approx(expected_share)
 
 
 def test_returning_router_waits_with_the_neighbour_that_it_made_skip_a_step(catalog, load_config):

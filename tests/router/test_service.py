@@ -54,8 +54,9 @@ READERS = ["controller-0", OBSERVER, OPERATOR]
 # By method: a node that serves it, and every caller that this node accepts.
 METHODS = {
     "Router/SendRequest": ("router-0", ["controller-0"]),
-    "Router/WatchStatus": ("router-0", [*READERS, "replayer-0"]),
+    "Router/WatchStatus": ("router-0", READERS),
     "Router/GetState": ("router-0", READERS),
+    "Router/GetTime": ("router-0", ["replayer-0"]),
     "Forwarding/StreamFlows": ("router-0", ["router-1", "router-2"]),
     "Forwarding/StreamLinkState": ("router-0", ["router-1", "router-2"]),
     "Forwarding/ExchangeLinkState": ("router-0", ["router-1", "router-2"]),

@@ -149,8 +149,7 @@ class RouterService:
             await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, str(error))
 
     async def WatchStatus(self, _: object, call: Call) -> AsyncIterator[control_pb2.RouterStatus]:
-        replayer = NodeId(Role.REPLAYER, self._controller.index)
-        await self._context.authorize(call, [self._controller, replayer, OBSERVER, OPERATOR])
+        await self._context.authorize(call, [self._controller, OBSERVER, OPERATOR])
         await self._runtime.is_synchronized.wait()
         async for status in self._runtime.watch_status():
             yield encode_status(status)
@@ -161,6 +160,11 @@ class RouterService:
             async with asyncio.timeout_at(self._hold_state_until_s):
                 await self._runtime.is_synchronized.wait()
         return encode_state(self._runtime.get_state())
+
+    async def GetTime(self, _: object, call: Call) -> control_pb2.RouterTime:
+        await self._context.authorize(call, [NodeId(Role.REPLAYER, self._controller.index)])
+        await self._runtime.is_synchronized.wait()
+        return control_pb2.RouterTime(clock_s=node_clock.read_time())
 
     async def GetOperationalState(self, _: object, call: Call) -> operations_pb2.OperationalState:
         routers = (NodeId(Role.ROUTER, site) for site in range(self._runtime.topology.site_count))

@@ -3,13 +3,12 @@
 import asyncio
 import logging
 from collections.abc import Sequence
-from contextlib import AsyncExitStack, aclosing, suppress
+from contextlib import AsyncExitStack, suppress
 
 import grpc
 
 from geltrun.clock import node_clock
 from geltrun.model.clock import MAX_MESSAGE_DELAY_S, PeerClocks
-from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
 from geltrun.node.context import NodeContext
 from geltrun.protocols.rpc.clients import RouterClient
@@ -38,9 +37,7 @@ async def correct_clock(context: NodeContext, sites: Sequence[int]) -> None:
 
 
 async def _sample_clock(client: RouterClient, clocks: PeerClocks, peer: int) -> None:
-    """A router sends no status before it has synchronized with its neighbours."""
     sent_at_s = node_clock.read_boot_clock()
-    with suppress(TimeoutError, grpc.aio.AioRpcError, InputError, StopAsyncIteration):
-        async with asyncio.timeout(MAX_MESSAGE_DELAY_S), aclosing(client.watch_status()) as stream:
-            offset_s = (await anext(stream)).clock_s - node_clock.read_time()
-            clocks.record_response(peer, offset_s, node_clock.read_boot_clock() - sent_at_s)
+    with suppress(grpc.aio.AioRpcError):
+        offset_s = await client.get_time(MAX_MESSAGE_DELAY_S) - node_clock.read_time()
+        clocks.record_response(peer, offset_s, node_clock.read_boot_clock() - sent_at_s)

@@ -62,6 +62,11 @@ class RouterClient:
         request = control_pb2.GetStateRequest()
         return decode_state(await self._stub.GetState(request, timeout=timeout_s))
 
+    async def get_time(self, timeout_s: float) -> float:
+        request = control_pb2.GetTimeRequest()
+        response = await self._stub.GetTime(request, timeout=timeout_s, wait_for_ready=True)
+        return float(response.clock_s)
+
 
 class TelemetryClient:
     def __init__(self, channel: grpc.aio.Channel, site_count: int) -> None:

@@ -49,6 +49,11 @@ class RouterStub(object):
                 request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_control__pb2.GetStateRequest.SerializeToString,
                 response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_control__pb2.RouterState.FromString,
                 _registered_method=True)
+        self.GetTime = channel.unary_unary(
+                '/geltrun.v1.Router/GetTime',
+                request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_control__pb2.GetTimeRequest.SerializeToString,
+                response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_control__pb2.RouterTime.FromString,
+                _registered_method=True)
 
 
 class RouterServicer(object):
@@ -77,6 +82,13 @@ class RouterServicer(object):
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def GetTime(self, request, context):
+        """Returns the router's clock, once the router has synchronized with its neighbours.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
 
 def add_RouterServicer_to_server(servicer, server):
     rpc_method_handlers = {
@@ -94,6 +106,11 @@ def add_RouterServicer_to_server(servicer, server):
                     servicer.GetState,
                     request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_control__pb2.GetStateRequest.FromString,
                     response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_control__pb2.RouterState.SerializeToString,
+            ),
+            'GetTime': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetTime,
+                    request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_control__pb2.GetTimeRequest.FromString,
+                    response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_control__pb2.RouterTime.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -177,6 +194,33 @@ class Router(object):
             '/geltrun.v1.Router/GetState',
             geltrun_dot_protocols_dot_rpc_dot_generated_dot_control__pb2.GetStateRequest.SerializeToString,
             geltrun_dot_protocols_dot_rpc_dot_generated_dot_control__pb2.RouterState.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def GetTime(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/geltrun.v1.Router/GetTime',
+            geltrun_dot_protocols_dot_rpc_dot_generated_dot_control__pb2.GetTimeRequest.SerializeToString,
+            geltrun_dot_protocols_dot_rpc_dot_generated_dot_control__pb2.RouterTime.FromString,
             options,
             channel_credentials,
             insecure,
