@@ -15,10 +15,19 @@ Ordering generations by their end would need no rate, but one from a clock that 
 **Still open.** After a power loss, a revoked router can boot before every member, and resume its plan. When a member then resumes its own, both hold the same allowance.
 One must stop, or a link is overloaded. The member's plan is the later acknowledged one, so the revoked router stops. The exemption in `checking/containment.py` now covers only that conflict.
 
-A router that was paused or cut off also returns with a forgotten generation, and so does one whose wall clock stays unset after a stop. The checker reports these (seed 71061049).
-An unbuilt fix: a plan could say that every router reported in its election, which makes all generations with lower IDs obsolete.
-Discarding generations at a resume was rejected by reasoning: a pause can end before the neighbours have noticed it, and that router may be the one that must tell a revoked neighbour.
+**A paused or cut-off carrier** (seed 71061049). A restart may always forget a generation, so a router now does the same whenever that is equivalent to a restart: when either end has each of its
+bundles down, or it starts over on a corrected clock. It then needs a new response from every neighbour. A resumed router sends its queued updates before it knows that, so a receiver takes
+generations only with the response that brings the bundle up. If an ignored one has overtaken that response, it asks again. A bundle that is down at the receiver alone is the exception, since only that end can echo.
 
-**Cost.** An ID may now be 2⁵² above a router's, so that a router without a store accepts a fence for as many cycles as before. A router of 0.4.0 refuses a jump of 2²⁴ rounds, which the first version made in a cluster of 1.12 million cycles (`upgraded-controller-exceeds-election-increment`, found by a model that tested the running cluster). So the round now leads the cycle by at most 2²³, and after 559,000 cycles grows by one per cycle, as before.
+| Option, rejected by reasoning | Why not |
+| --- | --- |
+| A plan for which every router reported makes lower IDs obsolete | A later revocation can have a lower ID, after lost disks within a sixteenth of a cycle. Ignoring it would overload a link. |
+| Discard at every resume | The neighbours may not have noticed the pause, and this router may have to tell a revoked one. |
+| Discard when no router of the slice is reachable | A neighbour with another view keeps its copy, and never floods it again. |
 
-**Test.** `test_delayed_status_of_an_earlier_start_revives_no_generation` and the tests with "expired" or "forgotten" in their names, in `tests/controller/test_generations.py`. The conflict, the pause and the unset clock are expected failures.
+A router keeps its own slice's generation, because a plan of it may be on its way, and a status stream cannot withdraw an advertisement. That case stays open, as do a group that was cut off
+together, and a wall clock that stays unset after a stop.
+
+**Cost.** The bundles of a resumed router can come up one round trip later. An ID may now be 2⁵² above a router's, so that a router without a store accepts a fence for as many cycles as before. A router of 0.4.0 refuses a jump of 2²⁴ rounds, which the first version made in a cluster of 1.12 million cycles (`upgraded-controller-exceeds-election-increment`, found by a model that tested the running cluster). So the round now leads the cycle by at most 2²³, and after 559,000 cycles grows by one per cycle, as before.
+
+**Test.** `test_delayed_status_of_an_earlier_start_revives_no_generation` and the tests with "expired" or "forgotten" in their names, in `tests/controller/test_generations.py`. The conflict, the router of the same slice and the unset clock are expected failures.

@@ -9,10 +9,11 @@ from checking.invariants import InvariantError
 from geltrun.controller.election import NONCE_BITS
 from geltrun.lab.simulation.environment import WriteOutcome
 from geltrun.model.events import RoutersRevoked
-from geltrun.model.messages import Fence, Generation
+from geltrun.model.messages import Fence, Generation, LinkStateUpdate
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind
-from geltrun.model.settings import LEASE_CYCLES
+from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
+from geltrun.router.synchronization import Synchronizer
 from tests.controller.scripted_cluster import (
     CONTROLLER,
     LAST_ROUTER,
@@ -30,6 +31,7 @@ from tests.controller.test_revocation import (
     require_admission,
     set_links_failed,
 )
+from tests.topologies import build_topology
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
@@ -303,18 +305,14 @@ def test_member_that_returns_with_its_plan_after_a_power_loss_stops_no_revoked_r
     assert cluster.routers[4].core.admits_traffic
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a router that resumes with a forgotten generation stops routers with later plans",
-)
-def test_paused_router_that_returns_with_a_forgotten_generation_stops_no_other():
+@pytest.mark.parametrize(("is_paused", "is_cut"), [(True, True), (True, False), (False, True)])
+def test_isolated_router_that_returns_with_a_forgotten_generation_stops_no_other(is_paused, is_cut):
     cluster = start_cluster()
     cluster.stop_router(4)
     run_seconds(cluster, 5)
     cluster.stop_controller(cluster.find_controller(CONTROLLER))
-    cluster.link_layer.set_paused(0, True)
-    links = [0, 1, *(get_link(site, 0) for site in (2, 3, 4))]
+    cluster.link_layer.set_paused(0, is_paused)
+    links = [0, 1, *(get_link(site, 0) for site in (2, 3, 4))] if is_cut else []
     set_links_failed(cluster, links, True)
     run_seconds(cluster, 2)
     for site in 1, 2, 3:
@@ -421,3 +419,18 @@ def test_first_election_id_is_within_the_increment_that_version_0_4_0_accepts(cy
     election = cluster.find_controller(CONTROLLER).core._election
     election.start_term(cluster.settings.get_cycle_start(cycle))
     assert cycle << NONCE_BITS < election.election_id <= 2**48
+
+
+def test_response_that_a_generation_has_overtaken_brings_no_bundle_up():
+    synchronizer = Synchronizer(build_topology([(0, 1, 100, 1)]), 0, ClusterSettings(), True)
+    for now_s, failed_links in (1.0, [0]), (2.0, []):
+        synchronizer.set_failed_links(failed_links)
+        synchronizer.advance(now_s)
+    update = LinkStateUpdate((Generation(1, 7, 1200.0),), clock_s=3.0)
+    assert not synchronizer.select_accepted(1, update)
+    for response, expected_links in (replace(update, advertisements=()), {0}), (update, set()):
+        synchronizer.record_response(1, response, 0.1, 3.0)
+        synchronizer.merge_advertisements(synchronizer.select_accepted(1, response))
+        synchronizer.advance(3.0)
+        assert synchronizer.down_links == expected_links
+    assert synchronizer.database.generations.keys() == {1}

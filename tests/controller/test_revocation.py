@@ -372,8 +372,7 @@ def test_member_and_revoked_router_do_not_share_a_link_when_a_cut_heals():
     cluster.stop_controller(cluster.controllers[0][0])
     set_links_failed(cluster, [0, 1, 3, 5, 7, 9, 10], True)
     run_seconds(cluster, 5)
-    database = cluster.link_layer.speakers[1].synchronizer.database
-    database.advertisements.pop(database.generations.pop(0).key)
+    assert not cluster.link_layer.speakers[1].synchronizer.database.generations
     cluster.start_router(6)
     run_seconds(cluster, 5)
     assert list_kinds(cluster, [2, 6]) == ["plan"] * 2

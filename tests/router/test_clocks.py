@@ -350,11 +350,6 @@ def test_a_controller_serves_a_router_whose_time_only_its_neighbours_tolerate():
     assert cluster.routers[4].status.kind == "plan"
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a vote outlasts a step within the tolerance, so a minority can confirm a wrong time",
-)
 def test_a_vote_does_not_count_for_a_time_that_the_voter_would_not_tolerate():
     clocks = ClockVoting(1.0, TOPOLOGY, 1, is_first_start=False)
     response = LinkStateUpdate(clock_s=98.4, is_clock_provisional=True)
@@ -363,3 +358,14 @@ def test_a_vote_does_not_count_for_a_time_that_the_voter_would_not_tolerate():
     clocks.correction_s = 2.07
     clocks.record_correction()
     assert 0 not in clocks.voters
+
+
+def test_a_step_to_a_neighbours_time_counts_the_voters_that_it_has_already_sent():
+    clocks = ClockVoting(1.0, TOPOLOGY, 1, is_first_start=False)
+    voters = frozenset([2, 3, 4])
+    response = LinkStateUpdate(clock_s=102.0, is_clock_provisional=True, clock_voters=voters)
+    clocks.record_sample(2, response, 0.01, 100.0)
+    assert not clocks.voters
+    clocks.correction_s = 2.0
+    clocks.record_correction()
+    assert clocks.voters == voters

@@ -220,6 +220,13 @@ def test_generation_revokes_the_plan_until_the_next_one():
     assert router.policies.rate_limit_gbps.any()
 
 
+def test_announcement_of_a_generation_from_the_future_is_accepted_once_it_is_flooded():
+    router, generation = start_planned_router(), Generation(0, 5, until_s=6000.0)
+    router.receive_advertisements([generation], 1.0)
+    fence = replace(FENCE, generation=generation, announce_until_s=3.0)
+    assert not send_request(router, fence, 1.0).refusal
+
+
 def test_generation_keeps_the_plan_of_a_router_to_which_it_was_proposed():
     router = start_planned_router()
     send_request(router, replace(FENCE, next_generation_id=7))

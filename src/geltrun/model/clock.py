@@ -208,6 +208,8 @@ class ClockVoting(PeerClocks):
         self.voters: frozenset[int] = frozenset()  # for this clock, while it is provisional
         self.correction_s = 0.0  # to apply to the clock; then call ``record_correction``
         self._site = site
+        # By peer: its last voters, and the offset of the time that they voted for.
+        self._peer_voters: dict[int, tuple[frozenset[int], float]] = {}
         self._wall_offset_s = 0.0
         self._wall_step = _WallStep(-math.inf, 0.0)  # the last one
         self._check_at_s = self._announce_at_s = -math.inf  # the earliest times of the next ones
@@ -253,13 +255,18 @@ class ClockVoting(PeerClocks):
     def start_holdover(self) -> None:
         """The boot clock may have stopped or jumped."""
         self.state = self.state if self.is_provisional else ClockState.HOLDOVER
-        self.voters, self._samples = frozenset(), {}
+        self.voters, self._samples, self._peer_voters = frozenset(), {}, {}
+
+    def discard_peer(self, peer: int) -> None:
+        super().discard_peer(peer)
+        self._peer_voters.pop(peer, None)
 
     def record_update(self, peer: int, update: LinkStateUpdate, now_s: float) -> bool:
         """Return whether ``update`` must be checked by a response, whose delay is known."""
         offset_s = update.clock_s - now_s
         self._record_vote(peer, offset_s + update.clock_vote_s, self.latencies_s[peer])
-        self._merge_voters(update.clock_voters, offset_s)
+        self._peer_voters[peer] = update.clock_voters, offset_s
+        self._merge_voters(*self._peer_voters[peer])
         if offset_s < -self.tolerance_s and self.state is not ClockState.UNSET:
             if now_s < self._check_at_s:
                 return False
@@ -281,7 +288,8 @@ class ClockVoting(PeerClocks):
         latency_s, is_provisional = self.latencies_s.get(peer, 0.0), response.is_clock_provisional
         self._samples[peer] = _Sample(offset_s, round_trip_s, latency_s, is_provisional, vote_s)
         self._record_vote(peer, offset_s + vote_s, latency_s)
-        self._merge_voters(response.clock_voters, offset_s)
+        self._peer_voters[peer] = response.clock_voters, offset_s
+        self._merge_voters(*self._peer_voters[peer])
         return True
 
     def select_time(self, live_peer_count: int, is_starting: bool) -> None:
@@ -317,10 +325,13 @@ class ClockVoting(PeerClocks):
             self.state, self.voters = ClockState.CONFIRMED, frozenset()
 
     def record_correction(self) -> None:
-        """The clock has stepped by ``correction_s``."""
-        step_s, self.correction_s = self.correction_s, 0.0
+        """The clock has stepped by ``correction_s``. Its voters voted for another time."""
+        step_s, self.correction_s, self.voters = self.correction_s, 0.0, frozenset()
         if abs(step_s) > self.tolerance_s:
-            self.state, self.voters = ClockState.UNSET, frozenset()
+            self.state = ClockState.UNSET
+        for peer, (voters, offset_s) in self._peer_voters.items():
+            self._peer_voters[peer] = voters, offset_s - step_s
+            self._merge_voters(*self._peer_voters[peer])
         for peer, sample in self._samples.items():
             self._samples[peer] = sample._replace(min_offset_s=sample.min_offset_s - step_s)
         time_s, wall_offset_s = self._wall_step

@@ -70,6 +70,9 @@ class LinkStateDatabase:
             self._update_link_state(merged)
         return merged
 
+    def discard_generation(self, generation: Generation) -> None:
+        del self.generations[generation.slice_index], self.advertisements[generation.key]
+
     def get_link_advertisement(self, origin: int) -> LinkAdvertisement:
         entry = self.advertisements.get(origin)
         return entry if isinstance(entry, LinkAdvertisement) else LinkAdvertisement(origin, 0, ())

@@ -398,7 +398,8 @@ class Router:
             return record
         self._check_election(request)
         if isinstance(request, Fence):
-            validate_fence(request, self.settings, self._now_s)
+            if request.generation != self._generation:  # Flooding can overtake an announcement.
+                validate_fence(request, self.settings, self._now_s)
             record.check_fence(request)
             # A stopped clock makes an old announcement seem recent.
             is_recent = self._now_s < request.announce_until_s and self.synchronizer.has_adjacency
@@ -515,6 +516,7 @@ class Router:
         if self._intent.settle_at_s > settle_at_s:
             self.synchronizer.record_skipped_step()
         self.synchronizer.settle_at_s = self._intent.settle_at_s
+        self.synchronizer.slice_index = self.config.slice_index
         if self.config is not previous:
             self.forwarding_config = migration.build_forwarding_config(self.config)
             if not self.shares.granted_units:

@@ -12,6 +12,8 @@ an adjacency, the router does not rely on it until a synchronized neighbour has 
   up. A load that fits that one fits whichever are live.
 - A router that learns of skipped migration steps brings no further bundle up until its connected
   neighbours have flooded them. The routers behind that bundle may already use the new shares.
+- A router whose links are all down, or that starts over, discards the generations of other slices,
+  as a restart would. Their members may be gone, and responses restore those that others know.
 
 The states of the router, and of each adjacency::
 
@@ -21,10 +23,12 @@ The states of the router, and of each adjacency::
 
     UP --a start, or a doubt about a clock--> PENDING --a response with the same time--> UP
     UP, PENDING --no live link, another time, the timeout of a start or of ``probes``--> DOWN
+    UP, PENDING --each of the router's bundles is down at one end or both--> DOWN
     DOWN --a response with the same time from a synchronized neighbour--> UP
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Collection, Iterable
 from dataclasses import replace
 from enum import Enum, auto
@@ -78,7 +82,12 @@ class Synchronizer:
         self.down_links: frozenset[int] = frozenset()  # this router's own, as advertised
         self.up_neighbours = list(self.bundles)  # those with a link that is advertised as up
         self.written_at_s = -math.inf  # a lower bound of the time of the router's last write
+        self.slice_index: int | None = None  # whose generation the router never discards
         self._site = site
+        self._has_live_link = False  # up at both ends, at the last ``advance``
+        self._discards_generations = False  # until the next response
+        # By neighbour, then by slice: those ignored or discarded since its last response.
+        self._missed_generations: dict[int, dict[int, Generation]] = defaultdict(dict)
         self.damper = FlapDamper(settings.cycle_s)
         self._failed_links: frozenset[int] = frozenset()
         self.is_signal_unknown = False
@@ -172,6 +181,7 @@ class Synchronizer:
         if not 0 < step_s <= self.clocks.tolerance_s:  # That would only be a short pause.
             self.damper = FlapDamper(self.damper.cycle_s)
             self._desynchronize(SynchronizationState.STARTING)
+            self._discards_generations = True
         self._select_time()
 
     def merge_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
@@ -179,14 +189,21 @@ class Synchronizer:
             self._unflooded[advertisement.key] = advertisement
 
     def select_accepted(self, neighbour: int, update: LinkStateUpdate) -> list[Advertisement]:
-        """Return the advertisements to merge. No generation crosses between two times.
+        """Return the advertisements to merge. No generation crosses a blocked bundle.
 
-        Each side would revoke the other's routers again and again, although they share no link.
-        The response that brings the bundle up has the generations too.
+        It would revoke routers that share no link with its members, and its sender may be about to
+        discard it. The response that brings the bundle up has the generations too.
         """
-        is_up = self._adjacencies.get(neighbour) is AdjacencyState.UP
-        has_same_time = is_up or self.clocks.agrees_with(neighbour)
-        return [e for e in update.advertisements if has_same_time or not isinstance(e, Generation)]
+        state = self._adjacencies.get(neighbour)
+        is_usable = state is AdjacencyState.PENDING and not self.is_starting
+        # If only this end has lost the bundle, a revocation needs this end to echo the generation.
+        is_usable |= update.is_synchronized and not self._is_live(neighbour)
+        if state is AdjacencyState.UP or (is_usable and self.clocks.agrees_with(neighbour)):
+            return list(update.advertisements)
+        for each in update.advertisements:
+            if isinstance(each, Generation) and self.database.is_newer(each):
+                self._missed_generations[neighbour][each.slice_index] = each
+        return [each for each in update.advertisements if not isinstance(each, Generation)]
 
     def record_update(self, neighbour: int, update: LinkStateUpdate, now_s: float) -> None:
         """Take the sequences and the clock of an update that is no response."""
@@ -215,7 +232,12 @@ class Synchronizer:
             return
         self._select_time()
         if self.clocks.agrees_with(neighbour):
-            self._accept_response(neighbour, response.is_synchronized, now_s)
+            # An update can overtake a response. The next one is later than that update.
+            missed = self._missed_generations.pop(neighbour, {}).values()
+            if all(
+                each in response.advertisements for each in filter(self.database.is_newer, missed)
+            ):
+                self._accept_response(neighbour, response.is_synchronized, now_s)
         elif not self.is_starting:
             self._adjacencies[neighbour] = AdjacencyState.DOWN
             if has_agreed:  # The other neighbours decide which clock is wrong.
@@ -238,6 +260,7 @@ class Synchronizer:
                 self.witnesses.receivers.add(neighbour)
             else:
                 self._adjacencies[neighbour] = AdjacencyState.DOWN
+        self._follow_isolation()
         self.damper.record_failures(self._failed_links, now_s)
         if now_s >= self.settle_at_s:
             self._settling_links = frozenset()
@@ -310,6 +333,7 @@ class Synchronizer:
 
     def _accept_response(self, neighbour: int, is_synchronized: bool, now_s: float) -> None:
         self._has_synchronized_response |= is_synchronized
+        self._discards_generations = False
         is_pending = self._adjacencies.get(neighbour) is AdjacencyState.PENDING
         if is_pending or is_synchronized:
             self._adjacencies[neighbour] = AdjacencyState.UP
@@ -320,6 +344,23 @@ class Synchronizer:
             is_complete = self._has_synchronized_response and not awaits_others
             delay_s = 0.0 if is_complete else RESPONSE_TIMEOUT_S
             self._timeout_at_s = min(self._timeout_at_s, now_s + delay_s)
+
+    def _follow_isolation(self) -> None:
+        had_live_link = self._has_live_link
+        self._has_live_link = not self.is_starting and any(
+            self._adjacencies[neighbour] is not AdjacencyState.DOWN
+            and not links.issubset(self.database.get_link_advertisement(neighbour).down_links)
+            for neighbour, links in self.bundles.items()
+        )
+        if had_live_link and not (self._has_live_link or self.is_starting):
+            self._adjacencies = dict.fromkeys(self.bundles, AdjacencyState.DOWN)
+            self._discards_generations = True
+        for generation in list(self.database.generations.values()):
+            if self._discards_generations and generation.slice_index != self.slice_index:
+                self.database.discard_generation(generation)
+                self._unflooded.pop(generation.key, None)
+                for neighbour in self.bundles:
+                    self._missed_generations[neighbour][generation.slice_index] = generation
 
     def _advertise_links(
         self, unverified_links: list[int], was_starting: bool, now_s: float
