@@ -17,7 +17,7 @@ pytestmark = pytest.mark.usefixtures("silence_logging")
 @pytest.mark.parametrize(
     "seed",
     [
-        *(10, 20, 25, 80, 116, 131, 160, 1042, 2020, 2070, 2080, 2102),
+        *(10, 20, 25, 76, 80, 116, 131, 160, 1042, 2020, 2070, 2080, 2102, 2114, 5191),
         pytest.param(
             5,
             marks=pytest.mark.xfail(
@@ -28,14 +28,6 @@ pytestmark = pytest.mark.usefixtures("silence_logging")
             4108,
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="classes, bursts and overload"
-            ),
-        ),
-        pytest.param(
-            5191,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="a lender's bias and margin idle 7% of a full link",
             ),
         ),
     ],

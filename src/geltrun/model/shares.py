@@ -92,6 +92,8 @@ class TrafficLoss(NamedTuple):
     offered_gbps: float = 0.0  # to reachable sites
     lost_gbps: float = 0.0
     displaced_gbps: float = 0.0  # by its guaranteed traffic on several full arcs, less that traffic
+    margin_gbps: float = 0.0  # what the margin for its readings' error would cost the others
+    error_gbps: float = 0.0  # what readings that are too high can cost them
 
 
 NO_LOSS = TrafficLoss()

@@ -79,6 +79,10 @@ def measure_bottleneck_gbps(cluster, start_s=100, end_s=200):
     return measure_admitted_gbps(cluster, [FIRST_PAIR, SECOND_PAIR], start_s, end_s)
 
 
+def mark_conflict(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
 @pytest.fixture
 def exact_readings(monkeypatch):
     monkeypatch.setattr("geltrun.lab.emulator.readings.LOG_ERROR_DEVIATION", 0.0)
@@ -238,8 +242,60 @@ def test_a_lender_that_has_stopped_flooding_lends_within_two_readings():
 @pytest.mark.usefixtures("exact_readings")
 def test_the_margin_of_a_large_lender_takes_under_5_percent_of_a_full_link():
     cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: [80]}, history={FIRST_PAIR: 2})
-    assert measure_admitted_gbps(cluster, [SECOND_PAIR], 40, 60) == pytest.approx(80)
     assert measure_bottleneck_gbps(cluster, 60, 80) > 95
+
+
+@pytest.mark.usefixtures("exact_readings")
+@pytest.mark.parametrize(
+    "lender_gbps",
+    [45, pytest.param(80, marks=mark_conflict("a reading of 80 Gbps can be 6 Gbps too high"))],
+)
+def test_a_large_lender_carries_what_static_shares_would(lender_gbps):
+    rates = {FIRST_PAIR: [100], SECOND_PAIR: [lender_gbps]}
+    cluster = start_cluster(rates, history={FIRST_PAIR: 2})
+    assert measure_admitted_gbps(cluster, [SECOND_PAIR], 40, 60) == pytest.approx(lender_gbps)
+
+
+def scale_readings(cluster, compute_factor):
+    """Multiply site 1's reading ``index`` by ``compute_factor(index)``."""
+    readings = cluster.share_network.readings
+    read_site = readings.read_site
+    readings.read_site = lambda site, index: (
+        read_site(site, index) * (compute_factor(index) if site == 1 else 1)
+    )
+
+
+@pytest.mark.usefixtures("exact_readings")
+@pytest.mark.parametrize(
+    ("borrower_gbps", "lender_gbps"),
+    [
+        (120, 40),
+        (120, 70),
+        pytest.param(400, 70, marks=mark_conflict("a flood takes no margin")),
+    ],
+)
+def test_an_overestimated_lender_idles_under_5_percent_of_a_full_link(borrower_gbps, lender_gbps):
+    rates = {FIRST_PAIR: [borrower_gbps], SECOND_PAIR: [lender_gbps]}
+    cluster = start_cluster(rates, history={FIRST_PAIR: 2})
+    scale_readings(cluster, lambda _: 1.08)
+    assert measure_admitted_gbps(cluster, [SECOND_PAIR], 40, 60) == pytest.approx(lender_gbps)
+    assert measure_bottleneck_gbps(cluster, 60, 80) > 95
+
+
+@pytest.mark.usefixtures("exact_readings")
+def test_an_underestimated_lender_keeps_its_margin_if_the_network_can_afford_it():
+    rates = {FIRST_PAIR: [120], SECOND_PAIR: [70], (0, 4): [300]}
+    links = [*BOTTLENECK_LINKS, (0, 4, 800, 5)]
+    cluster = start_cluster(rates, links, (0, 1, 1, 1, 0), {FIRST_PAIR: 2})
+    scale_readings(cluster, lambda _: 0.97)
+    assert measure_admitted_gbps(cluster, [SECOND_PAIR], 40, 60) == pytest.approx(70)
+
+
+@pytest.mark.usefixtures("exact_readings")
+def test_a_lender_without_a_margin_does_not_take_noise_for_a_denied_loan():
+    cluster = start_cluster({FIRST_PAIR: [120], SECOND_PAIR: [70]}, history={FIRST_PAIR: 2})
+    scale_readings(cluster, lambda index: 1.029 if index > 3 else 1.0)
+    assert measure_bottleneck_gbps(cluster) > 95
 
 
 @pytest.mark.parametrize(("period", "burst_gbps"), [(6, 15), (12, 15), (15, 35)])
@@ -247,10 +303,6 @@ def test_small_or_rare_bursts_of_a_lender_idle_under_5_percent_of_a_full_link(pe
     second_gbps = ([2] * (period - 2) + [burst_gbps] * 2) * 10
     cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: second_gbps})
     assert measure_bottleneck_gbps(cluster, 300, 600) > 95
-
-
-def mark_conflict(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 @pytest.mark.parametrize(

@@ -77,10 +77,12 @@ class SliceLending:
                 change_gbps, offered_gbps, now_s / timing.reading_interval_s
             )
         self._rate_gbps, total_gbps = rate_gbps, load_gbps.sum()
-        unmet_gbps = np.maximum(load_gbps - share * capacity_gbps, 0.0)
+        # Without its margin, the noise of a reading would count as a shortfall.
+        share_gbps = share * capacity_gbps + self.bidder.margin.ceded_gbps
+        unmet_gbps = np.maximum(load_gbps - share_gbps, 0.0)
         lent_share = np.maximum(self._config.own_share - share, 0.0) * (share > 0)
         has_lent = lent_share @ capacity_gbps > MAX_SHORTFALL * total_gbps
-        is_short = has_lent and self._is_short(load_gbps, routing_price, share * capacity_gbps)
+        is_short = has_lent and self._is_short(load_gbps, routing_price, share_gbps)
         self._short_since_s = min(self._short_since_s, now_s) if is_short else math.inf
         if now_s > self._short_since_s + SHORTFALL_DURATION * timing.lease_s:
             self._suspended_until_s = now_s + SUSPENSION_DURATION * timing.lease_s
@@ -155,6 +157,7 @@ class SliceLending:
         """Few pairs use one site's arcs, so the errors of their readings do not average out."""
         rule, topology = DEFAULT_SHARE_RULE, self._config.network.topology
         capacity_gbps, load_gbps = self.view.capacity_gbps, bid_gbps[:-1].sum(axis=0)
+        load_gbps /= 1 - self.bidder.margin.discount
         is_flooded = np.isin([topology.arc_tail, topology.arc_head], flooded_sites).any(axis=0)
         is_flooded &= price >= rule.contended_price
         retained_gbps = np.minimum.reduce(

@@ -19,6 +19,7 @@ from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.shares import TrafficLoss
 from geltrun.te.shares.claims import ClaimModel
 from geltrun.te.shares.prices import Prices
+from geltrun.te.shares.reading_margin import ReadingMargin
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
 
 _MIN_SHARE = 1e-9  # an arc without capacity would have no price
@@ -66,10 +67,11 @@ class SliceBidder:
         self._may_exceed_bound = False  # of interactive traffic's latency
         self._max_waived_fraction = 0.0  # of the guarantee of a pair on several full arcs
         self._waived_fraction: FloatArray | float = 0.0  # [class, source, site], in the last bid
+        self.margin = ReadingMargin(settings)
 
     def set_capacity(self, capacity_gbps: FloatArray, drained_sites: frozenset[int]) -> None:
         self._provisioned_gbps = (self._slice_share[self._slice_index] + _MIN_SHARE) * capacity_gbps
-        self._max_margin_gbps = self._settings.max_reading_margin * capacity_gbps
+        self._capacity_gbps = capacity_gbps
         self._settled_gbps = self._bid_rate_gbps = None
         self._model.set_capacity(capacity_gbps, drained_sites)
 
@@ -89,7 +91,7 @@ class SliceBidder:
     def compute_guaranteed_load(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
         """Return the load by arc of the traffic that the provisioned shares would carry."""
         if self._static_fraction.shape == rate_gbps.shape:
-            rate_gbps = self._static_fraction * rate_gbps
+            rate_gbps = self._compute_static_rates(rate_gbps)
         if np.shape(self._waived_fraction) == rate_gbps.shape:
             rate_gbps = (1 - self._waived_fraction) * rate_gbps
         return self.compute_offered_load(rate_gbps, price)
@@ -137,7 +139,9 @@ class SliceBidder:
         """
         settings = self._settings
         self.update_static_routing(rate_gbps)
-        static_gbps = self._static_fraction * rate_gbps
+        if has_faulty_peer or keeps_static_routes:
+            self.margin.discount = 0.0
+        static_gbps = self._compute_static_rates(rate_gbps)
         self._may_exceed_bound &= not (has_faulty_peer or keeps_static_routes)
         may_exceed_bound = self._may_exceed_bound
         displaced_gbps = self._update_waived_fraction(static_gbps, price)
@@ -154,16 +158,18 @@ class SliceBidder:
             carried_gbps += static_gbps
         loss = self._model.compute_loss(rate_gbps, carried_gbps, price, may_exceed_bound)
         avoided_gbps = self._max_waived_fraction * displaced_gbps
-        self.loss = TrafficLoss(loss.offered_gbps, loss.lost_gbps + avoided_gbps, displaced_gbps)
-        error = settings.reading_error * np.linalg.norm(carried_gbps.ravel())
-        margin = max(error / (carried_gbps.sum() + EPSILON_GBPS) - settings.tolerated_loss, 0.0)
-        load_gbps, max_price = claim_gbps.sum(axis=0), settings.max_price
+        load_gbps, max_price, margin = claim_gbps.sum(axis=0), settings.max_price, self.margin
+        limits_gbps = self._capacity_gbps, self._provisioned_gbps
+        margin_gbps = margin.compute_margin(
+            rate_gbps, carried_gbps, load_gbps, price, self.drop_price, *limits_gbps
+        )
+        lost_gbps = loss.lost_gbps + avoided_gbps
+        self.loss = TrafficLoss(
+            loss.offered_gbps, lost_gbps, displaced_gbps, margin.cost_gbps, margin.error_gbps
+        )
         if has_faulty_peer:
             margin_gbps, max_price = settings.reading_error * load_gbps, settings.contended_price
-        else:  # On a contended arc, the margin is traffic that another slice loses.
-            margin_gbps = margin * load_gbps
-            idle_gbps = np.maximum(margin_gbps - self._max_margin_gbps, 0.0)
-            margin_gbps -= idle_gbps * np.minimum(price / settings.contended_price, 1.0)
+            margin.ceded_gbps = 0.0
         load_gbps += margin_gbps
         np.maximum(
             load_gbps, self.compute_static_reserve(), out=load_gbps, where=price >= max_price
@@ -204,6 +210,10 @@ class SliceBidder:
         carried_gbps = sum(max(each.offered_gbps - each.lost_gbps, 0.0) for each in losses)
         excess_gbps = max(displaced_gbps - settings.max_guarantee_loss * carried_gbps, 0.0)
         self._max_waived_fraction = excess_gbps / (displaced_gbps + EPSILON_GBPS)
+        self.margin.record_losses(losses, carried_gbps)
+
+    def _compute_static_rates(self, rate_gbps: FloatArray) -> FloatArray:
+        return np.minimum(self._static_fraction, 1 - self.margin.discount) * rate_gbps
 
     def _update_waived_fraction(self, static_gbps: FloatArray, price: FloatArray) -> float:
         """Return the Gbps that the network would gain without the guarantee of ``static_gbps``."""

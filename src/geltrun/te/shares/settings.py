@@ -47,6 +47,8 @@ class ShareRuleSettings:
     max_dominant_share: float = 0.95
     reading_error: float = 0.1  # of one pair's smoothed readings: two standard deviations
     max_reading_margin: float = 0.03  # of a contended arc, retained for that error
+    # Of the network's throughput: what the lenders' margins and errors may idle, by promise 5.
+    max_reading_loss: float = 0.05
     # On an arc above this price, other slices take all that a slice does not retain.
     contended_price: float = 5.0
     # By class. Traffic without classes has the last value of each.
