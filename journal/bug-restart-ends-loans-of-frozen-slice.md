@@ -23,4 +23,9 @@ it could lose a share that its plan uses.
 ## Cost
 
 A freeze makes each owner whose shares for that slice differ from the provisioned ones flood one advertisement, with 2 bytes per link and frozen slice. Routers of 0.4.0 ignore it.
-It is not on any disk. So if all routers restart at once, a frozen slice holds its provisioned shares until `unfreeze`.
+
+## A restart of all routers
+
+At first the advertisement was on no disk, so a frozen slice held its provisioned shares after all routers had restarted at once. The owner now
+also saves it in its record, which costs one more write per freeze. The test's case "all routers" shows it. If an owner also loses its disk in
+that restart, the slice holds its provisioned shares of that owner's links.

@@ -120,6 +120,7 @@ class Router:
         self._drains = DrainFilter(self._database)
         self.forwarding = Forwarding(settings, log)
         self._recovery.follow_generation(self._record.generation)
+        self.synchronizer.merge_advertisements(filter(None, [self._record.frozen_shares]))
         self.receive_advertisements(
             filter(None, [*self._record.intent, self._record.required_generation]), now_s
         )
@@ -253,7 +254,10 @@ class Router:
         self._update_state(now_s)
 
     def receive_advertisements(self, advertisements: Iterable[Advertisement], now_s: float) -> None:
+        frozen_shares = self._database.get_frozen_shares(self.config.site)
         self.synchronizer.merge_advertisements(advertisements)
+        if frozen_shares != self._database.get_frozen_shares(self.config.site):
+            self._recovery.schedule_save()
         self._update_state(now_s)
 
     def receive_response(
@@ -361,11 +365,13 @@ class Router:
         return self._drains.include_pending_plan(state)
 
     def _build_write(self, request: RouterRequest | None, record: RouterRecord) -> PendingWrite:
+        frozen_shares = self._database.get_frozen_shares(self.config.site)
         record = replace(
             record,
             intent=self._database.intent_records,
             witnessed_sequences=dict(self._witnesses.heard_sequences),
             generation=self._generation,
+            frozen_shares=frozen_shares if frozen_shares.sequence else None,
         )
         return PendingWrite(request, record, encode_value(record))
 

@@ -17,7 +17,7 @@ import math
 from dataclasses import dataclass, field, replace
 
 from geltrun.model.intent import IntentRecord
-from geltrun.model.messages import INITIAL_SEQUENCE, Fence, Generation, Refusal
+from geltrun.model.messages import INITIAL_SEQUENCE, Fence, FrozenShares, Generation, Refusal
 from geltrun.model.plan import ForwardingKind, Plan
 from geltrun.model.settings import ClusterSettings
 from geltrun.router.validation import RefusalError
@@ -46,6 +46,7 @@ class RouterRecord:
     generation: Generation | None = None  # the highest of the router's slice
     generation_ids: tuple[int, ...] = (0,)  # joined: that of the last fence, then proposed ones
     tag_bit_count: int = 0  # 0 until the first request since version 0.4.0
+    frozen_shares: FrozenShares | None = None  # the router's own advertisement
 
     @property
     def admits_at_s(self) -> float:

@@ -39,16 +39,7 @@ def test_a_router_uses_its_loans_within_two_seconds_of_a_restart(site):
 
 @pytest.mark.parametrize(
     "restarted_sites",
-    [
-        [2],
-        [],
-        pytest.param(
-            range(6),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="No disk holds a frozen slice's shares."
-            ),
-        ),
-    ],
+    [[2], [], range(6)],
     ids=["owner", "message outage", "all routers"],
 )
 def test_a_frozen_slice_lends_again_after_its_loans_have_ended(restarted_sites):

@@ -2,6 +2,7 @@
 
 a lends most of its share of p-c to b. a's slice is frozen, and then p, the link's owner, restarts.
 --control restarts no router. --no-freeze restarts p, and freezes no slice.
+--all-routers restarts all routers at once.
 """
 
 import sys
@@ -26,8 +27,9 @@ def reproduce_bug(work_directory):
         if "--no-freeze" not in sys.argv:
             harness.run_geltrun("freeze", cluster.directory, "--slice", cluster.site_slice[0])
         if not harness.IS_CONTROL:
-            cluster.kill_node("router-3")
-            cluster.start_node("router-3")
+            for site in range(4) if "--all-routers" in sys.argv else [3]:
+                cluster.kill_node(f"router-{site}")
+            cluster.start_nodes()
         return harness.check_central_throughput(cluster, 4, 5)
 
 
