@@ -13,7 +13,8 @@ from geltrun.model.classes import CLASS_NAMES
 from geltrun.te.offline import routing
 from tests.topologies import build_topology
 
-SEEDS = range(int(os.environ.get("PLAN_SEED_COUNT", "12")))
+FIRST_SEED = int(os.environ.get("PLAN_FIRST_SEED", "0"))
+SEEDS = range(FIRST_SEED, FIRST_SEED + int(os.environ.get("PLAN_SEED_COUNT", "12")))
 NO_BOUND = api.LatencyBound(10, 10_000)
 
 
@@ -122,16 +123,19 @@ def test_every_demand_is_carried_if_all_fit(seed, has_classes):
 @pytest.mark.parametrize("has_classes", [False, True])
 @pytest.mark.parametrize("seed", SEEDS)
 def test_only_priorities_limit_an_overloaded_network(seed, has_classes):
-    topology, demands = build_random_case(seed, has_classes)
+    check_class_totals(*build_random_case(seed, has_classes), tolerance=1e-7)
+
+
+def check_class_totals(topology, demands, tolerance):
     program, rate_gbps = PathProgram(topology, demands), demands.rate_gbps
     carried_gbps = compute_carried(topology, demands, latency_bound=NO_BOUND)
     # A class may lose only to higher classes, and to the floors or protected parts of others.
-    reserved_gbps = np.minimum(carried_gbps, (0.02 if has_classes else 0.2) * rate_gbps)
+    reserved_gbps = np.minimum(carried_gbps, (0.02 if demands.has_classes else 0.2) * rate_gbps)
     for each in np.unique(demands.pair_class):
         min_gbps = np.where(demands.pair_class < each, carried_gbps, reserved_gbps)
         expected_gbps = program.maximize_carried(demands.pair_class == each, min_gbps)
         actual_gbps = carried_gbps[demands.pair_class == each].sum()
-        assert actual_gbps == pytest.approx(expected_gbps, abs=1e-7 * carried_gbps.sum())
+        assert actual_gbps == pytest.approx(expected_gbps, abs=tolerance * carried_gbps.sum())
 
 
 @pytest.mark.parametrize("seed", [*SEEDS, 920075])  # There, a half-empty link limits a floor.
@@ -178,18 +182,13 @@ def test_an_overloaded_plan_reaches_its_upper_bound():
     assert summary.carried_gbps >= 0.9999 * summary.upper_bound_gbps
 
 
-@pytest.mark.parametrize(
-    "max_count",
-    [
-        routing.MAX_DEMAND_COUNT,
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="too many demands for the exact program"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("seed", SEEDS)
+def test_classes_lose_no_traffic_without_the_exact_program(monkeypatch, seed):
+    monkeypatch.setattr(routing, "MAX_DEMAND_COUNT", 0)
+    check_class_totals(*build_random_case(seed, has_classes=True), tolerance=3e-4)
+
+
+@pytest.mark.parametrize("max_count", [0, routing.MAX_DEMAND_COUNT])
 def test_interactive_traffic_leaves_a_link_that_default_traffic_needs(monkeypatch, max_count):
     monkeypatch.setattr(routing, "MAX_DEMAND_COUNT", max_count)
     # The only path from s1 to s2 is their link, because the others are one-way.

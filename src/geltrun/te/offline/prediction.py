@@ -20,7 +20,13 @@ from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
 from geltrun.solver.compiled_paths import merge_paths
 from geltrun.te.allocation import Allocation
-from geltrun.te.offline.routing import refine_routing, round_flows, route_demands, select_used_paths
+from geltrun.te.offline.routing import (
+    refine_routing,
+    reroute_classes,
+    round_flows,
+    route_demands,
+    select_used_paths,
+)
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.shares.prices import Prices
 from geltrun.te.shares.settled import SharePredictor
@@ -87,10 +93,17 @@ class Predictor:
             allocations.append(
                 route_demands(finder, previous.allocations[index] if previous else None)
             )
-            paths, flow_gbps = round_flows(finder, allocations[-1])
+            first_paths, first_gbps = round_flows(finder, allocations[-1])
+            paths, flow_gbps = first_paths, first_gbps
+            if previous or is_refined:  # The first solve of a baseline is only its warm start.
+                paths, flow_gbps = reroute_classes(finder, paths, flow_gbps)
             unrefined_gbps[demand_slice == index] = paths.sum_by_demand(flow_gbps)
             if is_refined:
-                paths, flow_gbps, _, is_slice_optimal = refine_routing(finder, paths, flow_gbps)
+                # Rerouting can spread a small loss over too many demands for the exact program.
+                refined = refine_routing(finder, first_paths, first_gbps)
+                if not refined.is_optimal and flow_gbps is not first_gbps:
+                    refined = refine_routing(finder, paths, flow_gbps)
+                paths, flow_gbps, _, is_slice_optimal = refined
                 is_optimal &= is_slice_optimal
             rounded.append(select_used_paths(paths, flow_gbps))
         slice_paths, slice_flow_gbps = zip(*rounded, strict=True)

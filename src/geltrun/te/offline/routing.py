@@ -31,6 +31,7 @@ from geltrun.solver.refinement import (
 from geltrun.te.allocation import Allocation, allocate_flows
 from geltrun.te.latency import compute_relative_latency
 from geltrun.te.objective import compute_curvature, compute_default_value, compute_slice_curvature
+from geltrun.te.offline.joint_classes import JointClassSolver
 from geltrun.te.pairs import SliceTraffic
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.planner_settings import PlannerSettings
@@ -53,6 +54,7 @@ EXACT_SETTINGS = PlannerSettings(
     round_gain=1e-4,
     slice_solver=SOLVER_SETTINGS,
 )
+JOINT_SETTINGS = replace(EXACT_SETTINGS, latency_cost=0.001, round_gain=1e-6, path_rounds=60)
 MIN_SPLIT = 1e-4  # a smaller fraction of a demand's flow is a residual of the solver
 ROUNDING_ERROR = 1e-9
 FILL_ROUND_COUNT = 3
@@ -76,10 +78,7 @@ def route_demands(finder: PathFinder, previous: Allocation | None) -> Allocation
         compute_slice_curvature(limit_gbps, True, EXACT_SETTINGS),
     )
     finder = replace(finder, demands=traffic.demands)
-    max_latency = compute_relative_latency(finder.network.topology)[limit_gbps > 0].max(initial=1)
-    settings = replace(
-        EXACT_SETTINGS, latency_cost=min(EXACT_SETTINGS.latency_cost, MAX_ARC_COST / max_latency)
-    )
+    settings = _limit_latency_cost(finder, EXACT_SETTINGS)
     return allocate_flows(finder, traffic, limit_gbps, curvature, previous, settings)
 
 
@@ -109,12 +108,26 @@ def round_flows(finder: PathFinder, allocation: Allocation) -> tuple[PathSet, Fl
     return paths, flow_gbps
 
 
-def refine_routing(finder: PathFinder, paths: PathSet, flow_gbps: FloatArray) -> Refinement:
-    """Solve exactly for the demands that lose traffic, and for those that are in their way.
+def reroute_classes(
+    finder: PathFinder, paths: PathSet, flow_gbps: FloatArray
+) -> tuple[PathSet, FloatArray]:
+    """Move interactive traffic, which was routed alone, off the links that other classes need."""
+    demands = finder.demands
+    reachable_gbps = demands.rate_gbps[np.diff(paths.demand_offset) > 0].sum()
+    min_gbps = (1 - SOLVER_SETTINGS.gap_tolerance) * reachable_gbps
+    is_small = find_limited_demands(demands, paths, flow_gbps).sum() <= _get_max_count(finder)
+    if not demands.has_classes or (is_small and flow_gbps.sum() >= min_gbps):
+        return paths, flow_gbps
+    problem = _build_refinement_problem(finder, paths)
+    floor_gbps = problem.tier_gbps[:, : len(FLOOR_VALUES)].sum(axis=1)
+    settings = _limit_latency_cost(finder, JOINT_SETTINGS)
+    solver = JointClassSolver(finder, floor_gbps, problem.max_latency_ms, settings)
+    return solver.improve_flows(paths, flow_gbps)
 
-    Interactive traffic, which was routed alone, may then leave a link that another class needs.
-    """
-    max_count = MAX_DEMAND_COUNT // finder.network.slice_count
+
+def refine_routing(finder: PathFinder, paths: PathSet, flow_gbps: FloatArray) -> Refinement:
+    """Solve exactly for the demands that lose traffic, and for those that are in their way."""
+    max_count = _get_max_count(finder)
     limited_count = find_limited_demands(finder.demands, paths, flow_gbps).sum()
     if not 0 < limited_count <= max_count:
         return Refinement(paths, flow_gbps, 0 * finder.capacity_gbps, bool(limited_count == 0))
@@ -124,6 +137,17 @@ def refine_routing(finder: PathFinder, paths: PathSet, flow_gbps: FloatArray) ->
 def select_used_paths(paths: PathSet, flow_gbps: FloatArray) -> tuple[PathSet, FloatArray]:
     is_used = flow_gbps > ROUNDING_ERROR * paths.sum_by_demand(flow_gbps)[paths.path_demand]
     return paths.select_paths(is_used), flow_gbps[is_used]
+
+
+def _get_max_count(finder: PathFinder) -> int:
+    """Return the most demands of one slice's exact program."""
+    return MAX_DEMAND_COUNT // finder.network.slice_count
+
+
+def _limit_latency_cost(finder: PathFinder, settings: PlannerSettings) -> PlannerSettings:
+    latency = compute_relative_latency(finder.network.topology)[finder.capacity_gbps > 0]
+    max_cost = MAX_ARC_COST / latency.max(initial=1)
+    return replace(settings, latency_cost=min(settings.latency_cost, max_cost))
 
 
 def _build_refinement_problem(finder: PathFinder, paths: PathSet) -> RefinementProblem:
