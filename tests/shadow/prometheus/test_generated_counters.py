@@ -128,22 +128,31 @@ def test_no_fault_changes_the_rate(fault, update_s):
         (910829, ["gap", "relabel"], 1),
         (910709, ["relabel", "replica"], 1),
         (911436, ["relabel", "instance"], 10),
+        (1100035, ["failover", "stall"], 10),  # the regular updates leave the window
+        (1101475, ["failover", "stall"], 10),  # so does the last common span
+        (1200040, ["failover", "stall"], 1),  # the stall hides the traffic's return
+        (1200049, ["failover", "stall"], 2.7),  # and the end of a long pause
+        (1200096, ["failover", "stall"], 1),  # and that of a short pause
+        (1200272, ["failover", "stall"], 1),  # the delayed bytes are as small as a probe
+        (1201520, ["failover", "stall"], 1),  # the counter looks cached
+        (1200228, ["stall", "gap"], 1),  # the value before the gap is only slightly old
+        (1200431, ["stall", "gap"], 10),  # three successive times are wrong
+        (1100084, ["reset", "gap"], 1),
+        (1101204, ["failover", "replica"], 1),
+        (1102507, ["failover", "instance"], 10),
+        (1300157, ["failover", "gap"], 2.7),
+        (1300680, ["failover", "instance"], 1),
+        (1302088, ["failover", "instance"], 1),
     ],
 )
 def test_two_faults_do_not_change_the_rate(seed, faults, update_s):
     assert find_largest_error(seed, faults, update_s) < (0.12 if update_s > 1 else 1e-6)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="bytes that a stall delays look like a later burst"
-)
 def test_traffic_may_move_during_a_stall():
     assert find_largest_error(910177, ["failover", "stall"], 1) < 1e-6
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a slow counter's stall distorts a few later polls"
-)
 @pytest.mark.parametrize(
     ("seed", "faults"), [(950500, ["stall", "gap"]), (950612, ["failover", "stall"])]
 )
@@ -223,8 +232,16 @@ def test_a_slow_series_may_be_relabelled_during_a_stall():
     strict=True, raises=AssertionError, reason="replicas that differ in another label count twice"
 )
 def test_replicas_may_differ_in_any_label():
-    replicas = [build_series(collector=name) for name in "12"]
+    replicas = [build_series(zone=name) for name in "12"]
     assert poll_rates(replicas, range(50, 55)) == pytest.approx(40)
+
+
+@pytest.mark.parametrize("labels", [["collector"], ["job"], ["instance", "pod"], ["prometheus"]])
+@pytest.mark.parametrize(("offset_bytes", "expected_gbps"), [(0, 40), (1e15, 80)])
+def test_series_of_two_collectors_count_once_if_they_agree(labels, offset_bytes, expected_gbps):
+    first = build_series(**dict.fromkeys(labels, "1"))
+    second = build_series(lambda t: count_bytes(t) + offset_bytes, **dict.fromkeys(labels, "2"))
+    assert poll_rates([first, second], range(50, 55)) == pytest.approx(expected_gbps)
 
 
 @pytest.mark.parametrize("steady_gbps", [0, 10])
@@ -284,9 +301,6 @@ def test_stopped_traffic_does_not_return_with_large_bursts(burst_gigabits):
     assert poll_rates([series, steady], range(50, 200))[25:].max() < 10 + burst_gigabits / 4
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a fall beside a slow series takes its whole mean"
-)
 def test_a_slow_series_does_not_delay_a_fall_of_another():
     live = build_series(lambda t: count_bytes(80 * t - 70 * max(t - 60, 0), 1))
     slow = build_series(lambda t: count_bytes(t // 5 * 5, 2), policy="slow")
@@ -308,9 +322,6 @@ def test_missed_scrapes_do_not_delay_a_step(old_gbps, new_gbps, step_time_s):
     assert poll_rates(all_series, range(50, 100))[step_time_s - 50 + 6 :] == pytest.approx(new_gbps)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a stop takes 7 updates of the slowest replica"
-)
 def test_a_slow_replica_does_not_delay_a_stop():
     live = build_series(lambda t: count_bytes(min(t, 60)), replica="0")
     slow = build_series(lambda t: count_bytes(min(t // 5 * 5, 60)), replica="1")

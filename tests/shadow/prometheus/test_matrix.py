@@ -142,7 +142,7 @@ def test_a_true_change_is_followed(new_gbps, delay_s):
         ([build_series(lambda t: 5e9 * random.Random(t).uniform(0.97, 1.03))], "a gauge"),
         ([build_series(lambda t: count_bytes(t, 80) % 2**32)], "a 32-bit counter"),
         ([build_series(lambda t: 8 * count_bytes(t))], "expected a count of bytes"),
-        ([build_series(job=str(index)) for index in range(7)], "'A' sum to more than"),
+        ([build_series(policy=str(index)) for index in range(7)], "'A' sum to more than"),
         ([build_series(lambda _: INITIAL_BYTES)], "no counter is increasing"),
         ([build_series(lambda t: count_bytes(t // 30 * 30))], "--poll-seconds"),
     ],

@@ -4,6 +4,9 @@ A *run* is a maximal sequence of samples with one value. Its first sample stands
 collector that has no new value repeats the old one. An unusually long run is a pause in the traffic
 or a stall of the collector, and only a stall ends with a jump that catches up. Unless the run is
 known to be a pause, one increment spans it, whose total is right in both cases.
+
+A counter is *shared* if another series of its pair changes too. Its traffic can then move during a
+stall, so a small jump does not prove a pause.
 """
 
 import math
@@ -30,7 +33,10 @@ MIN_STEADY_RATIO = 0.8  # of the lower to the higher rate of successive divisibl
 UPDATE_SAMPLE_COUNT = 9  # the newest runs, which give the update interval
 MAX_SCRAPE_JITTER = 1.5  # in scrape intervals; samples that are further apart have a gap
 MIN_CATCH_UP_RATIO = 1.5  # of the increment after a stall to the next; at a constant rate, over 2
-MAX_STALE_RATIO = 0.9  # of the rate before an old value to the rate after it
+MAX_STALE_RISE = 0.1  # a larger relative rise may follow an old value, even if the rate is noisy
+VARIATION_STEP_COUNT = 6  # the steps that show which change of a rate is usual
+RATE_TOLERANCE = 1e-7  # a smaller relative change is a rounding error
+MIN_REGULAR_RUN_COUNT = 3  # of one duration; fewer may be stalls or pauses
 MAX_STRAY_COUNT = 3  # successive samples of one wrong value
 MIN_POINT_COUNT = 4  # the ends of an increment and of its two neighbours
 CHECKED_STEP_COUNT = 24  # the newest steps, which decide whether a series is a byte counter
@@ -53,6 +59,7 @@ class ByteCounter(NamedTuple):
     increments: list[Increment]  # the valid ones, oldest first
     first_sample_s: float
     last_change_s: float
+    last_bytes: float
     update_s: float  # the interval of its collector
     min_span_s: float  # above 0 if it often repeats values
     peak_gbps: float  # of its possible steps, confirmed or not
@@ -73,7 +80,7 @@ class ByteCounter(NamedTuple):
 class Runs:
     """The runs of one series. Run ``i`` has the samples from ``starts[i]`` to the next start."""
 
-    def __init__(self, samples: Samples) -> None:
+    def __init__(self, samples: Samples, is_shared: bool) -> None:
         samples = [sample for sample in samples if 0 <= sample[1] < math.inf]
         starts = _find_run_starts(samples)
         stray_indexes = {
@@ -85,14 +92,17 @@ class Runs:
         if stray_indexes:
             samples = [each for index, each in enumerate(samples) if index not in stray_indexes]
             starts = _find_run_starts(samples)
-        self.samples, self.starts = samples, starts
+        self.samples, self.starts, self.is_shared = samples, starts, is_shared
+        self.last_bytes = samples[-1][1] if samples else math.nan
         newest = samples[-AVERAGED_SCRAPE_COUNT:]
         self.scrape_s = median_high([b[0] - a[0] for a, b in pairwise(newest)] or [0.0])
         self.gap_ends = list(filter(self.follows_gap, range(1, len(samples))))
         self.sporadic_steps: Samples = []  # (time, bytes), which ``samples`` omit
         if 1 < len(starts) < len(samples):
             self._remove_sporadic_steps()
-        self.update_s = self._estimate_update_interval()  # 0 without a complete run
+        # 0 without a complete run, and how many runs have that duration.
+        self.update_s, self.regular_count = self._estimate_update_interval()
+        self.settled_s: dict[float, float] = {}  # when a run's value was complete, by its start
 
     @property
     def is_irregular(self) -> bool:
@@ -108,9 +118,19 @@ class Runs:
         """An old value lowers the rate before its sample, and raises the rate after it."""
         if not 0 < index < len(self.samples) - 1:
             return True
-        (first_s, first), (time_s, value), (last_s, last) = self.samples[index - 1 : index + 2]
-        before, after = (value - first) * (last_s - time_s), (last - value) * (time_s - first_s)
-        return not 0 < MAX_STALE_RATIO * after < before
+        steps = pairwise(self.samples[max(index - 1 - VARIATION_STEP_COUNT, 0) : index + 2])
+        *earlier, before, after = ((b[1] - a[1]) / (b[0] - a[0] or math.inf) for a, b in steps)
+        return not 0 < after < before + min(_compute_variation(earlier), MAX_STALE_RISE * after)
+
+    def count_step_bytes(self, run: int) -> float:
+        """Return the size of the step that starts ``run``; 0 if it is not in the samples."""
+        if not 0 < run < len(self.starts):
+            return 0.0
+        return self.samples[self.starts[run]][1] - self.samples[self.starts[run] - 1][1]
+
+    def has_long_run(self, update_s: float) -> bool:
+        counts = (end - start for start, end in pairwise([*self.starts, len(self.samples)]))
+        return max(counts, default=0) * self.scrape_s >= LONG_RUN_UPDATES * update_s
 
     def count_recent_interruptions(self, update_s: float) -> int:
         """Count the long runs that ended within twice the span of a mean."""
@@ -133,6 +153,19 @@ class Runs:
         rates = ((b[1] - a[1]) / (b[0] - a[0]) for a, b in steps if b[0] > a[0])
         return max(rates, default=math.inf) / BYTES_PER_GIGABIT
 
+    def restore_delayed_steps(self, max_delay_s: float) -> None:
+        """Count an omitted step with the traffic before it, whose end a stall may have delayed."""
+        sizes, remaining = dict[int, float](), []
+        for time_s, size in self.sporadic_steps:
+            run = bisect_left(self.starts, time_s, key=lambda start: self.samples[start][0]) - 1
+            start = self.starts[run]
+            if run > 0 and time_s - self.samples[start][0] < max_delay_s:
+                sizes[start] = sizes.get(start, 0.0) + size
+                self.settled_s[self.samples[start][0]] = time_s
+            else:
+                remaining.append((time_s, size))
+        self.samples, self.sporadic_steps = _add_steps(self.samples, sizes), remaining
+
     def _remove_sporadic_steps(self) -> None:
         samples, starts = self.samples, self.starts
         step_bytes = [samples[start][1] - samples[start - 1][1] for start in starts[1:]]
@@ -143,39 +176,38 @@ class Runs:
         if indexes := find_sporadic_steps(step_bytes, durations_s, MIN_PAUSE_UPDATES):
             sizes = {starts[index + 1]: step_bytes[index] for index in indexes}
             self.sporadic_steps = [(samples[index][0], size) for index, size in sizes.items()]
-            offsets = accumulate(sizes.get(index, 0.0) for index in range(len(samples)))
-            self.samples = [
-                (t, v - offset) for (t, v), offset in zip(samples, offsets, strict=True)
-            ]
+            self.samples = _add_steps(samples, {index: -size for index, size in sizes.items()})
             self.starts = _find_run_starts(self.samples)
 
-    def _estimate_update_interval(self) -> float:
+    def _estimate_update_interval(self) -> tuple[float, int]:
         runs = list(pairwise(self.starts[1:][-UPDATE_SAMPLE_COUNT - 1 :]))
         dated = [run for run in runs if not any(map(self.follows_gap, run))]
         durations_s = [self.samples[b][0] - self.samples[a][0] for a, b in dated or runs]
         if not durations_s:
-            return 0.0
+            return 0.0, 0
         if len(durations_s) == 2 and durations_s[0] >= IDLE_RUN_UPDATES * durations_s[1]:
-            return durations_s[1]  # The first is a pause.
-        limit_s = median_high(durations_s) + MAX_SCRAPE_JITTER * self.scrape_s
-        return fmean([each for each in durations_s if each <= limit_s])
+            return durations_s[1], 1  # The first is a pause.
+        median_s, jitter_s = median_high(durations_s), MAX_SCRAPE_JITTER * self.scrape_s
+        durations_s = [each for each in durations_s if each <= median_s + jitter_s]
+        regular_s = [each for each in durations_s if each >= median_s - jitter_s]
+        if len(regular_s) == len(durations_s) or 2 * len(regular_s) > len(durations_s) + 1:
+            return fmean(regular_s), len(regular_s)
+        return fmean(durations_s), 0
 
 
-def parse_counter(
-    runs: Runs, max_gbps: float, default_update_s: float, max_age_s: float
-) -> ByteCounter:
-    """Raise ``InputError`` unless the two or more samples of ``runs`` are those of a byte counter.
-
-    ``default_update_s`` applies if they do not show their own update interval.
-    """
-    update_s = runs.update_s or max(default_update_s, runs.scrape_s)
+def parse_counter(runs: Runs, max_gbps: float, update_s: float, max_age_s: float) -> ByteCounter:
+    """Raise ``InputError`` unless the two or more samples of ``runs`` are a byte counter's."""
+    if runs.is_shared and runs.sporadic_steps:
+        runs.restore_delayed_steps((IDLE_RUN_UPDATES - 0.5) * update_s)
+    last_change_s = runs.samples[runs.starts[-1]][0] if len(runs.starts) > 1 else -math.inf
     newest_starts = runs.starts[1:][-AVERAGED_SCRAPE_COUNT - 1 :]
     is_cached = update_s > MAX_SCRAPE_JITTER * runs.scrape_s or any(
         end - start == 2 for start, end in pairwise(newest_starts)
     )
     is_bursty = runs.count_recent_interruptions(update_s) > 1
     points = _select_points(runs, update_s, is_cached, is_bursty)
-    steps = _list_steps(points, update_s, is_cached)
+    steps = _list_steps(points, update_s)
+    _mark_rate_changes(steps, is_cached, is_slow=update_s > MAX_SCRAPE_JITTER * runs.scrape_s)
     is_possible = [0 <= step.rate_gbps <= max_gbps for step in steps]
     _check_steps(steps[-CHECKED_STEP_COUNT:], max_gbps)
     # An increment is valid if it and both neighbours are possible. So the first and the last are
@@ -192,12 +224,23 @@ def parse_counter(
     return ByteCounter(
         increments if increments and increments[-1].end_s > oldest_s else [],
         runs.samples[0][0],
-        runs.samples[runs.starts[-1]][0] if len(runs.starts) > 1 else -math.inf,
+        runs.settled_s.get(last_change_s, last_change_s),
+        runs.last_bytes,
         update_s,
         AVERAGED_SCRAPE_COUNT * runs.scrape_s if is_cached or is_bursty else 0.0,
         max((step.rate_gbps for step in steps if step.rate_gbps <= max_gbps), default=0.0),
         runs.compute_burst_rate() if is_cached or is_bursty else math.inf,
     )
+
+
+def _add_steps(samples: Samples, sizes: dict[int, float]) -> list[tuple[float, float]]:
+    offsets = accumulate(sizes.get(index, 0.0) for index in range(len(samples)))
+    return [(t, value + offset) for (t, value), offset in zip(samples, offsets, strict=True)]
+
+
+def _compute_variation(rates: Sequence[float]) -> float:
+    """Return the change that is usual after these successive rates."""
+    return 2 * (max(rates) - min(rates)) + RATE_TOLERANCE * max(rates) if rates else 0.0
 
 
 def _find_run_starts(samples: Samples) -> list[int]:
@@ -225,6 +268,8 @@ def _select_points(runs: Runs, update_s: float, is_cached: bool, is_bursty: bool
     if len(starts) == len(samples) and not (gap_bounds and point_count >= MIN_POINT_COUNT):
         return samples
     points, previous_s, uncertain_count = [], samples[0][0], 0
+    # A short run of a regular collector starts late.
+    is_regular = is_cached and (runs.regular_count > 0 or update_s != runs.update_s)
     span_s, resumed_at_s, stopped_at_s = AVERAGED_SCRAPE_COUNT * scrape_s, -math.inf, -math.inf
     for run, (start, end) in enumerate(pairwise([*starts, len(samples)])):
         (start_s, value), last_s = samples[start], samples[end - 1][0]
@@ -241,10 +286,9 @@ def _select_points(runs: Runs, update_s: float, is_cached: bool, is_bursty: bool
             (exit_s, exit_value), (next_s, next_value) = samples[end], samples[starts[run + 2]]
             usual_bytes = (next_value - exit_value) / max((next_s - exit_s) / update_s, 1.0)
             if is_pause and run > 1:
-                usual_bytes = max(
-                    usual_bytes, samples[starts[run - 1]][1] - samples[starts[run - 2]][1]
-                )
-            is_pause = 0 < exit_value - value <= MIN_CATCH_UP_RATIO * usual_bytes
+                usual_bytes = max(usual_bytes, runs.count_step_bytes(run - 1))
+            if is_pause or not (runs.is_shared and run):
+                is_pause = 0 < exit_value - value <= MIN_CATCH_UP_RATIO * usual_bytes
         elapsed_s, jitter_s = start_s - previous_s, MAX_SCRAPE_JITTER * scrape_s
         # A late value is off its collector's schedule, and the next one follows it early.
         is_overdue = elapsed_s > update_s + jitter_s and (
@@ -258,15 +302,31 @@ def _select_points(runs: Runs, update_s: float, is_cached: bool, is_bursty: bool
         uncertain_count = uncertain_count + 1 if is_late or is_long else 0
         if is_pause:
             end_s = samples[end][0] - update_s if is_cached and end < len(samples) else last_s
+            if is_cached and runs.is_shared and end < len(samples):
+                end_s -= jitter_s  # Otherwise a move could seem to leave all counters idle.
+            start_s = runs.settled_s.get(start_s, start_s)
+            end_s = max(end_s - _count_hidden_updates(runs, run) * update_s, start_s)
             points += [(start_s, value), (end_s, value)]
             previous_s = end_s
-        elif run in (0, len(starts) - 1) or not 0 < uncertain_count <= MAX_SKIPPED_RUN_COUNT:
+        elif run in (0, len(starts) - 1) or not (
+            0 < uncertain_count <= MAX_SKIPPED_RUN_COUNT
+            or (is_regular and samples[end][0] - start_s < update_s - jitter_s)
+        ):
             points.append((start_s, value))
     return points
 
 
-def _list_steps(points: Samples, update_s: float, is_cached: bool) -> list[Increment]:
-    steps = [
+def _count_hidden_updates(runs: Runs, run: int) -> int:
+    """Return for how many updates a stall may have hidden the end of the pause ``run``."""
+    sizes = [size for each in (run - 1, run + 2) if (size := runs.count_step_bytes(each)) > 0]
+    if not (runs.is_shared and sizes):
+        return 0
+    update_count = math.ceil(runs.count_step_bytes(run + 1) / min(sizes))
+    return min(max(update_count, 1), IDLE_RUN_UPDATES) - 1
+
+
+def _list_steps(points: Samples, update_s: float) -> list[Increment]:
+    return [
         Increment(
             start_s,
             end_s,
@@ -277,13 +337,22 @@ def _list_steps(points: Samples, update_s: float, is_cached: bool) -> list[Incre
         for (start_s, start), (end_s, end) in pairwise(points)
         if end_s > start_s
     ]
-    # The rates of a cached counter's steps vary with the errors of their times.
-    min_ratio = 0.0 if is_cached else MIN_STEADY_RATIO
+
+
+def _mark_rate_changes(steps: list[Increment], is_cached: bool, is_slow: bool) -> None:
+    """The rates of a cached counter's steps vary with the errors of their times, unlike sizes."""
+    min_ratio = 0.0 if is_slow else MIN_STEADY_RATIO
     for earlier, later in pairwise(steps):
         first, second = earlier.rate_gbps, later.rate_gbps
         if first <= min_ratio * second or second <= min_ratio * first:
-            earlier.is_divisible, later.is_divisible = not first, not second
-    return steps
+            sizes = [each.rate_gbps * (each.end_s - each.start_s) for each in (earlier, later)]
+            if not is_cached or min(sizes) <= min_ratio * max(sizes):
+                earlier.is_divisible, later.is_divisible = not first, not second
+    # The newest sample may be old, and then hides a change that began in the step before it.
+    if not is_cached and len(steps) >= VARIATION_STEP_COUNT + 2:
+        *rates, confirmed, _ = (each.rate_gbps for each in steps[-VARIATION_STEP_COUNT - 2 :])
+        if confirmed - rates[-1] > _compute_variation(rates):
+            steps[-2].is_divisible = False
 
 
 def _check_steps(steps: list[Increment], max_gbps: float) -> None:

@@ -1,6 +1,7 @@
 """Convert the samples of byte counters to one traffic matrix."""
 
 import math
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
@@ -16,13 +17,25 @@ from geltrun.model.traffic import Demands
 from geltrun.ops.formats.columns import format_names
 from geltrun.ops.formats.table import normalize_cell
 from geltrun.shadow.prometheus.client import Series
-from geltrun.shadow.prometheus.counters import MAX_DELAY_UPDATES, Increment, Runs, parse_counter
+from geltrun.shadow.prometheus.counters import (
+    MAX_DELAY_UPDATES,
+    MAX_SCRAPE_JITTER,
+    MIN_REGULAR_RUN_COUNT,
+    Increment,
+    Runs,
+    parse_counter,
+)
 from geltrun.shadow.prometheus.pair_rate import sum_rates
 from geltrun.shadow.prometheus.relabeling import join_relabeled_series
 from geltrun.shadow.prometheus.replicas import LabelledCounter, ReplicaPairs, select_replicas
 
 # The window of each poll, in poll intervals. A series without a sample in it has been removed.
 WINDOW_POLL_COUNT = 12
+# With the default poll, the retained samples hold four updates of a five-minute collector, and
+# the 8 after which its counter is idle.
+RETAINED_POLL_COUNT = 144
+# The stalls and pauses of shared counters can overlap, and their common span precedes all of them.
+SHARED_RETAINED_UPDATES, MAX_RETAINED_POLL_COUNT = 36, 360
 
 
 @dataclass(frozen=True)
@@ -57,6 +70,15 @@ class Measurement:
         return not (self.rate_gbps > 0).any()
 
 
+@dataclass(frozen=True)
+class SeriesHistory:
+    """What earlier polls have shown, and the retained samples may no longer show."""
+
+    replica_pairs: ReplicaPairs = field(default_factory=dict)
+    # The last regular update interval of each retained series, by its labels.
+    update_s: dict[frozenset[tuple[str, str]], float] = field(default_factory=dict)
+
+
 class _Window(NamedTuple):
     end_s: float
     duration_s: float
@@ -64,30 +86,49 @@ class _Window(NamedTuple):
     def has_samples(self, series: Series) -> bool:
         return find_last_sample_time([series]) > self.end_s - self.duration_s
 
+    def is_overdue(self, runs: Runs) -> bool:
+        """Return whether the series has missed its newest scrapes, and is not yet removed."""
+        age_s = self.end_s - runs.samples[-1][0] if len(runs.samples) > 1 else 0.0
+        return (1 + MAX_SCRAPE_JITTER) * runs.scrape_s < age_s < self.duration_s
+
 
 def measure_matrix(
     all_series: Sequence[Series],
     mapping: LabelMapping,
     span_s: float,
-    replica_pairs: ReplicaPairs | None = None,
+    history: SeriesHistory | None = None,
 ) -> Measurement:
     """Return each pair's rate over ``span_s``: the sum over its series, without their replicas."""
-    replica_pairs = {} if replica_pairs is None else replica_pairs
+    history = history or SeriesHistory()
+    previous_update_s = history.update_s.copy()
+    history.update_s.clear()
     counts = dict.fromkeys(("used", "no_rate", "local", "unknown_site"), 0)
     pair_series, warnings = _group_by_pair(all_series, mapping, counts)
-    rate_gbps, errors, irregular_series = np.full(mapping.shape, np.nan), dict[str, str](), []
+    rate_gbps, errors = np.full(mapping.shape, np.nan), dict[str, str]()
+    irregular_series: list[Series] = []
     window = _Window(find_last_sample_time(all_series), WINDOW_POLL_COUNT * span_s)
     for pair, originals in pair_series.items():
         members = join_relabeled_series(originals)
-        all_runs = [Runs(series.values) for series in members]
-        if any(runs.is_irregular for runs in all_runs):
-            irregular_series += originals
-        counters = _parse_pair(members, all_runs, mapping.max_gbps[pair[0]], window, errors)
+        is_shared = len(members) > 1 and sum(map(_has_changed, members)) > 1
+        all_runs = [Runs(series.values, is_shared) for series in members]
+        regular_s = [r.update_s * (r.regular_count >= MIN_REGULAR_RUN_COUNT) for r in all_runs]
+        if any(runs.is_irregular or window.is_overdue(runs) for runs in all_runs):
+            for index, series in enumerate(members):
+                labels = frozenset(series.metric.items())
+                regular_s[index] = regular_s[index] or previous_update_s.get(labels, 0.0)
+                history.update_s[labels] = regular_s[index]
+            since_s = window.end_s - _compute_retention(all_runs, max(regular_s), span_s)
+            irregular_series += (
+                Series(each.metric, each.values[bisect_right(each.values, (since_s, math.inf)) :])
+                for each in originals
+            )
+        max_gbps = mapping.max_gbps[pair[0]]
+        counters = _parse_pair(members, all_runs, regular_s, max_gbps, window, errors)
         used_count = sum(bool(each.increments) and each.end_s < math.inf for _, each in counters)
         counts["used"] += used_count
         counts["no_rate"] += len(originals) - used_count
         if used_count:
-            total_gbps = sum_rates(select_replicas(counters, replica_pairs), span_s)
+            total_gbps = sum_rates(select_replicas(counters, history.replica_pairs), span_s)
             # An idle backup series does not make a pair idle while another has no rate.
             is_unknown = not total_gbps and used_count < sum(map(window.has_samples, members))
             rate_gbps[pair] = np.nan if is_unknown else total_gbps
@@ -106,22 +147,37 @@ def find_last_sample_time(all_series: Iterable[Series]) -> float:
     return max((series.values[-1][0] for series in all_series if series.values), default=-math.inf)
 
 
+def _compute_retention(all_runs: list[Runs], update_s: float, poll_s: float) -> float:
+    is_interrupted = any(runs.is_shared and runs.has_long_run(update_s) for runs in all_runs)
+    poll_count = is_interrupted * SHARED_RETAINED_UPDATES * update_s / poll_s
+    return min(max(poll_count, RETAINED_POLL_COUNT), MAX_RETAINED_POLL_COUNT) * poll_s
+
+
+def _has_changed(series: Series) -> bool:
+    return any(value != series.values[0][1] for _, value in series.values)
+
+
 def _parse_pair(
     members: list[Series],
     all_runs: list[Runs],
+    regular_s: list[float],
     max_gbps: float,
     window: _Window,
     errors: dict[str, str],
 ) -> list[LabelledCounter]:
-    """Return the counters that have a rate, or are too new for one. Add to ``errors``."""
-    update_s = max(runs.update_s for runs in all_runs)
+    """Return the counters that have a rate, or are too new for one. Add to ``errors``.
+
+    ``regular_s`` has each member's last regular update interval, or 0.
+    """
+    default_update_s = max(regular_s) or max(runs.update_s for runs in all_runs)
     starts_s = [runs.samples[0][0] for runs in all_runs if runs.samples]
     counters = []
-    for series, runs in zip(members, all_runs, strict=True):
+    for series, runs, known_s in zip(members, all_runs, regular_s, strict=True):
         if len(runs.samples) < 2:
             continue
         time_s, value = runs.samples[-1]
         is_removed = time_s <= window.end_s - window.duration_s
+        update_s = known_s or runs.update_s or max(default_update_s, runs.scrape_s)
         try:
             counter = parse_counter(runs, max_gbps, update_s, window.duration_s)
         except InputError as error:

@@ -11,12 +11,16 @@ from itertools import chain, compress, pairwise
 from operator import not_
 from typing import NamedTuple
 
-from geltrun.shadow.prometheus.counters import MAX_DELAY_UPDATES, ByteCounter
+from msgspec.structs import replace
+
+from geltrun.shadow.prometheus.counters import IDLE_RUN_UPDATES, MAX_DELAY_UPDATES, ByteCounter
 
 # A counter whose peak is below this fraction of the largest has its own span, so it delays nothing.
 NEGLIGIBLE_FRACTION = 0.01
 # The span, in update intervals, if indivisible increments overlap without end, as when paths flap.
 INTERPOLATED_UPDATE_COUNT = 24
+MIN_INTERPOLATED_UPDATE_COUNT = 4  # in a shorter span, the error at its ends dominates
+MIN_MOVED_FRACTION = 0.2  # of a stopped counter's rate, which the others gain if its traffic moved
 
 
 class _Block(NamedTuple):
@@ -28,11 +32,49 @@ class _Block(NamedTuple):
 def sum_rates(counters: Sequence[ByteCounter], span_s: float) -> float:
     """Return the total Gbps over at least ``span_s``; NaN if ``counters`` have no common span."""
     min_gbps = NEGLIGIBLE_FRACTION * max(counter.peak_gbps for counter in counters)
-    # A new counter that has not changed yet may still be a large one.
-    is_small = [c.peak_gbps < min_gbps and bool(c.increments or c.peak_gbps) for c in counters]
+    is_small = [_is_negligible(each, min_gbps) for each in counters]
     groups = [[each] for each in compress(counters, is_small) if each.increments]
     small_gbps = sum(_compute_common_rate(group, span_s) for group in groups)
-    return small_gbps + _compute_bounded_rate(list(compress(counters, map(not_, is_small))), span_s)
+    large = list(compress(counters, map(not_, is_small)))
+    large = [_shorten_recent_pause(each, large) for each in large]
+    return small_gbps + _compute_bounded_rate(large, span_s)
+
+
+def _is_negligible(counter: ByteCounter, min_gbps: float) -> bool:
+    """A new counter that has not changed yet may still be a large one."""
+    if not counter.increments:
+        return 0 < counter.peak_gbps < min_gbps
+    return counter.peak_gbps < min_gbps or counter.increments[0].start_s == counter.last_change_s
+
+
+def _shorten_recent_pause(counter: ByteCounter, counters: Sequence[ByteCounter]) -> ByteCounter:
+    """Omit the part of a pause in which a stall may hide the return of traffic that just moved.
+
+    Any idle counter may be stalled, but to wait for all would delay each pair that has a backup.
+    """
+    if len(counter.increments) < 2:
+        return counter
+    pause, stall_s = counter.increments[-1], (IDLE_RUN_UPDATES - 1) * counter.update_s
+    if pause.start_s != counter.last_change_s or pause.end_s - pause.start_s > 2 * stall_s:
+        return counter
+    earlier = counter.increments[:-1]
+    moved_s = earlier[-2:][0].start_s
+    rise_gbps = sum(
+        _find_peak(each, moved_s) - _find_peak(each, moved_s - stall_s, moved_s)
+        for each in counters
+        if each is not counter
+    )
+    if rise_gbps <= MIN_MOVED_FRACTION * _find_peak(counter, moved_s - stall_s):
+        return counter
+    known = replace(pause, end_s=pause.end_s - stall_s)
+    return counter._replace(increments=earlier + [known] * (known.end_s > known.start_s))
+
+
+def _find_peak(
+    counter: ByteCounter, since_s: float = -math.inf, until_s: float = math.inf
+) -> float:
+    rates = (each.rate_gbps for each in counter.increments if since_s < each.end_s <= until_s)
+    return max(rates, default=0.0)
 
 
 def _compute_bounded_rate(counters: Sequence[ByteCounter], span_s: float) -> float:
@@ -59,26 +101,41 @@ def _compute_bounded_rate(counters: Sequence[ByteCounter], span_s: float) -> flo
 
 
 def _compute_common_rate(counters: Sequence[ByteCounter], span_s: float) -> float:
-    end_s = min(counter.end_s for counter in counters)
+    end_s = min((counter.end_s for counter in counters), default=math.inf)
     if end_s == math.inf:  # Every one has been removed.
         return 0.0
     update_s = max(counter.update_s for counter in counters)
-    span_s = max(span_s, *(counter.min_span_s for counter in counters))
+    mean_span_s = max(span_s, *(counter.min_span_s for counter in counters))
     blocks = _generate_blocks(counters, end_s, divides_all=False)
     newest = next(blocks, None)
-    if newest and newest.end_s > end_s - MAX_DELAY_UPDATES * update_s:
-        return _average_blocks(chain([newest], blocks), span_s)
-    blocks = _generate_blocks(counters, end_s, divides_all=True)
-    return _average_blocks(blocks, max(span_s, INTERPOLATED_UPDATE_COUNT * update_s))
+    last_steps = filter(None, (counter.find_increment(end_s) for counter in counters))
+    last_start_s = min(
+        (each.start_s for each in last_steps if not each.is_divisible), default=end_s
+    )
+    if newest and newest.end_s > last_start_s - MAX_DELAY_UPDATES * update_s:
+        # The error of a slow counter's times is relative to its own rate, and not to its pair's.
+        min_gigabits = sum(c.min_span_s * _find_peak(c) for c in counters if c.min_span_s)
+        return _average_blocks(chain([newest], blocks), span_s, mean_span_s, min_gigabits)
+    divided = list(_generate_blocks(counters, end_s, divides_all=True))
+    if sum(block.duration_s for block in divided) < MIN_INTERPOLATED_UPDATE_COUNT * update_s:
+        return math.nan
+    span_s = max(mean_span_s, INTERPOLATED_UPDATE_COUNT * update_s)
+    return _average_blocks(iter(divided), span_s, span_s, min_gigabits=0.0)
 
 
-def _average_blocks(blocks: Iterator[_Block], span_s: float) -> float:
-    """A pause in the traffic has rate 0, and is no part of a later mean."""
+def _average_blocks(
+    blocks: Iterator[_Block], min_span_s: float, max_span_s: float, min_gigabits: float
+) -> float:
+    """Return the mean over ``min_span_s``, extended up to ``max_span_s`` to hold ``min_gigabits``.
+
+    A pause in the traffic has rate 0, and is no part of a later mean.
+    """
     gigabits = duration_s = 0.0
     for block in blocks:
         if not block.gigabits:
             return gigabits / duration_s if duration_s else 0.0
         gigabits, duration_s = gigabits + block.gigabits, duration_s + block.duration_s
+        span_s = min_span_s if gigabits >= min_gigabits else max_span_s
         if duration_s + block.duration_s / 2 >= span_s:
             break
     return gigabits / duration_s if duration_s else math.nan
@@ -87,14 +144,16 @@ def _average_blocks(blocks: Iterator[_Block], span_s: float) -> float:
 def _generate_blocks(
     counters: Sequence[ByteCounter], end_s: float, divides_all: bool
 ) -> Iterator[_Block]:
-    """Yield the valid blocks up to ``end_s``, newest first. A counter is 0 before it exists."""
+    """Yield the valid blocks up to ``end_s``, newest first.
+
+    A counter is 0 until one update before its first sample.
+    """
     if len(counters) == 1:  # The usual case needs no merge.
         for each in reversed(counters[0].increments):
             duration_s = each.end_s - each.start_s
             yield _Block(each.end_s, duration_s, each.rate_gbps * duration_s)
         return
     times_s = {counter.first_sample_s for counter in counters}
-    window_start_s = min(times_s)  # A counter that starts within an update of it is not new.
     for counter in counters:
         times_s.update(*((each.start_s, each.end_s) for each in counter.increments))
     block_end_s, gigabits = end_s, 0.0
@@ -107,7 +166,7 @@ def _generate_blocks(
                     is_boundary &= increment.start_s == earlier_s
                     if increment.end_s > block_end_s:
                         gigabits = math.nan
-            elif counter.first_sample_s < max(later_s, window_start_s + counter.update_s):
+            elif counter.first_sample_s < later_s + counter.update_s:
                 gigabits = math.nan
         if is_boundary:
             if not math.isnan(gigabits):

@@ -1,15 +1,17 @@
 """Select one of the series that several collectors export for the same counter."""
 
 import math
+import re
 from collections import defaultdict
 from collections.abc import Iterable
+from functools import lru_cache
 from itertools import islice
 
 from geltrun.model.traffic import BYTES_PER_GIGABIT
 from geltrun.shadow.prometheus.counters import ByteCounter
 
-# Prometheus sets this label to the scraped address, which may be a collector's or a router's.
-TARGET_LABEL = "instance"
+# These labels name what was scraped. Two such targets may export one counter or two.
+TARGET_LABEL = re.compile(r"instance|job|pod|.*(?:collector|poller|exporter|prometheus).*")
 # Two routers that share a load evenly have counters that differ by more than this fraction.
 MAX_REPLICA_DIFFERENCE = 1e-4
 MAX_VALUE_AGE_UPDATES = 1.5  # the largest delay of one replica's values behind another's
@@ -20,8 +22,9 @@ LabelledCounter = tuple[dict[str, str], ByteCounter]
 ReplicaPairs = dict[frozenset[frozenset[tuple[str, str]]], float]
 
 
+@lru_cache(maxsize=1024)
 def is_collector_label(name: str) -> bool:
-    return "replica" in name or name == TARGET_LABEL
+    return "replica" in name or bool(TARGET_LABEL.fullmatch(name))
 
 
 def select_replicas(
@@ -33,7 +36,7 @@ def select_replicas(
         names = (name for name in labels if not is_collector_label(name))
         group = groups[frozenset((name, labels[name]) for name in names)]
         for index, (kept_labels, kept) in enumerate(group):
-            if labels.get(TARGET_LABEL) != kept_labels.get(TARGET_LABEL):
+            if any("replica" not in name for name, _ in labels.items() ^ kept_labels.items()):
                 pair = frozenset(frozenset(each.items()) for each in (labels, kept_labels))
                 newest = counter.increments[-1:] + kept.increments[-1:]
                 value = min((each.start_bytes for each in newest), default=0.0)
@@ -42,7 +45,8 @@ def select_replicas(
                     continue
                 known_pairs[pair] = max(value, agreed_value)
             first_sample_s = min(kept.first_sample_s, counter.first_sample_s)
-            group[index] = kept_labels, kept._replace(first_sample_s=first_sample_s)
+            selected = counter if _has_final_value(counter, kept) else kept
+            group[index] = kept_labels, selected._replace(first_sample_s=first_sample_s)
             break
         else:
             group.append((labels, counter))
@@ -55,6 +59,16 @@ def _rank_replica(member: LabelledCounter) -> tuple[bool, bool, float, float]:
     ends_s = (each.end_s for each in counter.increments[-1:] if each.rate_gbps)
     is_present = counter.end_s < math.inf
     return bool(counter.increments), is_present, next(ends_s, -math.inf), counter.last_change_s
+
+
+def _has_final_value(counter: ByteCounter, replica: ByteCounter) -> bool:
+    """Return whether ``counter`` ends in a pause, and ``replica`` shows that it is no stall."""
+    if not (counter.increments and counter.last_change_s < counter.end_s < math.inf):
+        return False
+    if counter.last_bytes == replica.last_bytes:
+        return counter.end_s > replica.end_s
+    max_change_s = counter.last_change_s + MAX_VALUE_AGE_UPDATES * replica.update_s
+    return counter.last_bytes > replica.last_bytes and replica.last_change_s < max_change_s
 
 
 def _has_same_value(first: ByteCounter, second: ByteCounter, has_reset: bool) -> bool:

@@ -11,12 +11,11 @@ _Labels = frozenset[tuple[str, str]]
 
 
 class RetainedSamples:
-    def __init__(self, all_series: Iterable[Series] = (), since_s: float = -np.inf) -> None:
+    def __init__(self, all_series: Iterable[Series] = ()) -> None:
         self._samples: dict[_Labels, FloatArray] = {}  # [sample, (time, value)]
         for series in all_series:
-            samples = np.array(series.values).reshape(-1, 2)
-            if len(samples := samples[samples[:, 0] > since_s]):
-                self._samples[frozenset(series.metric.items())] = samples
+            if series.values:
+                self._samples[frozenset(series.metric.items())] = np.array(series.values)
 
     def extend_series(self, all_series: Iterable[Series]) -> list[Series]:
         """Return ``all_series`` with their earlier samples, and the retained series they lack."""

@@ -22,16 +22,16 @@ from geltrun.shadow.prometheus.matrix import (
     WINDOW_POLL_COUNT,
     LabelMapping,
     Measurement,
+    SeriesHistory,
     build_demands,
     find_last_sample_time,
     measure_matrix,
 )
-from geltrun.shadow.prometheus.replicas import ReplicaPairs
 from geltrun.shadow.prometheus.retention import RetainedSamples
 
 # In poll intervals. With the default poll, the long window holds four updates of a five-minute
-# collector. The retained samples hold those and the 8 updates after which a counter is idle.
-LONG_WINDOW_POLL_COUNT, RETAINED_POLL_COUNT = 48, 144
+# collector.
+LONG_WINDOW_POLL_COUNT = 48
 MAX_QUERY_SAMPLE_COUNT = 4_000_000  # about half of the largest accepted response
 HISTORY_ROW_COUNT = 48
 
@@ -46,7 +46,7 @@ class TooFewSamplesError(InputError):
 class _PollState:
     last_sample_s: float = -math.inf
     retained: RetainedSamples = field(default_factory=RetainedSamples)
-    replica_pairs: ReplicaPairs = field(default_factory=dict)
+    history: SeriesHistory = field(default_factory=SeriesHistory)
 
 
 @dataclass
@@ -89,9 +89,8 @@ class TrafficSource:
 
         def measure_series() -> Measurement:
             extended = state.retained.extend_series(series)
-            result = measure_matrix(extended, self.mapping, self.poll_s, state.replica_pairs)
-            since_s = last_sample_s - RETAINED_POLL_COUNT * self.poll_s
-            state.retained = RetainedSamples(result.irregular_series, since_s)
+            result = measure_matrix(extended, self.mapping, self.poll_s, state.history)
+            state.retained = RetainedSamples(result.irregular_series)
             state.last_sample_s = last_sample_s
             return replace(result, irregular_series=[])
 
