@@ -7,7 +7,7 @@
 | A circuit ID such as `#A17`, or a ticket in an ignored first column, made its row a comment. | Undone, since nothing tells it from a disabled row. The row is kept, with a warning. |
 | Two routers with identical rows counted once if one was absent from the first and last polls. | Most polls can be repeats only if a pair's rows return to an earlier time, as concatenated exports do. |
 
-**Open.** Two routers whose identical rows follow each other as whole blocks can equal two overlapping exports byte for byte. They count once
-if the first and last polls are single, and are summed otherwise, which is wrong for two exports with the same start.
+Two routers whose identical rows follow each other as whole blocks can equal two overlapping exports byte for byte.
+Such a file [is now refused](bug-ambiguous-traffic-files.md).
 
 **Test.** `test_commented_rows_are_no_links` and `test_only_overlapping_exports_count_once`.

@@ -32,12 +32,31 @@ In each row, two true histories give the same samples.
 
 | Samples | One history | The other |
 | --- | --- | --- |
-| Seed 910177: router 0 is flat from 60.4 s and adds 33 Gb at 65.4 s; router 1 has 70 Gbps from 60.9 s. | The traffic moved during a stall. The total is always 70. | No stall: a break of 0.5 s, and a burst of 33 Gb at 65 s. |
 | A counter is flat for 5 updates so far. | Its traffic stopped. | Its collector stalled. |
 | Two series have equal values and differ in an unknown label. | Two collectors read 40 Gbps. | Two paths share 80 Gbps. |
 
-## What is open and not shown to be undecidable
+## A stall and a failover
 
-A slow counter with a stall and a failover or gap can be off by up to 46% for up to 16 scrapes (seeds 911476, 931763, 950500 and 950612).
-The error often comes long after the stall, when the samples before it leave the retained window, so a longer memory may fix it.
-That was not tried. Two of the seeds are expected failures.
+After those fixes, 16 of 4,320 histories still differed, and 55 of 1,600 with a stall and a failover or gap. A failover during a
+stall had been judged undecidable. It needs no decision, because a span that contains the whole run has the right mean in both histories.
+
+| Cause | Fix |
+| --- | --- |
+| The regular updates left the retained samples, so a stall became the update interval. | The last regular interval is remembered. |
+| The last common span left them too. | Several slow counters keep 36 updates after a long run. |
+| A small jump after a run proved a pause, but the traffic had only moved. | Beside another changing series, a short run is never a pause, and a long one ends as early as its jump allows. |
+| The last delayed bytes before a pause were taken for a probe. | They count with the traffic before them. |
+| A stall hid the return of traffic that had just moved away. | The pair stays 7 updates late for the next 7. |
+| Three successive wrong times exceeded the limit of skipped runs. | A run that is too short is always skipped. |
+| A value that was old by under 10% passed as current. | The threshold is the counter's own recent variation. |
+| A series was retained only after its gap had ended. | It is retained once it misses scrapes. |
+| A frozen replica had the later last change, but not the final value. | The higher final value wins. Equal ones prove a stop, so a slow replica no longer delays it. |
+
+The first version of the fifth fix sometimes gave rate 0: its span could end in a block of 0.1 s between one counter's
+stop and the estimated start of the other. A slow counter's pause now ends 1.5 scrapes earlier.
+
+That fix is bounded in time. A move to a stalled counter that has been idle for longer still reads as a fall until the stall ends. The
+alternative delays every change of every pair with an idle backup by 7 updates. The generator starts both faults within 4 updates, so it does not draw that case.
+
+A slow series also delayed a fall of its pair by 20 scrapes. The error of its times is relative to its own rate, so the span now shrinks
+with its part of the pair. Labels such as `job`, `pod` and `collector` are now compared like `instance`.

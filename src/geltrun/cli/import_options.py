@@ -12,6 +12,7 @@ from geltrun.ops.formats import sndlib
 from geltrun.ops.formats.table import read_text
 from geltrun.ops.formats.topology_import import TopologyOptions
 from geltrun.ops.formats.traffic_import import DEFAULT_INTERVAL_S, import_traffic
+from geltrun.ops.formats.traffic_samples import ABSENT_RATE_MODES, REPEATED_ROW_MODES, PollOptions
 from geltrun.ops.formats.units import GBPS_PER_UNIT, MS_PER_UNIT, TRAFFIC_UNITS
 
 _UNIT_HELP = "if the file states none: %(choices)s"
@@ -22,6 +23,23 @@ def add_file_options(parser: argparse.ArgumentParser) -> None:
     add("--traffic FILE", Path, "CSV, text matrices, REPETITA, SNDlib or .npz")
     add("--sites FILE", Path, "CSV with site,latitude,longitude")
     add("--traffic-unit UNIT", str, _UNIT_HELP, choices=TRAFFIC_UNITS)
+    add(
+        "--traffic-interval S",
+        parse_positive_number,
+        "between each router's polls; a pair's rows within it are summed (default: inferred)",
+    )
+    add(
+        "--repeated-rows MODE",
+        str,
+        "sum the rows that repeat a poll, or count them once (default: inferred)",
+        choices=REPEATED_ROW_MODES,
+    )
+    add(
+        "--absent-rates MODE",
+        str,
+        "for a pair without a row in a poll: %(choices)s (default: inferred)",
+        choices=ABSENT_RATE_MODES,
+    )
     add("--capacity-unit UNIT", str, _UNIT_HELP, choices=GBPS_PER_UNIT)
     add("--latency-unit UNIT", str, _UNIT_HELP, choices=MS_PER_UNIT)
     add(
@@ -83,7 +101,10 @@ def read_traffic_file(
 ) -> TrafficSeries:
     columns, classes = map(build_mapping, (arguments.traffic_column, arguments.traffic_class))
     unit = arguments.traffic_unit
-    return import_traffic(path, topology, unit, interval_s, columns=columns, classes=classes)
+    polls = PollOptions(arguments.traffic_interval, arguments.repeated_rows, arguments.absent_rates)
+    return import_traffic(
+        path, topology, unit, interval_s, columns=columns, classes=classes, polls=polls
+    )
 
 
 def _parse_mapping(text: str) -> tuple[str, str]:

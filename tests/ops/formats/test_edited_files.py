@@ -31,9 +31,72 @@ def test_only_overlapping_exports_count_once(import_rates, polls, rates, expecte
     assert import_rates("rate_gbps", list_samples(polls, rates)) == expected_gbps
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="copies that differ look like two routers of a site"
+def list_export(polls):
+    return list_samples(polls, [10 + poll for poll in polls])
+
+
+@pytest.mark.parametrize("first_polls", [range(18), range(6, 24), range(12), range(3, 20)])
+def test_an_export_may_contain_another(import_rates, first_polls):
+    samples = list_export(first_polls) + list_export(range(24))
+    assert import_rates("rate_gbps", samples) == list(range(10, 34))
+
+
+def test_equal_routers_are_summed_if_one_takes_over_the_traffic(import_rates):
+    samples = list_samples(range(8), "84444448") + list_samples(range(1, 7), "444444")
+    assert import_rates("rate_gbps", samples) == [8] * 8
+
+
+@pytest.mark.parametrize("order", [list, lambda rows: sorted(rows, key=lambda row: row[0])])
+@pytest.mark.parametrize(
+    "first",
+    [
+        list_export(range(24)),
+        list_export(range(1, 23)),
+        list_samples([5], [6]),  # an incomplete bin
+        list_export(range(17)) + list_samples([17], [6]),
+        list_export(range(23)) + list_samples([23], [6]),
+    ],
 )
+def test_rows_that_may_be_an_overlap_or_a_router_need_an_option(import_rates, first, order):
+    samples = order(first + list_export(range(24)))
+    with pytest.raises(api.InputError, match="--repeated-rows once"):
+        import_rates("rate_gbps", samples)
+    once, summed = (
+        import_rates("rate_gbps", samples, polls=api.PollOptions(None, mode, "zero"))
+        for mode in ("once", "sum")
+    )
+    assert once == list(range(10, 34))
+    assert sum(summed) == sum(rate for _, rate in samples)
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "time,source,target,rate\n# a remark\n#2026-01-05,A,B,9\n2026-01-05,A,B,3",
+        "source,target,rate\nA,B,3\n#A,B,9\n#C,A,9\n#B,A,9\n# a remark, with a comma",
+        "class,source,target,rate\nbulk,A,B,3\n#bulk,A,B,9",
+        "rate,source,target\n3,A,B\n#9,A,B\n#N/A,B,A",
+        "router,source,target,rate\nr1,A,B,3\n# r2,A,B,9\n#remark",
+        "ticket,source,target,rate\n,A,B,1\n#INC123,B,A,2",
+        ",A,B\nA,0,3\n#B,9,0\n# a remark,2026",
+        "# Monday\n0 3 0 0 0 0 0 0 0\n#0 9 0 0 0 0 0 0 0",
+        "seen,router,source,target,rate\n10:01,r1,A,B,1\n10:02,r2,A,B,2",
+        "seen,class,source,target,rate\n10:01,bulk,A,B,1\n10:02,default,A,B,2",
+        "Uptime,Octets,source,target,rate\n04:12,1234567890,A,B,1\n07:30,1234567891,A,B,2",
+    ],
+)
+def test_comments_and_ignored_columns_do_not_change_the_traffic(tmp_path, import_links, text):
+    (tmp_path / "traffic.csv").write_text(text)
+    traffic = api.import_traffic(tmp_path / "traffic.csv", import_links(fixtures.LINKS), "gbps")
+    assert traffic.rate_gbps.sum() == 3
+
+
+def test_a_mark_that_may_belong_to_an_ignored_cell_is_refused(tmp_path, import_links):
+    (tmp_path / "traffic.csv").write_text("router,source,target,rate_gbps\nr1,A,B,3\n#r2,A,B,9")
+    with pytest.raises(api.InputError, match=r"row 3: .* '#r2'; expected '# ' before a comment"):
+        api.import_traffic(tmp_path / "traffic.csv", import_links(fixtures.LINKS))
+
+
 def test_a_shared_poll_counts_once_if_one_export_rounds_it(import_rates):
     samples = list_samples("012234", [3, 3, 3.001, 3, 3, 3])
     assert max(import_rates("rate_gbps", samples)) < 4

@@ -266,7 +266,7 @@ def test_a_sparse_file_allocates_its_series_once(write_file, monkeypatch):
         ([10, 10, None, None, 40, 40], [10, 10, 20, 30, 40, 40]),
         ([10, 20, 30, None], [10, 20, 30, 30]),
         ([5, 5, 5, None, None, None, 5, 5, 5], [5, 5, 5, 0, 0, 0, 5, 5, 5]),
-        ([5, None, 5, None, 5], [5, 0, 5, 0, 5]),
+        ([5, None, 5, None, None, 5], [5, 0, 5, 0, 0, 5]),
         ([5, 0, 5], [5, 0, 5]),
     ],
 )

@@ -15,13 +15,15 @@ TOPOLOGY = build_topology([(0, 1, 1, 1)], site_count=SITE_COUNT)
 
 @pytest.fixture
 def import_polls(tmp_path):
-    def import_rows(polls, header="rate_gbps"):
+    def import_rows(polls, header="rate_gbps", **options):
         """``polls`` holds (seconds, source index, rate)."""
         names = TOPOLOGY.site_names
         rows = [f"{START_S + time},{names[site]},{names[site - 1]},{x}" for time, site, x in polls]
         path = tmp_path / "traffic.csv"
         path.write_text("\n".join([f"time,source,target,{header}", *rows]))
-        return api.import_traffic(path, TOPOLOGY, columns={"rate": header})
+        return api.import_traffic(
+            path, TOPOLOGY, columns={"rate": header}, polls=api.PollOptions(**options)
+        )
 
     return import_rows
 
@@ -122,12 +124,6 @@ def test_snmp_counters_are_not_read_as_bins(import_polls):
         import_polls([(300 * poll, 0, 375e9 * poll) for poll in range(24)], "ifHCOutOctets")
 
 
-def test_a_site_with_a_longer_interval_is_reported(import_polls, caplog):
-    polls = [*product(range(0, 1800, 60), range(1, SITE_COUNT), [10])]
-    import_polls([*polls, *product(range(0, 1800, 300), [0], [10])])
-    assert "1 pairs have rows at a longer interval than 60 s" in caplog.text
-
-
 @pytest.mark.parametrize("blank_polls", [range(3, 48), range(3, 40), range(9, 11), range(30)])
 @pytest.mark.parametrize("standby_gbps", [0, 5])
 @pytest.mark.parametrize(("has_names", "is_shuffled"), [(True, True), (False, False)])
@@ -169,16 +165,14 @@ def test_a_sparse_export_keeps_its_interval(import_polls, site_bins, interval_s)
     assert series.row_count == max(map(max, site_bins)) + 1
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="alternating pairs look like staggered polls"
-)
 def test_pairs_may_be_active_in_alternate_bins(import_polls):
-    assert import_polls([(300 * index, index % 2, 10) for index in range(6)]).interval_s == 300
+    bins = [(300 * index, index % 2, 10) for index in range(6)]
+    with pytest.raises(api.InputError, match="--traffic-interval 600 or --traffic-interval 300"):
+        import_polls(bins)
+    assert import_polls(bins, interval_s=300).rate_gbps.tolist() == [[10, 0], [0, 10]] * 3
+    assert import_polls(bins, interval_s=600).rate_gbps.tolist() == [[10, 10]] * 3
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="evenly spaced routers look like more frequent polls"
-)
 def test_routers_of_one_site_may_be_polled_half_an_interval_apart(import_polls):
     polls = [
         (300 * poll + 150 * router, site, rate_gbps)
@@ -186,12 +180,46 @@ def test_routers_of_one_site_may_be_polled_half_an_interval_apart(import_polls):
             range(24), range(SITE_COUNT), enumerate([3, 7])
         )
     ]
-    assert_constant(import_polls(polls), 24)
+    with pytest.raises(api.InputError, match="--traffic-interval 150 or --traffic-interval 300"):
+        import_polls(polls)
+    assert_constant(import_polls(polls, interval_s=300), 24)
+    assert import_polls(polls, interval_s=150).rate_gbps[:, 0].tolist() == [3, 7] * 24
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a pair that is polled less often looks idle between"
+    strict=True, raises=AssertionError, reason="equal, unnamed routers look like more polls"
 )
+def test_evenly_spaced_routers_may_have_equal_rates(import_polls):
+    assert_constant(import_polls(product(range(0, 7200, 150), range(SITE_COUNT), [5])), 24)
+
+
+@pytest.mark.parametrize("interval_s", [60, 300, 900])
+@pytest.mark.parametrize("router_counts", [[2] * 5, [3] * 5, [2, 1, 1, 1, 1], [1, 2, 3, 4, 5]])
+def test_named_routers_may_be_evenly_spaced(tmp_path, interval_s, router_counts):
+    rows = [
+        f"{START_S + interval_s * poll + interval_s * router // count},"
+        f"s{site},s{(site + 1) % SITE_COUNT},{10 / count},r{router}"
+        for poll, (site, count) in product(range(12), enumerate(router_counts))
+        for router in range(count)
+    ]
+    (tmp_path / "a.csv").write_text("\n".join(["time,source,target,rate_gbps,Device Name", *rows]))
+    assert_constant(api.import_traffic(tmp_path / "a.csv", TOPOLOGY), 12, interval_s)
+
+
 def test_a_site_with_a_longer_interval_keeps_its_rate(import_polls):
     polls = [*product(range(0, 1801, 60), range(1, SITE_COUNT), [10])]
-    assert import_polls([*polls, *product(range(0, 1801, 300), [0], [10])]).rate_gbps.all()
+    polls += product(range(0, 1801, 300), [0], [10])
+    with pytest.raises(api.InputError, match=r"1 pairs .* every 60 s; pass --absent-rates"):
+        import_polls(polls)
+    assert_constant(import_polls(polls, absent_rates="interpolate"), 31, 60)
+    assert import_polls(polls, absent_rates="zero").rate_gbps[:, 0].sum() == 70
+    with pytest.raises(api.InputError, match="bins of one length"):
+        import_polls(polls, "bytes", absent_rates="interpolate")
+
+
+@pytest.mark.parametrize(
+    "options", [{"interval_s": 0}, {"repeated_rows": "max"}, {"absent_rates": "hold"}]
+)
+def test_invalid_poll_options_are_refused(options):
+    with pytest.raises(api.InputError, match=next(iter(options))):
+        api.PollOptions(**options)

@@ -356,3 +356,12 @@ def test_two_routers_count_again_after_their_counters_have_crossed():
         build_series(lambda time_s: get_value(time_s, min(time_s - 65, 15)), instance="1"),
     ]
     assert poll_rates(all_series, range(50, 130))[-20:] == pytest.approx([40] * 20)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a move to a stalled, idle counter looks like a fall"
+)
+def test_half_of_the_traffic_may_move_to_a_stalled_backup():
+    primary = build_series(lambda t: count_bytes(t - max(t - 60, 0) / 2))
+    backup = build_series(lambda t: count_bytes((t > 65) * (t - 60) / 2), path="backup")
+    assert poll_rates([primary, backup], range(50, 80)) == pytest.approx([40] * 30)

@@ -1,6 +1,5 @@
 """Arrange timestamped rates in evenly spaced rows, and fill in the polls that were missed."""
 
-import logging
 import re
 from calendar import SATURDAY, SUNDAY
 from contextlib import suppress
@@ -26,9 +25,8 @@ MAX_SIMULTANEOUS_S = 10.0  # a pair's rows within this time are one poll, unless
 MAX_MISSED_POLLS = 12
 MAX_MISSED_SAMPLE_COUNT = 2  # a pair that is absent from more consecutive polls is idle
 MIN_REPORTED_FRACTION = 2 / 3  # of the polls; a pair with rows in fewer is idle in the others
+MIN_PERIODIC_STEP_COUNT = 12  # of one source; a flow export may have fewer equal steps by chance
 CLOCK_CHANGE_HOURS = {(SATURDAY, 23), *((SUNDAY, hour) for hour in range(4))}
-
-logger = logging.getLogger(__name__)
 
 
 @lru_cache(maxsize=4096)
@@ -79,9 +77,6 @@ def assign_rows(
         poll_count = len(np.unique(row))
         is_incomplete = row.max() + 1 - poll_count > max(poll_count - 1, MAX_MISSED_POLLS)
         if not (is_incomplete or is_irregular.any()):
-            if np.ptp(time_s) < MAX_JITTER * default_interval_s:
-                message = "%s: reading %d polls %g s apart; if they are one poll, give it one time"
-                logger.warning(message, origin, poll_count, interval_s)
             return row, interval_s
         if quantile:
             index = (step_s if is_incomplete else is_irregular).argmax()
@@ -244,13 +239,28 @@ def find_missed_cells(cells: IntArray, polled_rows: IntArray, pair_count: int) -
     return missed_cells
 
 
-def count_periodic_pairs(cells: IntArray, pair_count: int) -> int:
-    """Count the pairs that have a row in every n-th poll only, for an n above 1."""
+def count_periodic_pairs(cells: IntArray, polled_rows: IntArray, source: IntArray) -> int:
+    """Count the pairs that may be polled at a multiple of the interval. ``source`` is [pair].
+
+    They have a row in every n-th poll of the whole file. In a flow export, a few have by chance, so
+    they count only if they are most of the intermittent pairs, or most of their source's.
+    """
+    pair_count = len(source)
     row, pair = np.divmod(cells[np.argsort(cells % pair_count, kind="stable")], pair_count)
-    is_same_pair = np.diff(pair) == 0
-    step_pair, step = pair[1:][is_same_pair], np.diff(row)[is_same_pair]
-    count, total, squared = (np.bincount(step_pair, step**power) for power in range(3))
-    return int(np.sum((count > 2) & (total > count) & (squared * count == total**2)))
+    is_intermittent = np.bincount(pair) < MIN_REPORTED_FRACTION * len(polled_rows)
+    step_count = np.zeros(pair_count, np.int64)  # 0 unless the pair is periodic
+    for index, rows in enumerate(np.split(row, np.flatnonzero(np.diff(pair)) + 1)):
+        if is_intermittent[index] and len(rows) > 2:
+            period = np.quantile(np.diff(rows), 0.5, method="lower")
+            count = np.sum(np.abs(np.diff(rows) / period - 1) < MAX_JITTER)
+            is_regular = count >= MIN_REPORTED_FRACTION * max(row.max() // period, len(rows) - 1)
+            step_count[index] = count * (period > 1 and is_regular)
+    vote = np.where(step_count > 0, 1, -1) * is_intermittent
+    is_slow_source = (np.bincount(source, vote) > 0) & (
+        np.bincount(source, step_count) >= MIN_PERIODIC_STEP_COUNT
+    )
+    is_common = vote.sum() > 0 and not is_intermittent.all()
+    return int(np.count_nonzero(step_count * (is_slow_source[source] | is_common)))
 
 
 def find_incomplete_cells(

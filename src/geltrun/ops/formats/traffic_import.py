@@ -4,7 +4,7 @@ import logging
 import math
 import re
 from array import array
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import replace
 from itertools import chain
 from pathlib import Path
@@ -17,15 +17,17 @@ from geltrun.model.limits import MAX_PAIR_COUNT, MAX_RATE_GBPS, check_traffic_si
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats import sndlib, table
-from geltrun.ops.formats.columns import TRAFFIC_FIELDS, Schema
+from geltrun.ops.formats.columns import TRAFFIC_FIELDS, Schema, log_count, normalize_header
 from geltrun.ops.formats.polls import parse_time
 from geltrun.ops.formats.repetita import parse_section
 from geltrun.ops.formats.traffic_npz import normalize_traffic, read_traffic
-from geltrun.ops.formats.traffic_samples import TrafficSamples
+from geltrun.ops.formats.traffic_samples import PollOptions, TrafficSamples
 from geltrun.ops.formats.units import GIGABITS_PER_UNIT, TRAFFIC_GBPS_PER_UNIT, Quantity
 
 DEFAULT_INTERVAL_S = 300.0
 EXPECTED_TIME = "Unix time or ISO 8601, as in 2026-01-05 14:30"
+COMMENT_MESSAGE = "rows start with '#' and are left out as comments"
+SPREADSHEET_ERROR = re.compile(r"#(?i:N/A)|#[A-Z/0]+[!?]")
 LOCAL_TIME = re.compile(r"[ T][\d:.,]+$")  # without an offset
 _MONTH_NAME = r"(?i:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*"
 _MONTH_AND_DAY = r"(?:0[1-9]|1[012])(?:0[1-9]|[12]\d|3[01])"
@@ -39,6 +41,13 @@ TIME_LIKE = re.compile(
 )
 # YYYYMMDDHH or YYMMDDHHMM. Both have ten digits, like a Unix time in seconds.
 COMPACT_TIME = re.compile(rf"20\d\d{_MONTH_AND_DAY}{_HOUR}|[23]\d{_MONTH_AND_DAY}{_HOUR}[0-5]\d")
+# Normalized headers of ignored columns.
+ROUTER_HEADER = re.compile(
+    r"(?:(?:src|source|ingress)_)?(?:router|device|host|node|headend|exporter)_?(?:name|id|ip|address)?"
+)
+NO_TIME_HEADER = re.compile(
+    r"(?:.*_)?(?:uptime|duration|age|version|serial|flows)|.*(?:bytes|octets|packets|pkts|bps)"
+)
 
 logger = logging.getLogger(__name__)
 
@@ -51,22 +60,24 @@ def import_traffic(
     *,
     columns: Mapping[str, str] | None = None,
     classes: Mapping[str, str] | None = None,
+    polls: PollOptions | None = None,
 ) -> TrafficSeries:
     """Read long or matrix CSV, one flattened matrix per line, REPETITA, SNDlib or ``.npz``.
 
     ``unit`` (one of ``TRAFFIC_UNITS``) and ``interval_s`` apply where the file states none.
     ``columns`` maps columns to the headers of a long CSV, and ``classes`` its labels to classes.
     """
-    path = Path(path)
+    path, polls = Path(path), polls or PollOptions()
+    interval_s = polls.interval_s or interval_s
     rate = Quantity("rate", TRAFFIC_GBPS_PER_UNIT, MAX_RATE_GBPS, path, "--traffic-unit", unit)
     if path.suffix.lower() == ".npz":
         rate.get_factor("gbps")
         return read_traffic(path, topology)
     text = table.read_text(path)
-    samples = TrafficSamples(path, topology.site_names, classes or {})
+    samples = TrafficSamples(path, topology.site_names, classes or {}, polls)
     schema = Schema(TRAFFIC_FIELDS, columns or {}, "--traffic-column")
     if text.startswith("DEMANDS "):
-        samples = TrafficSamples(path, list(map(str, range(topology.site_count))), {})
+        samples = TrafficSamples(path, list(map(str, range(topology.site_count))), {}, polls)
         names = ["label", "source", "target", "rate_kbps"]
         demands = parse_section(path, text, "DEMANDS", names, MAX_PAIR_COUNT)
         return _read_long_form(samples, iter(demands), rate, interval_s)
@@ -74,12 +85,24 @@ def import_traffic(
         records = sndlib.parse_records(path, text, "DEMANDS")
         return _read_long_form(samples, records, rate, interval_s)
     if rows := table.parse_table(path, text, ["source", "target"], schema):
-        rows = rows if "time" in schema.mapping else _check_times(rows)
+        if re.search(r'\n[ "]*#', text):
+            rows = _remove_comments(
+                path,
+                rows,
+                table.parse_table(path, text, ["source", "target"], schema) or (),
+                samples,
+            )
+        headers = _find_ignored_headers(text, schema)
+        routers = [column for column, name in headers.items() if ROUTER_HEADER.fullmatch(name)]
+        rows = rows if "time" in schema.mapping else _check_times(rows, headers, routers)
         capacity_gbps = float(topology.compute_link_capacity().sum())
-        return _read_long_form(samples, rows, rate, interval_s, capacity_gbps)
+        return _read_long_form(samples, rows, rate, interval_s, capacity_gbps, routers)
     if rows := _find_matrix_rows(path, text, samples):
+        rows = _remove_comments(path, rows, _find_matrix_rows(path, text, samples) or (), samples)
         _add_matrix_form(samples, rows, rate)
         return samples.build_series(interval_s)
+    text, comment_count = re.subn(r"(?m)^ *#.*", "", text)
+    log_count(path, comment_count, COMMENT_MESSAGE)
     if not text.lstrip()[:1].isdecimal():
         raise InputError(
             f"{path}: expected a header row with source,target,rate_gbps (--traffic-column maps "
@@ -98,6 +121,7 @@ def _read_long_form(
     rate: Quantity,
     interval_s: float,
     capacity_gbps: float = math.inf,
+    router_columns: Sequence[str] = (),
 ) -> TrafficSeries:
     if (first_row := next(rows, None)) is None:
         raise InputError(f"{rate.path} has no rows of traffic")
@@ -120,7 +144,8 @@ def _read_long_form(
         source, target = row.get_site_name("source"), row.get_site_name("target")
         rate_gbps = row.parse_quantity(rate, rate_column)
         ignored_text = "\n".join(map(row.get_text, ignored_columns))
-        samples.add_rate(source, target, rate_gbps, time_s, row.get_text("class"), ignored_text)
+        texts = row.get_text("class"), ignored_text, "\n".join(map(row.get_text, router_columns))
+        samples.add_rate(source, target, rate_gbps, time_s, *texts)
     if len(compact_times or ()) > 1:
         raise first_row.build_error(time_column, EXPECTED_TIME)
     has_local_times = LOCAL_TIME.search(first_row.get_text(time_column)) is not None
@@ -147,18 +172,61 @@ def _convert_volumes(
     return replace(series, rate_gbps=series.rate_gbps / series.interval_s)
 
 
-def _check_times(rows: Iterable[table.Row]) -> Iterator[table.Row]:
-    """Refuse times under an unknown header, because the polls of each pair would be summed."""
+def _remove_comments(
+    path: Path, rows: Iterable[table.Row], same_rows: Iterable[table.Row], samples: TrafficSamples
+) -> Iterator[table.Row]:
+    """Omit the rows that "#" disables. It may also start a site's name, or a ticket's number."""
+
+    def is_marked(text: str) -> bool:
+        return text.startswith("#") and not SPREADSHEET_ERROR.fullmatch(text)
+
+    first_cells = (next(iter(row.cells.values())) for row in same_rows)
+    has_plain_cells = any(text and not text.startswith("#") for text in first_cells)
+    comment_count = 0
+    for row in rows:
+        column, text = next(iter(row.cells.items()))
+        if not is_marked(text) or (column in ("source", "target") and samples.find_site(text) >= 0):
+            yield row
+        elif (
+            not table.IGNORED_COLUMN.fullmatch(column)
+            or text[:2] in ("#", "# ")
+            or (samples.find_site(row.get_text("source")) < 0)
+        ):
+            comment_count += 1
+        elif has_plain_cells:
+            raise row.build_error(column, "'# ' before a comment, or no '#' in a row that counts")
+        else:
+            yield row
+    log_count(path, comment_count, COMMENT_MESSAGE)
+
+
+def _find_ignored_headers(text: str, schema: Schema) -> dict[str, str]:
+    """Return the normalized header of each ignored column of a long CSV."""
+    for header in table.find_header_candidates(text):
+        if {"source", "target"} <= set(columns := schema.find_columns(header.cells)):
+            names = enumerate(map(normalize_header, header.cells))
+            return {f"column {index + 1}": name for index, name in names if not columns[index]}
+    return {}
+
+
+def _check_times(
+    rows: Iterable[table.Row], headers: Mapping[str, str], router_columns: Sequence[str]
+) -> Iterator[table.Row]:
+    """Refuse times under an unknown header, if the polls of one router would be summed."""
     columns: list[str] = []
-    first_times: dict[tuple[str, str, str], str] = {}
+    first_times: dict[tuple[str, ...], str] = {}
     for index, row in enumerate(rows):
         if index == 0 and not _find_time_column(row):
-            ignored = (column for column in row.cells if column.startswith("column "))
-            columns = [column for column in ignored if TIME_LIKE.match(row.cells[column])]
+            ignored = (each for each, name in headers.items() if not NO_TIME_HEADER.fullmatch(name))
+            columns = [column for column in ignored if TIME_LIKE.match(row.get_text(column))]
         for column in columns:
-            key = column, row.get_text("source"), row.get_text("target")
+            key = column, *map(row.get_text, ("source", "target", "class", *router_columns))
             if first_times.setdefault(key, row.get_text(column)) != row.get_text(column):
-                raise row.build_error(column, "--traffic-column time=HEADER, or time= for none")
+                raise row.build_error(
+                    column,
+                    "--traffic-column time=HEADER if it holds the times of this pair's polls, "
+                    "or --traffic-column time= to add the pair's rows",
+                )
         yield row
 
 
