@@ -80,6 +80,7 @@ class RouterConfig:
     other: "RouterConfig | None" = None
     is_prepared: bool = False
     first_deployment_id: str = ""  # of the cluster; empty if it is deployment_id
+    unloaded_id: str = ""  # instead of ``other``, if that deployment lacks this site
 
     @property
     def slice_index(self) -> int:

@@ -191,7 +191,7 @@ class DeploymentCatalog:
             return config
         other_directory = self.get_directory(selection.other_id)
         if site >= read_manifest(other_directory).site_count:
-            return config
+            return replace(config, unloaded_id=selection.other_id)
         other = read_router_config(other_directory, site)
         check_compatible(config.network, other.network)
         return replace(config, other=other, is_prepared=selection.is_prepared)

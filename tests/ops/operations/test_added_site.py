@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
-from geltrun.model.events import LinkLoadChanged, PlanAccepted
+from geltrun.model.events import GrantsChanged, LinkLoadChanged, PlanAccepted
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import TrafficSeries
@@ -57,6 +57,13 @@ class Cluster:
             (self.root / node / "inventory.json").write_bytes(content)
             self.start_node(node)
 
+    def list_last_events(self, event_type):
+        routers = [node for node in self.processes if node.startswith("router")]
+        return [list_events(self.root / r, r, event_type)[-1] for r in routers]
+
+    def sum_delivered(self):
+        return sum(each.delivered_gbps for each in self.list_last_events(LinkLoadChanged))
+
     def wait_for_plans(self):
         def count_plans():
             assert [node for node, each in self.processes.items() if each.poll()] == []
@@ -77,16 +84,24 @@ def cluster_options():
 
 
 @pytest.fixture
-def cluster(tmp_path, monkeypatch, cluster_options):
+def largest_pair_gbps():
+    """From site 1 to site 2. Every pair has a history of 1 Gbps."""
+    return 1.0
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch, cluster_options, largest_pair_gbps):
     monkeypatch.chdir(tmp_path)
     source, target = np.array(np.nonzero(1 - np.eye(4)), np.int32)
-    traffic = TrafficSeries(source, target, np.ones((300, 12)), 0.0, 300.0)
+    history = TrafficSeries(source, target, np.ones((300, 12)), 0.0, 300.0)
+    rate_gbps = np.where((source == 1) & (target == 2), largest_pair_gbps, history.rate_gbps)
+    traffic = replace(history, rate_gbps=rate_gbps)
     for name, links, options in (
         ("old", RING_LINKS, []),
         ("new", [*RING_LINKS, (3, 4, 400, 1)], ["--from", "old"]),
     ):
         write_scenario(
-            Scenario(build_topology(links), traffic, traffic, 2), tmp_path / f"{name}-scenario"
+            Scenario(build_topology(links), traffic, history, 2), tmp_path / f"{name}-scenario"
         )
         assert run_command("provision", f"{name}-scenario", name, *options) == 0
     with ExitStack() as stack:
@@ -166,6 +181,22 @@ def commit_added_site(cluster):
     cluster.wait_for_plans()
 
 
+@pytest.mark.parametrize("largest_pair_gbps", [600.0])
+def test_the_slice_of_an_added_site_lends_before_and_after_the_finish(cluster):
+    def has_loans():
+        is_granted = not any(e.ungranted_arc_count for e in cluster.list_last_events(GrantsChanged))
+        return is_granted and cluster.sum_delivered() > 600
+
+    site_slice = read_network(cluster.root / "new").site_slice
+    assert site_slice[4] != site_slice[1]
+    commit_added_site(cluster)
+    cluster.restart_nodes()  # to end the loans from before the added router's start
+    wait_until(has_loans, 90)
+    assert run_step("finish", "new") == 0
+    cluster.wait_for_plans()
+    wait_until(has_loans, 90)
+
+
 @pytest.mark.parametrize("cluster_options", [["--gnmi-reads"]])
 def test_controllers_that_read_over_gnmi_fetch_a_missing_address(cluster):
     first_inventory = (cluster.root / "cluster/inventory.json").read_bytes()
@@ -190,14 +221,9 @@ def test_nodes_with_an_outdated_address_correct_it(cluster):
 
 
 def test_every_machine_restarts_after_each_step_with_a_site_far_from_its_relay(cluster):
-    def sum_delivered():
-        routers = [node for node in cluster.processes if node.startswith("router")]
-        readings = (list_events(cluster.root / r, r, LinkLoadChanged)[-1] for r in routers)
-        return sum(reading.delivered_gbps for reading in readings)
-
     def restart_and_check():
         cluster.restart_nodes()
-        wait_until(lambda: sum_delivered() > 0.99 * 12, 90)
+        wait_until(lambda: cluster.sum_delivered() > 0.99 * 12, 90)
 
     network = read_network(cluster.root / "new")
     candidates = sort_relay_candidates(network)

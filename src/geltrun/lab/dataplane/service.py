@@ -32,7 +32,9 @@ from geltrun.protocols.rpc.packed_arrays import INT64, pack_array, unpack_array
 from geltrun.protocols.rpc.share_streams import ShareTransport
 from geltrun.protocols.rpc.streams import ForwardingClient
 from geltrun.router.adjacency import Adjacency
+from geltrun.router.data_plane import DataPlaneListener
 from geltrun.router.service import RouterService
+from geltrun.storage.selection import DeploymentCatalog
 
 Reply = TypeVar("Reply")
 
@@ -41,7 +43,9 @@ class EmulatedRouterService(RouterService):
     _data_plane: EmulatedDataPlane
 
     def __init__(self, context: NodeContext, locked_at_monotonic_s: float = math.inf) -> None:
-        super().__init__(context, locked_at_monotonic_s, EmulatedDataPlane)
+        is_added = DeploymentCatalog(context.deployment_directory).is_added_router(context.node)
+        data_plane_type = _AddedSiteDataPlane if is_added else EmulatedDataPlane
+        super().__init__(context, locked_at_monotonic_s, data_plane_type)
         self.StreamFlows = self._data_plane.flow_receiver
         self.StreamConditions = self._data_plane.condition_receiver
 
@@ -132,6 +136,18 @@ class EmulatedRouterService(RouterService):
 
 def _can_move_capacity(message: forwarding_pb2.LinkStateUpdate) -> bool:
     return bool(message.loan_revocations or message.intent)
+
+
+class _AddedSiteDataPlane(EmulatedDataPlane):
+    """No replayer serves a site that a migration has added, so it has no traffic and no faults."""
+
+    async def run(self, listener: DataPlaneListener) -> None:
+        listener.set_conditions(self.conditions.offered_gbps, self.conditions.down_links)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(super().run(listener))
+            while True:
+                listener.receive_reading(self.conditions.offered_gbps)
+                await asyncio.sleep(self.context.settings.share_reading_interval_s)
 
 
 class _EmulatedShareTransport(ShareTransport):

@@ -51,7 +51,9 @@ class ShareConfig:
             min_share = np.where(is_common, np.minimum(*shares), max_share)
             deployment_share = np.maximum(shares, min_share)
         ids = {index: {each.active_id, each.other_id} for index, each in enumerate(selections)}
-        ids[config.slice_index] = own_ids = {c.deployment_id for c in (config, config.other) if c}
+        # An added router's arcs have shares only in the deployment that it has loaded.
+        other_id = config.other.deployment_id if config.other else config.unloaded_id
+        ids[config.slice_index] = own_ids = {config.deployment_id, other_id}
         names = ("".join(sorted(ids.get(index, own_ids))) for index in range(network.slice_count))
         hashes = np.array([1 + zlib.crc32(each.encode()) for each in names])[network.site_slice]
         keeps_shares = config.other is not None and np.array_equal(min_share, max_share)
