@@ -33,6 +33,13 @@ groups:
         annotations:
           summary: Prometheus cannot scrape {{ $labels.node }}.
 
+      - alert: GeltrunDataPlaneUnreadable
+        expr: geltrun_router_data_plane_readable == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The driver of {{ $labels.node }} cannot read its device.
+
       - alert: GeltrunWallClockWrong
         expr: abs(geltrun_wall_clock_offset_seconds) > 1
         for: 1m

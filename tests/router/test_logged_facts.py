@@ -60,7 +60,7 @@ async def test_a_drivers_readings_are_logged_when_they_change(monkeypatch):
             capacity_gbps=np.array([100.0]),
             slice_load_gbps=np.array([[130.0]]),
             policer_drop_gbps=np.zeros((1, 1)),
-            delivered_gbps=0.0,
+            delivered_gbps=math.nan,
         )
 
     monkeypatch.setattr(driver_readings, "SAMPLE_INTERVAL_S", 0.001)

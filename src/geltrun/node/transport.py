@@ -57,13 +57,16 @@ class Credentials:
     private_key: bytes = field(repr=False)
 
 
+def list_credential_paths(directory: Path, name: str) -> list[Path]:
+    return [directory / file_name for file_name in ("authority.pem", f"{name}.pem", f"{name}.key")]
+
+
 def read_credentials(directory: Path, name: str) -> Credentials | None:
     """Return the credentials issued to ``name``, or None if the cluster has no certificates."""
     if not directory.exists():
         return None
     try:
-        file_names = ("authority.pem", f"{name}.pem", f"{name}.key")
-        return Credentials(*((directory / file_name).read_bytes() for file_name in file_names))
+        return Credentials(*(path.read_bytes() for path in list_credential_paths(directory, name)))
     except OSError as error:
         raise InputError(f"cannot read the credentials of {name}: {error}") from error
 

@@ -27,18 +27,16 @@ logger = logging.getLogger(__name__)
 
 
 async def log_driver_readings(get_state: Callable[[], RouterState], log: EventSink) -> None:
-    """``delivered_gbps`` is NaN until the driver reports some, since it need not measure that."""
     log(DriverStarted(node_clock.read_time()))
-    logged_rates, logged_loads, has_deliveries, has_warned = None, None, False, False
+    logged_rates, logged_loads, has_warned = None, None, False
     async for state in _sample_states(get_state, log):
         offered_gbps = state.offered_gbps.astype(np.float32)
         if (rates := offered_gbps.tobytes()) != logged_rates:
             log(OfferedRatesChanged(state.time_s, offered_gbps))
         arrays = state.capacity_gbps, state.slice_load_gbps, state.policer_drop_gbps
-        has_deliveries |= state.delivered_gbps > 0
-        if (loads := (state.delivered_gbps, *(each.tobytes() for each in arrays))) != logged_loads:
-            delivered_gbps = state.delivered_gbps if has_deliveries else math.nan
-            log(LinkLoadChanged(state.time_s, *arrays, delivered_gbps))
+        loads = [each.tobytes() for each in (*arrays, np.array(state.delivered_gbps))]
+        if loads != logged_loads:
+            log(LinkLoadChanged(state.time_s, *arrays, state.delivered_gbps))
         logged_rates, logged_loads = rates, loads
         if not has_warned and (has_warned := not all(np.isfinite(a).all() for a in arrays)):
             logger.warning("the data plane's link readings are not all finite; verify omits those")

@@ -7,6 +7,7 @@ import secrets
 import time
 from collections.abc import AsyncGenerator, Callable, Collection
 from dataclasses import replace
+from functools import partial
 
 from geltrun.clock import node_clock
 from geltrun.model.arrays import FloatArray
@@ -22,7 +23,7 @@ from geltrun.model.messages import (
     RouterStatus,
     is_status_poll,
 )
-from geltrun.model.plan import ForwardingKind
+from geltrun.model.plan import Allowance, ForwardingKind
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
 from geltrun.model.topology import Topology
@@ -195,11 +196,20 @@ class RouterRuntime:
             await status_changed.wait()
 
     def get_state(self) -> RouterState:
+        return self._build_state(self.data_plane.read_state)
+
+    def get_control_state(self) -> RouterState:
+        """Return the state without reading the device. Its rates and counters are 0."""
+        return self._build_state(partial(DataPlane.read_state, self.data_plane))
+
+    def _build_state(
+        self, read_state: Callable[[RouterStatus, Allowance, float], RouterState]
+    ) -> RouterState:
         now_s = self._read_clock()
         if self.data_plane.policies is not self._core.policies:  # The reading caused a refit.
             self._publish_changes(now_s)
         status = replace(self._core.get_status(), clock_s=now_s)
-        state = self.data_plane.read_state(status, self._core.allowance, now_s)
+        state = read_state(status, self._core.allowance, now_s)
         arc_count = self._core.shares.ungranted_arc_count
         return replace(state, policer_share=self._policer_share, ungranted_arc_count=arc_count)
 

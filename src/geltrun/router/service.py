@@ -18,6 +18,7 @@ from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
 from geltrun.model.write_marker import WriteMarker
 from geltrun.node.context import Call, NodeContext
+from geltrun.node.metrics import Sample
 from geltrun.node.monitoring.router_metrics import collect_router_samples
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.gnmi.service import GnmiService
@@ -58,6 +59,7 @@ from geltrun.router.liveness import HELLO_INTERVAL_S, LOCAL_HELLO_INTERVAL_S, MA
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.runtime import RouterRuntime
 from geltrun.router.sequencer import QueueFullError
+from geltrun.router.state_reader import StateReader
 from geltrun.storage.marker_files import find_birth_time
 from geltrun.storage.selection import DeploymentCatalog, list_mirrors
 from geltrun.storage.store import BOOT_ID_PATH, SqliteStore
@@ -93,6 +95,9 @@ class RouterService:
             self._shares.send_message,
             locked_at_monotonic_s,
         )
+        self._states = StateReader(
+            self._runtime.get_state, self._runtime.get_control_state, self._data_plane.is_emulated
+        )
         context.event_log.append(_describe_store(store))
         self._shares.receive_message = self._runtime.receive_share_message
         self._hold_state_until_s = asyncio.get_running_loop().time() + STATE_HOLD_S
@@ -102,9 +107,7 @@ class RouterService:
 
     async def run_forever(self) -> None:
         context, runtime = self._context, self._runtime
-        context.sample_sources.append(
-            lambda: collect_router_samples(self._data_plane.config, runtime.get_state())
-        )
+        context.sample_sources.append(self._collect_samples)
         address = context.connector.inventory.get_entry(context.node).address
         socket_path = get_socket_path(context.connector.authenticator.cluster_id, address)
         async with (
@@ -124,7 +127,8 @@ class RouterService:
             tasks.create_task(self._cache_selections())
             tasks.create_task(context.event_log.log_heartbeats(context.settings))
             if not self._data_plane.is_emulated:
-                tasks.create_task(log_driver_readings(runtime.get_state, context.event_log.append))
+                read = self._states.read_measurements
+                tasks.create_task(log_driver_readings(read, context.event_log.append))
             running: dict[tuple[Adjacency, str], asyncio.Task[None]] = {}  # with the address
             while await runtime.adjacencies_changed.wait():
                 runtime.adjacencies_changed.clear()
@@ -159,7 +163,7 @@ class RouterService:
         with suppress(TimeoutError):
             async with asyncio.timeout_at(self._hold_state_until_s):
                 await self._runtime.is_synchronized.wait()
-        return encode_state(self._runtime.get_state())
+        return encode_state(self._states.read_state())
 
     async def GetTime(self, _: object, call: Call) -> control_pb2.RouterTime:
         await self._context.authorize(call, [NodeId(Role.REPLAYER, self._controller.index)])
@@ -201,10 +205,19 @@ class RouterService:
         control_pb2_grpc.add_RouterServicer_to_server(self, server)
         forwarding_pb2_grpc.add_ForwardingServicer_to_server(self, server)
         operations_pb2_grpc.add_RouterOperationsServicer_to_server(self, server)
-        gnmi = GnmiService(self._context, lambda: self._data_plane.config, self._runtime.get_state)
+        gnmi = GnmiService(self._context, lambda: self._data_plane.config, self._states.read_state)
         files = DeploymentFileService(self._context, self._runtime.adjacencies_changed.set)
         for service in gnmi, files, self._shares:
             service.add_to_server(server)
+
+    def _collect_samples(self) -> Iterator[Sample]:
+        """The lease's alerts must also fire while the device cannot be read."""
+        config = self._data_plane.config
+        try:
+            state = self._states.read_state()
+        except Exception:  # noqa: BLE001 (log_driver_readings reports it)
+            return collect_router_samples(config, self._runtime.get_control_state(), False)
+        return collect_router_samples(config, state)
 
     def _build_share_transport(self) -> ShareTransport:
         return ShareTransport(self._context, lambda: self._data_plane.config.network)

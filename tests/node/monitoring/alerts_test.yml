@@ -82,7 +82,14 @@ tests:
         values: 0+1x5
       - {series: 'geltrun_link_utilization_ratio{site="b",neighbour="a"}', values: 1+0x5}
       - {series: 'geltrun_link_utilization_ratio{site="a",neighbour="b"}', values: 1.02+0x5}
+      - {series: 'geltrun_router_data_plane_readable{node="router-3"}', values: 0+0x5}
+      - {series: 'geltrun_router_data_plane_readable{node="router-4"}', values: 1+0x5}
     alert_rule_test:
+      - alertname: GeltrunDataPlaneUnreadable
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {node: router-3, severity: warning}
+            exp_annotations: {summary: The driver of router-3 cannot read its device.}
       - alertname: GeltrunNodeDown
         eval_time: 3m
         exp_alerts:

@@ -82,7 +82,7 @@ class MonitoredEventLog(BackgroundEventLog):
     def _compute_policed_gigabits(self, now_s: float) -> FloatArray:
         if self._load is None:
             return self._policed_gigabits
-        drop_gbps: FloatArray = self._load.policer_drop_gbps.sum(axis=1)
+        drop_gbps: FloatArray = np.nansum(self._load.policer_drop_gbps, axis=1)
         return self._policed_gigabits + drop_gbps * max(now_s - self._load.time_s, 0.0)
 
 

@@ -1,5 +1,6 @@
 """A router's metrics, computed from its state at the time of a scrape."""
 
+import math
 from collections.abc import Iterator
 from dataclasses import replace
 
@@ -16,7 +17,9 @@ EXHAUSTED_SHARE_USE = 0.95
 UNDERUSED_UTILIZATION = 0.8
 
 
-def collect_router_samples(config: RouterConfig, state: RouterState) -> Iterator[Sample]:
+def collect_router_samples(
+    config: RouterConfig, state: RouterState, is_measured: bool = True
+) -> Iterator[Sample]:
     status, state = state.status, _omit_local_traffic(state)
     lease_states = [kind for kind in ForwardingKind if kind is not ForwardingKind.REPAIR]
     has_lease = status.kind in (ForwardingKind.PLAN, ForwardingKind.BRIDGE)
@@ -27,10 +30,14 @@ def collect_router_samples(config: RouterConfig, state: RouterState) -> Iterator
     if config.site in config.network.topology.linked_sites:
         yield Sample(Metric.ROUTER_LEASE_REMAINING_SECONDS, remaining_s)
     yield Sample(Metric.ROUTER_POLICIES, len(state.policies.endpoint))
+    yield Sample(Metric.ROUTER_DATA_PLANE_READABLE, is_measured)
+    if not is_measured:
+        return
     # The uint64 sums wrap to near 0, which Prometheus treats as a counter reset.
     yield Sample(Metric.ROUTER_OFFERED_BYTES_TOTAL, float(state.offered_byte_count.sum()))
     yield Sample(Metric.ROUTER_ADMITTED_BYTES_TOTAL, float(state.admitted_byte_count.sum()))
-    yield Sample(Metric.ROUTER_DELIVERED_BYTES_PER_SECOND, state.delivered_gbps * BYTES_PER_GIGABIT)
+    if not math.isnan(byte_rate := state.delivered_gbps * BYTES_PER_GIGABIT):
+        yield Sample(Metric.ROUTER_DELIVERED_BYTES_PER_SECOND, byte_rate)
     yield from _collect_link_samples(config, state)
     if state.offered_gbps.ndim == 2:
         yield from _collect_class_samples(state)

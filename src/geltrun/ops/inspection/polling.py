@@ -127,10 +127,12 @@ class Poller:
         controllers = _mark_replaced_leaders(controllers, states.values(), cluster.network)
         versions = {node: state.status.software_version for node, state in states.items()}
         versions |= {node: state.software_version for node, state in controllers.items()}
+        # A controller's flag is a copy of the routers' record, and outdated if it is cut off.
+        flagged_slices = {node.index for node, state in controllers.items() if state.is_frozen}
+        flagged_slices -= _list_recorded_slices(states.values())
         return replace(
             snapshot,
-            frozen_slices=snapshot.frozen_slices
-            | {node.index for node, state in controllers.items() if state.is_frozen},
+            frozen_slices=snapshot.frozen_slices | flagged_slices,
             software_versions=versions,
             controllers=controllers,
         )
@@ -208,6 +210,16 @@ def _fits_network(state: RouterState, network: Network) -> bool:
     )
 
 
+def _list_recorded_slices(states: Collection[RouterState]) -> set[int]:
+    """Return the slices for which a router has the record of a freeze or of its end."""
+    return {
+        each.key.target
+        for state in states
+        for each in state.status.advertisements
+        if isinstance(each, IntentRecord) and each.key.kind is IntentKind.FREEZE
+    }
+
+
 def _mark_replaced_leaders(
     controllers: dict[NodeId, ControllerState], states: Collection[RouterState], network: Network
 ) -> dict[NodeId, ControllerState]:
@@ -278,6 +290,7 @@ def _build_snapshot(
             Intent.from_records(records).share_mode or cluster.manifest.settings.share_mode,
             state.ungranted_arc_count,
         )
+    delivered_gbps = sum(state.delivered_gbps for state in states)
     return Snapshot(
         cluster,
         time_s,
@@ -289,7 +302,8 @@ def _build_snapshot(
         slice_load_gbps=load_gbps,
         policer_drop_gbps=drop_gbps,
         node_errors=node_errors,
-        delivered_gbps=sum(state.delivered_gbps for state in states) if states else None,
+        delivered_gbps=delivered_gbps if states and np.isfinite(delivered_gbps) else None,
+        has_measured_loads=True,
         frozen_slices=database.intent.frozen_slices,
         frozen_at_s={
             record.key.target: record.frozen_at_s

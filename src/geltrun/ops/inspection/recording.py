@@ -338,7 +338,9 @@ def _finish_snapshot(snapshot: Snapshot, measured: dict[int, events.LinkLoadChan
         arcs = snapshot.topology.find_outgoing_arcs(site)
         load_gbps[:, arcs] = resize_with_zeros(measurement.slice_load_gbps, len(arcs))
         drop_gbps[:, arcs] = resize_with_zeros(measurement.policer_drop_gbps, len(arcs))
-    delivered_gbps = sum(each.delivered_gbps for each in measured.values())
-    if not measured or np.isnan(delivered_gbps) or NO_RECORDS in snapshot.node_errors.values():
+    if not measured or NO_RECORDS in snapshot.node_errors.values():
         return snapshot
-    return replace(snapshot, delivered_gbps=delivered_gbps)
+    gbps = sum(each.delivered_gbps for each in measured.values())
+    return replace(
+        snapshot, delivered_gbps=gbps if np.isfinite(gbps) else None, has_measured_loads=True
+    )

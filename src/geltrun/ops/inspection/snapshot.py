@@ -110,6 +110,7 @@ class Snapshot:
     policer_drop_gbps: FloatArray  # [slice, arc]
     node_errors: dict[NodeId, str] = field(default_factory=dict)
     delivered_gbps: float | None = None  # only router processes measure it
+    has_measured_loads: bool = False  # so they are after the drops upstream
     # By site, the last known offered traffic of the unreachable routers.
     unreachable_gbps: dict[int, float] = field(default_factory=dict)
     frozen_slices: frozenset[int] = frozenset()

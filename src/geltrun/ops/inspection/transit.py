@@ -28,7 +28,7 @@ def compute_dropped_rates(snapshot: Snapshot) -> dict[int, FloatArray]:
         np.add.at(class_gbps, hop_index, flow_gbps[paths.hop_path])
         flows[site] = flow_gbps, hop_index
     pass_fraction = _compute_pass_fraction(snapshot, class_gbps)
-    combine = np.minimum if snapshot.delivered_gbps is None else np.multiply
+    combine = np.multiply if snapshot.has_measured_loads else np.minimum
     dropped_gbps = {}
     for site, (flow_gbps, hop_index) in flows.items():
         router, path_fraction = snapshot.routers[site], np.ones_like(flow_gbps)

@@ -13,6 +13,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from geltrun.model.errors import InputError, RunError
+from geltrun.node.transport import OBSERVER, list_credential_paths
 from geltrun.ops.history.reading import has_stopped
 from geltrun.ops.inspection.polling import open_poller
 from geltrun.ops.inspection.snapshot import Cluster
@@ -148,10 +149,10 @@ class DirectoryFollower:
             pass
 
     async def _poll_inventory(self, source: RunSource, interval_s: float) -> bool:
-        """Return False when the inventory changes, and True when a stopped cluster responds."""
-        inventory_time_ns = _read_change_time(self._directory.inventory_path)
+        """Return False when the connector's files change, and True if a stopped cluster runs."""
+        change_times_ns = self._read_connector_times()
         async with open_poller(source.cluster, self._timeout_s) as poller:
-            while _read_change_time(self._directory.inventory_path) == inventory_time_ns:
+            while self._read_connector_times() == change_times_ns:
                 start_s, start_cpu_s = time.monotonic(), time.thread_time()
                 snapshot = await poller.poll_snapshot()
                 if self._revision.is_live:
@@ -166,6 +167,10 @@ class DirectoryFollower:
                 source.max_age_s = 2 * (time.monotonic() - start_s + delay_s) + OVERDUE_MARGIN_S
                 await asyncio.sleep(delay_s)
         return False
+
+    def _read_connector_times(self) -> list[int | None]:
+        paths = list_credential_paths(self._directory.certificate_directory, OBSERVER)
+        return list(map(_read_change_time, [self._directory.inventory_path, *paths]))
 
 
 async def _refresh_logs(source: RunSource, interval_s: float) -> None:

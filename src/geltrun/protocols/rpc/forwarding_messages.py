@@ -27,12 +27,12 @@ from geltrun.protocols.rpc.packed_arrays import (
     FLOAT64,
     INT32,
     INT64,
-    MAX_RATE_GBPS,
     check_range,
     decode_fields,
     encode_fields,
     pack_array,
     unpack_array,
+    unpack_measured_rates,
     unpack_offered_rates,
     unpack_rates,
 )
@@ -123,7 +123,6 @@ def _decode_readings(
     message: forwarding_pb2.SiteConditions, shape: tuple[int, ...], site_count: int
 ) -> tuple[TrafficReading, ...]:
     time_s = unpack_array(message, "reading_time_s", FLOAT64)
-    rate_gbps = unpack_array(message, "reading_gbps", FLOAT64, len(time_s) * math.prod(shape))
-    check_range(rate_gbps[~np.isnan(rate_gbps)], "reading_gbps", MAX_RATE_GBPS)
+    rate_gbps = unpack_measured_rates(message, "reading_gbps", len(time_s) * math.prod(shape))
     rate_gbps = resize_with_zeros(rate_gbps.reshape(len(time_s), *shape), site_count)
     return tuple(map(TrafficReading, time_s.tolist(), rate_gbps))

@@ -66,6 +66,13 @@ def unpack_rates(message: Message, name: str, length: int | None = None) -> Floa
     return rate_gbps
 
 
+def unpack_measured_rates(message: Message, name: str, length: int) -> FloatArray:
+    """As ``unpack_rates``, but NaN is a missing measurement."""
+    rate_gbps = unpack_array(message, name, FLOAT64, length)
+    check_range(rate_gbps[~np.isnan(rate_gbps)], name, MAX_RATE_GBPS)
+    return rate_gbps
+
+
 def pack_classes(traffic_class: ClassArray) -> bytes | None:
     return None if traffic_class is NO_CLASSES else pack_array(traffic_class, INT8)
 

@@ -1,0 +1,52 @@
+"""Marks the values of a router's state that its data plane has not measured."""
+
+import math
+from collections.abc import Callable
+from dataclasses import replace
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray
+from geltrun.model.limits import MAX_RATE_GBPS
+from geltrun.model.messages import RouterState
+
+
+class StateReader:
+    def __init__(
+        self,
+        get_state: Callable[[], RouterState],
+        get_control_state: Callable[[], RouterState],
+        measures_deliveries: bool,
+    ) -> None:
+        self._get_state = get_state
+        self._get_control_state = get_control_state
+        self._measures_deliveries = measures_deliveries
+
+    def read_measurements(self) -> RouterState:
+        """A link reading that is no rate is NaN. So is ``delivered_gbps`` until a driver reports
+        some, since it need not measure that.
+        """
+        state = self._get_state()
+        delivered_gbps = float(_mask_invalid_rates(np.array(state.delivered_gbps)))
+        self._measures_deliveries |= delivered_gbps > 0
+        return replace(
+            state,
+            capacity_gbps=_mask_invalid_rates(state.capacity_gbps),
+            slice_load_gbps=_mask_invalid_rates(state.slice_load_gbps),
+            policer_drop_gbps=_mask_invalid_rates(state.policer_drop_gbps),
+            delivered_gbps=delivered_gbps if self._measures_deliveries else math.nan,
+        )
+
+    def read_state(self) -> RouterState:
+        """As ``read_measurements``, but the link state supplies a missing capacity."""
+        state = self.read_measurements()
+        if (is_missing := np.isnan(state.capacity_gbps)).any():
+            known_gbps = self._get_control_state().capacity_gbps
+            return replace(
+                state, capacity_gbps=np.where(is_missing, known_gbps, state.capacity_gbps)
+            )
+        return state
+
+
+def _mask_invalid_rates(rate_gbps: FloatArray) -> FloatArray:
+    return np.where((rate_gbps >= 0) & (rate_gbps < MAX_RATE_GBPS), rate_gbps, np.nan)

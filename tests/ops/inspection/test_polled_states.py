@@ -1,0 +1,82 @@
+"""How a poll combines the nodes' replies."""
+
+import asyncio
+import math
+from dataclasses import replace
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, Version
+from geltrun.model.messages import ControllerState
+from geltrun.model.node import NodeId
+from geltrun.ops.inspection import polling
+from geltrun.ops.inspection.status import describe_cluster
+from geltrun.ops.web import follower
+from geltrun.router.data_plane import DataPlane
+from geltrun.router.service import RouterService
+from geltrun.storage.run_directory import RunManifest, write_json
+from tests.router.loopback_cluster import ROUTING, LoopbackCluster, run_in_event_loop
+
+
+def build_cluster(directory):
+    cluster = LoopbackCluster(directory, [])
+    cluster.directory.write_manifest(RunManifest(cluster.settings, 1, False))
+    write_json(cluster._inventory, cluster.directory.inventory_path)
+    return cluster
+
+
+async def poll_replies(directory, change_state, controller=None):
+    cluster = build_cluster(directory)
+    router = RouterService(cluster._build_context("router-0"), math.inf, DataPlane)
+    replies = [change_state(router._runtime.get_state()), controller]
+    channels = dict.fromkeys(map(NodeId.from_name, ["router-0", "controller-0-1"]))
+    poller = polling.Poller(cluster.directory, channels, timeout_s=1.0)
+    poller._poll_nodes = lambda: asyncio.sleep(0, replies)
+    return await poller.poll_snapshot()
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+@run_in_event_loop
+async def test_the_routers_record_of_a_freeze_overrides_a_cut_off_standby(tmp_path, is_frozen):
+    def add_record(state):
+        record = IntentRecord(IntentKey(IntentKind.FREEZE, 0), Version(2), is_frozen)
+        return replace(state, status=replace(state.status, advertisements=(record,)))
+
+    standby = ControllerState(not is_frozen, "", "", is_standby=True)
+    snapshot = await poll_replies(tmp_path, add_record, standby)
+    assert snapshot.frozen_slices == ({0} if is_frozen else set())
+
+
+@run_in_event_loop
+async def test_the_paths_give_the_deliveries_that_no_driver_measures(tmp_path):
+    def add_traffic(state):
+        return replace(
+            state,
+            status=replace(state.status, advertisements=()),
+            policies=ROUTING.policies,
+            offered_gbps=np.array([0, 0, 0, 1.0]),
+            capacity_gbps=np.full(len(state.outgoing_arc), 100.0),
+            delivered_gbps=math.nan,
+        )
+
+    snapshot = await poll_replies(tmp_path, add_traffic)
+    assert (snapshot.delivered_gbps, describe_cluster(snapshot, 5).delivered_gbps) == (None, 1)
+
+
+@run_in_event_loop
+async def test_the_page_opens_its_channels_again_with_replaced_certificates(tmp_path):
+    directory = build_cluster(tmp_path).directory
+    page = object.__new__(follower.DirectoryFollower)
+    page._directory, page._timeout_s, page._revision = directory, 0.1, SimpleNamespace(is_live=True)
+    snapshots = []
+
+    def replace_certificate(snapshot):
+        snapshots.append(snapshot)
+        assert len(snapshots) == 1
+        (directory.certificate_directory / "observer.pem").write_text("renewed")
+
+    cluster = follower.Cluster.from_directory(directory)
+    source = SimpleNamespace(cluster=cluster, add_snapshot=replace_certificate)
+    assert not await page._poll_inventory(source, 0.01)
