@@ -6,7 +6,6 @@ The network is a square: site 0 reaches site 3 through site 1 or site 2.
 import asyncio
 import dataclasses
 import functools
-import socket
 import time
 from contextlib import ExitStack
 
@@ -14,6 +13,7 @@ import numpy as np
 
 from geltrun.lab.dataplane.service import EmulatedRouterService
 from geltrun.lab.emulator.replayer import serve_replayer
+from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.model.deployment import Deployment, Network, PlanningModel
 from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId, Role
@@ -74,14 +74,11 @@ class LoopbackCluster:
         self._scenario = Scenario(TOPOLOGY, TRAFFIC, TRAFFIC, 2, faults=faults)
         self._tasks = {}
         self._channels = []
-        with ExitStack() as stack:
-            sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in NODES]
-            self._inventory = Inventory(
-                {
-                    str(node): InventoryEntry(*listener.getsockname(), str(node))
-                    for node, listener in zip(NODES, sockets, strict=True)
-                }
-            )
+        self._port_reservations = ExitStack()
+        entries = self._port_reservations.enter_context(reserve_loopback_ports(NODES)).entries
+        self._inventory = Inventory(
+            {name: InventoryEntry(each.host, each.port, name) for name, each in entries.items()}
+        )
         slices = {str(node): get_node_slice(DEPLOYMENT.network, node) for node in NODES}
         slices |= {OBSERVER: None, OPERATOR: None}
         issue_certificates(slices, self.directory.certificate_directory, root / "authority", 1)
@@ -101,6 +98,7 @@ class LoopbackCluster:
             await channel.close()
         for name in list(self._tasks):
             await self.stop_node(name)
+        self._port_reservations.close()
 
     def start_node(self, name, is_supervised=True, **router_options):
         context = self._build_context(name)

@@ -326,6 +326,26 @@ def test_a_rebooted_neighbour_that_was_no_witness_verifies_the_store(cluster):
     assert reboot_hub_beside_silent_neighbours(cluster).admits_traffic
 
 
+def test_a_common_power_loss_right_after_a_write_causes_no_quarantine(cluster):
+    version = cluster.routers[0].status.version
+    while cluster.routers[0].status.version == version:
+        run_for(cluster, 0.1)
+    assert reboot_hub_beside_silent_neighbours(cluster).admits_traffic
+
+
+def test_a_neighbour_that_missed_a_whole_rollout_verifies_no_store(cluster):
+    cluster.stop_router(4)
+    run_for(cluster, 2 * SETTINGS.cycle_s)
+    cluster.stop_controller(cluster.controllers[1][0])
+    for site in range(4):
+        cluster.stop_router(site)
+    cluster.erase_memory(NodeId(Role.ROUTER, 0))
+    for site in 0, 4:
+        cluster.start_router(site)
+    run_for(cluster, 10)
+    assert cluster.routers[0].status.kind == "empty"
+
+
 def test_a_neighbour_that_was_no_witness_exposes_a_restored_disk_image(cluster):
     image = cluster.routers[0].machine.record
     run_for(cluster, SETTINGS.cycle_s)

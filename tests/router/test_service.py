@@ -35,7 +35,7 @@ from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY, ForwardingClient
 from geltrun.router import liveness, service
 from geltrun.router.data_plane import DataPlane
 from geltrun.router.lease import RouterRecord
-from geltrun.router.sequencer import MAX_QUEUED_REQUESTS
+from geltrun.router.sequencer import MAX_QUEUED_REQUESTS, Sequencer
 from geltrun.storage.event_log import read_events
 from geltrun.storage.store import SqliteStore, StoreError
 from tests.router.loopback_cluster import (
@@ -469,3 +469,22 @@ async def test_a_driver_that_reports_nothing_has_a_signal_after_its_timeout(tmp_
     while runtime._synchronizer.is_signal_unknown:
         await asyncio.sleep(0.02)
     task.cancel()
+
+
+@run_in_event_loop
+async def test_a_data_plane_error_during_a_call_ends_the_router(tmp_path, monkeypatch):
+    def fail_once(*_):
+        monkeypatch.undo()
+        raise TimeoutError("the device did not respond")
+
+    def submit_request(*_):
+        monkeypatch.setattr(EmulatedDataPlane, "set_policies", fail_once)
+
+    async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
+        await cluster.install_plan()
+        monkeypatch.setattr(Sequencer, "submit_request", submit_request)
+        with pytest.raises(grpc.aio.AioRpcError):
+            await cluster.install_plan(version=2)
+        with pytest.raises(ExceptionGroup) as errors:
+            await asyncio.wait_for(cluster._tasks.pop("router-0"), TIMEOUT_S / 3)
+        assert errors.group_contains(TimeoutError, match="the device")

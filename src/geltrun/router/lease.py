@@ -47,6 +47,7 @@ class RouterRecord:
     generation_ids: tuple[int, ...] = (0,)  # joined: that of the last fence, then proposed ones
     tag_bit_count: int = 0  # 0 until the first request since version 0.4.0
     frozen_shares: FrozenShares | None = None  # the router's own advertisement
+    settled_sequence: int = 0  # of the last write that the neighbours had time to save before this
 
     @property
     def admits_at_s(self) -> float:

@@ -5,8 +5,9 @@ A store is *verified* if it holds the router's last acknowledged write. Three fa
 1. Its write marker is valid, and the machine has not rebooted since the write.
 2. Its write marker is valid, and all neighbours but one have responded without a later sequence.
    Two neighbours witness each write, so one of them exposes a restored image of the whole disk.
-3. Its write marker is valid, and a neighbour remembers that very write. All neighbours are told
-   of each write, so only one that was cut off can have missed a later one.
+3. Its write marker is valid, and a neighbour remembers that very write, or the last one that it
+   had time to save before. All neighbours are told of each write, so only one that was cut off can
+   have missed a later one.
 
 Without any, the router is in *quarantine*: it keeps its plan, but admits no traffic and has no
 vote until its next plan, or until every earlier lease has ended. So is a router whose plan a
@@ -35,6 +36,7 @@ from geltrun.router.lease import RouterRecord
 from geltrun.router.witnesses import WITNESS_COUNT
 
 SAVE_RETRY_DELAY_S = 5.0
+SETTLING_TIME_S = 2.0  # until every neighbour has been told of a write, and has saved its sequence
 # A write that a store has lost can be dated after its next ones, up to ``max_lost_sequence``. The
 # low bits of a sequence are a tag that tells the two apart.
 TAG_BIT_COUNT = 16
@@ -138,7 +140,8 @@ class Recovery:
         is_in_service = topology.compute_arc_capacity().reshape(-1, 2).any(axis=1).repeat(2)
         is_own = is_in_service & (topology.arc_tail == self.record.site)
         missing_count = len(set(topology.arc_head[is_own].tolist()) - self._responded_neighbours)
-        is_remembered = witnessed_sequence == self.record.sequence
+        sequence = self.record.sequence
+        is_remembered = (self.record.settled_sequence or sequence) <= witnessed_sequence <= sequence
         if self.state is StoreState.UNVERIFIED and (missing_count < WITNESS_COUNT or is_remembered):
             if self.record is not self.saved_record:
                 self.schedule_save()  # to end a saved quarantine
@@ -198,9 +201,12 @@ class Recovery:
         sequence = max((last_sequence | _TAG_MASK) + 1, self._compute_sequence_bound(now_s))
         tag = self._next_tag if self._max_lost_sequence else record.sequence & _TAG_MASK
         self._written_sequence = min(sequence | tag, MAX_SEQUENCE)
+        age_s = ((self._written_sequence - record.sequence) >> TAG_BIT_COUNT) / 1000
+        settled_sequence = record.sequence if age_s > SETTLING_TIME_S else record.settled_sequence
         return replace(
             record,
             sequence=self._written_sequence,
+            settled_sequence=settled_sequence if settled_sequence > INITIAL_SEQUENCE else 0,
             max_lost_sequence=max(record.max_lost_sequence, self._max_lost_sequence),
             tag_bit_count=TAG_BIT_COUNT,
         )

@@ -104,6 +104,7 @@ class RouterRuntime:
         self._clock_offset_s = node_clock.read_time() - node_clock.read_boot_clock()
         self._polled_at_s = time.monotonic()
         self._timer = DeadlineTimer()
+        self._failure: Exception | None = None  # the timer task raises it
         self._follow_config(now_s)
 
     @property
@@ -129,6 +130,8 @@ class RouterRuntime:
         # The event of an acknowledged plan must survive a power loss too, to be verified.
         if not is_status_poll(request):
             await self._is_log_synced.wait()
+        if self._failure:  # The plan may not be in force.
+            raise self._failure
         return reply
 
     def receive_intent(self, write: IntentWrite) -> None:
@@ -329,6 +332,17 @@ class RouterRuntime:
             self.is_synchronized.set()
 
     def _publish_changes(self, now_s: float, defers_shares: bool = True) -> None:
+        """An error loses output and leaves the data plane unknown, so it must end the process."""
+        if self._failure:
+            raise self._failure
+        try:
+            self._publish_output(now_s, defers_shares)
+        except Exception as error:  # The caller may be a call's handler, which would survive it.
+            self._failure = error
+            self._timer.limit_deadline(-math.inf)
+            raise
+
+    def _publish_output(self, now_s: float, defers_shares: bool) -> None:
         """Pass the core's output on to the store, neighbours, data plane, watchers and timers."""
         output = self._sequencer.advance(now_s, defers_shares)
         if self.data_plane.config is not self._core.forwarding_config:
