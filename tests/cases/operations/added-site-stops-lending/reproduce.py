@@ -1,0 +1,21 @@
+"""A slice that has gained a site still lends its idle capacity."""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
+from added_site import check_throughput, commit_added_site, start_borrowing_cluster
+from harness import run_reproduction
+
+
+def run_test(cluster, is_control):
+    start_borrowing_cluster(cluster)
+    commit_added_site(cluster, ["fra", "ams"] if is_control else ["ams", "fra"])
+    cluster.start_node("router-6")
+    cluster.run_step("finish", "new")
+    if "--stop-router" in sys.argv:
+        cluster.kill_node("router-6")
+    return check_throughput(cluster)
+
+
+run_reproduction(run_test)
