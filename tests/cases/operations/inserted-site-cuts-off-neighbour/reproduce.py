@@ -1,7 +1,6 @@
 """An unforced migration that inserts a site into a span cuts off no site."""
 
 import sys
-import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
