@@ -5,9 +5,11 @@ from functools import partial
 
 import pytest
 
+from checking import contended_network
 from checking.invariants import InvariantError
 from geltrun.controller.election import NONCE_BITS
 from geltrun.lab.simulation.environment import WriteOutcome
+from geltrun.model.codec import compute_digest
 from geltrun.model.events import RoutersRevoked
 from geltrun.model.messages import Fence, Generation, LinkStateUpdate
 from geltrun.model.node import NodeId, Role
@@ -434,3 +436,44 @@ def test_response_that_a_generation_has_overtaken_brings_no_bundle_up():
         synchronizer.advance(3.0)
         assert synchronizer.down_links == expected_links
     assert synchronizer.database.generations.keys() == {1}
+
+
+def test_router_whose_bundles_keep_only_a_retired_member_is_revoked(monkeypatch):
+    topology = contended_network._build_topology(3, has_chain=False)
+    fields = "source", "target", "capacity_gbps", "latency_ms"
+    links = zip(*(getattr(topology, f"link_{name}").tolist() for name in fields), strict=True)
+    topology = build_topology([*links, (4, 0, 0, 1), (4, 1, 0, 1)])
+    network = contended_network.build_contended_network.__wrapped__
+    monkeypatch.setattr(contended_network, "_build_topology", lambda *_: topology)
+    monkeypatch.setattr(contended_network, "build_contended_network", network)
+    cluster = start_cluster()
+    set_links_failed(cluster, [get_link(4, hub) for hub in (0, 1)], True)
+    cluster.environment.delays_s[LAST_ROUTER] = None
+    run_seconds(cluster, 5)
+    assert [event.sites for event in list_events(cluster, RoutersRevoked)] == [(4,)]
+    assert compute_used_share(cluster, [2, 3]) == pytest.approx(1)
+    set_links_failed(cluster, [get_link(4, hub) for hub in (0, 1)], False)
+    del cluster.environment.delays_s[LAST_ROUTER]
+    run_seconds(cluster, 20)
+    assert list_kinds(cluster, [2, 3, 4]) == ["plan"] * 3
+
+
+@pytest.mark.parametrize("field", ["election_id", "version"])
+def test_highest_value_that_one_router_accepts_locks_no_controller_out(field):
+    cluster = start_cluster()
+    cluster.stop_controller(controller := cluster.find_controller(CONTROLLER))
+    router = cluster.routers[3]
+    status, plan = router.status, router.core.forwarding.get_leased_plan()
+    fence = Fence(status.deployment_id, 0, 3, 0, status.election_id)
+    request = replace(plan if field == "version" else fence, **{field: 2**63 - 1})
+    limit = int(router.core.begin_request(request, router.read_clock()).detail.split()[-1])
+    request = replace(request, **{field: limit})
+    cluster._sent_digests.add((3, compute_digest(request)))
+    router.receive_request(request, controller)
+    run_seconds(cluster, 1)
+    assert getattr(router.status, field) == limit
+    restart_router_without_store(cluster, 2)
+    cluster.start_controller(cluster.machines[CONTROLLER])
+    run_seconds(cluster, 5)
+    assert all(getattr(each.status, field) > limit for each in cluster.routers.values())
+    assert list_kinds(cluster, [2, 3, 4]) == ["plan"] * 3

@@ -369,3 +369,27 @@ def test_a_step_to_a_neighbours_time_counts_the_voters_that_it_has_already_sent(
     clocks.correction_s = 2.0
     clocks.record_correction()
     assert clocks.voters == voters
+
+
+def restart_on_corrected_clocks(groups):
+    ring = Ring([250.0] * len(SITES))
+    ring.run_for(10)
+    ring.stop_routers(SITES)
+    ring.step_wall_clocks(SITES, -250.0)
+    for sites in groups:
+        ring.start_routers(sites)
+    ring.crash_process(ring.controllers[0][0])
+    ring.run_for(10)
+    return ring
+
+
+@pytest.mark.parametrize("groups", [[SITES], [[site] for site in SITES]])
+def test_a_majority_confirms_a_time_before_its_last_writes(groups):
+    restart_on_corrected_clocks(groups).assert_recovered()
+
+
+def test_a_minority_resumes_plans_that_it_got_after_its_clocks_were_set_back():
+    ring = restart_on_corrected_clocks([SITES])
+    ring.stop_routers(SITES)
+    ring.start_routers(range(3))
+    assert all(router.core.admits_traffic for router in ring.routers.values())

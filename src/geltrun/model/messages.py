@@ -20,7 +20,7 @@ class LinkAdvertisement:
     origin: int
     sequence: int
     down_links: tuple[int, ...]
-    # Of every generation that the origin knows, while one of its bundles is wholly down.
+    # Of every generation that the origin knows, while one of its links is down.
     generation_ids: tuple[int, ...] = ()
     # Members of unknown signal. In each direction, their bundle counts as the smallest of them.
     unverified_links: tuple[int, ...] = ()

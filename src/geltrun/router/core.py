@@ -111,8 +111,7 @@ class Router:
             marker = WriteMarker.CURRENT_BOOT
         self._recovery = Recovery(config.site, settings, stored, marker, now_s)
         if stored and stored.plan:
-            written_at_ms = stored.sequence >> stored.tag_bit_count
-            self.synchronizer.written_at_s = written_at_ms / 1000 - 4 * settings.clock_error_s
+            self.synchronizer.written_at_s = stored.compute_min_write_time(settings)
         self._witnesses, self._database = self.synchronizer.witnesses, self.synchronizer.database
         self._witnesses.heard_sequences |= self._record.witnessed_sequences
         self._intent = IntentReplica(config, self._database, self._record, load_config, log)
@@ -406,7 +405,7 @@ class Router:
         if isinstance(request, Fence):
             if request.generation != self._generation:  # Flooding can overtake an announcement.
                 validate_fence(request, self.settings, self._now_s)
-            record.check_fence(request)
+            record.check_fence(request, self.settings, self._now_s)
             # A stopped clock makes an old announcement seem recent.
             is_recent = self._now_s < request.announce_until_s and self.synchronizer.has_adjacency
             if request.generation and is_recent:

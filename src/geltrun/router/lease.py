@@ -23,7 +23,9 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.router.validation import RefusalError
 
 # One faulty request must not exhaust the int64 range and lock out every later controller.
-MAX_INCREMENT = 2**52
+# So election IDs and versions have one limit on all routers, which grows faster than they do.
+INITIAL_ID_LIMIT = 2**52
+ID_LIMIT_GROWTH_PER_S = 2**30
 MAX_PROPOSAL_COUNT = 8  # of unannounced generations that a router remembers
 
 
@@ -47,6 +49,7 @@ class RouterRecord:
     generation_ids: tuple[int, ...] = (0,)  # joined: that of the last fence, then proposed ones
     tag_bit_count: int = 0  # 0 until the first request since version 0.4.0
     frozen_shares: FrozenShares | None = None  # the router's own advertisement
+    written_at_s: float = math.inf  # of the last request; unlike the sequence, it can go back
     settled_sequence: int = 0  # of the last write that the neighbours had time to save before this
 
     @property
@@ -70,6 +73,12 @@ class RouterRecord:
         can_resume = self.plan and not self.is_plan_copied and self.is_member(self.generation)
         return self.generation if can_resume else None
 
+    def compute_min_write_time(self, settings: ClusterSettings) -> float:
+        """Return the earliest time that a tolerated clock showed at the last request's write."""
+        tolerance_s = 2 * settings.clock_error_s
+        sequence_time_s = (self.sequence >> self.tag_bit_count) / 1000 - tolerance_s
+        return min(sequence_time_s, self.written_at_s) - tolerance_s
+
     def get_lease_state(self, now_s: float) -> tuple[ForwardingKind, float]:
         """Return the state at ``now_s``, and the time at which it ends."""
         if self.empty_until_s is not None and now_s < self.empty_until_s:
@@ -83,12 +92,14 @@ class RouterRecord:
     def is_member(self, generation: Generation | None) -> bool:
         return generation is None or generation.generation_id in self.generation_ids
 
-    def check_fence(self, fence: Fence) -> None:
+    def check_fence(self, fence: Fence, settings: ClusterSettings, now_s: float) -> None:
         """A generation's ID is an election ID, which every later controller must exceed."""
-        _check_increment("election ID", fence.election_id, self.election_id)
-        _check_increment("next_generation_id", fence.next_generation_id, self.election_id)
-        if fence.generation:
-            _check_increment("generation_id", fence.generation.generation_id, self.election_id)
+        for name, value in (
+            ("election ID", fence.election_id),
+            ("next_generation_id", fence.next_generation_id),
+            ("generation_id", fence.generation.generation_id if fence.generation else 0),
+        ):
+            _check_limit(name, value, self.election_id, settings, now_s)
 
     def apply_fence(self, fence: Fence) -> "RouterRecord":
         """Return this object if ``fence``, which ``check_fence`` has passed, changes nothing."""
@@ -105,7 +116,7 @@ class RouterRecord:
             raise RefusalError(
                 Refusal.STALE, f"version is {plan.version}; expected more than {self.version}"
             )
-        _check_increment("version", plan.version, self.version)
+        _check_limit("version", plan.version, self.version, settings, now_s)
         if plan.safe_at_s <= now_s:
             raise RefusalError(
                 Refusal.EXPIRED, f"safe_at_s is {plan.safe_at_s}; the router's clock is {now_s}"
@@ -130,8 +141,10 @@ class RouterRecord:
         )
 
 
-def _check_increment(name: str, value: int, current: int) -> None:
-    if value > current + MAX_INCREMENT:
-        raise RefusalError(
-            Refusal.OVER_LIMIT, f"{name} is {value}; expected at most {current + MAX_INCREMENT}"
-        )
+def _check_limit(
+    name: str, value: int, current: int, settings: ClusterSettings, now_s: float
+) -> None:
+    age_s = max(now_s - settings.epoch_s, 0.0)
+    limit = max(INITIAL_ID_LIMIT + int(min(ID_LIMIT_GROWTH_PER_S * age_s, 2**62)), current)
+    if value > limit:
+        raise RefusalError(Refusal.OVER_LIMIT, f"{name} is {value}; expected at most {limit}")

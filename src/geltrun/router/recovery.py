@@ -201,11 +201,12 @@ class Recovery:
         sequence = max((last_sequence | _TAG_MASK) + 1, self._compute_sequence_bound(now_s))
         tag = self._next_tag if self._max_lost_sequence else record.sequence & _TAG_MASK
         self._written_sequence = min(sequence | tag, MAX_SEQUENCE)
-        age_s = ((self._written_sequence - record.sequence) >> TAG_BIT_COUNT) / 1000
+        age_s = now_s - record.written_at_s
         settled_sequence = record.sequence if age_s > SETTLING_TIME_S else record.settled_sequence
         return replace(
             record,
             sequence=self._written_sequence,
+            written_at_s=now_s,
             settled_sequence=settled_sequence if settled_sequence > INITIAL_SEQUENCE else 0,
             max_lost_sequence=max(record.max_lost_sequence, self._max_lost_sequence),
             tag_bit_count=TAG_BIT_COUNT,

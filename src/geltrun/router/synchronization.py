@@ -94,6 +94,7 @@ class Synchronizer:
         self._is_neighbour_signal_unknown: dict[int, bool] = {}  # by its last response
         self._timeout_at_s = math.inf
         self._has_synchronized_response = True
+        self._awaits_first_responses = False  # a start can last longer, for a confirmed time
         self._adjacencies = dict.fromkeys(self.bundles, AdjacencyState.UP)  # by neighbour
         self._adjacent_neighbours: set[int] = set()  # usable at the last ``advance``
         self._settling_links: frozenset[int] = frozenset()  # down until ``settle_at_s``
@@ -129,7 +130,7 @@ class Synchronizer:
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called."""
         return min(
-            self._get_completion_time(),
+            self._timeout_at_s if self._awaits_first_responses else self._get_completion_time(),
             self.clocks.get_announcement_time(),
             self.damper.release_at_s,
             self.probes.get_next_deadline(),
@@ -213,7 +214,8 @@ class Synchronizer:
             self.damper.forget_failures(self.bundles.get(neighbour, frozenset()))
         if self._adjacencies.get(neighbour) is not AdjacencyState.UP:
             return  # An update that precedes an awaited response may date from before a stop.
-        doubts_clock = not self.is_starting and self.clocks.record_update(neighbour, update, now_s)
+        is_voting = not self._awaits_first_responses
+        doubts_clock = is_voting and self.clocks.record_update(neighbour, update, now_s)
         # Only a response is merged together with the failures that the neighbour has found.
         was_unknown = self._is_neighbour_signal_unknown.get(neighbour, False)
         if doubts_clock or (self.is_signal_unknown and was_unknown != update.is_signal_unknown):
@@ -250,6 +252,10 @@ class Synchronizer:
             if was_starting:
                 self._change_adjacencies(AdjacencyState.PENDING, AdjacencyState.DOWN)
             self.state, self._timeout_at_s = SynchronizationState.SYNCHRONIZED, math.inf
+            self._awaits_first_responses = False
+            self._select_time()
+        elif now_s >= self._timeout_at_s and not self.clocks.correction_s:
+            self._awaits_first_responses = False
             self._select_time()
         if now_s >= self.clocks.get_announcement_time():
             self._select_time()
@@ -328,6 +334,7 @@ class Synchronizer:
     def _desynchronize(self, state: SynchronizationState) -> None:
         self.state, self._has_synchronized_response = state, False
         self._timeout_at_s = math.inf if self.bundles else -math.inf
+        self._awaits_first_responses = self.is_starting
         if self.is_starting:
             self._change_adjacencies(AdjacencyState.UP, AdjacencyState.PENDING)
 
@@ -375,7 +382,7 @@ class Synchronizer:
             return
         else:  # It still forwards transit traffic, so it reports failures.
             down_links = down_links.union(entry.down_links)
-        if len(self.up_neighbours) < len(self.bundles) and self.is_synchronized:
+        if down_links and self.is_synchronized:  # The other members may have no capacity.
             generation_ids = [each.generation_id for each in self.database.generations.values()]
         expected = LinkAdvertisement(
             self._site,
@@ -434,7 +441,7 @@ class Synchronizer:
         return min((heal_times_s.get(link, -math.inf) for link in links), default=math.inf)
 
     def _select_time(self) -> None:
-        self.clocks.select_time(sum(map(self._is_live, self.bundles)), self.is_starting)
+        self.clocks.select_time(sum(map(self._is_live, self.bundles)), self._awaits_first_responses)
 
     def _is_live(self, neighbour: int) -> bool:
         return not self.bundles.get(neighbour, frozenset()) <= self._failed_links
