@@ -65,11 +65,22 @@ def test_overloaded_routers_return_to_provisioned_shares_without_a_lapse_and_the
         ring.run_until(time_s)
         routers = ring.cluster.routers.values()
         assert not any(each.core.shares.ungranted_arc_count for each in routers), time_s
-    assert ring.messages[SliceClaims][1].sent_at_s <= LOAN_AT_S
+    assert ring.messages[SliceClaims][1].sent_at_s <= LOAN_AT_S + 50  # a renewal and a lease
     assert all(has_provisioned_shares(ring, site) for site in range(6))
     set_overloaded(ring, False)
     ring.run_until(205)
     assert ring.get_admitted_gbps(2) == pytest.approx(150)
+
+
+@pytest.mark.parametrize("sites", [(0, 2, 4), (1, 3, 5), range(6)], ids=str)
+@pytest.mark.parametrize("duration_s", [10, 25])
+def test_a_short_overload_ends_no_loan(sites, duration_s):
+    ring = start_loan()
+    for elapsed_s in range(60):
+        for site in sites:
+            ring.cluster.routers[site].sequencer.is_overloaded = elapsed_s < duration_s
+        ring.run_until(LOAN_AT_S + elapsed_s + 1)
+        assert ring.get_admitted_gbps(2) >= 0.95 * 150, elapsed_s
 
 
 def test_share_work_is_deferred_and_handles_only_the_newest_message(monkeypatch):

@@ -311,8 +311,7 @@ class ShareAgent:
             )
         envelopes: list[Envelope] = []
         if relay := self._get_active_relay():
-            if is_overloaded:
-                relay.suspend_pricing(now_s)
+            relay.record_overload(is_overloaded, now_s)
             envelopes = relay.advance(self.shares.granted_units, now_s)
         if is_renewal or reports.is_urgent:
             self._shares_change_at_s = now_s

@@ -42,7 +42,7 @@ class Relay:
         self._heard_at_s = np.full(config.network.slice_count, now_s)  # from each slice's relay
         self._started_at_s = now_s
         self._suspended_until_s = self._rates_updated_at_s = -math.inf
-        self._rates_at_s = self._rounds_at_s = math.inf
+        self._rates_at_s = self._rounds_at_s = self._suspend_at_s = math.inf
 
     def set_view(self, config: ShareConfig, view: NetworkView, now_s: float) -> None:
         self._read_at_s[~self._view.is_reachable] = now_s
@@ -84,9 +84,17 @@ class Relay:
                 self._rates_at_s = min(self._rates_at_s, now_s + self._timing.reading_delay_s)
             self._rates[message.sender], self._read_at_s[message.sender] = message.rate_gbps, now_s
 
-    def suspend_pricing(self, now_s: float) -> None:
-        """Only forward records, so that the slice returns to its provisioned shares."""
-        self._rounds, self._suspended_until_s = None, now_s + self._timing.renewal_delay_s
+    def record_overload(self, is_overloaded: bool, now_s: float) -> None:
+        """After a lease of overload it only forwards records, which ends the slice's loans.
+
+        The repairs after a fault cause shorter overloads, just when the loans are needed most.
+        """
+        timing = self._timing
+        self._suspend_at_s = min(self._suspend_at_s, now_s + timing.lease_s)
+        if not is_overloaded:
+            self._suspend_at_s = math.inf
+        elif now_s >= self._suspend_at_s:
+            self._rounds, self._suspended_until_s = None, now_s + timing.renewal_delay_s
 
     def advance(self, granted_units: bytes, now_s: float) -> list[Envelope]:
         """``granted_units`` are the slice's shares, as the relay's own headend holds them."""
