@@ -136,6 +136,31 @@ def test_router_that_is_safe_after_a_lost_store_gets_a_plan_in_a_frozen_slice(fr
     assert [frozen.routers[site].status.kind for site in SITES] == ["plan"] * 3
 
 
+@pytest.mark.parametrize("has_drain", [False, True])
+def test_interim_paths_of_a_frozen_slice_outlast_a_migration(has_drain):
+    """Half of the candidates have no allowance, like the paths of an unfinished rollout."""
+    cluster = start_cluster()
+    *others, safe = cluster.deployment.safe_routings
+    allowance = Allowance(safe.allowance.arc[2:], safe.allowance.fraction[2:])
+    safe_routings = (*others, Routing(safe.policies, allowance))
+    cluster.deployment = replace(cluster.deployment, safe_routings=safe_routings)
+    write_intent(cluster, IntentKind.FREEZE, 0)
+    run_seconds(cluster, 5)
+    cluster.stop_controller(cluster.controllers[0][0])
+    restart_router_without_store(cluster, SITE)
+    start_controller(cluster)
+    expected_paths = get_paths(cluster)
+    if has_drain:
+        write_intent(cluster, IntentKind.SITE_DRAIN, 0)
+        run_seconds(cluster, 5)
+    # At a migration's commit, a controller restarts with the other deployment's candidates.
+    cluster.stop_controller(cluster.controllers[0][0])
+    paths = cluster.deployment.planning_model.paths
+    replace_candidates(cluster, paths.select_paths(np.diff(paths.path_offset) == 1))
+    start_controller(cluster)
+    assert get_paths(cluster) == expected_paths
+
+
 def test_pair_without_a_usable_candidate_gets_a_path(frozen):
     pair_count = frozen.deployment.planning_model.paths.demand_count
     replace_candidates(frozen, PathSet.from_lists([[]] * pair_count))

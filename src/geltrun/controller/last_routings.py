@@ -32,6 +32,7 @@ class LastRoutings:
         self._capacity_gbps = config.network.topology.compute_arc_capacity()
         self._term = 0
         self._leaseless_sites: set[int] = set()  # their routings are not in force
+        self._withheld_sites: set[int] = set()  # their paths are in force, but lack allowance
         self._unfitted_sites: set[int] = set()  # their allowances may be reduced or given away
         self._drains = LinkState()
         self._interim_routings: dict[int, Routing] = {}  # by site, for these drains
@@ -41,12 +42,13 @@ class LastRoutings:
         self._unfitted_sites -= {site for site, _ in routings.items() - self.by_site.items()}
         self.by_site = {**self.by_site, **routings}
         self._leaseless_sites -= sites
+        self._withheld_sites -= sites
 
     def record_fenced(self, reply: RouterReply, term: int) -> None:
         status, site, routing = reply.status, reply.status.site, reply.routing
         if term != self._term:  # Another instance may have installed other routings since.
             self.by_site, self._term = {}, term
-            self._leaseless_sites, self._unfitted_sites = set(), set()
+            self._leaseless_sites, self._withheld_sites, self._unfitted_sites = set(), set(), set()
         if not (status.version or status.safe_at_s):  # It has never had a plan, nor lost one.
             return
         if status.kind in (ForwardingKind.EMPTY, ForwardingKind.SAFE):
@@ -57,7 +59,9 @@ class LastRoutings:
             self._leaseless_sites.add(site)
             return
         if self._is_budgeted and self._is_withheld(routing):
-            self._leaseless_sites.add(site)
+            # The plan of a deployment that is no longer loaded has no allowance at all.
+            is_loaded = routing.allowance.fraction.any()
+            (self._withheld_sites if is_loaded else self._leaseless_sites).add(site)
             allowance = Allowance.from_dense(self._compute_needed_share(routing))
             allowance = allowance if len(allowance.arc) else self._config.safe_allowances[site]
             routing = Routing(routing.policies, allowance)
@@ -95,8 +99,9 @@ class LastRoutings:
             return
         previous = np.array([each.allowance.to_dense(len(share)) for each in self.by_site.values()])
         safe = np.array([config.safe_allowances[s].to_dense(len(share)) for s in self.by_site])
-        is_leaseless = np.array([[site in self._leaseless_sites] for site in self.by_site])
-        held = np.where(is_leaseless & is_exceeded, safe, previous)
+        ungranted_sites = self._leaseless_sites | self._withheld_sites
+        is_ungranted = np.array([[site in ungranted_sites] for site in self.by_site])
+        held = np.where(is_ungranted & is_exceeded, safe, previous)
         excess = np.where(is_exceeded, held.sum(axis=0) - share + ROUNDING_MARGIN, 0.0)
         held -= _limit_sum(held - safe, excess)
         if can_restore:

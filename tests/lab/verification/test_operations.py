@@ -1,9 +1,13 @@
 """The checks of drains and freezes hold on a correct log, and fail when one plan is altered."""
 
+from dataclasses import replace
+
 import pytest
 
 from geltrun.lab.verification.operations import check_drains, check_freezes
 from geltrun.model import events
+from geltrun.model.plan import ForwardingKind
+from geltrun.ops.history.history import History
 from tests.commands import run_command
 from tests.recorded_runs import RecordedRun, build_history, build_table
 
@@ -68,7 +72,7 @@ def test_a_frozen_slice_keeps_its_paths(run, digest, expected_status):
 
 @pytest.mark.parametrize(
     ("store", "expected_status"),
-    [(("boot", True), "violated"), (("boot", False), "held"), (("next boot", True), "held")],
+    [(("boot", True), "violated"), (("boot", False), "held"), (("next boot", True), "violated")],
 )
 def test_a_frozen_router_keeps_its_paths_across_a_restart(run, store, expected_status):
     run.log_router(0, events.StoreOpened(0, "boot", True, ""))
@@ -78,5 +82,38 @@ def test_a_frozen_router_keeps_its_paths_across_a_restart(run, store, expected_s
     run.log_router(0, events.RouterStarted(150, True, 2, "d2"))
     run.log_router(0, events.StoreOpened(150, *store, ""))
     run.log_router(0, events.IntentChanged(150, (), (), (0,)))
+    roll_out(run, 151, 20, paths_digest="b")
+    assert check_freezes(build_history(run)).status == expected_status
+
+
+@pytest.mark.parametrize(("depth_change", "expected_status"), [(0, "violated"), (-1, "held")])
+def test_only_a_migration_to_another_network_changes_frozen_paths(
+    run, depth_change, expected_status
+):
+    run.log_router(0, events.IntentChanged(10, (), (), (0,)))
+    for time_s in 21, 101:
+        roll_out(run, time_s, 20, paths_digest="a")
+    run.log_router(0, events.MigrationStepApplied(150, "test", "next"))
+    roll_out(run, 151, 20, paths_digest="b")
+    network = run.deployment.network
+    next_network = replace(network, max_segment_depth=network.max_segment_depth + depth_change)
+    networks = {"test": network, "next": next_network}
+    history = History.from_logs(networks, run.manifest, build_history(run).logs)
+    assert check_freezes(history).status == expected_status
+
+
+@pytest.mark.parametrize(("sites", "expected_status"), [((), "violated"), ((2,), "held")])
+@pytest.mark.parametrize(
+    ("limit_gbps", "kind"),
+    [(30, ForwardingKind.SAFE), (0, ForwardingKind.REPAIR)],
+    ids=["expired", "revoked"],
+)
+def test_only_a_drain_changes_frozen_paths_that_were_out_of_force(
+    run, limit_gbps, kind, sites, expected_status
+):
+    run.log_router(0, events.IntentChanged(10, (), sites, (0,)))
+    for time_s in 21, 101:
+        roll_out(run, time_s, 20, paths_digest="a")
+    run.change_table(0, 150, build_table(limit_gbps, (0, 2, 3)), kind)
     roll_out(run, 151, 20, paths_digest="b")
     assert check_freezes(build_history(run)).status == expected_status

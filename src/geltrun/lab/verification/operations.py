@@ -104,11 +104,15 @@ def _list_frozen_renewals(
 ) -> Iterator[tuple[events.PlanAccepted, str]]:
     """Yield each plan that a freeze applies to, with the paths digest of the plan before it.
 
-    A router that restarts with a store that it cannot verify by itself may get other paths.
+    A router may get other paths after a lost or restored store, at a migration that changes the
+    network, or if it had no plan in force while that or the drain of a site made them unusable.
     """
     slice_index = history.network.site_slice[site]
     frozen_at_s, digest, accepted_at_s = math.inf, "", -math.inf
-    boot_id, before_restart = None, (frozen_at_s, digest)
+    before_restart, migrated_at_s, interrupted_at_s = (frozen_at_s, digest), -math.inf, -math.inf
+    has_network_change = history.has_segment_depth_change or bool(
+        history.absences or history.capacity_changes
+    )
     for event in history.logs.get_router_log(site).events:
         if isinstance(event, events.IntentChanged):
             is_frozen = slice_index in event.frozen_slices
@@ -116,22 +120,25 @@ def _list_frozen_renewals(
         elif isinstance(event, events.RouterStarted | events.LogGap):
             before_restart, frozen_at_s, digest = (frozen_at_s, digest), math.inf, ""
         elif isinstance(event, events.StoreOpened):
-            if event.has_valid_marker and event.boot_id == boot_id:
+            if event.has_valid_marker:
                 frozen_at_s, digest = before_restart
-            boot_id = event.boot_id
         elif isinstance(event, events.PlanAccepted):
             until_s = event.time_s + history.skew_s
             # A router that was down can have missed an unfreeze.
             intents = [i for i in history.intent_changes if accepted_at_s < i.since_s < until_s]
             intents.append(find_intent(history.intent_changes, until_s))
             is_frozen = all(slice_index in intent.frozen_slices for intent in intents)
-            if digest and is_frozen and rollouts.has_applied(site, frozen_at_s, event.time_s):
+            intents.append(find_intent(history.intent_changes, accepted_at_s))
+            since_s = max(frozen_at_s, migrated_at_s) if has_network_change else frozen_at_s
+            if has_network_change or any(intent.sites for intent in intents):
+                since_s = max(since_s, interrupted_at_s)
+            if digest and is_frozen and rollouts.has_applied(site, since_s, event.time_s):
                 yield event, digest
             digest, accepted_at_s = event.paths_digest, event.time_s
-        elif isinstance(event, events.MigrationStepApplied) or (
-            isinstance(event, ForwardingState) and not event.is_leased
-        ):
-            frozen_at_s = max(frozen_at_s, event.time_s)
+        elif isinstance(event, events.MigrationStepApplied):
+            migrated_at_s = event.time_s
+        elif isinstance(event, ForwardingState) and not (event.is_leased and event.admits_traffic):
+            interrupted_at_s = event.time_s
 
 
 class _Rollouts:

@@ -61,6 +61,7 @@ class History:
     capacity_changes: list[CapacityChange]
     unknown_periods: dict[int, list[LogGap]]  # by site, when no record shows the router's state
     read_at_s: float = math.inf  # inf if the cluster had stopped
+    has_segment_depth_change: bool = False  # between any two of the run's deployments
     # By site, when it had a driver whose traffic it could not read, or in release 0.4 did not log.
     unmeasured_periods: Mapping[int, list[LogGap]] = field(default_factory=dict)
 
@@ -115,6 +116,7 @@ class History:
             changes,
             unknown,
             read_at_s,
+            len({each.max_segment_depth for each in networks.values()}) > 1,
         )
 
     @property
