@@ -205,3 +205,14 @@ def test_a_drained_site_sources_and_sinks_traffic_in_both_baselines(tmp_path):
     run.log_router(2, events.IntentChanged(-1, (), (2,), ()))
     (cycle,) = run.compute_report().cycles
     assert (cycle.central_gbps, cycle.optimum_gbps) == approx((145, 145), rel=2e-3)
+
+
+def test_merged_capacity_states_cause_no_violation(tmp_path, monkeypatch):
+    """The highest capacities of the two outages are those of the intact network."""
+    monkeypatch.setattr("geltrun.lab.evaluation.baselines.MAX_CAPACITY_STATE_COUNT", 2)
+    run = RecordedRun(tmp_path, [[20, 20]])
+    for site in 0, 1:
+        run.log_estimate(site, 0, [20, 20])
+        run.log_fault(FaultKind.ROUTER_PAUSE, site, 10 + 30 * site, 30 + 30 * site)
+    (cycle,) = run.compute_report().cycles
+    assert cycle.throughput_vs_central == pytest.approx(1, abs=1e-3)

@@ -36,6 +36,7 @@ class BaselineRates:
     class_gbps: list[FloatArray] = field(
         default_factory=list
     )  # [segment][central or optimum, class]
+    has_merged_states: bool = False  # some segments got more capacity than they had
 
     def find_segment(self, time_s: float) -> int:
         return bisect_right(self.boundary_s, time_s) - 1
@@ -105,12 +106,16 @@ class Baselines:
         # A start from the optimum would give the central baseline knowledge of true demand.
         self._central: ThroughputSolution | None = None
 
-    def compute_rates(self, traffic: CycleTraffic, replans: Sequence[Replan]) -> BaselineRates:
+    def compute_rates(
+        self, traffic: CycleTraffic, replans: Sequence[Replan], may_merge_states: bool = True
+    ) -> BaselineRates:
         context, network = self._context, self._context.network
         replan_times_s = [replan.time_s for replan in replans]
         times_s = sorted({*dict(traffic.list_segments(context)), *replan_times_s})
-        rates = BaselineRates([*times_s, traffic.boundary_s[-1]], [], [])
-        capacities_gbps, planned_input = _list_capacities(context, rates.boundary_s), None
+        boundary_s, planned_input = [*times_s, traffic.boundary_s[-1]], None
+        live_gbps = [context.compute_usable_conditions(each).capacity_gbps for each in times_s]
+        capacities_gbps = _merge_states(live_gbps, boundary_s) if may_merge_states else live_gbps
+        rates = BaselineRates(boundary_s, [], [], [], capacities_gbps is not live_gbps)
         for time_s, capacity_gbps in zip(times_s, capacities_gbps, strict=True):
             row = traffic.rows[traffic.find_row(time_s)]
             index = bisect_right(replan_times_s, time_s) - 1
@@ -187,14 +192,13 @@ def replay_central(
     )
 
 
-def _list_capacities(context: RunContext, boundary_s: list[float]) -> list[FloatArray]:
-    """Return the live, undrained capacity in each segment."""
-    capacities = [context.compute_usable_conditions(each).capacity_gbps for each in boundary_s[:-1]]
+def _merge_states(capacities: list[FloatArray], boundary_s: list[float]) -> list[FloatArray]:
+    """Return the list ``capacities`` itself if it has at most MAX_CAPACITY_STATE_COUNT states."""
     total_s: dict[bytes, float] = defaultdict(float)
     for capacity_gbps, duration_s in zip(capacities, np.diff(boundary_s), strict=True):
         total_s[capacity_gbps.tobytes()] += duration_s
     shortest = set(sorted(total_s, key=lambda key: -total_s[key])[MAX_CAPACITY_STATE_COUNT - 1 :])
-    if not shortest:
+    if len(shortest) <= 1:
         return capacities
     merged_gbps = np.max([np.frombuffer(key) for key in shortest], axis=0)
     return [merged_gbps if each.tobytes() in shortest else each for each in capacities]

@@ -213,8 +213,7 @@ class _CycleEvaluation:
         if not self.summary.is_throughput_proven:
             cycles, baselines = range(cycle, cycle + 1), Baselines(context, has_optimum=False)
             reader = EstimateReader(job.run_directory, context, cycles, job.traffic)
-            rates = baselines.compute_rates(traffic, reader.read_cycle(traffic).replans)
-            self._add_central(rates.compute_mean_central())
+            self._solve_baselines(baselines, reader.read_cycle(traffic))
 
     def add_statistics(self, estimates: CycleEstimates, baselines: Baselines) -> None:
         job, traffic, cycle, rates = self._job, self._traffic, self._cycle, None
@@ -223,8 +222,7 @@ class _CycleEvaluation:
             settled_at_s = max(self._settled_at_s, time_s)
             self._result.recoveries[time_s] = compute_recovery(self._replay, time_s, settled_at_s)
         if job.has_baselines:
-            rates = baselines.compute_rates(traffic, estimates.replans)
-            self._add_central(rates.compute_mean_central())
+            rates = self._solve_baselines(baselines, estimates)
             self._update_summary(optimum_gbps=rates.compute_mean_optimum())
             if cycle in job.timeline_cycles:
                 self._result.timelines[cycle] = LossTimeline.from_replay(self._replay, rates)
@@ -233,6 +231,15 @@ class _CycleEvaluation:
         if job.traffic.has_classes:
             classes = measure_classes(traffic.mean, self._is_servable, self._replay, rates)
             self._update_summary(classes=classes)
+
+    def _solve_baselines(self, baselines: Baselines, estimates: CycleEstimates) -> BaselineRates:
+        """A baseline with merged capacity states is too high, so it proves no violation."""
+        for may_merge_states in True, False:
+            rates = baselines.compute_rates(self._traffic, estimates.replans, may_merge_states)
+            self._add_central(rates.compute_mean_central())
+            if self.summary.is_throughput_proven or not rates.has_merged_states:
+                break
+        return rates
 
     def _update_summary(self, **values: Any) -> None:
         self.summary = dataclasses.replace(self.summary, **values)
