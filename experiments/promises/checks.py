@@ -135,13 +135,16 @@ def check_plan_allowances(audit):
         for site, safe in enumerate(deployment.safe_routings):
             share = deployment.share[audit.site_slice[site]]
             fractions[site, "safe", deployment_id] = compute_fraction(safe.allowance, share)
-    for site, time_s, state in audit.list_states():
+    for site, time_s, state, is_delayed in audit.list_reconnection_delays():
         status, is_migrating = state.status, audit.is_migrating(time_s - POLL_TIMEOUT_S, time_s)
         if status.kind in ("plan", "safe") and len(state.allowance.arc) and not is_migrating:
             key = site, (status.version if status.kind == "plan" else "safe"), status.deployment_id
             share = deployments[status.deployment_id].share[audit.site_slice[site]]
             fraction = compute_fraction(state.allowance, apply_grants(share, status.granted_units))
-            is_held = np.allclose(fractions.setdefault(key, fraction), fraction, rtol=1e-9)
+            is_known = (fraction > 0) | ~is_delayed
+            expected = fractions.setdefault(key, np.full(len(share), np.nan))
+            np.copyto(expected, fraction, where=is_known & np.isnan(expected))
+            is_held = np.allclose(expected[is_known], fraction[is_known], rtol=1e-9)
             yield is_held, time_s, f"router-{site} changed the allowance of version {key[1]}"
 
 
