@@ -61,6 +61,16 @@ def run_command(*arguments):
     return main(list(map(str, arguments)))
 
 
+def read_checked_report(output_directory, exit_status, excused_promises=("throughput",)):
+    """Only ``excused_promises`` may be violated. Throughput depends on this machine's speed."""
+    report = json.loads((output_directory / "report.json").read_text())
+    verdicts = report["promises"] | report["operations"]
+    violations = {name: each for name, each in verdicts.items() if each["status"] == "violated"}
+    assert violations.keys() <= set(excused_promises), violations
+    assert exit_status == int(bool(violations)), violations
+    return report
+
+
 def read_view(capsys, *arguments):
     """Return the JSON output of status or show."""
     capsys.readouterr()

@@ -1,4 +1,3 @@
-import json
 import os
 import shutil
 import signal
@@ -27,7 +26,13 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import RunDirectory
-from tests.commands import list_events, read_process_ids, start_command, wait_until
+from tests.commands import (
+    list_events,
+    read_checked_report,
+    read_process_ids,
+    start_command,
+    wait_until,
+)
 
 
 def is_running(process):
@@ -53,7 +58,7 @@ def test_every_fault_kind_takes_effect_and_breaks_no_safety_promise(write_ring_s
         text = run.communicate()[0]
     assert run.returncode in (0, 1), text  # Throughput depends on this machine's speed.
     assert sum(line.startswith("cycle ") for line in text.splitlines()) >= 14
-    report = json.loads((output / "report.json").read_text())
+    report = read_checked_report(output, run.returncode)
     for name in ("durability", "overload", "fallback"):
         assert report["promises"][name]["status"] == "held", text
     assert report["max_share_excess"] <= UTILIZATION_TOLERANCE, text
@@ -75,10 +80,7 @@ def run_scenario(scenario, output, cycle_s):
     with start_command("run", scenario, "--output", output, "--cycle-seconds", cycle_s) as run:
         text = run.communicate()[0]
     assert run.returncode in (0, 1), text  # Throughput depends on this machine's speed.
-    report = json.loads((output / "report.json").read_text())
-    for name in ("durability", "overload", "fallback"):
-        assert report["promises"][name]["status"] != "violated", text
-    return report
+    return read_checked_report(output, run.returncode)
 
 
 def test_routers_survive_a_power_loss_a_clock_step_and_a_pause(write_ring_scenario, tmp_path):
@@ -136,7 +138,7 @@ def test_traffic_and_faults_change_inside_a_cycle(write_ring_scenario, tmp_path)
     with start_command("run", path, "--output", output, "--cycle-seconds", 4) as run:
         text = run.communicate()[0]
     assert run.returncode in (0, 1), text
-    report = json.loads((output / "report.json").read_text())
+    report = read_checked_report(output, run.returncode)
     assert [each["start_cycle"] for each in report["faults"]] == pytest.approx(
         [1.25, 2.75], abs=0.1
     )

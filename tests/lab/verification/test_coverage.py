@@ -255,7 +255,7 @@ def test_a_paused_replayer_and_a_migration_are_no_controller_faults(tmp_path, ca
         link = read_view(capsys, "show", directory, *arguments)
         assert link["directions"][0]["capacity_gbps"] == 100
 
-        run_command("report", directory, "--no-baselines")
+        assert run_command("report", directory, "--no-baselines") == 0
         assert (directory / "report.json").exists()
         assert read_view(capsys, "status", directory)["origin"] == "live"
 

@@ -18,7 +18,7 @@ from geltrun.ops.history.faults import CONTROLLER_FAULTS
 from geltrun.router.shares.owner import ShareOwner
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.run_directory import RunDirectory
-from tests.commands import list_events, read_view, run_command, start_command
+from tests.commands import list_events, read_checked_report, read_view, run_command, start_command
 from tests.router.shares import planted_bugs
 from tests.router.shares.test_reactions import TOPOLOGY, Ring, build_traffic, provision_ring
 
@@ -61,7 +61,8 @@ def check_both_faults(output, capsys):
 
 def test_both_faults_are_simulated_and_compared_with_static_shares(tmp_path, capsys):
     scenario = build_scenario([ROGUE, replace(OUTAGE, start_cycle=2, end_cycle=3)], cycle_count=4)
-    run_command("simulate", *write_inputs(tmp_path, scenario))
+    exit_status = run_command("simulate", *write_inputs(tmp_path, scenario))
+    read_checked_report(tmp_path / "output", exit_status)
     assert "of what static shares do" in check_both_faults(tmp_path / "output", capsys)
 
 
@@ -71,6 +72,7 @@ def test_both_faults_take_effect_on_processes(tmp_path, capsys):
     with start_command("run", *arguments, "--cycle-seconds", 4) as run:
         text = run.communicate()[0]
     assert run.returncode in (0, 1), text  # Static shares miss the throughput promise.
+    read_checked_report(tmp_path / "output", run.returncode)
     assert "no static reference" in check_both_faults(tmp_path / "output", capsys)
 
 

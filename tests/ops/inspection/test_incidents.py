@@ -195,9 +195,14 @@ def test_events_lists_what_overlaps_a_period(incident, capsys):
 
 
 def test_the_report_of_a_period_leaves_the_files_alone(incident, capsys):
-    assert run_command("report", incident.root, "--since", "0:02", "--until", "0:04") in (0, 1)
+    assert run_command("report", incident.root, "--since", "0:02", "--until", "0:04") == 1
     rows = [line.split() for line in capsys.readouterr().out.splitlines()]
     assert [row[:2] for row in rows if row and row[0].isdigit()] == [["1", "40.0"], ["2", "40.0"]]
+    assert [row[0] for row in rows if row[1:2] == ["violated"]] == [
+        "overload",
+        "fallback",
+        "throughput",
+    ]
     assert not incident.report_path.exists()
 
 

@@ -266,7 +266,7 @@ def test_circuits_change_with_no_restart_and_no_loss(cluster, run_operation):
         assert min(each.compute_path_flow(offered_gbps).sum() for each in policies) > 3.999
 
     shutil.copytree(cluster.root / "remote/logs", cluster.directory / "logs", dirs_exist_ok=True)
-    run_command("report", cluster.directory, "--no-baselines")
+    assert run_command("report", cluster.directory, "--no-baselines") == 0
     report = json.loads((cluster.directory / "report.json").read_text())
     assert report["promises"]["overload"]["status"] == "held"
 

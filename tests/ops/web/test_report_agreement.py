@@ -63,6 +63,9 @@ def test_a_paused_router_and_a_controller_outage_agree_with_the_report(page, tmp
         logged_gbps = read_traffic(page)
 
         pages.run_operation("report", directory, exit_statuses=(0, 1))
+        promises = read_report(directory)["promises"]
+        for name in "isolation", "durability", "overload", "fallback":
+            assert promises[name]["status"] == "held", promises
         figures = read_report(directory)["cycles"][cycle]
         expected_gbps = [figures["delivered_gbps"], figures["offered_gbps"]]
         assert not figures["are_controllers_up"]
