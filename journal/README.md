@@ -126,6 +126,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Fault schedules after the routers' fixes](schedules-after-the-router-fixes.md)
 - [Testing BGP, gNMI, drivers and verdicts](testing-bgp-gnmi-and-verdicts.md)
 - [Testing classes and standbys under faults](testing-classes-and-standbys-under-faults.md)
+- [Testing clients and connectors under faults](testing-connectors-under-faults.md)
 - [Testing imports, plans, shadow mode and alerts](testing-imports-plans-and-shadow.md)
 - [Testing supervised machines and upgrades](testing-supervised-machines-and-upgrades.md)
 - [Testing the command fixes](testing-the-command-fixes.md)

@@ -18,6 +18,9 @@ It then ran the unchanged programs as processes on three cores. Each find has a 
 | `cut-off-standby-shows-ended-freeze` | A cut-off standby makes `status` show an ended freeze. |
 | `page-keeps-replaced-certificates` | An open page stays `unreachable` after a change of authority. |
 
+The Gets, the idle pair and the stalled counter each showed in at least two runs. The other seven ran once with their trigger and once
+without it before they were fixed, and pass with those fixes.
+
 The stalled counter was found by accident, as 5 s of loss in another case with no change of forwarding in the logs.
 The first guess about the Gets was that only a cluster without certificates suffers, because its callers share one lock.
 That was wrong: with certificates the slice fell back too. The control now uses the same CPU time with a short queue.
