@@ -12,6 +12,7 @@ import grpc
 from google.protobuf.message import DecodeError
 
 from geltrun.model.errors import InputError, shorten_message
+from geltrun.node.request_reader import RequestReader
 
 
 class RequestError(Exception):
@@ -25,13 +26,16 @@ class RequestError(Exception):
 class ErrorInterceptor(grpc.aio.ServerInterceptor):
     """Moves each method's deserializer into its handler, which can set the status."""
 
+    def __init__(self) -> None:
+        self._reader = RequestReader()
+
     async def intercept_service(
         self,
         continuation: Callable[[grpc.HandlerCallDetails], Awaitable[Any]],
         handler_call_details: grpc.HandlerCallDetails,
     ) -> Any:
         handler = await continuation(handler_call_details)
-        return handler and _wrap_handler(handler)
+        return handler and _wrap_handler(handler, self._reader)
 
 
 @asynccontextmanager
@@ -44,13 +48,19 @@ async def _abort_on_error(call: Any) -> AsyncIterator[None]:
         await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
 
 
-def _wrap_handler(handler: Any) -> Any:
+def _wrap_handler(handler: Any, reader: RequestReader) -> Any:
+    """A unary request is served as a stream of one, since gRPC would read it unasked."""
     is_streaming = handler.request_streaming, handler.response_streaming
     cardinality = "_".join("stream" if each else "unary" for each in is_streaming)
     method = getattr(handler, cardinality)
 
-    def decode_request(request: Any, call: Any) -> Any:
-        return decode_stream(call) if handler.request_streaming else decode_message(request)
+    async def decode_request(call: Any) -> Any:
+        if handler.request_streaming:
+            return decode_stream(call)
+        try:
+            return decode_message(await reader.read_request(call))
+        except EOFError:
+            raise InputError("the call has no request; expected one") from None
 
     def decode_message(content: Any) -> Any:
         if content is grpc.aio.EOF:
@@ -63,18 +73,19 @@ def _wrap_handler(handler: Any) -> Any:
             while True:
                 yield decode_message(await call.read())
 
-    async def return_response(request: Any, call: Any) -> Any:
+    async def return_response(_: object, call: Any) -> Any:
         async with _abort_on_error(call):
-            return await method(decode_request(request, call), call)
+            return await method(await decode_request(call), call)
 
-    async def yield_responses(request: Any, call: Any) -> AsyncIterator[Any]:
+    async def yield_responses(_: object, call: Any) -> AsyncIterator[Any]:
         async with _abort_on_error(call):
-            responses = method(decode_request(request, call), call)
+            responses = method(await decode_request(call), call)
             async with aclosing(responses):
                 async for response in responses:
                     yield response
 
-    return getattr(grpc, f"{cardinality}_rpc_method_handler")(
+    response_cardinality = "stream" if handler.response_streaming else "unary"
+    return getattr(grpc, f"stream_{response_cardinality}_rpc_method_handler")(
         yield_responses if inspect.isasyncgenfunction(method) else return_response,
         response_serializer=handler.response_serializer,
     )

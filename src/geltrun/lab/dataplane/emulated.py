@@ -127,7 +127,7 @@ class EmulatedDataPlane(DataPlane):
         self._update_ingress(now_s)
         # The event loop's timer follows neither a suspend nor a correction of the clock.
         if not now_s < self._timer.deadline_s <= self.forwarder.get_next_deadline():
-            self._timer.set_deadline(self._get_next_deadline())
+            self._timer.set_deadline(min(self._timer.deadline_s, self._get_next_deadline()))
 
     def set_policer_share(self, policer_share: FloatArray, now_s: float) -> None:
         self.forwarder.set_policer_share(policer_share, now_s)

@@ -1,0 +1,41 @@
+"""A caller's large requests leave a node's event loop time for its other work."""
+
+import asyncio
+import time
+
+import grpc
+
+from geltrun.node.transport import OBSERVER
+from geltrun.protocols.rpc.generated import control_pb2
+from tests.router.loopback_cluster import LoopbackCluster, run_in_event_loop
+
+ROUTERS = ["router-0", "router-1", "router-2"]
+METHOD = "/geltrun.v1.Router/GetState"
+
+
+@run_in_event_loop
+async def test_parallel_large_requests_are_paced_and_delay_no_other_caller(tmp_path):
+    content = control_pb2.RouterState(policer_share=bytes(10**7)).SerializeToString()
+    async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
+        send_large, send_small = [
+            (await cluster.connect(caller, "router-0")).unary_unary(METHOD)
+            for caller in ("controller-0", OBSERVER)
+        ]
+        await asyncio.gather(*(send(b"", wait_for_ready=True) for send in (send_large, send_small)))
+        start_s, calls = time.monotonic(), asyncio.gather(*(send_large(content) for _ in range(21)))
+        await send_small(b"")
+        assert not calls.done()
+        await calls
+        assert time.monotonic() - start_s > 4
+
+
+@run_in_event_loop
+async def test_a_request_that_never_arrives_does_not_block_its_callers_next_one(tmp_path):
+    async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
+        channel = await cluster.connect("controller-0", "router-0")
+        await channel.unary_unary(METHOD)(b"", wait_for_ready=True)
+        stalled_call = channel.stream_unary(METHOD)()
+        await asyncio.sleep(0.2)
+        assert await channel.unary_unary(METHOD)(b"")
+        await stalled_call.done_writing()
+        assert await stalled_call.code() is grpc.StatusCode.INVALID_ARGUMENT
