@@ -1,6 +1,7 @@
 """A router's read-only gNMI service."""
 
 import asyncio
+import time
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing
@@ -51,8 +52,9 @@ class GnmiService:
         # Every controller estimates the whole traffic matrix, so it reads every router.
         self._readers: list[NodeId | str] = [OBSERVER, OPERATOR, *controllers]
         self._subscription_count = 0
-        # One Get at a time per certificate bounds memory, and no client waits for another.
-        self._get_locks: dict[tuple[bytes, ...], asyncio.Lock] = defaultdict(asyncio.Lock)
+        # One Get at a time per caller bounds memory, and no client waits for another.
+        self._get_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+        self._next_get_at_s: dict[str, float] = defaultdict(float)
 
     @property
     def _columns(self) -> list[Column]:
@@ -75,10 +77,16 @@ class GnmiService:
         return response
 
     async def Get(self, request: gnmi_pb2.GetRequest, call: Call) -> gnmi_pb2.GetResponse:
-        await self._context.authorize(call, self._readers)
+        caller = await self._context.authorize(call, self._readers)
         _check_request(request)
-        async with self._get_locks[tuple(call.peer_identities() or ())]:
-            return await self._build_get_response(request)
+        async with self._get_locks[caller]:
+            # A caller gets at most half of the event loop. Another's call needs many iterations.
+            await asyncio.sleep(self._next_get_at_s[caller] - time.monotonic())
+            start_cpu_s = time.thread_time()
+            try:
+                return await self._build_get_response(request)
+            finally:
+                self._next_get_at_s[caller] = time.monotonic() + time.thread_time() - start_cpu_s
 
     async def Set(self, _: gnmi_pb2.SetRequest, call: Call) -> None:
         detail = "Set is unsupported; only a plan from the slice's controller changes a router"
