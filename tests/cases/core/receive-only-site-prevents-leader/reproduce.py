@@ -1,0 +1,31 @@
+"""B8, C67: a slice with a standby must elect a leader if its instances reach every router.
+
+Site 0 has only an inbound link. --control gives that link both directions.
+"""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+from custom_network import build_cluster
+from harness import run_main
+
+LINKS = [(1, 2, 100, 100), (2, 3, 100, 100)]
+TRAFFIC_GBPS = {(1, 0): 40, (1, 3): 40, (2, 0): 40, (3, 1): 40}
+
+
+def run_test(is_control):
+    links = [(1, 0, 100, 100 * is_control), *LINKS]
+    cluster = build_cluster(links, TRAFFIC_GBPS, TRAFFIC_GBPS, standby_count=1)
+    cluster.nodes.append("controller-1-1")
+    with cluster:
+        for node in cluster.nodes:
+            cluster.start_node(node)
+        cluster.sleep_until_cycle(4.5)
+        cluster.print_states(f"site_slice {cluster.network.site_slice}")
+        controllers = (node for node in cluster.nodes if node.startswith("controller"))
+        leaders = [n for n in controllers if not cluster.get_controller_state(n).is_standby]
+        return len(leaders) < 2, f"expected: a leader in each of 2 slices; observed: {leaders}"
+
+
+run_main(run_test)
