@@ -134,6 +134,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Testing the core's fixes](testing-the-core-fixes.md)
 - [Testing the core under load](testing-the-core-under-load.md)
 - [Testing the core on processes](testing-the-core.md)
+- [Checking the core's records against the promises](testing-core-records.md)
 - [Testing the guard and controller fixes](testing-the-guard-and-controller-fixes.md)
 - [Testing the fixes of the history, the importer and shadow mode](testing-the-history-and-input-fixes.md)
 - [Testing the fixes of importers, shadow mode and live views](testing-the-import-shadow-and-view-fixes.md)

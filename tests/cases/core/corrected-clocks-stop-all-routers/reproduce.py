@@ -4,7 +4,6 @@ The cluster runs with every wall clock an hour ahead. Then the clocks are set, a
 stopped together and started, as docs/design/time.md describes. --control has no clock error.
 """
 
-import glob
 import os
 import signal
 import sys
@@ -19,7 +18,7 @@ TIMEOUT_S = 90
 def run_test(is_control):
     with Cluster(site_count=6) as cluster:
         sites = range(cluster.site_count)
-        os.environ["LD_PRELOAD"] = glob.glob("/usr/lib/*/faketime/libfaketime.so.1")[0]
+        os.environ["LD_PRELOAD"] = str(next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1")))
         os.environ.update(FAKETIME="+0" if is_control else "+3600", DONT_FAKE_MONOTONIC="1")
         cluster.sleep_until_cycle(0)
         cluster.start_cluster()
