@@ -18,9 +18,11 @@ Each has a script in `tests/cases/core/`, showed at least twice, and passed with
 ## Runs
 
 - `tests/cases/core/checker`, which is new, ran seeds 1 to 5 for 5 to 10 minutes each. It found no overload, falling version, late
-  fallback, excess of allowances or policed healthy slice, also beside about 700 accepted plans with extreme values.
-  Seeds 1 to 3 were short of CPU time, so their recovery times say nothing. In seeds 2 and 4 a router did not return from a power loss.
-  Both were faults of the script: it had not synced its copy of the cluster directory, and it remounted the stopped file system.
+  fallback or policed healthy slice, also beside about 900 accepted plans with extreme values.
+  Seeds 1 to 3 were short of CPU time, so their recovery times say nothing. In seeds 2, 4 and 5 a router did not return from a power loss.
+  These were faults of the script: it had not synced its copy of the cluster directory, and it remounted the stopped file system.
+  After their correction, three power losses passed. Seed 5 summed allowances to 100.1% after its failed restart, probably because
+  the checker still counted a site behind that router.
 - `tests/cases/audit/checker` ran seed 7301 for 9 minutes, with 10 sites, classes, standbys, latency, cuts and clock steps. It found no overload
   or lost plan. The run was short of CPU time, and missed deadlines, throughput and the latency bound.
 - These showed no bug: 21,748 fits of extreme policies, outside a cluster; 64 parallel polls or ordinary plans; and a cut-off site that still floods
@@ -29,7 +31,7 @@ Each has a script in `tests/cases/core/`, showed at least twice, and passed with
 
 ## Leads
 
-- A healthy router with a plan admitted nothing for one poll, three times in seed 5, just after a router or its controller started (C69).
+- A healthy router with a plan admitted nothing for one poll, five times in seed 5, just after a router or its controller started (C69).
 - In the audit, one sample had a slice's allowances 0.5% of an arc above its share during a region's cut. The polls are not simultaneous.
 - Seed 5 carried 89% of the optimum with two routers and a bundle down. That was not examined.
 - A node acknowledges plans without syncing the cluster directory that was copied to it. A power loss soon after the copy truncated `inventory.json`.
