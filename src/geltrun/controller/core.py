@@ -38,7 +38,7 @@ from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.intent import IntentRecord
 from geltrun.model.link_state import LinkStateDatabase
-from geltrun.model.messages import Refusal, RouterReply, RouterRequest, RouterStatus
+from geltrun.model.messages import Refusal, RouterReply, RouterRequest, RouterStatus, StepReport
 from geltrun.model.node import Instance
 from geltrun.model.plan import ForwardingKind, Plan, Routing
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings, Mode
@@ -177,6 +177,8 @@ class Controller:
         self._merge_status(status, polled_at_s, now_s)
         if polled_at_s == -math.inf:
             self._monitor.record_push(status)
+        if status.step_report:
+            self._apply_steps(status.site, status.step_report, now_s)
         self._scheduler.set_granted_units(status.site, status.granted_units, now_s)
         session = self._sessions[status.site]
         # A successor's generation would start a campaign, and an earlier start's may be forgotten.
@@ -231,6 +233,14 @@ class Controller:
 
     def _has_telemetry(self, now_s: float) -> bool:
         return self._estimated_cycle >= self._settings.get_cycle(now_s) - 1
+
+    def _apply_steps(self, site: int, report: StepReport, now_s: float) -> None:
+        """A report renews no lease, and one that is dated in the future would hide later reads."""
+        settings, cycle = self._settings, self._estimated_cycle
+        if cycle < 0 or not report.time_s <= now_s + 2 * settings.clock_error_s:
+            return
+        if self._estimator.apply_steps(site, report, settings.to_scenario_seconds(report.time_s)):
+            self._scheduler.revise_estimate(self._estimator.compute_estimate(cycle), now_s)
 
     def _advance_sessions(self, now_s: float) -> list[RouterRequest]:
         self._election.advance(now_s)

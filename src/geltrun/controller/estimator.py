@@ -15,6 +15,9 @@ where V is the variance of the innovation. At a constant rate V is ``R * (1 + la
 level becomes the mean of ever more reads. V is larger in a read in which the pairs of one source
 change by more than noise explains, and for an innovation far outside the noise. The reported
 uncertainty is the root of S, the pair's long-run mean of squared innovations.
+
+Steps. A router's report of a step replaces the level. An increment that began before that step is
+no measurement.
 """
 
 import math
@@ -23,15 +26,20 @@ from typing import Any
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
-from geltrun.model.classes import NO_CLASSES
+from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.deployment import ControllerConfig
+from geltrun.model.messages import StepReport
 from geltrun.model.traffic import (
     BYTES_PER_GIGABIT,
+    MIN_READ_INTERVAL_S,
+    READING_DELAY_S,
+    SHORT_READING_S,
     CounterReads,
     DemandEstimate,
     Demands,
     DemandView,
     Telemetry,
+    compute_pair_keys,
     split_pair_keys,
 )
 from geltrun.solver.compilation import compile_in_place, compile_inline
@@ -62,6 +70,7 @@ _FILTER = np.dtype(
         ("level_gbps", np.float64),
         ("variance", np.float64),  # S
         ("gain", np.float64),  # of the last measurement
+        ("step_time_s", np.float64),  # of the last reported step
         ("measurement_count", np.int64),
         ("omission_count", np.int64),
         ("has_been_idle", np.bool_),
@@ -69,7 +78,7 @@ _FILTER = np.dtype(
     ],
     align=True,
 )
-_NEW_FILTER = np.array((0.0, _INITIAL_VARIANCE, 1.0, 0, 0, False, False), _FILTER)
+_NEW_FILTER = np.array((0.0, _INITIAL_VARIANCE, 1.0, -np.inf, 0, 0, False, False), _FILTER)
 _RecordArray = np.ndarray[tuple[int, ...], np.dtype[np.void]]
 _Record = Any  # one element of a _RecordArray
 
@@ -104,6 +113,30 @@ class Estimator:
             self._update_counters(telemetry, max_time_s)
         elif self._view is None or telemetry.cycle >= self._view.cycle:
             self._view = telemetry
+
+    def apply_steps(self, source: int, report: StepReport, time_s: float) -> bool:
+        """Return whether the estimate has changed. ``time_s`` is the report's scenario time."""
+        column, rate_gbps = np.reshape(report.rates_gbps, (-1, 2)).T
+        target, pair_class = np.divmod(column.astype(np.int64), CLASS_COUNT)
+        is_valid = (column >= 0) & (target < len(self._site_capacity_gbps)) & (rate_gbps >= 0)
+        is_valid &= self._has_classes | (pair_class == TrafficClass.DEFAULT)
+        if self._view is not None or not is_valid.any():
+            return False
+        key = compute_pair_keys(np.full_like(target, source), target, pair_class.astype(np.int8))
+        pairs = self._register_pairs(key[is_valid])
+        max_gbps = _MAX_OVERSUBSCRIPTION * self._site_capacity_gbps[source]
+        step_time_s, state = time_s - READING_DELAY_S - SHORT_READING_S, self._filter
+        is_new = state["step_time_s"][pairs] < step_time_s
+        is_new &= ~(self._trusted_read["time_s"][pairs] >= step_time_s + MIN_READ_INTERVAL_S)
+        pairs, rate_gbps = pairs[is_new], np.minimum(rate_gbps[is_valid][is_new], max_gbps)
+        measured_gbps = np.full(len(self._key), np.nan)
+        measured_gbps[pairs] = rate_gbps
+        innovation = np.log((measured_gbps + _IDLE_GBPS) / (state["level_gbps"] + _IDLE_GBPS))
+        inflation = np.full(len(self._site_capacity_gbps), np.inf)
+        _update_filters(self._key, state, measured_gbps, innovation, inflation)
+        state["step_time_s"][pairs], state["omission_count"][pairs] = step_time_s, 0
+        self._earlier_read[pairs] = _NO_READ
+        return len(pairs) > 0
 
     def compute_estimate(self, cycle: int) -> DemandEstimate:
         if self._view is not None:
@@ -311,6 +344,10 @@ def _measure_rates(
         state["omission_count"] = 0
         count, time_s = byte_count[index], read_time_s[index]
         if time_s < trusted["time_s"] + min_elapsed_s or time_s < suspect["time_s"] + min_elapsed_s:
+            continue
+        if trusted["time_s"] < state["step_time_s"] - SHORT_READING_S:
+            trusted["byte_count"], trusted["time_s"] = count, time_s
+            suspect["byte_count"], suspect["time_s"] = 0, math.nan
             continue
         level_gbps, capacity_gbps = state["level_gbps"], site_capacity_gbps[source]
         rate_gbps = _select_rate(

@@ -35,6 +35,7 @@ TELEMETRY_WAIT_S = 1.0
 MAX_PAUSE_S = 2.0
 # In scenario seconds: how long both phases of a share transfer take over wide-area delays.
 SHARE_TRANSFER_S = 1.2
+STEP_COLLECTION_S = 0.15  # so that the routers' reports of one change share a plan
 REPAIR_DURATION_S = 7.0  # after a change of link state; a plan then waits for no transfer to end
 MIN_REPAIR_BUDGET = 0.005  # the added fraction of the slice's budget that then requires a plan
 # If a cycle's first read shows no gain, its plan waits for the second read, which then needs no
@@ -71,6 +72,7 @@ class PlanningScheduler:
         self._change: Trigger | None = None  # the last of demand or shares since that job started
         self._replan_at_s = math.inf  # from when the changes justify a plan
         self._transfer_ends_at_s = self._idle_until_s = -math.inf
+        self._steps_collected_at_s = -math.inf
         self._has_discarded_result = False
 
     def set_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
@@ -82,6 +84,13 @@ class PlanningScheduler:
             self._request_job("telemetry", now_s, self._compute_deferral(now_s))
         elif "telemetry" in self._requests and self._requests["telemetry"].due_at_s > now_s:
             self._requests["telemetry"] = _Request(now_s, now_s)
+
+    def revise_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
+        """Replace the last read's estimate, after a router has reported a step."""
+        self._estimate = estimate
+        self._record_change("demand", now_s)
+        if now_s > self._steps_collected_at_s:
+            self._steps_collected_at_s = now_s + STEP_COLLECTION_S * self._settings.reaction_scale
 
     def set_link_state(self, link_state: LinkState, now_s: float) -> None:
         if link_state != self._inputs.link_state:
@@ -183,6 +192,7 @@ class PlanningScheduler:
 
     def _get_due_time(self, is_budgeted: bool) -> float:
         replan_at_s = max(self._replan_at_s, self._idle_until_s, self._transfer_ends_at_s)
+        replan_at_s = max(replan_at_s, self._steps_collected_at_s)
         due_times_s = {trigger: request.due_at_s for trigger, request in self._requests.items()}
         due_times_s["demand"] = min(replan_at_s, due_times_s.get("demand", math.inf))
         return min(

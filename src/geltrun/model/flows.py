@@ -73,6 +73,7 @@ class SiteConditions:
     # The latest at effective_at_s, then those that arrive before the next conditions.
     readings: tuple[TrafficReading, ...] = ()
     share_faults: tuple[str, ...] = ()  # the kinds of the events that affect its slice
+    short_readings: tuple[TrafficReading, ...] = ()  # those that arrive before the next conditions
 
     def get_reading(self, now_s: float) -> TrafficReading | None:
         """Return the latest reading that has arrived."""

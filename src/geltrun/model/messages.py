@@ -144,6 +144,14 @@ def is_status_poll(request: RouterRequest) -> bool:
 
 
 @dataclass(frozen=True)
+class StepReport:
+    """A router's noisy readings of the pairs whose rates have just changed by a large step."""
+
+    time_s: float  # when the router had the last of them
+    rates_gbps: tuple[tuple[int, float], ...]  # (endpoint * CLASS_COUNT + class, rate), ascending
+
+
+@dataclass(frozen=True)
 class RouterStatus:
     site: int
     deployment_id: str
@@ -160,6 +168,7 @@ class RouterStatus:
     abstains: bool = False  # it has no vote, like an empty router, as its fence is volatile
     heartbeat_age_s: float = math.inf  # since the last heartbeat of the active instance
     has_failed_write: bool = False  # the last one; the router retries it
+    step_report: StepReport | None = None  # only in a pushed status
 
     def find_generation(self, slice_index: int) -> Generation:
         default = Generation(slice_index)

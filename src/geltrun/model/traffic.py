@@ -20,6 +20,9 @@ from geltrun.model.errors import InputError
 
 BYTES_PER_GIGABIT = 1e9 / 8
 MIN_READ_INTERVAL_S = 10.0  # scenario seconds between two reads of the same counters
+# In scenario seconds: the delay of a router's readings, and the interval of a short one.
+READING_DELAY_S = 1.0
+SHORT_READING_S = 0.5
 
 _CLASS_BITS = 2  # of a pair's key
 

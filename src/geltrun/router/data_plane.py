@@ -7,6 +7,7 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import RouterConfig
+from geltrun.model.flows import TrafficReading
 from geltrun.model.messages import RouterState, RouterStatus
 from geltrun.model.plan import NO_POLICIES, Allowance, PolicyTable
 from geltrun.node.context import NodeContext
@@ -18,6 +19,9 @@ class DataPlaneListener(Protocol):
 
     def receive_reading(self, reading_gbps: FloatArray) -> None:
         """Take a measurement of the offered rates that other nodes may learn; NaN where lost."""
+
+    def receive_short_reading(self, reading: TrafficReading) -> None:
+        """Take such a measurement of under a second. With these, plans follow steps sooner."""
 
 
 class DataPlane:

@@ -13,6 +13,7 @@ from geltrun.clock import node_clock
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.events import NeighbourLost, QuarantineChanged, TimerDelayed
+from geltrun.model.flows import TrafficReading
 from geltrun.model.intent import IntentWrite, OperationalState
 from geltrun.model.messages import (
     Advertisement,
@@ -155,6 +156,11 @@ class RouterRuntime:
     def receive_reading(self, reading_gbps: FloatArray) -> None:
         self._sequencer.receive_reading(reading_gbps, node_clock.read_time())
         self._timer.limit_deadline(self._sequencer.get_share_deadline())
+
+    def receive_short_reading(self, reading: TrafficReading) -> None:
+        self._sequencer.steps.record_short_reading(reading)
+        if self._sequencer.steps.report:
+            self._publish_changes(self._read_clock())
 
     def receive_share_message(self, message: ShareMessage) -> None:
         """The timer task acts on it, so that messages which arrive together cost one refit."""

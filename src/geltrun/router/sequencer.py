@@ -14,7 +14,7 @@ it. An overloaded router empties the inbox less often, and as a relay it neither
 import math
 import operator
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 from geltrun.model.arrays import FloatArray
@@ -25,6 +25,7 @@ from geltrun.model.shares import Envelope, ShareMessage, SliceClaims
 from geltrun.router.core import PendingWrite, Router
 from geltrun.router.pauses import PauseDetector
 from geltrun.router.shares.agent import ShareAgent
+from geltrun.router.steps import StepDetector
 from geltrun.router.witnesses import CONFIRMATION_TIMEOUT_S
 
 MAX_QUEUED_REQUESTS = 16
@@ -63,6 +64,7 @@ class Sequencer:
         self._has_share_agent = has_share_agent
         self.share_agent: ShareAgent | None = None  # None while the router starts
         self._reading_gbps: FloatArray | None = None
+        self.steps = StepDetector(router.settings)
         self._share_inbox: dict[object, ShareMessage] = {}
         self._shares_ran_at_s = -math.inf
         self.is_overloaded = False  # set by the adapter
@@ -108,6 +110,7 @@ class Sequencer:
 
     def receive_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
         self._reading_gbps = reading_gbps
+        self.steps.record_reading(reading_gbps)
         if self.share_agent:
             self.share_agent.record_reading(reading_gbps, now_s)
 
@@ -204,7 +207,13 @@ class Sequencer:
         if not self._synchronizer.is_synchronized:
             return None
         previous, status = self._pushed_status, self._router.get_status()
-        if previous and _get_watched_fields(previous) == _get_watched_fields(status):
+        if report := self.steps.report:
+            status = replace(status, step_report=report)
+        if (
+            previous
+            and _get_watched_fields(previous) == _get_watched_fields(status)
+            and report in (None, previous.step_report)
+        ):
             return None
         self._pushed_status = status
         return status

@@ -15,7 +15,7 @@ from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.events import ConditionsApplied
-from geltrun.model.flows import FlowUpdate, SiteConditions
+from geltrun.model.flows import FlowUpdate, SiteConditions, TrafficReading
 from geltrun.model.link_state import select_own_links
 from geltrun.model.messages import RouterState, RouterStatus
 from geltrun.model.node import NodeId, Role
@@ -51,6 +51,7 @@ class EmulatedDataPlane(DataPlane):
         # A restarted neighbour can open a stream before the keepalive has ended its previous one.
         self._latest_flow_handlers: dict[int, object] = {}  # by neighbour
         self._reading_at_s = -math.inf
+        self._short_readings: list[TrafficReading] = []  # of the conditions, until they arrive
         self._timer = DeadlineTimer()
         self.flow_receiver = StreamReceiver(
             context,
@@ -80,11 +81,14 @@ class EmulatedDataPlane(DataPlane):
                     self.conditions = conditions = self._scheduled_conditions.pop(effective_at_s)
                     log(ConditionsApplied(now_s, effective_at_s))
                     self._past_conditions.append(conditions)
+                    self._short_readings = list(conditions.short_readings)
                     listener.set_conditions(conditions.offered_gbps, conditions.down_links)
             reading = self.conditions.get_reading(now_s)
             if reading and reading.arrives_at_s != self._reading_at_s:
                 self._reading_at_s = reading.arrives_at_s
                 listener.receive_reading(reading.rate_gbps)
+            while self._short_readings and self._short_readings[0].arrives_at_s <= now_s:
+                listener.receive_short_reading(self._short_readings.pop(0))
             self._update_ingress(now_s)
             for neighbour, update in self.forwarder.advance(node_clock.read_time()).items():
                 self._flow_updates[neighbour] = update
@@ -213,6 +217,7 @@ class EmulatedDataPlane(DataPlane):
     def _get_next_deadline(self) -> float:
         arrivals_s = (each.arrives_at_s for each in self.conditions.readings)
         reading_at_s = next((each for each in arrivals_s if each > self._reading_at_s), math.inf)
+        reading_at_s = min([reading_at_s, *(each.arrives_at_s for each in self._short_readings)])
         return min(self.forwarder.get_next_deadline(), reading_at_s, *self._scheduled_conditions)
 
     def _reschedule_timer(self) -> None:

@@ -47,6 +47,13 @@ class ConditionSchedule:
         for index, site in itertools.product(range(first, last + 1), self._sites):
             arrives_at_s = self._settings.get_time(0, source.get_arrival_time(index))
             readings[site].append(TrafficReading(arrives_at_s, source.read_site(site, index)))
+        short_readings: dict[int, list[TrafficReading]] = {site: [] for site in self._sites}
+        for time_s, rate_gbps in source.list_short_readings(
+            cycle_start_s + start_s, cycle_start_s + end_s
+        ):
+            for site, site_readings in short_readings.items():
+                site_gbps = self._scenario.select_site_rates(site, rate_gbps)
+                site_readings.append(TrafficReading(self._settings.get_time(0, time_s), site_gbps))
         share_faults = tuple(
             fault.kind
             for fault in self._scenario.faults
@@ -61,6 +68,7 @@ class ConditionSchedule:
                 self._find_down_links(site, cycle, start_s),
                 tuple(readings[site]),
                 share_faults,
+                tuple(short_readings[site]),
             )
             for site in self._sites
         }

@@ -28,6 +28,7 @@ class Stream(IntEnum):
     ROUTER_READING = 6
     STEADY_BIAS = 7
     STEADY_NOISE = 8
+    SHORT_READING = 9
 
 
 def create_generator(

@@ -3,6 +3,9 @@
 Reading ``index`` is the mean rate over the interval that ends ``index * interval_s`` scenario
 seconds after the start of cycle 0. A router has it ``READING_DELAY_S`` later. A reading depends
 only on the scenario and its index.
+
+A *short* reading has the same errors, and covers ``SHORT_READING_S``. Traffic is constant inside a
+row, so only the first short readings of each row are generated, whether or not any rate changes.
 """
 
 import math
@@ -21,9 +24,9 @@ from geltrun.lab.emulator.observation import (
 from geltrun.model.arrays import FloatArray
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import MAX_READINGS_PER_CYCLE, TIME_TOLERANCE_S
-from geltrun.model.traffic import MIN_READ_INTERVAL_S
+from geltrun.model.traffic import MIN_READ_INTERVAL_S, READING_DELAY_S, SHORT_READING_S
 
-READING_DELAY_S = 1.0
+_SHORT_READINGS_PER_ROW = 2
 
 
 class RouterReadings:
@@ -49,15 +52,36 @@ class RouterReadings:
     def read_pairs(self, index: int) -> FloatArray:
         """Return the Gbps of each pair of the scenario's traffic; NaN where lost."""
         if self._cached is None or self._cached[0] != index:
-            self._cached = index, self._draw_reading(index * self.interval_s)
+            end_s = index * self.interval_s
+            self._cached = index, self._draw_reading(Stream.ROUTER_READING, end_s, self.interval_s)
         return self._cached[1]
 
-    def _draw_reading(self, end_s: float) -> FloatArray:
+    def list_short_readings(self, start_s: float, end_s: float) -> list[tuple[float, FloatArray]]:
+        """Return (arrival time, Gbps of each pair) of those that arrive in [start_s, end_s)."""
+        row_s = self._scenario.traffic.interval_s
+        earliest_s = start_s - READING_DELAY_S - (_SHORT_READINGS_PER_ROW + 1) * SHORT_READING_S
+        ends_s = {
+            (math.ceil((row * row_s - TIME_TOLERANCE_S) / SHORT_READING_S) + count)
+            * SHORT_READING_S
+            for row in range(max(math.ceil(earliest_s / row_s), 0), math.ceil(end_s / row_s))
+            for count in range(1, _SHORT_READINGS_PER_ROW + 1)
+        }
+        return [
+            (
+                each + READING_DELAY_S,
+                self._draw_reading(Stream.SHORT_READING, each, SHORT_READING_S),
+            )
+            for each in sorted(ends_s)
+            if start_s <= each + READING_DELAY_S < end_s
+        ]
+
+    def _draw_reading(self, stream: Stream, end_s: float, duration_s: float) -> FloatArray:
         scenario = self._scenario
-        cycle = max(math.floor((end_s - self.interval_s) / scenario.cycle_s), FIRST_CYCLE)
+        cycle = max(math.floor((end_s - duration_s) / scenario.cycle_s), FIRST_CYCLE)
         offset_s = max(end_s - cycle * scenario.cycle_s, 0.0)
-        generator = create_generator(scenario.seed, Stream.ROUTER_READING, 0, cycle, offset_s)
-        rate_gbps = scenario.compute_mean_rates(cycle, offset_s - self.interval_s, offset_s)
+        # A generator's key has whole seconds.
+        generator = create_generator(scenario.seed, stream, 0, cycle, offset_s / min(duration_s, 1))
+        rate_gbps = scenario.compute_mean_rates(cycle, offset_s - duration_s, offset_s)
         noise = generator.normal(0, LOG_ERROR_DEVIATION, len(rate_gbps))
         is_lost = draw_losses(scenario, scenario.get_row(cycle, offset_s), generator)
         return np.where(is_lost, np.nan, rate_gbps * np.exp(self._compute_bias(cycle) + noise))

@@ -16,14 +16,17 @@ from scipy.sparse.csgraph import dijkstra
 
 from geltrun.controller.core import BuildController, Controller
 from geltrun.lab.emulator.feed import TelemetryFeed
+from geltrun.lab.emulator.readings import RouterReadings
 from geltrun.lab.simulation.environment import Environment, Machine
 from geltrun.lab.simulation.flooding import LinkLayer, LinkStateSpeaker, TransitSpeaker
 from geltrun.lab.simulation.processes import ControllerProcess, Process, RouterProcess
 from geltrun.lab.simulation.scheduler import Action, Scheduler
 from geltrun.lab.simulation.share_network import ShareNetwork, TransitShareSpeaker
 from geltrun.lab.simulation.share_timeline import ShareChange
+from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Deployment, RouterConfig
 from geltrun.model.events import EventSink, FaultChanged
+from geltrun.model.flows import TrafficReading
 from geltrun.model.limits import MAX_CONTROLLERS_PER_SLICE
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
@@ -134,6 +137,19 @@ class SimulatedCluster:
         for change in changes:
             if change.advertisements or NodeId(Role.ROUTER, change.site) in self.machines:
                 self.scheduler.call_at(change.time_s, partial(apply_change, change))
+
+    def schedule_short_readings(self, readings: RouterReadings, cycle: int) -> None:
+        def deliver_readings(arrives_at_s: float, rate_gbps: FloatArray) -> None:
+            for site, router in list(self.routers.items()):
+                site_gbps = self.scenario.select_site_rates(site, rate_gbps)
+                router.receive_short_reading(TrafficReading(arrives_at_s, site_gbps))
+
+        cycle_s = self.scenario.cycle_s
+        for time_s, rate_gbps in readings.list_short_readings(
+            cycle * cycle_s, (cycle + 1) * cycle_s
+        ):
+            arrives_at_s = self.settings.get_time(0, time_s)
+            self.scheduler.call_at(arrives_at_s, partial(deliver_readings, arrives_at_s, rate_gbps))
 
     def start_controller(
         self, machine: Machine, build_controller: BuildController | None = None

@@ -21,6 +21,7 @@ from geltrun.lab.simulation.scheduler import TIMER_RESOLUTION_S
 from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
 from geltrun.model.events import CycleTimed, Event, RolloutFinished, StoreOpened
+from geltrun.model.flows import TrafficReading
 from geltrun.model.messages import (
     Advertisement,
     LinkStateUpdate,
@@ -193,6 +194,9 @@ class RouterProcess(Process):
 
     def receive_reading(self, reading_gbps: FloatArray) -> None:
         self.run_step(partial(self.sequencer.receive_reading, reading_gbps))
+
+    def receive_short_reading(self, reading: TrafficReading) -> None:
+        self.run_step(lambda _: self.sequencer.steps.record_short_reading(reading))
 
     def set_paused(self, is_paused: bool) -> None:
         if is_paused:

@@ -10,6 +10,7 @@ from pathlib import Path
 import joblib
 from tqdm import tqdm
 
+from geltrun.lab.emulator.readings import RouterReadings
 from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.environment import Environment
 from geltrun.lab.simulation.scenario_faults import ScenarioFaults
@@ -120,7 +121,9 @@ def _simulate_slice(job: _SliceJob, timeline: ShareTimeline, progress_path: Path
         faults = ScenarioFaults(cluster)
         faults.schedule_faults()
         cluster.start_nodes()
+        readings = RouterReadings(job.scenario)
         for cycle in range(job.manifest.cycle_count):
+            cluster.schedule_short_readings(readings, cycle)
             if settings.share_mode is ShareMode.DYNAMIC:
                 cluster.replay_shares(timeline.wait_for_cycle(cycle))
             cluster.scheduler.run_until(settings.get_cycle_start(cycle + 1))

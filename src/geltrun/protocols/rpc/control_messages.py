@@ -30,6 +30,7 @@ from geltrun.model.messages import (
     RouterRequest,
     RouterState,
     RouterStatus,
+    StepReport,
 )
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, ForwardingKind, Plan, PolicyTable, Routing
@@ -108,8 +109,14 @@ def decode_reply(message: control_pb2.RouterReply) -> RouterReply:
 
 def encode_status(status: RouterStatus) -> control_pb2.RouterStatus:
     kind, entries = f"FORWARDING_KIND_{status.kind.name}", status.advertisements
+    steps = status.step_report
+    step_report = steps and {"time_s": steps.time_s, "rates_gbps": dict(steps.rates_gbps)}
     return encode_fields(
-        status, control_pb2.RouterStatus, kind=kind, **encode_advertisements(entries)
+        status,
+        control_pb2.RouterStatus,
+        kind=kind,
+        step_report=step_report,
+        **encode_advertisements(entries),
     )
 
 
@@ -117,6 +124,8 @@ def decode_status(message: control_pb2.RouterStatus) -> RouterStatus:
     if message.kind not in _KIND_BY_NUMBER:
         raise InputError(f"field kind holds the unknown value {message.kind}")
     has_heartbeat = message.HasField("heartbeat_age_s")
+    steps = message.step_report
+    step_report = StepReport(steps.time_s, tuple(sorted(steps.rates_gbps.items())))
     return decode_fields(
         message,
         RouterStatus,
@@ -124,6 +133,7 @@ def decode_status(message: control_pb2.RouterStatus) -> RouterStatus:
         advertisements=decode_advertisements(message),
         granted_units=unpack_array(message, "granted_units", np.dtype("<u2")).tobytes(),
         heartbeat_age_s=message.heartbeat_age_s if has_heartbeat else math.inf,
+        step_report=step_report if message.HasField("step_report") else None,
     )
 
 

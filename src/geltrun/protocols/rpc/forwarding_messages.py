@@ -4,6 +4,7 @@ A decoder raises ``InputError`` unless the message is valid for the receiving ``
 """
 
 import math
+from typing import Any
 
 import numpy as np
 
@@ -83,7 +84,6 @@ def decode_link_state(message: forwarding_pb2.LinkStateUpdate) -> LinkStateUpdat
 
 
 def encode_conditions(conditions: SiteConditions) -> forwarding_pb2.SiteConditions:
-    readings = conditions.readings
     return forwarding_pb2.SiteConditions(
         effective_at_s=conditions.effective_at_s,
         offered_gbps=pack_array(conditions.offered_gbps, FLOAT64),
@@ -91,9 +91,16 @@ def encode_conditions(conditions: SiteConditions) -> forwarding_pb2.SiteConditio
         share_faults=conditions.share_faults,
         site_count=conditions.offered_gbps.shape[-1],
         has_classes=conditions.offered_gbps.ndim == 2,
-        reading_time_s=pack_array(np.array([each.arrives_at_s for each in readings]), FLOAT64),
-        reading_gbps=b"".join(pack_array(each.rate_gbps, FLOAT64) for each in readings),
+        **_encode_readings("reading", conditions.readings),
+        **_encode_readings("short_reading", conditions.short_readings),
     )
+
+
+def _encode_readings(prefix: str, readings: tuple[TrafficReading, ...]) -> dict[str, Any]:
+    return {
+        f"{prefix}_time_s": pack_array(np.array([each.arrives_at_s for each in readings]), FLOAT64),
+        f"{prefix}_gbps": b"".join(pack_array(each.rate_gbps, FLOAT64) for each in readings),
+    }
 
 
 def decode_conditions(
@@ -114,15 +121,16 @@ def decode_conditions(
         message.effective_at_s,
         resize_with_zeros(offered_gbps, site_count),
         tuple(np.unique(down_links).tolist()),
-        _decode_readings(message, offered_gbps.shape, site_count),
+        _decode_readings(message, "reading", offered_gbps.shape, site_count),
         tuple(message.share_faults),
+        _decode_readings(message, "short_reading", offered_gbps.shape, site_count),
     )
 
 
 def _decode_readings(
-    message: forwarding_pb2.SiteConditions, shape: tuple[int, ...], site_count: int
+    message: forwarding_pb2.SiteConditions, prefix: str, shape: tuple[int, ...], site_count: int
 ) -> tuple[TrafficReading, ...]:
-    time_s = unpack_array(message, "reading_time_s", FLOAT64)
-    rate_gbps = unpack_measured_rates(message, "reading_gbps", len(time_s) * math.prod(shape))
+    time_s = unpack_array(message, f"{prefix}_time_s", FLOAT64)
+    rate_gbps = unpack_measured_rates(message, f"{prefix}_gbps", len(time_s) * math.prod(shape))
     rate_gbps = resize_with_zeros(rate_gbps.reshape(len(time_s), *shape), site_count)
     return tuple(map(TrafficReading, time_s.tolist(), rate_gbps))

@@ -248,8 +248,23 @@ class WatchStatusRequest(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
+class StepReport(_message.Message):
+    __slots__ = ("time_s", "rates_gbps")
+    class RatesGbpsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: float
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[float] = ...) -> None: ...
+    TIME_S_FIELD_NUMBER: _ClassVar[int]
+    RATES_GBPS_FIELD_NUMBER: _ClassVar[int]
+    time_s: float
+    rates_gbps: _containers.ScalarMap[int, float]
+    def __init__(self, time_s: _Optional[float] = ..., rates_gbps: _Optional[_Mapping[int, float]] = ...) -> None: ...
+
 class RouterStatus(_message.Message):
-    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units", "abstains", "generations", "heartbeat_age_s", "loan_revocations", "grant_resets", "frozen_shares", "has_failed_write")
+    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units", "abstains", "generations", "heartbeat_age_s", "step_report", "loan_revocations", "grant_resets", "frozen_shares", "has_failed_write")
     SITE_FIELD_NUMBER: _ClassVar[int]
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
@@ -266,6 +281,7 @@ class RouterStatus(_message.Message):
     ABSTAINS_FIELD_NUMBER: _ClassVar[int]
     GENERATIONS_FIELD_NUMBER: _ClassVar[int]
     HEARTBEAT_AGE_S_FIELD_NUMBER: _ClassVar[int]
+    STEP_REPORT_FIELD_NUMBER: _ClassVar[int]
     LOAN_REVOCATIONS_FIELD_NUMBER: _ClassVar[int]
     GRANT_RESETS_FIELD_NUMBER: _ClassVar[int]
     FROZEN_SHARES_FIELD_NUMBER: _ClassVar[int]
@@ -286,11 +302,12 @@ class RouterStatus(_message.Message):
     abstains: bool
     generations: _containers.RepeatedCompositeFieldContainer[Generation]
     heartbeat_age_s: float
+    step_report: StepReport
     loan_revocations: _containers.RepeatedCompositeFieldContainer[LoanRevocation]
     grant_resets: _containers.RepeatedCompositeFieldContainer[GrantReset]
     frozen_shares: _containers.RepeatedCompositeFieldContainer[FrozenShares]
     has_failed_write: bool
-    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ..., abstains: bool = ..., generations: _Optional[_Iterable[_Union[Generation, _Mapping]]] = ..., heartbeat_age_s: _Optional[float] = ..., loan_revocations: _Optional[_Iterable[_Union[LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[FrozenShares, _Mapping]]] = ..., has_failed_write: bool = ...) -> None: ...
+    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ..., abstains: bool = ..., generations: _Optional[_Iterable[_Union[Generation, _Mapping]]] = ..., heartbeat_age_s: _Optional[float] = ..., step_report: _Optional[_Union[StepReport, _Mapping]] = ..., loan_revocations: _Optional[_Iterable[_Union[LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[FrozenShares, _Mapping]]] = ..., has_failed_write: bool = ...) -> None: ...
 
 class GetTimeRequest(_message.Message):
     __slots__ = ()

@@ -57,7 +57,7 @@ class LinkStateUpdate(_message.Message):
     def __init__(self, advertisements: _Optional[_Iterable[_Union[_control_pb2.LinkAdvertisement, _Mapping]]] = ..., record_sequence: _Optional[int] = ..., witnessed_sequence: _Optional[int] = ..., needs_confirmation: bool = ..., intent: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ..., clock_s: _Optional[float] = ..., generations: _Optional[_Iterable[_Union[_control_pb2.Generation, _Mapping]]] = ..., loan_revocations: _Optional[_Iterable[_Union[_control_pb2.LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[_control_pb2.GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[_control_pb2.FrozenShares, _Mapping]]] = ..., is_clock_provisional: bool = ..., is_overloaded: bool = ..., clock_vote_s: _Optional[float] = ..., clock_voters: _Optional[_Iterable[int]] = ..., is_signal_unknown: bool = ..., settle_duration_s: _Optional[float] = ...) -> None: ...
 
 class SiteConditions(_message.Message):
-    __slots__ = ("effective_at_s", "offered_gbps", "down_links", "site_count", "has_classes", "reading_time_s", "reading_gbps", "share_faults")
+    __slots__ = ("effective_at_s", "offered_gbps", "down_links", "site_count", "has_classes", "reading_time_s", "reading_gbps", "short_reading_time_s", "short_reading_gbps", "share_faults")
     EFFECTIVE_AT_S_FIELD_NUMBER: _ClassVar[int]
     OFFERED_GBPS_FIELD_NUMBER: _ClassVar[int]
     DOWN_LINKS_FIELD_NUMBER: _ClassVar[int]
@@ -65,6 +65,8 @@ class SiteConditions(_message.Message):
     HAS_CLASSES_FIELD_NUMBER: _ClassVar[int]
     READING_TIME_S_FIELD_NUMBER: _ClassVar[int]
     READING_GBPS_FIELD_NUMBER: _ClassVar[int]
+    SHORT_READING_TIME_S_FIELD_NUMBER: _ClassVar[int]
+    SHORT_READING_GBPS_FIELD_NUMBER: _ClassVar[int]
     SHARE_FAULTS_FIELD_NUMBER: _ClassVar[int]
     effective_at_s: float
     offered_gbps: bytes
@@ -73,8 +75,10 @@ class SiteConditions(_message.Message):
     has_classes: bool
     reading_time_s: bytes
     reading_gbps: bytes
+    short_reading_time_s: bytes
+    short_reading_gbps: bytes
     share_faults: _containers.RepeatedScalarFieldContainer[str]
-    def __init__(self, effective_at_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., down_links: _Optional[_Iterable[int]] = ..., site_count: _Optional[int] = ..., has_classes: bool = ..., reading_time_s: _Optional[bytes] = ..., reading_gbps: _Optional[bytes] = ..., share_faults: _Optional[_Iterable[str]] = ...) -> None: ...
+    def __init__(self, effective_at_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., down_links: _Optional[_Iterable[int]] = ..., site_count: _Optional[int] = ..., has_classes: bool = ..., reading_time_s: _Optional[bytes] = ..., reading_gbps: _Optional[bytes] = ..., short_reading_time_s: _Optional[bytes] = ..., short_reading_gbps: _Optional[bytes] = ..., share_faults: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class EmulatedShareEnvelope(_message.Message):
     __slots__ = ("message", "vector_clock")

@@ -1,0 +1,83 @@
+"""Detects steps of a router's traffic in its short readings, for its controller. No I/O.
+
+A counter read shows a step up to 20 s late, and meanwhile one router drops traffic beside another's
+unused allowance. The only inputs are noisy, lossy readings, so a report reveals nothing of the
+exact meter. See journal/bug-swap-inside-slice-loses-throughput.md.
+"""
+
+import math
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray
+from geltrun.model.classes import CLASS_COUNT, TrafficClass
+from geltrun.model.flows import TrafficReading
+from geltrun.model.messages import StepReport
+from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.model.traffic import MIN_READ_INTERVAL_S
+
+STEP_FACTOR = 1.35  # between two readings of a pair; five deviations of their noise
+MIN_STEP_FRACTION = 0.15  # of the router's traffic, summed over the pairs
+# In scenario seconds. After a briefer step, a router reports only its end for one cycle, since
+# plans would follow such steps in antiphase.
+MIN_STEP_DURATION_S = 9.0
+_TIME_TOLERANCE_S = 1e-3
+
+
+class StepDetector:
+    _read_at_s: float
+    _suppressed_until_s: float
+    # In the shape of a reading:
+    _rate_gbps: FloatArray  # of the last reading; NaN without any
+    _step_at_s: FloatArray  # of the last step
+    _unreported_gbps: FloatArray  # the size of that step
+
+    def __init__(self, settings: ClusterSettings) -> None:
+        self._settings = settings
+        self.report: StepReport | None = None  # while it is recent
+        self._reset_state((0,))
+
+    def record_reading(self, reading_gbps: FloatArray) -> None:
+        """Take a regular reading, for the pairs that have had no short one."""
+        if self._rate_gbps.shape != reading_gbps.shape:
+            self._reset_state(reading_gbps.shape)
+        self._rate_gbps = np.where(np.isnan(self._rate_gbps), reading_gbps, self._rate_gbps)
+
+    def record_short_reading(self, reading: TrafficReading) -> None:
+        time_s, new_gbps, settings = reading.arrives_at_s, reading.rate_gbps, self._settings
+        if time_s < self._read_at_s:  # The clock has stepped back.
+            self._reset_state(new_gbps.shape)
+        self.record_reading(new_gbps)
+        old_gbps, self._read_at_s = self._rate_gbps, time_s
+        self._rate_gbps = np.where(np.isnan(new_gbps), old_gbps, new_gbps)
+        has_step = np.maximum(old_gbps, new_gbps) > STEP_FACTOR * np.minimum(old_gbps, new_gbps)
+        change_gbps = np.where(has_step, np.abs(new_gbps - old_gbps), 0.0)
+        min_change_gbps = MIN_STEP_FRACTION * max(np.nansum(old_gbps), np.nansum(self._rate_gbps))
+        is_brief = time_s < self._step_at_s + MIN_STEP_DURATION_S * settings.reaction_scale
+        if time_s >= self._suppressed_until_s:
+            self._unreported_gbps[has_step] = change_gbps[has_step]
+        if change_gbps[is_brief].sum() > min_change_gbps:
+            self._suppressed_until_s = time_s + settings.cycle_s
+        self._step_at_s[has_step] = time_s
+
+        expired_at_s = time_s - MIN_READ_INTERVAL_S * settings.reaction_scale + _TIME_TOLERANCE_S
+        self._unreported_gbps[self._step_at_s <= expired_at_s] = 0.0  # The counters show these.
+        if self.report and self.report.time_s <= expired_at_s:
+            self.report = None
+        is_large = self._unreported_gbps.sum() > min_change_gbps
+        if is_large and self.report is None and settings.mode is Mode.BUDGETED:
+            self.report = self._build_report(time_s)
+            self._unreported_gbps[:] = 0.0
+
+    def _build_report(self, time_s: float) -> StepReport:
+        *classes, endpoint = index = np.nonzero(self._unreported_gbps)
+        key = endpoint * CLASS_COUNT + (classes[0] if classes else TrafficClass.DEFAULT)
+        rates_gbps = zip(key.tolist(), self._rate_gbps[index].tolist(), strict=True)
+        return StepReport(time_s, tuple(sorted(rates_gbps)))
+
+    def _reset_state(self, shape: tuple[int, ...]) -> None:
+        self.report = None
+        self._read_at_s = self._suppressed_until_s = -math.inf
+        self._rate_gbps = np.full(shape, np.nan)
+        self._step_at_s = np.full(shape, -np.inf)
+        self._unreported_gbps = np.zeros(shape)
