@@ -72,7 +72,7 @@ class PlanningScheduler:
         self._change: Trigger | None = None  # the last of demand or shares since that job started
         self._replan_at_s = math.inf  # from when the changes justify a plan
         self._transfer_ends_at_s = self._idle_until_s = -math.inf
-        self._steps_collected_at_s = -math.inf
+        self._steps_collected_at_s: float | None = None  # None without a step since the last job
         self._has_discarded_result = False
 
     def set_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
@@ -86,10 +86,10 @@ class PlanningScheduler:
             self._requests["telemetry"] = _Request(now_s, now_s)
 
     def revise_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
-        """Replace the last read's estimate, after a router has reported a step."""
+        """Replace the last read's estimate, after a reported step. Its plan waits for no pause."""
         self._estimate = estimate
         self._record_change("demand", now_s)
-        if now_s > self._steps_collected_at_s:
+        if self._steps_collected_at_s is None:
             self._steps_collected_at_s = now_s + STEP_COLLECTION_S * self._settings.reaction_scale
 
     def set_link_state(self, link_state: LinkState, now_s: float) -> None:
@@ -149,7 +149,7 @@ class PlanningScheduler:
         if self._estimate is None or now_s < self.get_start_time(now_s):
             return None
         self._charge_wait(now_s)
-        self._max_wait_until_s = math.inf
+        self._max_wait_until_s, self._steps_collected_at_s = math.inf, None
         inputs, requests, self._requests = self._inputs, self._requests, {}
         if "telemetry" in requests and requests["telemetry"].due_at_s > now_s:
             self._requests["telemetry"] = requests.pop("telemetry")
@@ -191,8 +191,8 @@ class PlanningScheduler:
         return not self._has_discarded_result
 
     def _get_due_time(self, is_budgeted: bool) -> float:
-        replan_at_s = max(self._replan_at_s, self._idle_until_s, self._transfer_ends_at_s)
-        replan_at_s = max(replan_at_s, self._steps_collected_at_s)
+        idle_until_s = self._steps_collected_at_s or self._idle_until_s
+        replan_at_s = max(self._replan_at_s, idle_until_s, self._transfer_ends_at_s)
         due_times_s = {trigger: request.due_at_s for trigger, request in self._requests.items()}
         due_times_s["demand"] = min(replan_at_s, due_times_s.get("demand", math.inf))
         return min(
