@@ -182,6 +182,12 @@ class Estimator:
             has_reported, self._site_capacity_gbps, _MIN_ELAPSED_CYCLES * self._interval_s,
             measured_gbps, innovation, score_sums,
         )  # fmt: skip
+        if reads.complete_sites:
+            is_absent = (read_index < 0) & np.isin(self._key >> 32, reads.complete_sites)
+            is_absent &= np.isnan(self._suspect_read["time_s"]) & np.isnan(
+                self._trusted_read["time_s"]
+            )
+            self._filter["omission_count"][is_absent] = _MAX_OMISSION_COUNT
         # At constant rates, the mean of n scores is 1 with a standard error of sqrt(2 / n).
         count = np.maximum(score_sums[0], 1)
         inflation = np.maximum(score_sums[1] / count - np.sqrt(2 / count), 1.0)

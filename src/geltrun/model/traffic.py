@@ -166,6 +166,7 @@ class CounterReads(Pairs):
     read_time_s: FloatArray  # [pair], scenario seconds since the start of cycle 0
     traffic_class: ClassArray = NO_CLASSES  # [pair]
     empty_sites: tuple[int, ...] = ()  # whose routers answered without any counter; only over gNMI
+    complete_sites: tuple[int, ...] = ()  # whose absent pairs have sent nothing; only over gNMI
 
 
 @dataclass(frozen=True, eq=False)

@@ -51,7 +51,7 @@ def estimate_rates(request, monkeypatch):
     monkeypatch.setattr(reader, "node_clock", clock)
     monkeypatch.setattr(asyncio, "sleep", advance_clock)
 
-    async def read_router(get_response):
+    def build_channel(get_response):
         async def call_get(_, timeout):
             await advance_clock(generator.uniform(0.001, 0.003))
             response = get_response(clock.now_s)
@@ -60,7 +60,14 @@ def estimate_rates(request, monkeypatch):
 
         channel = SimpleNamespace(get_state=lambda try_to_connect: None)
         channel.unary_unary = channel.stream_stream = lambda *_, **__: call_get
-        gnmi_reader = reader.GnmiReader([channel] * 4, ClusterSettings(epoch_s=EPOCH_S))
+        return channel
+
+    async def read_router(get_response, get_other_response=None):
+        channels = [
+            build_channel(get_response),
+            *[build_channel(get_other_response or get_response)] * 3,
+        ]
+        gnmi_reader = reader.GnmiReader(channels, ClusterSettings(epoch_s=EPOCH_S))
         estimator, rows = Estimator(DEPLOYMENT.build_controller_config(0), 300.0), []
         for time_s in range(0, 1801, request.param):
             clock.now_s, cycle = float(time_s), time_s // 300
@@ -69,7 +76,7 @@ def estimate_rates(request, monkeypatch):
             rows.append(estimator.compute_estimate(cycle).demands.to_dense(4)[0, 2:])
         return np.array(rows)
 
-    return lambda get_response: asyncio.run(read_router(get_response))
+    return lambda *responders: asyncio.run(read_router(*responders))
 
 
 def build_entry_update(site, byte_count):
@@ -316,3 +323,31 @@ def test_a_probe_does_not_restore_a_stopped_rate(estimate_rates, probe_interval_
         return build_response(time_s, count_bytes(min(time_s, 609) + probe_s))
 
     assert estimate_rates(get_response)[64:, 1].max() < 1.5
+
+
+@pytest.mark.parametrize("idle_byte_count", [0, 10**12], ids=["no counter", "unchanged counter"])
+def test_an_idle_pair_beside_a_live_counter_never_has_its_forecast(estimate_rates, idle_byte_count):
+    rate_gbps = estimate_rates(lambda t: build_response(t, count_bytes(t) | {3: idle_byte_count}))
+    assert np.allclose(rate_gbps, [5, 0], 1e-4)
+
+
+@pytest.mark.parametrize("idle_byte_count", [0, 10**12], ids=["no counter", "unchanged counter"])
+def test_an_idle_router_beside_live_ones_never_has_its_forecast(estimate_rates, idle_byte_count):
+    rate_gbps = estimate_rates(lambda t: build_response(t, {3: idle_byte_count}), build_response)
+    assert not rate_gbps.any()
+
+
+@pytest.mark.parametrize("cache_s", [3, 7, 9.7, 60])
+@pytest.mark.parametrize("has_cache_timestamp", [False, True])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_cache_beside_live_routers_looks_idle_for_one_lifetime_only(
+    estimate_rates, cache_s, has_cache_timestamp
+):
+    def get_response(time_s):
+        cached_at_s = time_s // cache_s * cache_s
+        timestamp_s = cached_at_s if has_cache_timestamp else time_s
+        return build_response(timestamp_s, count_bytes(cached_at_s))
+
+    rate_gbps = estimate_rates(get_response, build_response)[:, 1]
+    assert np.count_nonzero(rate_gbps < 9) <= (0 if has_cache_timestamp else np.ceil(cache_s / 10))
+    assert np.allclose(rate_gbps[90:], 20, 0.05)

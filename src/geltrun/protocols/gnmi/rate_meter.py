@@ -69,8 +69,15 @@ class RateMeter:
         is_unchanged = sample.byte_count == counters["last_change"]["byte_count"]
         return not np.where(counters["is_live"], is_steady, is_unchanged).all()
 
-    def update(self, samples: Sequence[CounterSample]) -> None:
-        """Measure the rates up to ``samples``, which is one sample or a burst."""
+    @property
+    def has_live_counter(self) -> bool:
+        return bool(self._counters["is_live"].any())
+
+    def update(self, samples: Sequence[CounterSample], expects_live: bool = False) -> None:
+        """Measure the rates up to ``samples``, which is one sample or a burst.
+
+        With ``expects_live``, a counter that has never changed is idle, unless a cache has shown.
+        """
         for sample in samples:
             self._register_counters(sample.key)
         points = np.stack([self._align_sample(sample) for sample in samples])
@@ -83,9 +90,21 @@ class RateMeter:
         median_index = np.argsort(points["byte_count"], axis=0, kind="stable")[len(samples) // 2]
         point = points[median_index, np.arange(len(self.key))]
         self._measure_rates(point, burst_rate, all(each.has_old_timestamp for each in samples))
+        if expects_live and not any(each.has_old_timestamp for each in samples):
+            self._mark_unchanged_counters_idle(point)
         if (np.diff(points["byte_count"], axis=0) < 0).any():
             self.anomalies.append("a stray value was discarded")
         self._last_start_s, self._last_time_s = samples[0].time_s, samples[-1].time_s
+
+    def _mark_unchanged_counters_idle(self, point: _Points) -> None:
+        """They count as live counters that have stopped, so any change gives an interim rate."""
+        counters = self._counters
+        is_idle = np.isnan(counters["cache_s"]) & self.is_listed & np.isnan(self.bytes_per_s)
+        is_idle &= point["byte_count"] == counters["trusted"]["byte_count"]
+        if not counters["cached_change_count"].any():
+            self.bytes_per_s[is_idle] = counters["cache_s"][is_idle] = 0.0
+            counters["last_live"][is_idle] = point[is_idle]
+            counters["live_bytes_per_s"][is_idle] = np.inf
 
     def _register_counters(self, key: IntArray) -> None:
         """A counter that was never listed was 0 at the previous read."""

@@ -54,12 +54,12 @@ class _Router:
         self._totals = np.zeros(0, _TOTAL)
         self._last_timestamp_s = 0.0
 
-    async def measure_rates(self, timeout_s: float) -> None:
+    async def measure_rates(self, timeout_s: float, expects_live: bool) -> None:
         self.clock_change_s = 0.0
         samples = [await self._fetch_sample(timeout_s)]
         if self.meter.needs_burst(samples[0]):
             samples += [await self._fetch_sample(timeout_s) for _ in range(BURST_SAMPLE_COUNT - 1)]
-        self.meter.update(samples)
+        self.meter.update(samples, expects_live)
 
     def integrate_rates(self, time_s: float, interval_s: float) -> tuple[_Totals, _Totals]:
         """Return some earlier reads, and the totals at ``time_s``.
@@ -118,6 +118,7 @@ class GnmiReader:
         self._settings = settings
         self._max_timeout_s = min(max_timeout_s, settings.cycle_s / 8)
         self._has_baseline = False
+        self._has_live_counter = False  # of any router, in the last read
 
     async def read(
         self, first_cycle: int, last_cycle: int, timeout_s: float, offset_s: float = 0.0
@@ -141,9 +142,10 @@ class GnmiReader:
         results = [router.integrate_rates(time_s, settings.interval_s) for router in routers]
         reads = _merge_totals(last_cycle, [totals for _, totals in results])
         empty_sites = tuple(router.site for router in routers if not router.meter.is_listed.any())
+        complete_sites = tuple(router.site for router in routers if self._has_live_counter)
         return [
             _merge_totals(last_cycle, [earlier for earlier, _ in results]),
-            replace(reads, empty_sites=empty_sites),
+            replace(reads, empty_sites=empty_sites, complete_sites=complete_sites),
         ]
 
     async def _read_routers(self, timeout_s: float) -> list[_Router]:
@@ -152,7 +154,7 @@ class GnmiReader:
 
         async def read_router(router: _Router) -> None:
             try:
-                await router.measure_rates(timeout_s)
+                await router.measure_rates(timeout_s, self._has_live_counter)
             except grpc.aio.AioRpcError as error:
                 failures[router.site] = str(error.details())
             except ValueError as error:
@@ -163,6 +165,7 @@ class GnmiReader:
             site, reason = min(failures.items())
             logger.warning("lost %d gNMI reads; router-%d: %s", len(failures), site, reason)
         routers = [router for router in self._routers if router.site not in failures]
+        self._has_live_counter = any(router.meter.has_live_counter for router in routers)
         self._log_anomalies(routers)
         return routers
 
