@@ -17,6 +17,21 @@ while the slice loses under 1%.
 (`test_a_failure_and_a_heal_that_lose_traffic_do_not_wait_for_the_budget`). Also exempting the share transfers of the next 7 s gave the
 rolling restart 75 plans, against 51 without that, so those still wait by their gain.
 
+**The first waits used up the loss.** The case once had 61 plans. Each wait could lose a quarter of what remained of 2.5%, so early waits lasted up to 38 s, and
+late replans hardly waited. A wait's limit now starts at 0.1% and grows with the plans above the budget, and the last ten plans have a reserve of 1.2%.
+The limits are now fractions of the carried traffic: beside a flood of ten times a link, one wait could lose 6% of a cycle.
+The most plans and the worst of three simulated cycles of `demo`, in percent of central:
+
+| Limit of a wait | `--on-off 0.7 --load 1.3 --seed 2` | the same, `--seed 3` | `--on-off 0.9 --load 2` |
+| --- | --- | --- | --- |
+| A quarter of the rest | 58, 97.8 | 60, 97.2 | 70, 95.2 |
+| Constant | 58, 98.0 | 60, 98.3 | 72, 95.9 |
+| Growing, without the reserve | 54, 97.6 | 62, 97.5 | 68, 95.5 |
+| Growing, with it (chosen) | 52, 97.6 | 54, 97.6 | 58, 95.4 |
+| Growing, with no limit per cycle | 52, 97.7 | 52, 97.8 | 54, 95.5 |
+
+The last one bounds no loss. The constants were chosen on these workloads.
+
 **The conflict.** No count holds for every input. Each returning router, each drain and each repair of a loss needs a plan, and two sources that swap a full link at
 every read need 60 plans for 95% of central before any other plan. Throughput has priority: these plans are sent, and then exceed the count.
 `test_large_changes_of_demand_cause_at_most_60_plans` is an expected failure.

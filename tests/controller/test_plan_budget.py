@@ -106,3 +106,24 @@ def test_a_failure_and_a_heal_that_lose_traffic_do_not_wait_for_the_budget():
     for now_s, down_links in (20, [link]), (40, []):
         scheduler.set_link_state(LinkState(frozenset(down_links)), now_s)
         assert run_job(scheduler, now_s + 0.1) == "link_state"
+
+
+@pytest.mark.parametrize("step_gbps", [2.5, 3.0])
+def test_a_change_at_every_read_and_share_transfer_causes_at_most_60_plans(step_gbps):
+    scheduler, generator = start_scheduler(), np.random.default_rng(1)
+
+    def draw_rates(now_s):
+        if now_s % 10 in (0, 3):
+            change_gbps = generator.normal(0, step_gbps)
+            set_rates(scheduler, 10 + change_gbps, 20 - change_gbps, now_s)
+
+    assert 40 <= count_plans(scheduler, draw_rates) <= MAX_PLAN_COUNT
+
+
+def test_traffic_that_cannot_be_served_does_not_prolong_a_wait():
+    scheduler = start_scheduler()
+    set_rates(scheduler, 300, 0.1, 1)
+    assert run_job(scheduler, 1) == "demand"
+    exhaust_budget(scheduler)
+    set_rates(scheduler, 300, 10, 10)
+    assert (scheduler.get_start_time(10) - 10) * 10 / 30 < 0.03 * 300

@@ -16,10 +16,15 @@ INITIAL_BUDGET = 16
 FINAL_BUDGET = 46
 LINK_STATE_RESERVE = 6  # further plans, so that changing demand does not delay a repair
 MAX_REPAIR_LOSS = 0.01  # of the slice's traffic; above it, no change of link state waits
-# What all waits of a cycle may lose, as a fraction of the slice's traffic in that cycle. One wait
-# may lose the second fraction of what remains.
+# What all waits of a cycle may lose, as a fraction of the traffic that the slice carries in it.
+# The reserve is added for the last plans of the 60.
 MAX_CYCLE_LOSS = 0.025
-MAX_WAIT_FRACTION = 0.25
+RESERVE_LOSS, RESERVE_PLAN_COUNT = 0.012, 50
+# The same for one wait. It doubles with every few plans above the budget, up to a fraction of what
+# remains, so that the first waits leave enough for the rest of the cycle.
+BASE_WAIT_LOSS = 0.001
+DOUBLING_PLAN_COUNT = 4
+MAX_WAIT_FRACTION = 0.5
 
 
 class PlanBudget:
@@ -45,7 +50,15 @@ class PlanBudget:
         fraction = min((plan_count - INITIAL_BUDGET) / (FINAL_BUDGET - INITIAL_BUDGET), 1.0)
         return self._settings.get_cycle_start(self._cycle) + fraction * self._settings.cycle_s
 
-    def compute_max_wait(self, gained_fraction: float) -> float:
+    def compute_max_wait(self, gained_fraction: float, now_s: float) -> float:
         """Return how long a replan may wait that would gain this part of the slice's traffic."""
-        remaining_s = max(MAX_CYCLE_LOSS * self._settings.cycle_s - self._loss_s, 0.0)
-        return MAX_WAIT_FRACTION * remaining_s / gained_fraction if gained_fraction else math.inf
+        cycle_s, elapsed = self._settings.cycle_s, self._settings.to_cycles(now_s) - self._cycle
+        budget = INITIAL_BUDGET + elapsed * (FINAL_BUDGET - INITIAL_BUDGET)
+        plan_count = max(self._plan_counts.values(), default=0)
+        excess = min(max(plan_count - budget, 0), FINAL_BUDGET)
+        max_loss = MAX_CYCLE_LOSS + RESERVE_LOSS * (plan_count > RESERVE_PLAN_COUNT)
+        loss_s: float = min(
+            BASE_WAIT_LOSS * cycle_s * 2 ** (excess / DOUBLING_PLAN_COUNT),
+            MAX_WAIT_FRACTION * max(max_loss * cycle_s - self._loss_s, 0.0),
+        )
+        return loss_s / gained_fraction if gained_fraction else math.inf

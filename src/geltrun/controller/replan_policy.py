@@ -51,7 +51,9 @@ class ReplanPolicy:
 
     @property
     def gained_fraction(self) -> float:
-        return self._gain.gained_fraction
+        """Of the traffic that new plans would carry."""
+        gain, _, _, loss_fraction = self._gain
+        return gain and gain / min(max(1 - loss_fraction, 0.0) + gain, 1.0)
 
     @property
     def loss_fraction(self) -> float:

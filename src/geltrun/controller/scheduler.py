@@ -235,7 +235,7 @@ class PlanningScheduler:
             self._charge_wait(now_s)
             capacity_gbps = self._shares.compute_capacity(self._inputs.link_state)
             self._policy.update_gain(self._build_matrix(self._estimate), capacity_gbps)
-            max_wait_s = self._budget.compute_max_wait(self._policy.gained_fraction)
+            max_wait_s = self._budget.compute_max_wait(self._policy.gained_fraction, now_s)
             # The gain omits a returning arc, on which the installed plans have no allowance.
             if "link_state" in self._requests and self._policy.loss_fraction > MAX_REPAIR_LOSS:
                 max_wait_s = 0.0
