@@ -44,3 +44,30 @@ def test_the_fall_of_a_fully_served_pair_releases_its_allowance(interactive_gbps
     rows = {(0, 3, INTERACTIVE): interactive_gbps, (1, 3, BULK): [bulk_gbps] * 30}
     [cycle] = simulate_rows(HUB, rows, model=TelemetryModel.UNIFORM)
     assert cycle.throughput_vs_central >= 0.95
+
+
+def test_a_stop_releases_its_allowance_before_two_reads_confirm_it():
+    rows = {(0, 3, INTERACTIVE): [80] * 6 + [0] * 24, (1, 3, BULK): [390] * 30}
+    assert simulate_rows(HUB, rows)[0].throughput_vs_central >= 0.95
+
+
+SWAP_CONFLICT = pytest.mark.xfail(
+    reason="One rate limit rises only after the other has fallen, so each swap loses about 2 s.",
+    raises=AssertionError,
+    strict=True,
+)
+
+
+@pytest.mark.parametrize(
+    ("interval_s", "low_gbps", "classes"),
+    [(60, 5, ()), (64, 0, (BULK,)), pytest.param(20, 5, (), marks=SWAP_CONFLICT)],
+)
+def test_swaps_inside_a_slice_lose_under_five_percent(interval_s, low_gbps, classes):
+    rate_gbps = np.where(np.arange(0, 600, 4) // interval_s % 2, low_gbps, 95.0 - low_gbps)
+    rows = {(0, 3, *classes): rate_gbps, (1, 3, *classes): 95 - rate_gbps}
+    assert min(cycle.throughput_vs_central for cycle in simulate_rows(HUB, rows, 4.0)) >= 0.95
+
+
+def test_a_pair_that_starts_after_the_last_read_of_a_cycle_does_not_starve():
+    [cycle] = simulate_rows(HUB, {(0, 3): [150] * 30, (1, 3): [0] * 29 + [50]})
+    assert cycle.starved_pair_count == 0
