@@ -89,7 +89,7 @@ class PlanningScheduler:
         """Replace the last read's estimate, after a reported step. Its plan waits for no pause."""
         self._estimate = estimate
         self._record_change("demand", now_s)
-        if self._steps_collected_at_s is None:
+        if self._steps_collected_at_s is None or now_s > self._steps_collected_at_s:
             self._steps_collected_at_s = now_s + STEP_COLLECTION_S * self._settings.reaction_scale
 
     def set_link_state(self, link_state: LinkState, now_s: float) -> None:

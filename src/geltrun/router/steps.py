@@ -48,6 +48,11 @@ class StepDetector:
         if time_s < self._read_at_s:  # The clock has stepped back.
             self._reset_state(new_gbps.shape)
         self.record_reading(new_gbps)
+        expired_at_s = time_s - MIN_READ_INTERVAL_S * settings.reaction_scale + _TIME_TOLERANCE_S
+        self._unreported_gbps[self._step_at_s <= expired_at_s] = 0.0  # The counters show these.
+        if self.report and self.report.time_s <= expired_at_s:
+            self.report = None
+
         old_gbps, self._read_at_s = self._rate_gbps, time_s
         self._rate_gbps = np.where(np.isnan(new_gbps), old_gbps, new_gbps)
         has_step = np.maximum(old_gbps, new_gbps) > STEP_FACTOR * np.minimum(old_gbps, new_gbps)
@@ -60,10 +65,6 @@ class StepDetector:
             self._suppressed_until_s = time_s + settings.cycle_s
         self._step_at_s[has_step] = time_s
 
-        expired_at_s = time_s - MIN_READ_INTERVAL_S * settings.reaction_scale + _TIME_TOLERANCE_S
-        self._unreported_gbps[self._step_at_s <= expired_at_s] = 0.0  # The counters show these.
-        if self.report and self.report.time_s <= expired_at_s:
-            self.report = None
         is_large = self._unreported_gbps.sum() > min_change_gbps
         if is_large and self.report is None and settings.mode is Mode.BUDGETED:
             self.report = self._build_report(time_s)
