@@ -17,13 +17,8 @@ pytestmark = pytest.mark.usefixtures("silence_logging")
 @pytest.mark.parametrize(
     "seed",
     [
-        *(10, 20, 25, 76, 80, 116, 131, 160, 1042, 2020, 2070, 2080, 2102, 2114, 5191, 6180),
-        pytest.param(
-            5,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a late shift loses its first 13 s"
-            ),
-        ),
+        *(5, 10, 20, 25, 76, 80, 116, 131, 160, 1042, 2020, 2070, 2080, 2102, 2114, 5191),
+        *(4202, 6175, 6180),
         pytest.param(
             4108,
             marks=pytest.mark.xfail(

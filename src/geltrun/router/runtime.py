@@ -158,7 +158,8 @@ class RouterRuntime:
         self._timer.limit_deadline(self._sequencer.get_share_deadline())
 
     def receive_short_reading(self, reading: TrafficReading) -> None:
-        self._sequencer.steps.record_short_reading(reading)
+        self._sequencer.receive_short_reading(reading, node_clock.read_time())
+        self._timer.limit_deadline(self._sequencer.get_share_deadline())
         if self._sequencer.steps.report:
             self._publish_changes(self._read_clock())
 

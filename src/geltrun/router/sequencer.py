@@ -20,6 +20,7 @@ from functools import partial
 from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
 from geltrun.model.errors import RunError
+from geltrun.model.flows import TrafficReading
 from geltrun.model.messages import RouterReply, RouterRequest, RouterStatus, is_status_poll
 from geltrun.model.shares import Envelope, ShareMessage, SliceClaims
 from geltrun.router.core import PendingWrite, Router
@@ -113,6 +114,11 @@ class Sequencer:
         self.steps.record_reading(reading_gbps)
         if self.share_agent:
             self.share_agent.record_reading(reading_gbps, now_s)
+
+    def receive_short_reading(self, reading: TrafficReading, now_s: float) -> None:
+        self.steps.record_short_reading(reading)
+        if self.share_agent:
+            self.share_agent.record_short_reading(reading.rate_gbps, now_s)
 
     def finish_write(self, is_durable: bool, now_s: float) -> None:
         assert self._write, "advance has returned a record"

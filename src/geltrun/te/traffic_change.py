@@ -2,9 +2,10 @@
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.packing import EPSILON_GBPS
 
+_STEP_FACTOR = 1.35  # between two readings of a pair; five deviations of their noise
 _MIN_GAIN = 0.5
 _STEP_CHANGE = 0.2  # a reading that differs from the level by this fraction replaces it
 _NOISE_CHANGE = 0.08  # of a smoothed rate; smaller changes of one pair do not count
@@ -18,6 +19,13 @@ def smooth_rates(level_gbps: FloatArray, reading_gbps: FloatArray) -> FloatArray
     gain = np.abs(change_gbps) / (_STEP_CHANGE * level_gbps + EPSILON_GBPS)
     next_gbps: FloatArray = level_gbps + gain.clip(_MIN_GAIN, 1.0) * change_gbps
     return next_gbps
+
+
+def find_steps(earlier_gbps: FloatArray, reading_gbps: FloatArray) -> BoolArray:
+    """Return where the two differ by more than noise can explain; False where either is NaN."""
+    low_gbps, high_gbps = (each(earlier_gbps, reading_gbps) for each in (np.minimum, np.maximum))
+    has_step: BoolArray = high_gbps > _STEP_FACTOR * low_gbps
+    return has_step
 
 
 def has_traffic_changed(earlier_gbps: FloatArray | None, rate_gbps: FloatArray) -> bool:

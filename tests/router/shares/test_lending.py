@@ -20,6 +20,7 @@ from tests.topologies import build_topology
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
 ROW_S = 10.0
+FINE_STEP_S = 0.1  # resolves the duration of a transfer
 # Sites 0 and 1 are in different slices, and both send to site 3 across the link of 100 Gbps.
 BOTTLENECK_LINKS = [(0, 2, 400, 5), (1, 2, 400, 5), (2, 3, 100, 10)]
 FIRST_PAIR, SECOND_PAIR = (0, 3), (1, 3)
@@ -62,9 +63,15 @@ def start_cluster(
     return cluster
 
 
-def measure_admitted_gbps(cluster, pairs, start_s, end_s):
+def start_swaps(row_count):
+    high_gbps, low_gbps = [76] * row_count, [4] * row_count
+    rates = {FIRST_PAIR: (high_gbps + low_gbps) * 20, SECOND_PAIR: (low_gbps + high_gbps) * 20}
+    return start_cluster(rates)
+
+
+def measure_admitted_gbps(cluster, pairs, start_s, end_s, step_s=2):
     """Return the mean of what the (source, target) ``pairs`` admit together."""
-    times_s, total_gbps = np.arange(start_s, end_s, 2).tolist(), 0.0
+    times_s, total_gbps = np.arange(start_s, end_s, step_s).tolist(), 0.0
     for time_s in times_s:
         cluster.scheduler.run_until(time_s)
         for source, target in pairs:
@@ -75,12 +82,15 @@ def measure_admitted_gbps(cluster, pairs, start_s, end_s):
     return total_gbps / len(times_s)
 
 
-def measure_bottleneck_gbps(cluster, start_s=100, end_s=200):
-    return measure_admitted_gbps(cluster, [FIRST_PAIR, SECOND_PAIR], start_s, end_s)
+def measure_bottleneck_gbps(cluster, start_s=100, end_s=200, step_s=2):
+    return measure_admitted_gbps(cluster, [FIRST_PAIR, SECOND_PAIR], start_s, end_s, step_s)
 
 
 def mark_conflict(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+LENT_BURST = mark_conflict("a burst whose capacity is lent loses its first 2 s")
 
 
 @pytest.fixture
@@ -228,9 +238,15 @@ def test_slices_lend_a_link_with_many_times_the_mean_latency():
 
 
 @pytest.mark.usefixtures("exact_readings")
-def test_a_reserve_ends_although_the_readings_no_longer_change():
+@LENT_BURST
+def test_a_third_burst_finds_its_capacity_retained():
     cluster = start_cluster({FIRST_PAIR: [90], SECOND_PAIR: [2, 2, 45] * 3 + [2]})
     assert measure_admitted_gbps(cluster, [SECOND_PAIR], 82, 90) > 40
+
+
+@pytest.mark.usefixtures("exact_readings")
+def test_a_reserve_ends_although_the_readings_no_longer_change():
+    cluster = start_cluster({FIRST_PAIR: [90], SECOND_PAIR: [2, 2, 45] * 3 + [2]})
     assert measure_bottleneck_gbps(cluster, 200, 250) > 0.95 * 92
 
 
@@ -305,13 +321,45 @@ def test_small_or_rare_bursts_of_a_lender_idle_under_5_percent_of_a_full_link(pe
     assert measure_bottleneck_gbps(cluster, 300, 600) > 95
 
 
+@pytest.mark.parametrize(("period", "burst_gbps"), [(6, 15), (6, 45), (15, 45)])
+def test_a_lent_burst_loses_under_three_seconds(period, burst_gbps):
+    second_gbps = ([2] * (period - 2) + [burst_gbps] * 2) * 3
+    cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: second_gbps})
+    for end_s in ROW_S * period * np.arange(1, 4):
+        times_s = end_s - 20, end_s, FINE_STEP_S
+        assert measure_admitted_gbps(cluster, [SECOND_PAIR], *times_s) > 17 / 20 * burst_gbps
+
+
+@pytest.mark.usefixtures("exact_readings")
+@pytest.mark.parametrize("row_s", [1.0, 10.0])
+def test_short_bursts_of_a_borrower_cost_neither_slice_its_static_share(row_s, monkeypatch):
+    def measure_pair(pair):
+        cluster = start_cluster({FIRST_PAIR: ([5] * 5 + [150]) * 30, SECOND_PAIR: [40]})
+        return measure_admitted_gbps(cluster, [pair], 60, 180, FINE_STEP_S)
+
+    monkeypatch.setattr(f"{__name__}.ROW_S", row_s)
+    assert measure_pair(SECOND_PAIR) == pytest.approx(40)
+    assert measure_pair(FIRST_PAIR) > 0.99 * (5 * 5 + 50) / 6
+
+
+def test_an_overloaded_slice_with_bursts_borrows_idle_capacity():
+    cluster = start_cluster({FIRST_PAIR: [150, 150, 150, 600] * 8, SECOND_PAIR: [10]})
+    assert measure_bottleneck_gbps(cluster, 100, 300, FINE_STEP_S) > 95
+
+
+@pytest.mark.parametrize(
+    "row_count", [6, pytest.param(2, marks=mark_conflict("each swap loses its first 2 s"))]
+)
+def test_swaps_lose_under_5_percent(row_count):
+    assert measure_bottleneck_gbps(start_swaps(row_count), 120, 360, FINE_STEP_S) > 0.95 * 80
+
+
 @pytest.mark.parametrize(
     ("first_gbps", "period", "burst_gbps"),
     [
-        *((100, period, 45) for period in (4, 6, 9)),
         *((70, period, 15) for period in (6, 12)),
-        pytest.param(100, 15, 45, marks=mark_conflict("a rare burst loses its first 13 s")),
-        pytest.param(100, 6, 15, marks=mark_conflict("a small burst loses its first 13 s")),
+        *(pytest.param(100, period, 45, marks=LENT_BURST) for period in (4, 6, 9, 15)),
+        pytest.param(100, 6, 15, marks=LENT_BURST),
     ],
 )
 @pytest.mark.usefixtures("exact_readings")
@@ -326,17 +374,14 @@ def test_repeated_bursts_carry_what_static_shares_would(first_gbps, period, burs
     ("row_count", "start_s"),
     [
         *((row_count, 240) for row_count in (1, 2, 3)),
-        pytest.param(2, 0, marks=mark_conflict("the first swap is lent like a lasting shift")),
+        (2, 0),
     ],
 )
 def test_fast_swaps_carry_what_static_shares_would(row_count, start_s):
-    high_gbps, low_gbps = [76] * row_count, [4] * row_count
-    rates = {FIRST_PAIR: (high_gbps + low_gbps) * 20, SECOND_PAIR: (low_gbps + high_gbps) * 20}
-    cluster = start_cluster(rates)
+    cluster = start_swaps(row_count)
     assert measure_bottleneck_gbps(cluster, start_s + 1.5, start_s + 120) > 0.99 * (50 + 4)
 
 
-@mark_conflict("the lender retains the capacity between its bursts")
 def test_large_frequent_bursts_of_a_lender_idle_under_5_percent_of_a_full_link():
     cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: ([2] * 4 + [45] * 2) * 5})
     assert measure_bottleneck_gbps(cluster, 180, 300) > 95
@@ -404,7 +449,6 @@ def test_a_slice_without_a_controller_can_use_the_detour_for_which_it_lends(deto
     assert measure_admitted_gbps(cluster, [FIRST_PAIR, (5, 3)], 70, 150) > 0.99 * 120
 
 
-@mark_conflict("the lender's share is the mean of its last reading")
 def test_a_lender_with_sudden_rises_idles_under_5_percent_of_a_full_link(monkeypatch):
     monkeypatch.setattr(f"{__name__}.ROW_S", 1.0)
     cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: np.linspace(45, 22, 15).tolist() * 20})

@@ -116,22 +116,23 @@ def has_provisioned_shares(ring, site):
     return np.allclose(ring.get_granted_share(site), provision_ring().share[site % 2], atol=1e-4)
 
 
-def test_a_slice_lends_what_it_no_longer_needs_after_one_reading():
+def test_a_slice_lends_what_it_no_longer_needs_within_three_seconds():
     ring = Ring()
-    ring.run_until(STEP_AT_S + 10)
+    ring.run_until(STEP_AT_S + 1)
     assert ring.get_granted_share(1)[4] > 0.4
-    ring.run_until(STEP_AT_S + 15)
+    ring.run_until(STEP_AT_S + 3)
     assert ring.get_granted_share(1)[4] < 0.2
     ring.run_until(STEP_AT_S + 40)
     assert [ring.get_admitted_gbps(site) for site in (1, 2)] == pytest.approx([10, 150])
 
 
-def test_a_loan_returns_within_three_seconds_of_the_lenders_reading():
+def test_a_loan_returns_within_three_seconds_and_no_older_reading_reverses_that():
     ring = start_loan()
-    ring.run_until(RETURN_AT_S + 10)
+    ring.run_until(RETURN_AT_S + 1)
     assert ring.get_admitted_gbps(1) < 80
-    ring.run_until(RETURN_AT_S + 14)
-    assert ring.get_admitted_gbps(1) == pytest.approx(80)
+    for delay_s in range(3, 25):
+        ring.run_until(RETURN_AT_S + delay_s)
+        assert ring.get_admitted_gbps(1) == pytest.approx(80), delay_s
 
 
 @pytest.mark.parametrize(("unmet_gbps", "is_recalled"), [(0.1, False), (0.35, True)])

@@ -24,8 +24,8 @@ pytestmark = pytest.mark.usefixtures("silence_logging")
     ("earlier_gbps", "delay_s"),
     [
         (32, 15),
-        pytest.param(32, 5, marks=mark_conflict("a rise waits for the next reading")),
-        pytest.param(38, 5, marks=mark_conflict("a rise waits for the next reading")),
+        (32, 5),
+        pytest.param(38, 5, marks=mark_conflict("a rise under 35% waits for the next reading")),
         pytest.param(40, 50, marks=mark_conflict("a shortfall under 5% recalls no loan")),
     ],
 )

@@ -196,7 +196,7 @@ class RouterProcess(Process):
         self.run_step(partial(self.sequencer.receive_reading, reading_gbps))
 
     def receive_short_reading(self, reading: TrafficReading) -> None:
-        self.run_step(lambda _: self.sequencer.steps.record_short_reading(reading))
+        self.run_step(partial(self.sequencer.receive_short_reading, reading))
 
     def set_paused(self, is_paused: bool) -> None:
         if is_paused:

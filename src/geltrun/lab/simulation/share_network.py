@@ -19,6 +19,7 @@ from geltrun.lab.simulation.scheduler import TIMER_RESOLUTION_S, Scheduler
 from geltrun.lab.simulation.share_timeline import ShareChange
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network, RouterConfig
+from geltrun.model.flows import TrafficReading
 from geltrun.model.messages import Advertisement
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
@@ -32,6 +33,8 @@ class ShareSpeaker(Protocol):
 
     def receive_reading(self, reading_gbps: FloatArray) -> None: ...
 
+    def receive_short_reading(self, reading: TrafficReading) -> None: ...
+
 
 class ShareNetwork:
     def __init__(
@@ -43,7 +46,7 @@ class ShareNetwork:
         link_layer: LinkLayer,
         scheduler: Scheduler,
     ) -> None:
-        self._network = network
+        self._scenario, self._network = scenario, network
         self.settings = settings
         self._environment = environment
         self.link_layer = link_layer
@@ -104,6 +107,17 @@ class ShareNetwork:
 
         arrival_s = self.settings.get_time(0, self.readings.get_arrival_time(index))
         self.scheduler.call_at(arrival_s, deliver_readings)
+        times_s = map(self.readings.get_arrival_time, (index, index + 1))
+        for time_s, rate_gbps in self.readings.list_short_readings(*times_s):
+            reading = TrafficReading(self.settings.get_time(0, time_s), rate_gbps)
+            deliver_reading = partial(self._deliver_short_readings, reading)
+            self.scheduler.call_at(reading.arrives_at_s, deliver_reading)
+
+    def _deliver_short_readings(self, reading: TrafficReading) -> None:
+        """``reading`` has the rates of all pairs."""
+        for site, speaker in list(self.speakers.items()):
+            rate_gbps = self._scenario.select_site_rates(site, reading.rate_gbps)
+            speaker.receive_short_reading(TrafficReading(reading.arrives_at_s, rate_gbps))
 
 
 @lru_cache
@@ -152,6 +166,14 @@ class TransitShareSpeaker(TransitSpeaker):
         def record_reading(now_s: float) -> None:
             self._reading_gbps = reading_gbps
             self._advance_agent(now_s)
+
+        self.run_step(record_reading)
+
+    def receive_short_reading(self, reading: TrafficReading) -> None:
+        def record_reading(now_s: float) -> None:
+            if self.agent:
+                self.agent.record_short_reading(reading.rate_gbps, now_s)
+                self._advance_agent(now_s)
 
         self.run_step(record_reading)
 

@@ -109,6 +109,10 @@ class ShareAgent:
         if self._inputs.mode is ShareMode.DYNAMIC:
             self._reports.record_reading(reading_gbps, now_s)
 
+    def record_short_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
+        if self._inputs.mode is ShareMode.DYNAMIC:
+            self._reports.record_short_reading(reading_gbps, now_s)
+
     def receive_message(self, message: ShareMessage, now_s: float) -> None:
         if self._inputs.mode is ShareMode.STATIC:
             return

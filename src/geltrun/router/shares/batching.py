@@ -9,11 +9,14 @@ _HALF_LIFE_S = 2.0
 # Per second. A peer's least delay rises this fast, to follow a longer route or a clock's drift.
 _BASE_DELAY_DRIFT = 0.005
 _SMOOTHING_GAIN = 0.1
+# A transfer takes four updates. With fewer arcs a refit is cheaper, so they follow more closely.
+_LARGE_ARC_COUNT = 1000
 
 
 class BatchTimer:
-    def __init__(self, timing: ShareTiming, link_state_at_s: float) -> None:
+    def __init__(self, timing: ShareTiming, arc_count: int, link_state_at_s: float) -> None:
         self._timing = timing
+        self._refit_cost = min(arc_count / _LARGE_ARC_COUNT, 1.0)
         self._base_delays: dict[int, tuple[float, float]] = {}  # by sender: (delay, when measured)
         self._delay_s = self._measured_at_s = 0.0
         self._report_at_s = self._update_at_s = math.inf
@@ -91,6 +94,7 @@ class BatchTimer:
         interval_s = 6 * MIN_BATCH_DELAY_S
         if not self._is_repairing(now_s):
             interval_s = max(interval_s, self._timing.reading_interval_s / 20)
+        interval_s = max(self._refit_cost * interval_s, 2 * MIN_BATCH_DELAY_S)
         return max(interval_s, 4 * self._get_queueing_delay(now_s))
 
     def _get_queueing_delay(self, now_s: float) -> float:

@@ -172,11 +172,10 @@ class SliceLending:
         np.maximum(bid_gbps[-1], retained_gbps, out=bid_gbps[-1], where=is_flooded)
 
     def _compute_reserve_fraction(self, price: FloatArray) -> FloatArray:
-        """Where others drop traffic, lend a reserve if the throughput promise can then hold."""
-        rule, drop_price = DEFAULT_SHARE_RULE, self.bidder.drop_price
-        is_lent = self._reserve.find_lendable_arcs(rule.max_idle_margin * self.view.capacity_gbps)
-        prices = drop_price - rule.detour_margin * np.array([1.0, 0.5])
-        return np.where(is_lent, np.interp(price, prices, [1.0, 0.0]), 1.0)
+        """A reserve is lent where the price shows that other slices drop traffic."""
+        prices = self.bidder.drop_price - DEFAULT_SHARE_RULE.detour_margin * np.array([1.0, 0.5])
+        fraction: FloatArray = np.interp(price, prices, [1.0, 0.0])
+        return fraction
 
     def publish_bids(
         self, bid_gbps: FloatArray, capacity_gbps: FloatArray, is_repair: bool

@@ -33,7 +33,7 @@ class Relay:
     ) -> None:
         self._view, self._timing = view, timing
         self._tables = RelayTables(config)
-        self._batches = BatchTimer(timing, now_s)
+        self._batches = BatchTimer(timing, len(view.capacity_gbps), now_s)
         self._rounds: PricingRounds | None = None  # None until it has rates, and after a failure
         self._previous_rounds: PricingRounds | None = None  # of another topology, for its prices
         self._rates: dict[int, FloatArray] = {}  # by member; kept for one that returns

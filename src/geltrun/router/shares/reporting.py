@@ -4,10 +4,11 @@ import math
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.arrays import FloatArray
 from geltrun.model.reservations import Grant
 from geltrun.router.shares.timing import ShareTiming
-from geltrun.te.traffic_change import has_traffic_changed, smooth_rates
+from geltrun.te.shares.rates import ReportedRates
+from geltrun.te.traffic_change import has_traffic_changed
 
 # Of the renewal interval. A reading this much before or after a renewal is due goes out with it.
 _RENEWAL_TOLERANCE = 0.05
@@ -19,27 +20,33 @@ class ReportSchedule:
         self.is_urgent = False  # a report is due now, and the relays forward it without delay
         self.renew_at_s = start_at_s  # when the owner must issue and report a grant
         self._issued_at_s = self._read_at_s = -math.inf  # of the last reported grant and reading
-        self._rate_gbps: FloatArray = np.zeros(0)
-        self._is_unread: BoolArray = np.zeros(0, bool)  # all readings of the pair were lost
+        self._rates = ReportedRates((0,))
         self._reported_gbps: FloatArray | None = None
 
     def record_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
         if np.isnan(reading_gbps).all():
             return
         reading_gbps, timing = np.atleast_2d(reading_gbps), self._timing
-        if self._rate_gbps.shape != reading_gbps.shape:
-            self._rate_gbps = np.zeros(reading_gbps.shape)
-            self._is_unread = np.ones(reading_gbps.shape, bool)
-        self._rate_gbps = smooth_rates(self._rate_gbps, reading_gbps)
-        self._is_unread &= np.isnan(reading_gbps)
-        if self._is_unread.sum() >= max(np.count_nonzero(self._rate_gbps), 1):
+        if self._rates.rate_gbps.shape != reading_gbps.shape:
+            self._rates = ReportedRates(reading_gbps.shape)
+        self._rates.record_reading(reading_gbps)
+        if self._rates.is_mostly_unread:
             # An unread pair is reported as idle, and the slice would lend what that pair needs.
             self._read_at_s = -math.inf
             return
         self._read_at_s = now_s
         is_due = self.renew_at_s - now_s < 4 * _RENEWAL_TOLERANCE * timing.renewal_interval_s
-        if is_due or has_traffic_changed(self._reported_gbps, self._rate_gbps):
-            earliest_at_s = self._issued_at_s + timing.reading_interval_s / 10
+        self._schedule_report(is_due, now_s)
+
+    def record_short_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
+        reading_gbps, rates = np.atleast_2d(reading_gbps), self._rates
+        is_usable = rates.rate_gbps.shape == reading_gbps.shape and not rates.is_mostly_unread
+        if is_usable and rates.record_short_reading(reading_gbps):
+            self._schedule_report(False, now_s)
+
+    def _schedule_report(self, is_due: bool, now_s: float) -> None:
+        if is_due or has_traffic_changed(self._reported_gbps, self._rates.rate_gbps):
+            earliest_at_s = self._issued_at_s + self._timing.reading_interval_s / 20
             self.renew_at_s = min(self.renew_at_s, max(now_s, earliest_at_s))
 
     def start_report(self, grant: Grant, now_s: float) -> tuple[FloatArray | None, bool]:
@@ -51,5 +58,5 @@ class ReportSchedule:
             self.renew_at_s = min(self.renew_at_s, last_at_s)
         self._issued_at_s = min(grant.issued_at_s, now_s)
         is_recent = now_s < self._read_at_s + timing.reading_timeout_s
-        self._reported_gbps = self._rate_gbps if is_recent else None
+        self._reported_gbps = self._rates.rate_gbps if is_recent else None
         return self._reported_gbps, is_urgent

@@ -220,9 +220,10 @@ class PricingRounds:
             self._publication_rounds.clear()
         # A late relay may have decided otherwise, and so published other bids.
         self._is_settled = is_converged and len(current) == len(round_claims)
-        # A relay that has skipped rounds may have bid at other prices.
+        # A relay that has skipped rounds may have bid at other prices, and a late one at any.
         resynchronized_at_s = max(self._resynchronized_at_s.values(), default=-math.inf)
-        if self._is_settled and now_s > resynchronized_at_s + self._timing.renewal_interval_s:
+        is_agreed = self._is_settled and not participants.slices & self._late_slices
+        if is_agreed and now_s > resynchronized_at_s + self._timing.renewal_interval_s:
             self.lending.awaits_prices = False
         self._round, self._finished_at_s = _Round(index + 1, follows_round=self.is_running), now_s
 
