@@ -258,14 +258,14 @@ async def test_a_restarted_router_resumes_its_plan_without_a_controller(start_ad
 async def test_a_state_has_the_policies_of_the_refit_that_its_clock_reading_causes(
     tmp_path, monkeypatch
 ):
-    adapter, get_state = ProcessAdapter(), runtime.RouterRuntime.get_state
+    adapter, build_state = ProcessAdapter(), runtime.RouterRuntime._build_state
 
-    def get_state_after_pause(self):
+    def build_state_after_pause(self, read_state):
         adapter.pause_router(10.0)
-        return get_state(self)
+        return build_state(self, read_state)
 
     async with adapter.start(tmp_path, monkeypatch):
         await install_plan(adapter)
-        monkeypatch.setattr(runtime.RouterRuntime, "get_state", get_state_after_pause)
+        monkeypatch.setattr(runtime.RouterRuntime, "_build_state", build_state_after_pause)
         state = await adapter._client.get_state(TIMEOUT_S)
         assert (len(state.allowance.arc), state.policies.rate_limit_gbps.sum()) == (0, 0)
