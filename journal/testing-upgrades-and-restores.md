@@ -13,8 +13,8 @@ Each showed in at least two runs, and not in its control.
 | `added-site-stops-lending` | A lending slice gains a site. | 72% | fixed |
 | `added-router-refuses-grants-until-finish` | An added router runs in an open migration. | 77% | fixed |
 | `added-sites-use-one-bundle-member` | Two added sites have two circuits between them. | 85% | fixed |
-| `inserted-site-cuts-off-neighbour` | An unforced migration inserts a site into another's only span. | 67 to 90%, until its router starts | open |
-| `freeze-during-commit-cuts-off-site` | A slice is frozen while a commit waits for an earlier one. | 77% | open |
+| `inserted-site-cuts-off-neighbour` | An unforced migration inserts a site into another's only span. | 67 to 90%, until its router starts | fixed |
+| `freeze-during-commit-cuts-off-site` | A slice is frozen while a commit waits for an earlier one. | 77% | fixed |
 
 The first two show only on traffic that needs loans. `added_site.py` builds such a cluster.
 

@@ -2,18 +2,19 @@
 
 import argparse
 from collections import Counter
-from collections.abc import AsyncIterator, Iterable
-from contextlib import asynccontextmanager, suppress
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Iterable, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
+from dataclasses import dataclass, replace
 
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError, RunError
+from geltrun.model.messages import RouterState
 from geltrun.ops.operations.client import OperatorClient, create_version
-from geltrun.ops.operations.commands import Proposal, States, format_routers
-from geltrun.ops.operations.drain import add_name_checksums
+from geltrun.ops.operations.commands import Proposal, States, collect_intent, format_routers
+from geltrun.ops.operations.drain import PendingChange, add_name_checksums
 from geltrun.ops.operations.guard import Change, Guard
 from geltrun.ops.operations.impact import Reaction, build_models
-from geltrun.ops.operations.migrate import list_loaded_ids
+from geltrun.ops.operations.migrate import find_migrated_sites, list_loaded_ids
 from geltrun.storage.deployment import read_deployment
 
 # Two commands on one link share its proposal, and either can withdraw it while the other computes
@@ -42,7 +43,8 @@ class Preview:
         if arguments.dry_run or not arguments.force:
             self.print_prediction()
         if not arguments.force:
-            _check_change(self.guard)
+            with _suggest_force():
+                self.guard.check_change()
         return not arguments.dry_run
 
     @asynccontextmanager
@@ -63,16 +65,19 @@ class Preview:
             with suppress(InputError, RunError):
                 await client.run_command(proposal.withdraw_records(states))
 
-    async def repeat_check(self, is_forced: bool) -> None:
-        if self.guard.change.is_reduction and not is_forced:
-            await self._check_states(await self.client.fetch_quorum())
+    async def repeat_check(self) -> None:
+        """The state can change during a prediction too, so it is read again after one."""
+        for _ in range(MAX_PROPOSAL_COUNT * self.guard.change.is_reduction):
+            if not await self._check_states(await self.client.fetch_quorum()):
+                break
 
     async def _check_states(self, states: States) -> bool:
         """Check the change again if its inputs differ in ``states``. Return whether they do."""
         checked, deployments = self.guard, (each.deployment for each in self.guard.models.values())
         self.guard = await _fetch_guard(self.client, checked.change, states, deployments)
         if has_changed := self.guard.inputs != checked.inputs:
-            _check_change(self.guard)
+            with _suggest_force():
+                self.guard.check_change()
         return has_changed
 
     def print_prediction(self) -> None:
@@ -98,9 +103,33 @@ async def fetch_preview(client: OperatorClient, change: Change, states: States) 
     return Preview(client, await _fetch_guard(client, change, states, change.migration or ()))
 
 
-async def _fetch_guard(
-    client: OperatorClient, change: Change, states: States, known_deployments: Iterable[Deployment]
-) -> Guard:
+async def check_freeze(
+    client: OperatorClient, slice_index: int, pending: PendingChange, states: States
+) -> None:
+    """Raise ``InputError`` if other commands' changes are within the limits only without it."""
+
+    def check_slices(frozen_slices: frozenset[int]) -> None:
+        slices = {*controlled_slices, slice_index}  # A commit restarts the controller.
+        models = build_models(deployments, client.settings, routers, slices, frozen_slices)
+        with _suggest_force():
+            Guard(Change(), client.start_states, states, models).check_pending_change(pending)
+
+    deployments, routers, controlled_slices = await _fetch_inputs(client, states, ())
+    other_slices = collect_intent(states).frozen_slices - {slice_index}
+    try:
+        check_slices(other_slices | {slice_index})
+    except InputError:
+        try:
+            check_slices(other_slices)
+        except InputError:
+            return
+        raise
+
+
+async def _fetch_inputs(
+    client: OperatorClient, states: States, known_deployments: Iterable[Deployment]
+) -> tuple[dict[str, Deployment], list[RouterState], set[int]]:
+    """Return the deployments by ID, the routers' states, and the slices with a controller."""
     controlled_slices = {node.index for node in await client.fetch_controller_states()}
     routers = await client.fetch_router_states(states.keys())
     deployments = {each.deployment_id: each for each in known_deployments}
@@ -108,15 +137,24 @@ async def _fetch_guard(
     loaded_ids |= {router.status.deployment_id for router in routers}
     for each in loaded_ids - deployments.keys():
         deployments[each] = read_deployment(client.catalog.get_directory(each))
+    return deployments, routers, controlled_slices
+
+
+async def _fetch_guard(
+    client: OperatorClient, change: Change, states: States, known_deployments: Iterable[Deployment]
+) -> Guard:
+    deployments, routers, controlled_slices = await _fetch_inputs(client, states, known_deployments)
     models = build_models(deployments, client.settings, routers, controlled_slices)
     if change.migration:
         topologies = (each.network.topology for each in change.migration)
         states = add_name_checksums(states, client.catalog, *topologies)
+        change = replace(change, migrated_sites=find_migrated_sites(states, *change.migration))
     return Guard(change, client.start_states, states, models)
 
 
-def _check_change(guard: Guard) -> None:
+@contextmanager
+def _suggest_force() -> Iterator[None]:
     try:
-        guard.check_change()
+        yield
     except InputError as error:
         raise InputError(f"{error}; pass --force to do it anyway") from error

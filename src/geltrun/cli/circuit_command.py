@@ -2,7 +2,6 @@
 
 import argparse
 from contextlib import suppress
-from functools import partial
 
 from geltrun.cli.argument_types import build_range_parser, parse_positive_number
 from geltrun.cli.change_preview import fetch_preview
@@ -66,7 +65,7 @@ async def run_command(arguments: argparse.Namespace) -> None:
             preview.print_prediction()
         migration = Migration(client, source.deployment_id, target, arguments.force)
         async with preview.exclude_conflicts(arguments.force):
-            await migration.apply_all_steps(partial(preview.repeat_check, arguments.force))
+            await migration.apply_all_steps(None if arguments.force else preview.repeat_check)
         print(f"The cluster runs {client.catalog.get_directory(target.deployment_id)}.")
         print_skipped_nodes(migration.skipped_nodes)
 

@@ -3,7 +3,8 @@
 import argparse
 import asyncio
 from collections import Counter
-from contextlib import AbstractAsyncContextManager, nullcontext
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from pathlib import Path
 
 from tabulate import tabulate
@@ -34,7 +35,7 @@ from geltrun.ops.operations.commands import (
     read_states,
     withdraw_proposals,
 )
-from geltrun.ops.operations.migrate import Migration, find_lagging_nodes, list_loaded_ids
+from geltrun.ops.operations.migrate import Check, Migration, find_lagging_nodes, list_loaded_ids
 from geltrun.storage.deployment import read_deployment, read_manifest, read_network
 from geltrun.storage.run_directory import RunDirectory
 
@@ -67,8 +68,8 @@ async def run_command(arguments: argparse.Namespace) -> None:
         other_ids = set(list_loaded_ids(states)) - {target.deployment_id}
         source_id = min(other_ids, default=target.deployment_id)
         migration = Migration(client, source_id, target, arguments.force)
-        async with await _review_step(client, arguments, states, source_id, target):
-            await migration.apply_step(Step(arguments.step), arguments.slice, inventory)
+        async with _review_step(client, arguments, states, source_id, target) as check:
+            await migration.apply_step(Step(arguments.step), arguments.slice, inventory, check)
         await _withdraw_stale_proposals(client, source_id, target)
         print_skipped_nodes(migration.skipped_nodes)
         await _print_slices(client)
@@ -86,14 +87,15 @@ def _check_shadow_classes(directory: RunDirectory, target: Deployment) -> None:
         )
 
 
+@asynccontextmanager
 async def _review_step(
     client: OperatorClient,
     arguments: argparse.Namespace,
     states: States,
     source_id: str,
     target: Deployment,
-) -> AbstractAsyncContextManager[None]:
-    """Check a step that changes the forwarding. Return the context in which to apply it.
+) -> AsyncIterator[Check | None]:
+    """Check a step that changes the forwarding. Yield the check to repeat before each commit.
 
     The ``--force`` of ``prepare`` covers the commit too.
     """
@@ -105,24 +107,20 @@ async def _review_step(
     else:
         is_checked = step is Step.PREPARE
     if not is_checked or source_id == target_id:
-        return nullcontext()
+        yield None
+        return
     from geltrun.cli.change_preview import fetch_preview  # loads the solver
     from geltrun.ops.operations.guard import Change
 
     source = read_deployment(client.catalog.get_directory(source_id))
-    migrated_sites = frozenset(
-        site
-        for index, selection in enumerate(collect_intent(states).selections)
-        if selection.active_id == target_id
-        for site in source.network.find_slice_sites(index)
-    )
-    change = Change(migration=(source, target), migrated_sites=migrated_sites)
-    preview = await fetch_preview(client, change, states)
+    preview = await fetch_preview(client, Change(migration=(source, target)), states)
     preview.review_change(arguments)
     if step is Step.COMMIT:  # Every other command sees the prepared deployment.
-        return nullcontext()
+        yield None if arguments.force else preview.repeat_check
+        return
     await _review_circuits(client, arguments, states, source.network.topology, target)
-    return preview.exclude_conflicts(arguments.force)
+    async with preview.exclude_conflicts(arguments.force):
+        yield None
 
 
 async def _withdraw_stale_proposals(

@@ -24,9 +24,8 @@ from tests.scripted_routers import ScriptedRouters
 from tests.topologies import build_topology
 
 TRIANGLE = [(0, 1, 800, 1), (1, 2, 800, 1), (2, 0, 800, 1)]
-TOPOLOGY = build_topology(
-    [*TRIANGLE, (3, 0, 400, 1), (3, 1, 98.4, 1), (4, 0, 400, 1), (4, 2, 98.4, 1)]
-)
+LINKS = [*TRIANGLE, (3, 0, 400, 1), (3, 1, 98.4, 1), (4, 0, 400, 1), (4, 2, 98.4, 1)]
+TOPOLOGY = build_topology(LINKS)
 SETTINGS = ClusterSettings()
 # To site 0. A drain of link 3 or of link 5 loses 0.8% of it.
 OFFERED_GBPS = {1: 0.1, 3: 100.0, 4: 100.0}
@@ -405,3 +404,26 @@ def test_router_that_has_counted_no_traffic_yet_counts_with_its_forecast(cluster
     cluster.offered_byte_count = 0
     with pytest.raises(InputError, match="of all traffic"):
         cluster.check_drain(3)
+
+
+def build_site_migration(cluster, retired_links):
+    """Add site 5 between sites 3 and 0. Its router has not started."""
+    source = cluster.deployments["old"]
+    topology = build_topology([*LINKS, (5, 3, 400, 1), (5, 0, 400, 1)]).fail_links(retired_links)
+    network = replace(source.network, site_slice=np.zeros(6, np.int32))
+    target = circuits.replace_topology(replace(source, network=network), topology)
+    return Change(migration=(source, replace(target, deployment_id="new")))
+
+
+@pytest.mark.parametrize(
+    ("retired_links", "expected_text"), [((3, 4), "cut off site 's3'"), ((5,), "cut off site")]
+)
+def test_migration_is_checked_for_the_time_before_an_added_router_starts(
+    cluster, retired_links, expected_text
+):
+    """Until then, site 3 has no link, or site 4 has no plan for its other link."""
+    cluster.policies[4] = build_policies(TOPOLOGY.find_arc("s4", "s0"))
+    cluster.check_change(build_site_migration(cluster, ()))
+    cluster.check_change(build_site_migration(cluster, (6,)))
+    with pytest.raises(InputError, match=f"^until the start of router-5, .* {expected_text}"):
+        cluster.check_change(build_site_migration(cluster, retired_links))

@@ -3,7 +3,7 @@
 import asyncio
 from argparse import Namespace
 from dataclasses import replace
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 import numpy as np
 import pytest
@@ -15,6 +15,7 @@ from geltrun.model.intent import Intent, OperationalState, Version, select_lates
 from geltrun.model.migration import LoadedDeployments, Step
 from geltrun.model.node import NodeId, Role
 from geltrun.ops.operations.circuits import replace_topology, set_capacity
+from geltrun.ops.operations.commands import collect_intent
 from geltrun.ops.operations.migrate import Migration, find_lagging_nodes
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.selection import DeploymentCatalog
@@ -43,11 +44,11 @@ class FakeClient:
         self.unplanned_field = "has_foreign_lease"
         self.later_steps = []  # of other commands, which run while one waits for plans
 
-    async def apply_steps(self, *steps):
+    async def apply_steps(self, *steps, check=None):
         for step in steps:
             self.start_states = dict(self.states)
             migration = Migration(self, OLD_ID, NEW)
-            await migration.apply_step(step, ())
+            await migration.apply_step(step, (), repeat_check=check)
         return migration
 
     async def run_command(self, command):
@@ -105,6 +106,13 @@ def test_commit_fails_until_the_last_slice_has_new_plans(client, unplanned_field
     for _ in range(2):
         with pytest.raises(RunError, match="slice 1 is committed, but"):
             asyncio.run(client.apply_steps(Step.PREPARE, Step.COMMIT))
+
+
+def test_check_is_repeated_before_the_commit_of_each_slice(client):
+    check = AsyncMock(side_effect=[None, InputError("refused")])
+    with pytest.raises(InputError, match="stays open before slice 1: refused"):
+        asyncio.run(client.apply_steps(Step.PREPARE, Step.COMMIT, check=check))
+    assert [each.active_id for each in collect_intent(client.states).selections] == [NEW_ID, OLD_ID]
 
 
 def test_superseded_command_caches_the_latest_selection(client):

@@ -2,9 +2,10 @@
 
 import asyncio
 import zlib
-from collections.abc import Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from contextlib import suppress
 from dataclasses import replace
+from typing import NamedTuple
 
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError, RunError
@@ -29,9 +30,11 @@ from geltrun.ops.operations.commands import (
     enforce_drains,
     find_missing_sites,
     format_routers,
+    list_proposals,
     read_states,
     supersede_records,
     wait_for_routers,
+    withdraw_proposals,
     write_flags,
 )
 from geltrun.storage.selection import DeploymentCatalog
@@ -180,10 +183,7 @@ def wait_until_drained(
 
     def has_rerouted(state: OperationalState) -> bool:
         """A plan cannot use a link that its deployment lacks."""
-        selection = state.selection
-        network = networks.get(
-            selection.other_id if state.has_foreign_lease else selection.active_id
-        )
+        network = networks.get(_get_plan_deployment_id(state))
         link_count = (network.topology if network else topology).link_count
         avoids_links = all(link >= link_count for link in links - state.avoided_links)
         return avoids_links and state.transit_sites.isdisjoint(sites)
@@ -208,8 +208,49 @@ def wait_until_drained(
         yield from enforce_drains(states, records)
 
 
-async def set_freeze(client: OperatorClient, slice_index: int, is_frozen: bool) -> None:
-    """Return once the slice's leader follows the command, or must hear of it before it can lead."""
+class PendingChange(NamedTuple):
+    """What a slice's plans have yet to follow."""
+
+    source_ids: frozenset[str]  # the deployments of those plans
+    target_id: str  # the slice's active deployment
+    links: frozenset[int]  # drained
+
+
+def find_pending_change(
+    network: Network, slice_index: int, start_states: States, states: States
+) -> PendingChange | None:
+    """Compare the plans of ``start_states`` with ``states``. Any proposal is pending too."""
+    routers = [start_states[e] for e in network.find_slice_sites(slice_index) if e in start_states]
+    if not routers:
+        return None
+    intent, source_ids = collect_intent(states), frozenset(map(_get_plan_deployment_id, routers))
+    selection = intent.selections[slice_index] if intent.selections else routers[0].selection
+    links = intent.drained_links.intersection(range(network.topology.link_count))
+    links -= frozenset.intersection(*(each.avoided_links for each in routers))
+    if links or source_ids != {selection.active_id} or list_proposals(states):
+        return PendingChange(source_ids, selection.active_id, links)
+    return None
+
+
+def _get_plan_deployment_id(state: OperationalState) -> str:
+    return state.selection.other_id if state.has_foreign_lease else state.selection.active_id
+
+
+async def set_freeze(
+    client: OperatorClient,
+    slice_index: int,
+    is_frozen: bool,
+    check_freeze: Callable[[PendingChange, States], Awaitable[None]] | None = None,
+) -> None:
+    """Return once the slice's leader follows the command, or must hear of it before it can lead.
+
+    If ``check_freeze`` raises ``InputError`` after the write, the freeze is withdrawn.
+    """
+
+    async def check_states(current: States) -> None:
+        if check_freeze and (pending := find_pending_change(network, slice_index, states, current)):
+            await check_freeze(pending, current)
+
     network = client.catalog.read_active_network()
     if slice_index >= network.slice_count:
         raise InputError(f"slice is {slice_index}; expected 0 to {network.slice_count - 1}")
@@ -217,9 +258,17 @@ async def set_freeze(client: OperatorClient, slice_index: int, is_frozen: bool) 
     previous, age_s = collect_records(client.start_states).get(key), 0
     if is_frozen and previous and previous.is_set:
         age_s = min(max(round(client.version.sequence / 1000 - previous.frozen_at_s), 0), MAX_STEP)
-    await client.run_command(
+        check_freeze = None
+    await check_states(states)
+    records = await client.run_command(
         write_flags(client.start_states, [key], is_frozen, client.version, lambda _: age_s)
     )
+    if check_freeze:
+        try:
+            await check_states({**states, **await client.run_command(read_states(states.keys()))})
+        except InputError:
+            await client.run_command(withdraw_proposals(states, records))
+            raise
     failure = f"the command is recorded, but may not have reached controller-{slice_index}"
     # The record floods to every router whose link to a responding one is up.
     reached_sites = set(states).union(*(state.live_neighbours for state in states.values()))

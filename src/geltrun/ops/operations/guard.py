@@ -6,7 +6,10 @@ concurrent commands, the last to read sees each other one's proposal, drain or d
 their joint loss: from the state at its own start, to the state after all of them.
 
 Shares and the segment depth have no proposal, and ``undrain`` can withdraw one. So a migration is
-checked again before its commit, when every later command sees the prepared deployment.
+checked again before each slice's commit, when every later command sees the prepared deployment.
+
+A freeze loses nothing by itself, but it withholds the plans on which such a check has counted. So
+it repeats the check of the changes that its slice has yet to follow, before and after its write.
 """
 
 from collections.abc import Collection, Mapping
@@ -21,8 +24,9 @@ from geltrun.model.arrays import resize_with_zeros
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.intent import MAX_STEP, IntentKey, IntentKind
+from geltrun.model.shares import ShareMode
 from geltrun.ops.operations.commands import States, collect_intent, format_routers, list_proposals
-from geltrun.ops.operations.drain import find_inherited_drains, find_returning_drains
+from geltrun.ops.operations.drain import PendingChange, find_inherited_drains, find_returning_drains
 from geltrun.ops.operations.impact import (
     ClusterModel,
     Headend,
@@ -51,6 +55,12 @@ class _Fault(NamedTuple):
     target: int
 
 
+class _Outcome(NamedTuple):
+    before: ClusterModel
+    after: ClusterModel
+    context: str = ""  # the start of an error message
+
+
 @dataclass(frozen=True, eq=False)
 class Change:
     """A drain of ``links`` and ``sites``, or a ``migration`` from a source to a target."""
@@ -75,6 +85,12 @@ class Change:
                 remaining_mbps = min(int(remaining_gbps[link] * MBPS_PER_GBPS), MAX_STEP)
                 proposals[IntentKey(IntentKind.LINK_PROPOSAL, link)] = remaining_mbps
         return proposals
+
+    @property
+    def added_sites(self) -> Collection[int]:
+        if not self.migration:
+            return ()
+        return range(*(each.network.topology.site_count for each in self.migration))
 
     @property
     def is_reduction(self) -> bool:
@@ -113,8 +129,8 @@ class Guard:
     def predict_loss(self) -> Loss:
         """Return the change's own loss, under the loaded deployment in which it is highest."""
         losses = (
-            Loss.from_models(*each, self.change.migrated_sites)
-            for each in self._outcomes + self._prepare_outcomes
+            Loss.from_models(before, after, self.change.migrated_sites)
+            for before, after, _ in self._outcomes + self._prepare_outcomes
         )
         return max(losses, key=lambda loss: (loss.interactive_gbps, loss.total_gbps))
 
@@ -127,11 +143,18 @@ class Guard:
                 f"No response from {format_routers(self.silent_sites)}"
             )
         self._check_outcomes()
-        for before, after in self._prepare_outcomes:
-            context = "on the smaller of the old and new shares until the commit, "
-            _check_outcome(before, after, context, self.change.migrated_sites)
+        for outcome in self._prepare_outcomes:
+            _check_outcome(*outcome, self.change.migrated_sites)
         if self.change.is_reduction:
             self._check_recoveries()
+
+    def check_pending_change(self, pending: PendingChange) -> None:
+        """Raise ``InputError`` if ``pending`` and the proposals together exceed the limits."""
+        after = self.models[pending.target_id]
+        for source_id in sorted(pending.source_ids & self.models.keys()):
+            before = self.models[source_id].remove_drains(pending.links, ())
+            _check_outcome(before, after, "it has no plans yet for a drain or a migration, so ")
+            self._check_joint_outcome(before, after)
 
     def _check_recoveries(self) -> None:
         """A change outlasts the faults and freezes that hide its loss now. Any can end first."""
@@ -204,15 +227,12 @@ class Guard:
         return find_site_links(self.model.deployment.network.topology, sites)
 
     def _check_outcomes(self, predicts_loss: bool = True) -> None:
-        for before, after in self._outcomes:
+        for before, after, context in self._outcomes:
             if not predicts_loss:
                 check_connectivity(before, after)
                 continue
             if self.change.is_reduction:
                 self._check_joint_outcome(before, after)
-            context = ""
-            if len(self._outcomes) > 1:
-                context = f"in deployment {after.deployment.deployment_id} of the open migration, "
             _check_outcome(before, after, context, self.change.migrated_sites)
 
     @cached_property
@@ -229,37 +249,64 @@ class Guard:
         return (len(self.headends) + len(self.silent_sites)) // 2 + 1
 
     @cached_property
-    def _outcomes(self) -> list[tuple[ClusterModel, ClusterModel]]:
-        """The cluster before and after the change, in each deployment that it can end up on."""
+    def _outcomes(self) -> list[_Outcome]:
+        """The cluster before the change, and in each state in which it can stay afterwards."""
         change = self.change
         if change.migration:
             source, target = change.migration
             topologies = source.network.topology, target.network.topology
             ended = find_inherited_drains(self.states, *topologies)
             before, after = self.models[source.deployment_id], self.models[target.deployment_id]
-            after = after.start_routers(range(*(each.site_count for each in topologies)))
             after = after.remove_drains(ended.drained_links, ended.drained_sites)
             moved = find_returning_drains(self.states, *topologies)
-            return [(before, after.add_drains(moved.drained_links, moved.drained_sites))]
+            after = after.add_drains(moved.drained_links, moved.drained_sites)
+            outcome = _Outcome(before, after.start_routers(change.added_sites))
+            return [outcome, *self._list_unstarted_outcomes(before, after)]
         models = [self.models[each] for each in list_loaded_ids(self.states)]
         for selection in sorted(
             {e for e in collect_intent(self.states).selections if e.is_prepared}
         ):
             target = self.models[selection.other_id].deployment
             models.append(self.models[selection.active_id].prepare_slices(target))
-        return [(e, e.add_drains(change.links, change.sites)) for e in dict.fromkeys(models)]
+        context = "in deployment {} of the open migration, " * (len(models) > 1)
+        return [
+            _Outcome(
+                each,
+                each.add_drains(change.links, change.sites),
+                context.format(each.deployment.deployment_id),
+            )
+            for each in dict.fromkeys(models)
+        ]
+
+    def _list_unstarted_outcomes(self, before: ClusterModel, after: ClusterModel) -> list[_Outcome]:
+        """An added router starts only after its commit. Until then, its slice gets no plans."""
+        network = after.deployment.network
+        live_sites = set(self.states).union(*(e.live_neighbours for e in self.states.values()))
+        if not (sites := [site for site in self.change.added_sites if site not in live_sites]):
+            return []
+        if self.change.proposals:  # Otherwise the paths of those plans keep their capacity.
+            is_waiting = np.isin(network.site_slice, network.site_slice[sites])
+            waiting_sites = np.flatnonzero(is_waiting).tolist()
+            before, after = before.keep_plans(waiting_sites), after.keep_plans(waiting_sites)
+        context = (
+            f"until the start of {format_routers(sites)}, which an earlier migration can add, "
+        )
+        return [_Outcome(before, after.stop_routers(sites), context)]
 
     @cached_property
-    def _prepare_outcomes(self) -> list[tuple[ClusterModel, ClusterModel]]:
+    def _prepare_outcomes(self) -> list[_Outcome]:
         """The cluster before and after a migration's ``prepare``, if that can lose traffic."""
         if not self.change.migration:
             return []
         source, target = self.change.migration
-        before = self.models[source.deployment_id].keep_plans()
+        before = self.models[source.deployment_id]
+        if before.settings.share_mode is ShareMode.STATIC:  # No controller plans for a prepare.
+            before = before.keep_plans(before.headends)
         after = before.prepare_slices(target)
         selections = (state.selection for state in self.states.values())
         is_prepared = all(each.is_ready_for(target.deployment_id) for each in selections)
-        return [] if is_prepared or after is before else [(before, after)]
+        context = "on the smaller of the old and new shares until the commit, "
+        return [] if is_prepared or after is before else [_Outcome(before, after, context)]
 
     @cached_property
     def _concurrent_proposals(self) -> dict[IntentKey, int]:

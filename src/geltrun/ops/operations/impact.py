@@ -98,6 +98,11 @@ class ClusterModel:
         down_links = state.down_links - find_site_links(topology, sites)
         return replace(self, link_state=replace(state, down_links=down_links)) if sites else self
 
+    def stop_routers(self, sites: Collection[int]) -> "ClusterModel":
+        topology, state = self.deployment.network.topology, self.link_state
+        down_links = state.down_links | find_site_links(topology, sites)
+        return replace(self, link_state=replace(state, down_links=down_links))
+
     def end_faults(
         self,
         added_headends: Mapping[int, Headend],
@@ -115,14 +120,12 @@ class ClusterModel:
         is_unchanged = headends == self.headends and link_state == self.link_state
         return self if is_unchanged else replace(self, link_state=link_state, headends=headends)
 
-    def keep_plans(self) -> "ClusterModel":
-        """With static shares, no controller plans for a ``prepare``. Routers fit their plans."""
-        if self.settings.share_mode is not ShareMode.STATIC:
-            return self
+    def keep_plans(self, sites: Collection[int]) -> "ClusterModel":
+        """Return the cluster in which the routers of ``sites`` fit the plans that they have."""
         headends = {
             site: replace(each, reaction=Reaction.FROZEN_PLAN)
             for site, each in self.headends.items()
-            if each.has_responded and each.reaction is Reaction.NEW_PLAN
+            if site in sites and each.has_responded and each.reaction is Reaction.NEW_PLAN
         }
         return replace(self, headends={**self.headends, **headends})
 
@@ -261,10 +264,12 @@ def build_models(
     settings: ClusterSettings,
     states: Collection[RouterState],
     controlled_slices: Collection[int],
+    frozen_slices: frozenset[int] | None = None,
 ) -> dict[str, ClusterModel]:
     """Return the cluster under each of ``deployments``, which include all that routers have loaded.
 
-    ``controlled_slices`` are those whose controller responds.
+    ``controlled_slices`` are those whose controller responds. ``frozen_slices`` overrides the
+    routers' records.
     """
     networks = (each.network for each in deployments.values())
     network = max(networks, key=lambda each: get_topology_size(each.topology))
@@ -274,6 +279,8 @@ def build_models(
         database.intent,
         np.zeros((network.slice_count, network.topology.arc_count)),
     )
+    if frozen_slices is not None:
+        intent = replace(intent, frozen_slices=frozen_slices)
     for state in states:
         active = deployments[state.status.deployment_id]
         slice_index = int(active.network.site_slice[state.status.site])

@@ -33,11 +33,22 @@ from geltrun.storage.deployment import read_network
 
 logger = logging.getLogger(__name__)
 
+Check = Callable[[], Awaitable[None]]  # raises ``InputError`` to refuse a commit
+
 
 def list_loaded_ids(states: States) -> list[str]:
     """Return the ID of the cluster's deployment, or the two IDs of its open migration."""
     selections = collect_intent(states).selections or [each.selection for each in states.values()]
     return sorted({name for each in selections for name in each.deployment_ids})
+
+
+def find_migrated_sites(states: States, source: Deployment, target: Deployment) -> frozenset[int]:
+    return frozenset(
+        site
+        for index, selection in enumerate(collect_intent(states).selections)
+        if selection.active_id == target.deployment_id
+        for site in source.network.find_slice_sites(index)
+    )
 
 
 def find_lagging_nodes(
@@ -75,7 +86,11 @@ class Migration:
         self.skipped_nodes: list[NodeId] = []  # may lack the target's files
 
     async def apply_step(
-        self, step: Step, slices: Collection[int], inventory: Inventory | None = None
+        self,
+        step: Step,
+        slices: Collection[int],
+        inventory: Inventory | None = None,
+        repeat_check: Check | None = None,
     ) -> None:
         """Apply ``step`` to ``slices``, or to all if it is empty.
 
@@ -90,26 +105,53 @@ class Migration:
         slices = slices or sorted(range(self._source.slice_count), key=added_slices.count)
         controlled_slices = await self._acquire_ballot(step, slices, inventory)
         ids = self._source_id, self._target.deployment_id
+        if step is Step.COMMIT:
+            await self._commit_slices(slices, controlled_slices, repeat_check)
         await self._run_steps(
             apply_migration_step(
                 self._ballot, step, *ids, slices, controlled_slices, added_slices, self._is_forced
             )
         )
 
-    async def apply_all_steps(self, repeat_check: Callable[[], Awaitable[None]]) -> None:
+    async def apply_all_steps(self, repeat_check: Check | None) -> None:
         """If ``repeat_check`` raises ``InputError`` before the first commit, undo the prepare."""
         controlled_slices = await self._acquire_ballot(Step.PREPARE)
         ballot, ids = self._ballot, (self._source_id, self._target.deployment_id)
         await self._run_steps(
             apply_migration_step(ballot, Step.PREPARE, *ids, (), is_forced=self._is_forced)
         )
-        if all(each.active_id != self._target.deployment_id for each in ballot.selections):
-            try:
-                await repeat_check()
-            except InputError:
+        try:
+            slices = range(self._source.slice_count)
+            await self._commit_slices(slices, controlled_slices, repeat_check)
+        except InputError:
+            if not self._list_committed_slices():
                 await self._run_steps(apply_migration_step(ballot, Step.FINISH, *ids[::-1], ()))
-                raise
+            raise
         await self._run_steps(complete_migration(ballot, *ids, controlled_slices))
+
+    async def _commit_slices(
+        self, slices: Collection[int], controlled_slices: Collection[int], check: Check | None
+    ) -> None:
+        """The wait for earlier slices' plans can be long, so the checks follow each one."""
+        ballot, ids = self._ballot, (self._source_id, self._target.deployment_id)
+        for index in slices:
+            if index in (committed_slices := self._list_committed_slices()):
+                continue
+            awaited_slices = [each for each in committed_slices if each in controlled_slices]
+            await self._run_steps(ballot.wait_for_new_plans(awaited_slices))
+            await self._run_steps(ballot.read_states())
+            try:
+                await self._check_removals(Step.COMMIT, [index])
+                if check:
+                    await check()
+            except InputError as error:
+                context = f"the migration stays open before slice {index}: "
+                raise InputError(f"{context if committed_slices else ''}{error}") from error
+            await self._run_steps(apply_migration_step(ballot, Step.COMMIT, *ids, [index]))
+
+    def _list_committed_slices(self) -> list[int]:
+        selections = enumerate(self._ballot.selections)
+        return [index for index, each in selections if each.active_id == self._target.deployment_id]
 
     async def _run_steps(self, command: Command[None]) -> None:
         try:
