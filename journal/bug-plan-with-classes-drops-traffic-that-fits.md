@@ -15,16 +15,18 @@ Found by a model that tested the running cluster and its commands.
 ## Above 4,000 demands
 
 There the bug remained, and was larger than the 0.2% that had been measured. One first-order solve of all classes now follows
-(`te/offline/joint_classes.py`). It takes 4 to 9 s on `backbone`, also in each case of a sweep that loses traffic.
+(`te/offline/joint_classes.py`). It takes 5 to 24 s on `backbone`, also in each case of a sweep that loses traffic.
 
-| Load of `backbone` with classes | Carried Gbps before | After | After a second such solve |
+| Load of `backbone` with classes | Carried Gbps before | Without the exact path search | After |
 | --- | --- | --- | --- |
-| 1.25 | 746,427 | 746,461 (all) | |
-| 1.5 | 833,617 | 841,389 | 841,396 |
-| 2 | 856,363 | 880,088 | 880,108 |
-| 3 | 880,430 | 910,191 | 910,313 |
-| 6 | 899,523 | 988,657 | 989,515 |
+| 1.25 | 746,427 | 746,461 (all) | 746,461 |
+| 1.5 | 833,617 | 841,389 | 841,480 |
+| 2 | 856,363 | 880,088 | 880,402 |
+| 3 | 880,430 | 910,191 | 910,482 |
+| 6 | 899,523 | 988,657 | 991,830 |
 
 - **Failed attempt:** Fixing each interactive demand at its first result left that class up to 2.6% below HiGHS in 4 of 300 networks.
   Only the floors and the class's total are kept now.
+- **Failed attempt:** Searching for bounded paths only with several weights of the latency. On `backbone` at twice its load, HiGHS
+  gained 295 Gbps from one round of exact searches. Those now run for the 1,000 demands that may gain most.
 - **Test:** `test_classes_lose_no_traffic_without_the_exact_program`, to 0.03% of the carried traffic.

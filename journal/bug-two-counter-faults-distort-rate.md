@@ -55,7 +55,9 @@ stall had been judged undecidable. It needs no decision, because a span that con
 The first version of the fifth fix sometimes gave rate 0: its span could end in a block of 0.1 s between one counter's
 stop and the estimated start of the other. A slow counter's pause now ends 1.5 scrapes earlier.
 
-That fix is bounded in time. A move to a stalled counter that has been idle for longer still reads as a fall until the stall ends. The
+With all fixes, none of 8,640 histories differs (unused seeds from 1800000; 6,720 of them have two faults).
+
+The fifth fix is bounded in time. A move to a stalled counter that has been idle for longer still reads as a fall until the stall ends. The
 alternative delays every change of every pair with an idle backup by 7 updates. The generator starts both faults within 4 updates, so it does not draw that case.
 
 A slow series also delayed a fall of its pair by 20 scrapes. The error of its times is relative to its own rate, so the span now shrinks

@@ -68,7 +68,7 @@ def refine_flows(
     is_free = find_limited_demands(problem.demands, paths, flow_gbps)
     if not is_free.any():
         return result._replace(is_optimal=True)
-    pricer, iteration_count = _PathPricer(problem), 0
+    pricer, iteration_count = PathPricer(problem), 0
     for _ in range(MAX_ROUNDS):
         if is_free.sum() > max_demand_count or iteration_count >= MAX_ITERATIONS:
             break
@@ -165,7 +165,7 @@ def _solve_program(
     return flow_gbps, np.maximum(-solution.ineqlin.marginals, 0.0), solution.nit
 
 
-class _PathPricer:
+class PathPricer:
     def __init__(self, problem: RefinementProblem) -> None:
         self._problem, topology = problem, problem.topology
         self._latency_ms = np.where(problem.capacity_gbps > 0, topology.arc_latency_ms, np.inf)
@@ -192,13 +192,20 @@ class _PathPricer:
         found, _ = search_paths(
             problem.topology, weight, *pairs, problem.max_hops, max_cost, problem.drained_sites
         )
+        unbounded = found.path_demand[self._find_unbounded_paths(found)]
+        return [found, self.find_bounded_paths(unbounded, weight, max_cost)]
+
+    def find_bounded_paths(
+        self, demands: IntArray, weight: FloatArray, max_weight: FloatArray
+    ) -> PathSet:
+        """Return the cheapest path within the latency bound for each of the sorted ``demands``."""
         bounded = {
             demand: path
-            for demand in found.path_demand[self._find_unbounded_paths(found)].tolist()
-            if (path := self._find_bounded_path(demand, weight, max_cost[demand]))
+            for demand in demands.tolist()
+            if (path := self._find_bounded_path(demand, weight, max_weight[demand]))
         }
-        offset = build_offsets(np.isin(np.arange(paths.demand_count), list(bounded)) * 1)
-        return [found, replace(PathSet.from_lists([list(bounded.values())]), demand_offset=offset)]
+        offset = build_offsets(np.isin(np.arange(len(max_weight)), list(bounded)) * 1)
+        return replace(PathSet.from_lists([list(bounded.values())]), demand_offset=offset)
 
     def _find_unbounded_paths(self, paths: PathSet) -> BoolArray:
         max_latency_ms = self._problem.max_latency_ms[paths.path_demand]

@@ -4,7 +4,9 @@ Each class of a pair is one demand. The solve serves the floors, and then the cl
 Interactive traffic may move within its latency bound. Its flows above the bound stay unchanged.
 """
 
-from dataclasses import dataclass
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass, field
 from functools import cached_property
 
 import numpy as np
@@ -16,6 +18,7 @@ from geltrun.model.paths import PathSet
 from geltrun.solver.compiled_paths import compute_demand_minimum, merge_flows, merge_paths
 from geltrun.solver.flows import NewPaths, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
+from geltrun.solver.refinement import PathPricer, RefinementProblem
 from geltrun.te.latency import compute_latency_cost
 from geltrun.te.objective import compute_default_value
 from geltrun.te.path_finder import PathFinder
@@ -26,15 +29,18 @@ MAX_FLOOR_SHORTFALL = 0.01  # of one demand's floor
 MAX_INTERACTIVE_LOSS = 1e-6  # of all interactive traffic
 MAX_SOLVE_COUNT = 4
 LATENCY_FACTORS = (1.0, 1e2, 3e2, 1e3, 1e4, 1e5)  # of the searches for a path within the bound
+EXACT_SEARCH_INTERVAL = 8  # in rounds; it also runs when those searches find nothing
+EXACT_SEARCH_DEMAND_COUNT = 1000  # of all slices together
 FILL_ROUND_COUNT = 10
 
 
 @dataclass(frozen=True, eq=False)
 class JointClassSolver:
     finder: PathFinder  # its demands have classes
+    problem: RefinementProblem  # the exact program, for its latency bounds
     floor_gbps: FloatArray  # [demand]
-    max_latency_ms: FloatArray  # [demand]; inf for none
     settings: PlannerSettings
+    _round_indexes: Iterator[int] = field(default_factory=lambda: itertools.count(1), init=False)
 
     def improve_flows(self, paths: PathSet, flow_gbps: FloatArray) -> tuple[PathSet, FloatArray]:
         """Return flows that are better than the feasible ``flow_gbps[path]``, or the arguments."""
@@ -99,7 +105,7 @@ class JointClassSolver:
 
     def _find_bounded_paths(self, paths: PathSet) -> BoolArray:
         latency_ms = paths.sum_along_paths(self.finder.network.topology.arc_latency_ms)
-        return latency_ms <= self.max_latency_ms.take(paths.path_demand)
+        return latency_ms <= self.problem.max_latency_ms.take(paths.path_demand)
 
     def _find_new_paths(self, problem: FlowProblem, price: FloatArray) -> NewPaths | None:
         settings, rate_gbps = self.settings, problem.demand_gbps
@@ -107,19 +113,40 @@ class JointClassSolver:
         total_cost = problem.path_cost + problem.paths.sum_along_paths(price)
         least_cost = compute_demand_minimum(problem.paths, total_cost)
         max_weight = max_cost = np.where(rate_gbps > 0, least_cost - settings.min_path_gain, 0.0)
-        candidates = []
+
+        def compute_gain(paths: PathSet) -> FloatArray:
+            cost = paths.sum_along_paths(price + self._arc_cost)
+            gain: FloatArray = np.maximum(max_cost[paths.path_demand] - cost, 0.0)
+            return gain
+
+        def select_new_paths(paths: PathSet) -> NewPaths | None:
+            gain = compute_gain(paths) * self._find_bounded_paths(paths)
+            total_gain = np.minimum(gain, 1.0) @ rate_gbps[paths.path_demand]
+            if gain.max(initial=0) < 1 and total_gain <= settings.round_gain * rate_gbps.sum():
+                return None
+            selected = paths.select_paths(gain > 0)
+            return NewPaths(selected, selected.sum_along_paths(self._arc_cost))
+
+        found = []
         for factor in LATENCY_FACTORS:
-            found = self.finder.find_cheapest_paths(price + factor * self._arc_cost, max_weight)
-            is_bounded = self._find_bounded_paths(found)
-            candidates.append(found.select_paths(is_bounded))
-            max_weight = np.where(found.sum_by_demand(1.0 - is_bounded), np.inf, 0.0)
-        found = merge_paths(*candidates).paths
-        cost = found.sum_along_paths(self._arc_cost)
-        gain = np.maximum(max_cost[found.path_demand] - cost - found.sum_along_paths(price), 0)
-        total_gain = np.minimum(gain, 1.0) @ rate_gbps[found.path_demand]
-        if gain.max(initial=0) < 1 and total_gain <= settings.round_gain * rate_gbps.sum():
-            return None
-        return NewPaths(found.select_paths(gain > 0), cost[gain > 0])
+            found.append(
+                self.finder.find_cheapest_paths(price + factor * self._arc_cost, max_weight)
+            )
+            unbounded_count = found[-1].sum_by_demand(1.0 - self._find_bounded_paths(found[-1]))
+            max_weight = np.where(unbounded_count, np.inf, 0.0)
+        new_paths = select_new_paths(merge_paths(*found).paths)
+        if new_paths and next(self._round_indexes) % EXACT_SEARCH_INTERVAL:
+            return new_paths
+        # No weight of the latency finds every bounded path, but the exact search is slow.
+        unbounded_gain = compute_gain(found[0]) * ~self._find_bounded_paths(found[0])
+        max_gain = rate_gbps * found[0].sum_by_demand(unbounded_gain)
+        max_count = EXACT_SEARCH_DEMAND_COUNT // self.finder.network.slice_count
+        count = min(int(np.count_nonzero(max_gain)), max_count)
+        demands = np.sort(np.argsort(-max_gain, kind="stable")[:count])
+        found.append(
+            PathPricer(self.problem).find_bounded_paths(demands, price + self._arc_cost, max_cost)
+        )
+        return select_new_paths(merge_paths(*found).paths)
 
 
 def _fill_tiers(solution: FlowSolution) -> FloatArray:

@@ -121,7 +121,7 @@ def reroute_classes(
     problem = _build_refinement_problem(finder, paths)
     floor_gbps = problem.tier_gbps[:, : len(FLOOR_VALUES)].sum(axis=1)
     settings = _limit_latency_cost(finder, JOINT_SETTINGS)
-    solver = JointClassSolver(finder, floor_gbps, problem.max_latency_ms, settings)
+    solver = JointClassSolver(finder, problem, floor_gbps, settings)
     return solver.improve_flows(paths, flow_gbps)
 
 
