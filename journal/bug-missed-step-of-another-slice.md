@@ -15,8 +15,11 @@ with one that is behind, so it no longer waits. Its 3 s had pushed the return of
 
 The routers that skipped the steps also stopped for 3 s (mixed seeds 71002222 and 71030693). They now act as if they were prepared, which fits the shares from before and after the steps.
 
-**Still open.** They still stop if the steps finish the migration, which unloads the deployment of their plans. They must all have lost their disks or been restored before.
+Steps that finish the migration unloaded the deployment of their plans, so they stopped until their next plans (seed 81040336 with selected faults). They now unload it after the 3 s, and keep the plan within the safe allowance,
+which the other routers of the slice leave. Keeping it loaded for the whole lease was rejected by reading: the other slices would refuse those routers' grants.
+
+**Still open.** They still stop if the steps involve a third deployment, or remove bundles. They must all have lost their disks or been restored before.
 
 **Cost.** 3 s without traffic in more cases of a missed step.
 
-**Test.** `test_router_uses_the_smaller_share_after_missing_a_step_of_another_slice` and `test_returning_router_waits_with_the_neighbour_that_it_made_skip_a_step` in `tests/router/test_selection.py`, and the first three tests of `tests/router/test_migration_faults.py`.
+**Test.** `test_router_uses_the_smaller_share_after_missing_a_step_of_another_slice` and `test_returning_router_waits_with_the_neighbour_that_it_made_skip_a_step` in `tests/router/test_selection.py`, and the first tests of `tests/router/test_migration_faults.py`.

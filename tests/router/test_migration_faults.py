@@ -85,20 +85,27 @@ def test_router_that_returns_with_steps_that_all_others_lost_exceeds_no_share(cl
         assert not router.synchronizer.database.link_state.down_links
 
 
-LOST_MIGRATION_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="routers admit nothing for 3 s when one returns with a whole migration that they lost",
-)
+@pytest.mark.parametrize("has_plans", [False, True])
+@pytest.mark.parametrize("fault", ["cut", "pause", "stop"])
+def test_router_that_returns_with_a_whole_lost_migration_stops_no_other(cluster, fault, has_plans):
+    """Router 3 hears of the steps after 0.9 s. The cluster checks the shares."""
+    end_fault = lose_steps(cluster, [PREPARED, COMMITTED, FINISHED], fault)
+    if has_plans:
+        controller = cluster.start_controller(cluster.machines[CONTROLLER])
+        run_seconds(cluster, 5)
+        cluster.stop_controller(cluster.find_controller(controller.node))
+    cluster.link_layer._delay_s |= {(hub, 3): 0.9 for hub in (0, 1)}
+    core = cluster.routers[2].core
+    cluster.extra_checks.append(lambda: core.allowance.fraction.any() or pytest.fail("it stopped"))
+    end_fault()
+    run_seconds(cluster, 10)
+    assert (core.get_operational_state().selection, core.get_status().kind) == (
+        FINISHED,
+        "plan" if has_plans else "safe",
+    )
 
 
-@pytest.mark.parametrize(
-    "selections",
-    [
-        [PREPARED, COMMITTED],
-        pytest.param([PREPARED, COMMITTED, FINISHED], marks=LOST_MIGRATION_BUG),
-    ],
-)
+@pytest.mark.parametrize("selections", [[PREPARED, COMMITTED], [PREPARED, COMMITTED, FINISHED]])
 def test_router_that_returns_with_steps_that_all_others_lost_stops_no_other(cluster, selections):
     end_fault = lose_steps(cluster, selections, "stop")
     require_admission(cluster, [2])

@@ -81,6 +81,8 @@ class RouterConfig:
     is_prepared: bool = False
     first_deployment_id: str = ""  # of the cluster; empty if it is deployment_id
     unloaded_id: str = ""  # instead of ``other``, if that deployment lacks this site
+    # One that skipped steps have unloaded. Its plan stays in force, within the safe allowance.
+    superseded: "RouterConfig | None" = None
 
     @property
     def slice_index(self) -> int:

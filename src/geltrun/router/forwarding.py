@@ -113,6 +113,8 @@ class Forwarding:
         if plan is None or (share := migration.find_share(config, plan.deployment_id)) is None:
             return None
         allowance = migration.rescale_allowance(plan.routing.allowance, share, config.share)
+        if config.superseded and config.superseded.deployment_id == plan.deployment_id:
+            allowance = allowance.compute_minimum(migration.compute_safe_allowance(config))
         return Routing(plan.routing.policies, allowance)
 
     def get_leased_plan(self) -> Plan | None:

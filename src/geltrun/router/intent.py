@@ -65,6 +65,7 @@ class IntentReplica:
         self._keeps_shares = (
             False  # until ``settle_at_s`` it admits traffic, as if it were prepared
         )
+        self._superseded: RouterConfig | None = None  # see ``RouterConfig``
         first_id, slice_count = (
             config.first_deployment_id or config.deployment_id,
             config.network.slice_count,
@@ -137,21 +138,35 @@ class IntentReplica:
         selection = dict(enumerate(selections)).get(config.slice_index, self.loaded)
         previous = [self._selected, *self._selections]
         if not (is_isolated or _is_within_one_step(previous, [selection, *selections])):
-            stays_loaded = {*self.loaded.deployment_ids} <= {*selection.deployment_ids}
-            self._keeps_shares = stays_loaded and self.is_current(now_s) and not is_starting
-            self.settle_at_s = now_s + FLOODING_TIME_S
+            self._start_settling(config, selection, is_starting, now_s)
         self._selections = selections
+        if self._superseded and self._superseded.deployment_id in selection.deployment_ids:
+            self._superseded = None
+        is_settling = self._keeps_shares and now_s < self.settle_at_s
+        if is_settling and self._superseded and not selection.other_id:
+            selection = replace(selection, other_id=self._superseded.deployment_id)
         if selection != self._selected:
             self._selected, self._load_at_s = selection, -math.inf
         if self.loaded is not self._selected and now_s >= self._load_at_s:
             config = self._load_selection(config, now_s)
-        is_settling = self._keeps_shares and now_s < self.settle_at_s and config.other is not None
-        is_prepared = self.loaded.is_prepared or is_settling
-        return (
-            config
-            if is_prepared == config.is_prepared
-            else replace(config, is_prepared=is_prepared)
-        )
+        is_prepared = self.loaded.is_prepared or (is_settling and config.other is not None)
+        superseded = self._superseded
+        if superseded and len(superseded.share) > len(config.share):  # Its paths may be gone.
+            superseded = None
+        if is_prepared == config.is_prepared and superseded is config.superseded:
+            return config
+        return replace(config, is_prepared=is_prepared, superseded=superseded)
+
+    def _start_settling(
+        self, config: RouterConfig, selection: LoadedDeployments, is_starting: bool, now_s: float
+    ) -> None:
+        """If ``selection`` has room for the deployment that it drops, that is unloaded later."""
+        deployment_ids = {*self.loaded.deployment_ids, *selection.deployment_ids}
+        self._keeps_shares = len(deployment_ids) <= 2 and self.is_current(now_s) and not is_starting
+        self.settle_at_s, self._superseded = now_s + FLOODING_TIME_S, None
+        for each in config, config.other:
+            if self._keeps_shares and each and each.deployment_id not in selection.deployment_ids:
+                self._superseded = replace(each, other=None, superseded=None)
 
     def _load_selection(self, config: RouterConfig, now_s: float) -> RouterConfig:
         selection = self._selected

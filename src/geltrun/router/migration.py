@@ -60,7 +60,7 @@ def build_forwarding_config(config: RouterConfig) -> RouterConfig:
 
 
 def find_share(config: RouterConfig, deployment_id: str) -> FloatArray | None:
-    for each in (config, config.other):
+    for each in (config, config.other, config.superseded):
         if each and each.deployment_id == deployment_id:
             return each.share
     return None
