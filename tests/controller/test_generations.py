@@ -438,14 +438,39 @@ def test_response_that_a_generation_has_overtaken_brings_no_bundle_up():
     assert synchronizer.database.generations.keys() == {1}
 
 
+def replace_topology(monkeypatch, topology):
+    network = contended_network.build_contended_network.__wrapped__
+    monkeypatch.setattr(contended_network, "_build_topology", lambda *_: topology)
+    monkeypatch.setattr(contended_network, "build_contended_network", network)
+
+
+def remove_direction(monkeypatch, sites, direction):
+    """Direction 0 leads from ``sites`` to the hubs."""
+    topology = contended_network._build_topology(3, has_chain=False)
+    capacity_gbps = topology.compute_link_capacity()
+    capacity_gbps[[get_link(site, hub) for site in sites for hub in (0, 1)], direction] = 0
+    replace_topology(monkeypatch, topology.replace_capacity(capacity_gbps))
+
+
+def test_standby_leads_a_slice_whose_majority_only_receives_traffic(monkeypatch):
+    remove_direction(monkeypatch, [2, 3], 0)
+    assert list_kinds(start_cluster(instance_count=2), [2, 3, 4]) == ["plan"] * 3
+
+
+def test_unresponsive_router_that_only_sends_traffic_is_not_revoked(monkeypatch):
+    remove_direction(monkeypatch, [4], 1)
+    cluster = start_cluster()
+    cluster.environment.delays_s[LAST_ROUTER] = None
+    require_admission(cluster, [4])
+    run_cycles(cluster, 1)
+
+
 def test_router_whose_bundles_keep_only_a_retired_member_is_revoked(monkeypatch):
     topology = contended_network._build_topology(3, has_chain=False)
     fields = "source", "target", "capacity_gbps", "latency_ms"
     links = zip(*(getattr(topology, f"link_{name}").tolist() for name in fields), strict=True)
     topology = build_topology([*links, (4, 0, 0, 1), (4, 1, 0, 1)])
-    network = contended_network.build_contended_network.__wrapped__
-    monkeypatch.setattr(contended_network, "_build_topology", lambda *_: topology)
-    monkeypatch.setattr(contended_network, "build_contended_network", network)
+    replace_topology(monkeypatch, topology)
     cluster = start_cluster()
     set_links_failed(cluster, [get_link(4, hub) for hub in (0, 1)], True)
     cluster.environment.delays_s[LAST_ROUTER] = None

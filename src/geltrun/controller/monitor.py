@@ -59,7 +59,7 @@ class RouterMonitor:
         self.revocable_at_s = -math.inf  # when the disconnected routers may be revoked
         self._cut: object = None
         self.clocks = PeerClocks(settings.clock_error_s)
-        self._is_live_arc = config.network.topology.compute_arc_capacity() > 0
+        self._is_live_arc = config.network.topology.find_connecting_arcs()
         self.set_down_links(frozenset())
 
     def is_quorum(self, sites: Set[int]) -> bool:
@@ -71,7 +71,7 @@ class RouterMonitor:
     def set_down_links(self, down_links: frozenset[int]) -> None:
         """If a bundle has failed or returned, find out at once which routers answer."""
         topology, was_live_arc = self._config.network.topology, self._is_live_arc
-        self._is_live_arc = topology.compute_arc_capacity(down_links) > 0
+        self._is_live_arc = topology.find_connecting_arcs(down_links)
         self._linked_sites = self._contacts.keys() & topology.arc_tail[self._is_live_arc].tolist()
         self._update_connectivity()
         if (was_live_arc != self._is_live_arc).any():

@@ -128,4 +128,4 @@ class ReportedLinkState:
     def _find_live_arcs(self, advertisements: Iterable[Advertisement]) -> BoolArray:
         database = LinkStateDatabase(self._topology)
         database.merge_advertisements(e for e in advertisements if isinstance(e, LinkAdvertisement))
-        return self._topology.compute_arc_capacity(database.link_state.down_links) > 0
+        return self._topology.find_connecting_arcs(database.link_state.down_links)

@@ -109,6 +109,10 @@ class Topology:
         """Return each arc's live capacity in Gbps."""
         return self._sum_by_arc(self.compute_link_capacity(down_links))
 
+    def find_connecting_arcs(self, down_links: Collection[int] = ()) -> BoolArray:
+        """Return for each arc whether its bundle has live capacity in either direction."""
+        return (self.compute_arc_capacity(down_links).reshape(-1, 2).sum(axis=1) > 0).repeat(2)
+
     def compute_arc_latency(self, down_links: Collection[int] = ()) -> FloatArray:
         """Return each arc's latency in ms: the mean of its live members, weighted by capacity.
 

@@ -46,6 +46,6 @@ class HealDelay:
 
         topology, latest = self._database.topology, max(map(get_progress, entries))
         down_links = self._database.link_state.down_links - self.delayed_links
-        is_live = topology.compute_arc_capacity(down_links).reshape(-1, 2).any(axis=1).repeat(2)
+        is_live = topology.find_connecting_arcs(down_links)
         sites = np.flatnonzero(topology.find_reachable_sites([self._site], is_live)).tolist()
         return any(get_progress(site) < latest for site in sites if site != self._site)

@@ -137,8 +137,7 @@ class Recovery:
     def record_response(self, neighbour: int, witnessed_sequence: int, topology: Topology) -> None:
         """Take a response that ``is_rolled_back`` has passed. No retired bundle has to respond."""
         self._responded_neighbours.add(neighbour)
-        is_in_service = topology.compute_arc_capacity().reshape(-1, 2).any(axis=1).repeat(2)
-        is_own = is_in_service & (topology.arc_tail == self.record.site)
+        is_own = topology.find_connecting_arcs() & (topology.arc_tail == self.record.site)
         missing_count = len(set(topology.arc_head[is_own].tolist()) - self._responded_neighbours)
         sequence = self.record.sequence
         is_remembered = (self.record.settled_sequence or sequence) <= witnessed_sequence <= sequence
