@@ -393,3 +393,16 @@ def test_a_minority_resumes_plans_that_it_got_after_its_clocks_were_set_back():
     ring.stop_routers(SITES)
     ring.start_routers(range(3))
     assert all(router.core.admits_traffic for router in ring.routers.values())
+
+
+@pytest.mark.parametrize("error_s", [-1000.0, 0.9, 1000.0])
+def test_a_pause_before_a_response_is_read_does_not_set_the_clock_back(error_s):
+    ring = Ring()
+    ring.stop_routers([1])
+    ring.step_wall_clocks([1], error_s)
+    ring.start_router(1)
+    for duration_s, is_paused in (0.005, True), (0.6, False):
+        ring.run_for(duration_s)
+        ring.link_layer.set_paused(1, is_paused)
+    ring.run_for(5)
+    ring.assert_recovered()

@@ -210,6 +210,7 @@ class ClockVoting(PeerClocks):
         self._site = site
         # By peer: its last voters, and the offset of the time that they voted for.
         self._peer_voters: dict[int, tuple[frozenset[int], float]] = {}
+        self._retried_peers: set[int] = set()  # their next response counts even if it is slow
         self._wall_offset_s = 0.0
         self._wall_step = _WallStep(-math.inf, 0.0)  # the last one
         self._check_at_s = self._announce_at_s = -math.inf  # the earliest times of the next ones
@@ -260,6 +261,7 @@ class ClockVoting(PeerClocks):
     def discard_peer(self, peer: int) -> None:
         super().discard_peer(peer)
         self._peer_voters.pop(peer, None)
+        self._retried_peers.discard(peer)
 
     def record_update(self, peer: int, update: LinkStateUpdate, now_s: float) -> bool:
         """Return whether ``update`` must be checked by a response, whose delay is known."""
@@ -283,10 +285,12 @@ class ClockVoting(PeerClocks):
         """Return whether the clock of ``response`` is usable. It is not across a possible stop."""
         offset_s, vote_s = response.clock_s - now_s, response.clock_vote_s
         is_usable = now_s - round_trip_s >= self._wall_step.time_s and math.isfinite(vote_s)
+        latency_s, is_provisional = self.latencies_s.get(peer, 0.0), response.is_clock_provisional
+        sample = _Sample(offset_s, round_trip_s, latency_s, is_provisional, vote_s)
+        is_usable = is_usable and not self._start_retry(peer, sample)
         if not (is_usable and self.record_response(peer, offset_s, round_trip_s)):
             return False
-        latency_s, is_provisional = self.latencies_s.get(peer, 0.0), response.is_clock_provisional
-        self._samples[peer] = _Sample(offset_s, round_trip_s, latency_s, is_provisional, vote_s)
+        self._samples[peer] = sample
         self._record_vote(peer, offset_s + vote_s, latency_s)
         self._peer_voters[peer] = response.clock_voters, offset_s
         self._merge_voters(*self._peer_voters[peer])
@@ -339,6 +343,14 @@ class ClockVoting(PeerClocks):
         self._wall_offset_s -= step_s
         self._check_at_s = self._announce_at_s = -math.inf
         self.record_slew(step_s)
+
+    def _start_retry(self, peer: int, sample: _Sample) -> bool:
+        """A step would include the time that a response has waited here, so ask once more."""
+        is_slow = sample.round_trip_s > 2 * sample.max_latency_s + VOTE_RESOLUTION_S
+        may_step = self.is_provisional and sample.estimate_offset() != 0
+        is_due = is_slow and may_step and peer not in self._retried_peers
+        (self._retried_peers.add if is_due else self._retried_peers.discard)(peer)
+        return is_due
 
     def _get_step_threshold(self, is_final: bool, has_source: bool, is_starting: bool) -> float:
         """A step interrupts the traffic of a running router, unless it is short and forward."""
