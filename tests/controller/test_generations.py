@@ -335,6 +335,31 @@ def test_isolated_router_that_returns_with_a_forgotten_generation_stops_no_other
     run_seconds(cluster, 5)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a cut-off router keeps its own slice's generation, which then stops a revoked router",
+)
+def test_cut_off_router_of_the_same_slice_revives_no_forgotten_generation():
+    cluster = start_cluster()
+    for site in 3, 4:
+        cluster.stop_router(site)
+    run_seconds(cluster, 5)
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    cluster.start_router(3)
+    run_seconds(cluster, 5)
+    set_links_failed(cluster, links := [get_link(3, hub) for hub in (0, 1)], True)
+    cluster.stop_router(2)
+    forget_generation(cluster, [])
+    cluster.start_router(4)
+    run_seconds(cluster, 5)
+    if not cluster.routers[4].core.admits_traffic:
+        pytest.fail("router 4 admits nothing before router 3 returns")
+    set_links_failed(cluster, links, False)
+    run_seconds(cluster, 5)
+    assert cluster.routers[4].core.admits_traffic
+
+
 def fill_disks(cluster, sites):
     failure = WriteOutcome(is_stored=False, is_reported=False)
     cluster.environment.draw_write_outcome = lambda node: (

@@ -406,3 +406,16 @@ def test_a_pause_before_a_response_is_read_does_not_set_the_clock_back(error_s):
         ring.link_layer.set_paused(1, is_paused)
     ring.run_for(5)
     ring.assert_recovered()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a starting router that reads two responses in a row late steps too far back",
+)
+def test_two_late_responses_in_a_row_do_not_set_the_clock_back():
+    clocks = ClockVoting(1.0, TOPOLOGY, 1, is_first_start=False)
+    for sent_at_s in 100.0, 101.0:
+        clocks.record_sample(0, LinkStateUpdate(clock_s=sent_at_s - 2), 0.6, sent_at_s + 0.6)
+    clocks.select_time(2, is_starting=True)
+    assert clocks.correction_s == pytest.approx(-2, abs=0.05)

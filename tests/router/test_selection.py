@@ -138,3 +138,18 @@ def test_damaged_file_does_not_prevent_a_start_and_is_requested(catalog, load_co
     assert catalog.store_file(NODE, NEW_ID, "", b"") == name
     assert catalog.store_file(NODE, NEW_ID, name, content) == ""
     assert catalog.read_start_config(NODE, load_config).deployment_id == NEW_ID
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a router that hears at once of the steps of two migrations admits nothing for 3 s",
+)
+def test_router_admits_traffic_after_missing_the_steps_of_two_migrations(tmp_path, load_config):
+    third_id = "2" * 16
+    write_deployment(replace(DEPLOYMENT, deployment_id=third_id), tmp_path / "migration" / third_id)
+    router = start_router(load_config, OLD)
+    selections = (LoadedDeployments(third_id, NEW_ID),) * 2
+    record = IntentRecord(DEPLOYMENT_KEY, Version(1), selections=selections)
+    router.receive_advertisements([record], 10.0)
+    assert router.admits_traffic
