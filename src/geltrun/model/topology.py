@@ -111,7 +111,8 @@ class Topology:
 
     def find_connecting_arcs(self, down_links: Collection[int] = ()) -> BoolArray:
         """Return for each arc whether its bundle has live capacity in either direction."""
-        return (self.compute_arc_capacity(down_links).reshape(-1, 2).sum(axis=1) > 0).repeat(2)
+        capacity_gbps = self.compute_arc_capacity(down_links)
+        return np.repeat(capacity_gbps[::2] + capacity_gbps[1::2] > 0, 2)
 
     def compute_arc_latency(self, down_links: Collection[int] = ()) -> FloatArray:
         """Return each arc's latency in ms: the mean of its live members, weighted by capacity.
