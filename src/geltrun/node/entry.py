@@ -19,6 +19,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import LEASE_CYCLES
 from geltrun.node.authentication import Authenticator
 from geltrun.node.context import STORE_FILE_NAME, NodeContext
+from geltrun.node.input_files import sync_input_files
 from geltrun.node.inventory import Inventory, InventoryEntry
 from geltrun.node.metrics import Metric, Sample, SampleSource
 from geltrun.node.monitoring.certificate_expiry import compute_expiry, has_name_mismatch
@@ -143,6 +144,7 @@ def run_node(
                     check_lineage(store, owner, is_before_first_cycle(options.directory))
         with _log_crash(expected_errors=(InputError, RunError)):
             serve = load_role(options)
+            sync_input_files(options.directory, options.node)
         gc.freeze()
         wait_for_start()
         with _log_crash(), log_in_background():

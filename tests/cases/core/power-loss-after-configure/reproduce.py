@@ -2,6 +2,7 @@
 
 This needs root. The cluster directory is on a loop mount, which is shut down without a flush.
 --xfs replaces ext4. With --control the file system is synced after ``configure``.
+--copy starts the nodes in a copy of the directory, as on another machine.
 """
 
 import fcntl
@@ -25,6 +26,9 @@ def run_test(is_control):
         options = "--deployment=deployment", "--inventory=inventory.csv", "--start-delay=10"
         output = f"--output={cluster.directory}"
         run_command(GELTRUN, "configure", "scenario", *options, output, cwd=cluster.root)
+        if "--copy" in sys.argv:
+            run_command("cp", "-r", cluster.directory, mount_point / "copy")
+            cluster.directory = mount_point / "copy"
         configured_at_s = time.monotonic()
         if is_control:
             run_command("sync", "--file-system", mount_point)
