@@ -139,6 +139,29 @@ def test_slow_router_is_polled_no_more_often(monkeypatch, instance_count, max_po
     assert count_takeovers(cluster) == instance_count - 1
 
 
+@pytest.mark.parametrize("delay_s", [2, 3, 5])
+def test_slow_router_causes_a_takeover_only_if_the_leader_cannot_reach_it(delay_s):
+    cluster = start_cluster(len(SITES), instance_count=2)
+    cluster.environment.delays_s[LAST_ROUTER] = delay_s
+    run_seconds(cluster, 90)
+    assert count_takeovers(cluster) == 1
+    block_messages(cluster, 0, [LAST_ROUTER.index])
+    run_seconds(cluster, 50)
+    assert (list_leaders(cluster), count_takeovers(cluster)) == ([1], 2)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="needless"),
+    reason="instances take over in turn while all of their routers answer seconds late",
+)
+def test_slow_slice_causes_no_takeover():
+    cluster = start_cluster(len(SITES), instance_count=2)
+    cluster.environment.delays_s |= {NodeId(Role.ROUTER, site): 3 for site in SITES}
+    run_seconds(cluster, 90)
+    assert count_takeovers(cluster) == 1, "needless takeovers"
+
+
 @pytest.mark.parametrize("reconnection_s", [0.0, 1.5])
 def test_restart_of_a_router_causes_no_takeover(reconnection_s):
     cluster = start_cluster(len(SITES), instance_count=2)

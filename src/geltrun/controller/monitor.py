@@ -9,8 +9,9 @@ depend on this module.
 """
 
 import math
+from collections import deque
 from collections.abc import Set
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
 from geltrun.model.clock import PeerClocks
 from geltrun.model.deployment import ControllerConfig
@@ -22,6 +23,7 @@ HEARTBEAT_INTERVAL_S = 2.0  # a third of a cycle in a slice without standbys
 HEARTBEAT_TIMEOUT_INTERVALS = 1.75
 MIN_POLL_INTERVAL_S = 0.5
 POLL_TIMEOUT_S = 1.0
+MAX_TIMED_POLL_COUNT = 32  # more than can be in flight
 MIN_CORRECTION_FRACTION = 0.125  # of the tolerated difference of two clocks
 # The reason for a takeover must last this long.
 # By instance: each has time to see an earlier one's takeover. Further ones use the last value.
@@ -40,7 +42,16 @@ class _Contact:
     active_id: int = 0  # of the last poll; 0 unless it was a heartbeat
     timeout_at_s: float = math.inf  # of the oldest unanswered poll
     has_heartbeats: bool = True  # by the last reply
+    may_have_heartbeats: bool = True  # also if they may only be as late as this instance's polls
+    poll_times_s: deque[float] = field(default_factory=lambda: deque(maxlen=MAX_TIMED_POLL_COUNT))
     clock_offset_s: float = math.inf  # the most by which the router's clock is ahead
+
+    def compute_lateness(self, reply: RouterReply, now_s: float) -> float:
+        """Return by how much ``reply`` has missed the timeout of its poll; 0 for other replies."""
+        index = reply.request_id - self.request_id - 1
+        if reply.election_id or not -len(self.poll_times_s) <= index < 0:
+            return 0.0
+        return max(now_s - self.poll_times_s[index] - POLL_TIMEOUT_S, 0.0)
 
 
 class RouterMonitor:
@@ -94,6 +105,8 @@ class RouterMonitor:
         contact = self._contacts[reply.status.site]
         remaining_s = HEARTBEAT_TIMEOUT_INTERVALS * self._interval_s - reply.status.heartbeat_age_s
         contact.timeout_at_s, contact.has_heartbeats = math.inf, remaining_s > 0
+        # The leader sends a heartbeat only after a reply, so a slow router delays it twice.
+        contact.may_have_heartbeats = remaining_s + 2 * contact.compute_lateness(reply, now_s) > 0
         if (reply.election_id, reply.request_id) != (0, contact.request_id):
             return -math.inf
         offset_s, round_trip_s = reply.status.clock_s - now_s, now_s - contact.polled_at_s
@@ -136,6 +149,7 @@ class RouterMonitor:
                     contact.poll_delay_s = min(self._interval_s, HEARTBEAT_INTERVAL_S)
                 contact.timeout_at_s = min(contact.timeout_at_s, now_s + POLL_TIMEOUT_S)
                 contact.request_id, contact.active_id = contact.request_id + 1, active_id
+                contact.poll_times_s.append(now_s)
                 poll = Fence(config.deployment_id, config.slice_index, site, election_id=0)
                 poll = replace(poll, request_id=contact.request_id, active_election_id=active_id)
                 polls.append(replace(poll, heartbeat_at_s=now_s + contact.clock_offset_s))
@@ -173,7 +187,7 @@ class RouterMonitor:
             self._reached_sites = running_sites
 
     def _reaches_more_than_leader(self) -> bool:
-        reached_count = len(self._reached_sites)
-        missed_count = sum(not self._contacts[site].has_heartbeats for site in self._reached_sites)
+        contacts = [self._contacts[site] for site in self._reached_sites]
+        missed_count = sum(not each.may_have_heartbeats for each in contacts)
         max_leader_count = len(self._linked_sites or self._retired_sites) - missed_count
-        return missed_count == reached_count or reached_count > max_leader_count
+        return len(contacts) > max_leader_count or not any(each.has_heartbeats for each in contacts)
