@@ -136,23 +136,18 @@ class Audit:
         return [(site, c.received_s, c.reply) for site, cs in self.replies.items() for c in cs]
 
     def list_reconnection_delays(self):
-        """Yield ``list_states``, each with the arcs whose site has just become reachable again."""
-        topology = self.topology
+        """Yield ``list_states``, each with whether a cut may just have healed.
+
+        A cut can begin and end between two polls, so any new link advertisement counts.
+        """
         for site, calls in self.replies.items():
-            was_cut_off, healed_at_s = False, np.full(topology.site_count, -math.inf)
-            advertisements = ()
+            previous, end_s = (), -math.inf
             for _, time_s, state in calls:
-                healed_at_s = np.where(was_cut_off, state.time_s, healed_at_s)
-                # A restart can cut a site off only between two polls. The site then advertises.
-                for each in set(state.status.advertisements).difference(advertisements):
-                    if isinstance(each, LinkAdvertisement):
-                        routers = [NodeId(Role.ROUTER, each.origin)]
-                        if self.has_fault(routers, time_s - 2 * HOLD_TIME_S, time_s):
-                            healed_at_s[each.origin] = state.time_s
-                advertisements = state.status.advertisements
-                was_cut_off = find_unreachable_sites(topology, site, find_down_links(state))
-                is_delayed = state.time_s < healed_at_s + RECONNECTION_DELAY_S + MAX_STALL_S
-                yield site, time_s, state, is_delayed[topology.arc_tail]
+                current = state.status.advertisements
+                if any(isinstance(e, LinkAdvertisement) for e in set(current).difference(previous)):
+                    end_s = state.time_s + RECONNECTION_DELAY_S + MAX_STALL_S
+                previous = current
+                yield site, time_s, state, state.time_s < end_s
 
     def list_transitions(self):
         return [(site, *pair) for site, calls in self.replies.items() for pair in pairwise(calls)]
@@ -192,11 +187,6 @@ def apply_grants(provisioned_share, granted_units):
 def find_down_links(state):
     entries = (each for each in state.status.advertisements if isinstance(each, LinkAdvertisement))
     return frozenset(link for each in entries for link in each.down_links)
-
-
-@cache
-def find_unreachable_sites(topology, site, down_links):
-    return ~topology.find_reachable_sites([site], topology.compute_arc_capacity(down_links) > 0)
 
 
 @cache
