@@ -100,3 +100,20 @@ def test_the_40_seconds_after_a_heal_keep_the_throughput_promise(is_overloaded):
         admitted_gbps.append(ring.get_admitted_gbps(1) + ring.get_admitted_gbps(2))
     ratio = fmean(admitted_gbps) / 160
     assert ratio >= 0.95, f"{ratio:.1%} of central"
+
+
+MINORITY_BUG = expect_missed_cycle("slices do not lend in a side with under half of the routers")
+
+
+@pytest.mark.parametrize(
+    "links", [(0, 3), pytest.param((1, 3), marks=MINORITY_BUG)], ids=["a half", "a third"]
+)
+def test_slices_lend_inside_a_partition(links):
+    ring = Ring(traffic=build_traffic([[10, 80]] * 10))
+    for time_s, has_failed in (10, True), (150, False):
+        ring.run_until(time_s)
+        for link in links:
+            ring.cluster.link_layer.set_link_failure(link, has_failed)
+        ring.run_until(time_s + 100)
+        ratio = ring.get_admitted_gbps(2) / 80
+        assert ratio >= 0.95, f"{ratio:.1%} of central"

@@ -17,8 +17,8 @@ from geltrun.router.shares.timing import FLOODING_BOUND_S
 from geltrun.router.shares.view import NetworkView, find_components
 
 # A router that reaches this fraction of its connected sites acknowledges for the others. They reach
-# at most half, also of a migration's other topology, and so know that it may have.
-MIN_PROXY_REACH = 0.6
+# at most half, and so know that it may have. Two equal sides each acknowledge for the other.
+MIN_PROXY_REACH = 0.5
 # A single router reads of its isolation in the database of the first neighbour to return.
 SINGLE_DELAY_S = 2 * FLOODING_BOUND_S
 # The inner routers of a larger region must have detected it.

@@ -18,6 +18,9 @@ from geltrun.te.latency import compute_sample_latency
 # A relay's memory grows with its members, the other relays and its neighbours, which count twice
 # for their flows. A router that would exceed this count is a relay only after all others.
 MAX_RELAY_PEER_COUNT = 96
+# No relay acknowledges for a router that reaches this fraction of its connected sites. It is above
+# a half, because the other side may count the sites of a migration's other topology.
+MIN_UNISOLATED_REACH = 0.6
 
 
 @dataclass(frozen=True, eq=False)
@@ -88,7 +91,8 @@ class NetworkView:
     @cached_property
     def is_foreign(self) -> BoolArray:
         """[site], the owners to which a relay may be acknowledging for this router."""
-        return ~(self.is_reachable if self.reachable_fraction <= 0.5 else self.is_connected)
+        may_be_isolated = self.reachable_fraction < MIN_UNISOLATED_REACH
+        return ~(self.is_reachable if may_be_isolated else self.is_connected)
 
     def find_isolated_slices(self, site_slice: IntArray) -> BoolArray:
         """Return for each slice whether all of its routers are isolated."""
