@@ -139,6 +139,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Testing the fixes of the history, the importer and shadow mode](testing-the-history-and-input-fixes.md)
 - [Testing the fixes of importers, shadow mode and live views](testing-the-import-shadow-and-view-fixes.md)
 - [Testing the operator's tools](testing-the-operator-tools.md)
+- [Testing the fixes for requests and inputs](testing-the-request-and-input-fixes.md)
 - [Testing the router and command fixes](testing-the-router-and-command-fixes.md)
 - [Testing the share and planner fixes](testing-the-share-and-planner-fixes.md)
 - [Testing the step reports](testing-the-step-reports.md)

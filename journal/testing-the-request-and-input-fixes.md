@@ -9,7 +9,7 @@ Each is a case in `tests/cases/clients/`, and passes with `--control`.
 
 | Case | Result | Regression |
 | --- | --- | --- |
-| `queued-calls-lock-out-controller` | One controller's 6,144 open calls made another slice's rollouts incomplete in 4 of 4 runs, with a fallback in 2. | Yes; 0.4.0 passed its one run |
+| `queued-calls-lock-out-controller` | One controller's 6,144 open calls made another slice's rollouts incomplete in 5 of 5 runs, with a fallback in 2. | Yes; 0.4.0 passed its one run |
 | `subscribe-flood-stops-other-slice` | Streams are not paced. Another slice admitted 73 and 74 of 85 Gbps. | No, by reading |
 | `drifting-polls-inflate-peak` | Two named routers and a drifting poller give a peak of 120 Gbps for a constant 80. | Only for files that 0.4.0 refused |
 
