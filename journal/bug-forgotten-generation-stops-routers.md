@@ -8,6 +8,7 @@
 | 9007537, 9017650 | A paused router returned with a generation that had ended cycles ago. Its ID was above the current one, because campaigns had outpaced the one round per cycle. | Rounds follow the clock, at 16 per cycle. A generation does not revoke a plan whose cycle began after both it and the router's own generation had ended. |
 | 7700069 | The same within one cycle: a later revocation had a lower ID than a forgotten one. | The same rounds, if the two are a few sixteenths of a cycle apart. |
 | scripted | A router that was restored from a backup flooded the generation in it, although it held nothing. | A start floods the stored generation only with a plan that it can resume as a member. Every other holder floods its own copy. |
+| 81080176 | A member flooded its stored generation although its plan had expired. | It does so only if its start ends without a confirmed clock. |
 | 57000196 | A router was stopped with its clocks while an announcement waited for it. At the resume the announcement seemed recent. | An announcement needs a synchronized adjacency, and the step of the wall clock ends all of them. |
 
 Ordering generations by their end would need no rate, but one from a clock that was ahead would then outrank all later ones.

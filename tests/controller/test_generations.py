@@ -360,6 +360,25 @@ def test_cut_off_router_of_the_same_slice_revives_no_forgotten_generation():
     assert cluster.routers[4].core.admits_traffic
 
 
+def test_member_that_returns_with_an_expired_plan_stops_no_other():
+    """Without telemetry, the controller revokes router 4 but extends no lease."""
+    cluster = start_cluster()
+    cluster.find_controller(CONTROLLER).core.receive_telemetry = lambda *_: None
+    run_cycles(cluster, 3)
+    cluster.stop_router(4)
+    run_seconds(cluster, 5)
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    for site in 2, 3:
+        cluster.stop_router(site)
+    forget_generation(cluster, [])
+    cluster.start_router(4)
+    run_cycles(cluster, 1)
+    require_admission(cluster, [4])
+    cluster.start_router(2)
+    run_seconds(cluster, 5)
+    assert list_kinds(cluster, [2, 4]) == ["safe"] * 2
+
+
 def fill_disks(cluster, sites):
     failure = WriteOutcome(is_stored=False, is_reported=False)
     cluster.environment.draw_write_outcome = lambda node: (

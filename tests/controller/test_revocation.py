@@ -9,10 +9,11 @@ from checking.invariants import InvariantError
 from geltrun.lab.simulation.environment import WriteOutcome
 from geltrun.model.events import FenceAccepted, RoutersRevoked
 from geltrun.model.intent import IntentKind
-from geltrun.model.messages import LinkAdvertisement
+from geltrun.model.messages import LinkAdvertisement, LoanRevocation
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES
+from geltrun.router.heal_delay import HealDelay
 from tests.controller.scripted_cluster import (
     CONTROLLER,
     LAST_ROUTER,
@@ -118,7 +119,7 @@ def test_revoked_router_without_a_controller_falls_back_together_with_its_slice(
     assert list_kinds(cluster, [2, 3, 4]) == ["safe"] * 3
 
 
-def test_each_side_of_a_cut_has_a_leader_and_the_heal_leaves_one():
+def start_leader_on_each_side():
     cluster, sides = start_cluster(len(SITES), instance_count=2), (SITES[:2], SITES[2:])
     links = [0, 1]
     for hub, sites in enumerate(sides):
@@ -130,7 +131,25 @@ def test_each_side_of_a_cut_has_a_leader_and_the_heal_leaves_one():
     run_cycles(cluster, LEASE_CYCLES + 1)
     assert list_kinds(cluster, SITES) == ["plan"] * len(SITES)
     assert {event.sites for event in list_events(cluster, RoutersRevoked)} == set(sides)
+    return cluster, sides, links
 
+
+def test_heal_whose_bundles_come_up_late_stops_only_one_side(monkeypatch):
+    cluster, sides, links = start_leader_on_each_side()
+    monkeypatch.setattr(HealDelay, "_has_uninformed_site", lambda *_: True)
+    cluster.link_layer.speakers[0].originate_advertisements([LoanRevocation(0)])
+    require_admission(
+        cluster, max(sides, key=lambda sites: cluster.routers[sites[0]].status.find_generation(0))
+    )
+    set_links_failed(cluster, links, False)
+    run_seconds(cluster, 1.2)
+    cluster.environment.blocked_pairs.clear()
+    run_seconds(cluster, 5)
+    assert list_kinds(cluster, SITES) == ["plan"] * len(SITES)
+
+
+def test_each_side_of_a_cut_has_a_leader_and_the_heal_leaves_one():
+    cluster, _, links = start_leader_on_each_side()
     cluster.environment.blocked_pairs.clear()
     set_links_failed(cluster, links, False)
     run_seconds(cluster, 5)

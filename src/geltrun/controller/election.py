@@ -81,7 +81,7 @@ class Election:
         self.term = 0  # the ID of the last campaign that rebuilt the table
         self._is_table_built = self._is_migrating = False
         self._generation = self._reported_generation = Generation(config.slice_index)
-        self._forgotten_at_s = -math.inf
+        self._forgotten_at_s = self._heal_timeout_at_s = -math.inf
         self._announced = Stamp()  # when this instance last announced one
         self.disconnected_sites: frozenset[int] = frozenset()  # see ``controller.monitor``
         self.revocable_at_s = -math.inf  # likewise
@@ -90,7 +90,13 @@ class Election:
 
     def start_term(self, now_s: float) -> None:
         """Campaign and rebuild the table, because another instance may have sent plans."""
+        # Its generation can cross a healing cut before the bundles are advertised as up.
+        may_be_healing = (
+            self._revoked_sites and self._reported_generation.generation_id > self.election_id
+        )
         self._start_campaign(now_s)
+        if may_be_healing:
+            self._heal_timeout_at_s = self.campaign_timeout_at_s
         self.term, self._is_table_built = self.election_id, False
         self._reservation_table.start_rebuild()
 
@@ -276,7 +282,8 @@ class Election:
         sites, generation = self._revoking_sites, self._generation
         members = {site: each for site, each in self.sessions.items() if site not in sites}
         if generation.generation_id != self.election_id:
-            if now_s >= self.revocable_at_s and all(each.is_fenced for each in members.values()):
+            is_settled = now_s >= max(self.revocable_at_s, self._heal_timeout_at_s)
+            if is_settled and all(each.is_fenced for each in members.values()):
                 until_s = self._settings.compute_lease_bound(now_s)
                 generation = Generation(self._config.slice_index, self.election_id, until_s)
                 self._generation = self._reported_generation = generation

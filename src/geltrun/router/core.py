@@ -120,9 +120,8 @@ class Router:
         self.forwarding = Forwarding(settings, log)
         self._recovery.follow_generation(self._record.generation)
         self.synchronizer.merge_advertisements(filter(None, [self._record.frozen_shares]))
-        self.receive_advertisements(
-            filter(None, [*self._record.intent, self._record.required_generation]), now_s
-        )
+        self._flood_stored_generation(is_clock_trusted=True)
+        self.receive_advertisements(self._record.intent, now_s)
 
     @property
     def is_caught_up(self) -> bool:
@@ -364,12 +363,13 @@ class Router:
         return self._drains.include_pending_plan(state)
 
     def _build_write(self, request: RouterRequest | None, record: RouterRecord) -> PendingWrite:
+        generations = filter(None, [self._generation, record.required_generation])
         frozen_shares = self._database.get_frozen_shares(self.config.site)
         record = replace(
             record,
             intent=self._database.intent_records,
             witnessed_sequences=dict(self._witnesses.heard_sequences),
-            generation=self._generation,
+            generation=max(generations, default=None),
             frozen_shares=frozen_shares if frozen_shares.sequence else None,
         )
         return PendingWrite(request, record, encode_value(record))
@@ -506,6 +506,7 @@ class Router:
             self._log(events.LinkStatusChanged(now_s, link, link in down_links))
         if was_starting and not synchronizer.is_starting:
             self._recovery.start_quarantine(now_s)
+            self._flood_stored_generation(not synchronizer.clocks.is_provisional)
         self._recovery.follow_generation(self._generation)
         self._recovery.limit_quarantine(not synchronizer.clocks.is_provisional, now_s)
         is_revoking = self._generation is not None and now_s < self._generation.until_s
@@ -513,6 +514,12 @@ class Router:
         self._reconnection.advance(is_revoking and is_member and self.admits_traffic, now_s)
         self._witnesses.sequence = self._record.sequence
         self._update_forwarding()
+
+    def _flood_stored_generation(self, is_clock_trusted: bool) -> None:
+        """An expired plan holds no revoked allowance. The end of a start checks that again."""
+        plan, generation = self._record.plan, self._record.required_generation
+        if plan and generation and not (is_clock_trusted and plan.safe_at_s <= self._now_s):
+            self.synchronizer.merge_advertisements([generation])
 
     def _follow_intent(self) -> None:
         previous, is_starting = self.config, self.synchronizer.is_starting
