@@ -28,5 +28,6 @@ There the bug remained, and was larger than the 0.2% that had been measured. One
 - **Failed attempt:** Fixing each interactive demand at its first result left that class up to 2.6% below HiGHS in 4 of 300 networks.
   Only the floors and the class's total are kept now.
 - **Failed attempt:** Searching for bounded paths only with several weights of the latency. On `backbone` at twice its load, HiGHS
-  gained 295 Gbps from one round of exact searches. Those now run for the 1,000 demands that may gain most.
+  gained 295 Gbps from one round of exact searches. Those now run for the 1,000 demands that may gain most, except with a
+  deployment, where they doubled the time for 60 Gbps. The result is 0.004% below the optimum of 880,441 Gbps, for which HiGHS needs 12 minutes.
 - **Test:** `test_classes_lose_no_traffic_without_the_exact_program`, to 0.03% of the carried traffic.

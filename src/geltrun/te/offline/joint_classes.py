@@ -30,7 +30,7 @@ MAX_INTERACTIVE_LOSS = 1e-6  # of all interactive traffic
 MAX_SOLVE_COUNT = 4
 LATENCY_FACTORS = (1.0, 1e2, 3e2, 1e3, 1e4, 1e5)  # of the searches for a path within the bound
 EXACT_SEARCH_INTERVAL = 8  # in rounds; it also runs when those searches find nothing
-EXACT_SEARCH_DEMAND_COUNT = 1000  # of all slices together
+EXACT_SEARCH_DEMAND_COUNT = 1000
 FILL_ROUND_COUNT = 10
 
 
@@ -135,13 +135,14 @@ class JointClassSolver:
             unbounded_count = found[-1].sum_by_demand(1.0 - self._find_bounded_paths(found[-1]))
             max_weight = np.where(unbounded_count, np.inf, 0.0)
         new_paths = select_new_paths(merge_paths(*found).paths)
+        if self.finder.network.slice_count > 1:
+            return new_paths  # The predicted shares are less exact, and commands wait for this.
         if new_paths and next(self._round_indexes) % EXACT_SEARCH_INTERVAL:
             return new_paths
         # No weight of the latency finds every bounded path, but the exact search is slow.
         unbounded_gain = compute_gain(found[0]) * ~self._find_bounded_paths(found[0])
         max_gain = rate_gbps * found[0].sum_by_demand(unbounded_gain)
-        max_count = EXACT_SEARCH_DEMAND_COUNT // self.finder.network.slice_count
-        count = min(int(np.count_nonzero(max_gain)), max_count)
+        count = min(int(np.count_nonzero(max_gain)), EXACT_SEARCH_DEMAND_COUNT)
         demands = np.sort(np.argsort(-max_gain, kind="stable")[:count])
         found.append(
             PathPricer(self.problem).find_bounded_paths(demands, price + self._arc_cost, max_cost)
