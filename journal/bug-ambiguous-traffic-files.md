@@ -21,5 +21,6 @@ the staggered polls. So does each file with unnamed routers whose varying rates 
 refuse most files. So do unequal ones in under 24 rows, unless their interval is 300 s. Likewise, an export without any odd bin has twice the interval.
 
 **Failed attempt.** Refusing every file whose rows all occur twice also refused two routers of one constant rate. The rates must now vary.
+Spaced routers were first assigned to a fixed grid. A model that tested this found a peak of 120 Gbps for 80 where the poller drifted, so their steps are counted.
 
 **Tests.** `tests/ops/formats/test_edited_files.py`, `test_poll_times.py`, and the case `contained-export-is-summed`.

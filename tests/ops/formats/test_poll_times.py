@@ -206,6 +206,16 @@ def test_named_routers_may_be_evenly_spaced(tmp_path, interval_s, router_counts)
     assert_constant(api.import_traffic(tmp_path / "a.csv", TOPOLOGY), 12, interval_s)
 
 
+@pytest.mark.parametrize("offsets_s", [(0, 150), (0, 100, 200), (0, 20)])
+@pytest.mark.parametrize(("header", "interval_s"), [("router", None), ("router", 300), ("x", 300)])
+def test_the_poller_of_several_routers_may_drift(tmp_path, offsets_s, header, interval_s):
+    times_s = START_S + np.cumsum(300 + np.random.default_rng(0).integers(0, 7, 200))
+    rows = [f"{t + each},s0,s1,1,r{each}" for t, each in product(times_s, offsets_s)]
+    (tmp_path / "a.csv").write_text("\n".join([f"time,source,target,rate_gbps,{header}", *rows]))
+    series = api.import_traffic(tmp_path / "a.csv", TOPOLOGY, polls=api.PollOptions(interval_s))
+    assert series.rate_gbps[:, 0].tolist() == [len(offsets_s)] * 200
+
+
 def test_a_site_with_a_longer_interval_keeps_its_rate(import_polls):
     polls = [*product(range(0, 1801, 60), range(1, SITE_COUNT), [10])]
     polls += product(range(0, 1801, 300), [0], [10])

@@ -14,6 +14,7 @@ from geltrun.ops.formats.polls import MAX_JITTER, MIN_REPORTED_FRACTION, assign_
 
 BIN_UNIT_S = 60  # the bins of a flow export are a multiple of this
 MIN_CERTAIN_STEP_COUNT = 24  # so many steps are not regular by chance
+MIN_ROUTER_STEP_COUNT = 10  # of named routers that are absent from many polls
 MAX_UNNAMED_ROUTER_COUNT = 4
 MIN_PERIOD_COUNT = 4
 MAX_PERIOD_S = 1000  # a longer period may be that of the traffic
@@ -32,8 +33,8 @@ def infer_rows(
     default_interval_s: float,
 ) -> tuple[IntArray, float]:
     """Return each sample's row and the interval, or raise ``InputError`` if that is ambiguous."""
-    if interval_s := _find_router_interval(time_s, pair, router, default_interval_s):
-        return assign_fixed_rows(time_s, pair, interval_s), interval_s
+    if result := _assign_router_rows(time_s, pair, router, default_interval_s):
+        return result
     row, interval_s = assign_rows(origin, time_s, pair, default_interval_s)
     if other_s := _find_sparse_bin(time_s, pair, row, interval_s, default_interval_s):
         cause = f"its times also fit bins of {other_s:g} s that omit idle pairs"
@@ -50,7 +51,34 @@ def infer_rows(
     )
 
 
-def assign_fixed_rows(time_s: FloatArray, pair: IntArray, interval_s: float) -> IntArray:
+def assign_fixed_rows(
+    time_s: FloatArray, pair: IntArray, router: IntArray, interval_s: float
+) -> IntArray:
+    """Return each sample's row for a stated interval.
+
+    Counting steps suits regular times, and a grid any times without drift. If an interval has
+    several steps, the one wins whose number of samples per row varies less.
+    """
+    candidates = [_assign_grid_rows(time_s, pair, interval_s)]
+    for series in _index_series(pair, router), pair:
+        with suppress(InputError):
+            row, step_s = assign_rows("", time_s, series, interval_s)
+            step_count = round(interval_s / step_s)
+            if abs(step_count * step_s / interval_s - 1) < 0.1:
+                if step_count == 1:
+                    return row
+                candidates.append(row // step_count)
+
+    def compute_irregularity(row: IntArray) -> float:
+        cells, count = np.unique(row * (pair.max() + 1) + pair, return_counts=True)
+        cell_pair = cells % (pair.max() + 1)
+        mean_count = np.bincount(cell_pair, count) / np.bincount(cell_pair)
+        return float(np.sum((count - mean_count[cell_pair]) ** 2))
+
+    return min(candidates, key=compute_irregularity)
+
+
+def _assign_grid_rows(time_s: FloatArray, pair: IntArray, interval_s: float) -> IntArray:
     """Return each sample's row. A pair's polls are divided in a long gap between its times."""
     order, row = np.lexsort((time_s, pair)), np.empty(len(pair), np.int64)
     position = (time_s - time_s.min()) / interval_s
@@ -66,22 +94,29 @@ def assign_fixed_rows(time_s: FloatArray, pair: IntArray, interval_s: float) -> 
     return row
 
 
-def _find_router_interval(
+def _assign_router_rows(
     time_s: FloatArray, pair: IntArray, router: IntArray, default_interval_s: float
-) -> float:
-    """Return the interval of the named routers, unless it is also that of their pairs; or 0."""
-    series = np.unique(pair * 2**31 + router, return_inverse=True)[1]
+) -> tuple[IntArray, float] | None:
+    """Return the rows and the interval of the named routers, unless their pairs have it too."""
+    series = _index_series(pair, router)
     if series.max() == pair.max() or len(pair) < 2 * (series.max() + 1):
-        return 0.0
-    interval_s = 0.0
+        return None
+    result = None
     with suppress(InputError):
-        row, router_interval_s = assign_rows("", time_s, series, default_interval_s)
-        if len(row) < MIN_REPORTED_FRACTION * row.max() * (series.max() + 1):
-            return 0.0
-        interval_s = router_interval_s
+        result = row, interval_s = assign_rows("", time_s, series, default_interval_s)
+        order = np.lexsort((row, series))
+        is_single_step = np.diff(row[order])[np.diff(series[order]) == 0] <= 1
+        is_dense = len(row) >= MIN_REPORTED_FRACTION * row.max() * (series.max() + 1)
+        is_regular = len(is_single_step) >= MIN_ROUTER_STEP_COUNT and is_single_step.mean() > 0.9
+        if not (is_dense or is_regular):  # A sparse export's routers show no interval.
+            return None
         if assign_rows("", time_s, pair, default_interval_s)[1] > (1 - MAX_JITTER) * interval_s:
-            return 0.0
-    return interval_s
+            return None
+    return result
+
+
+def _index_series(pair: IntArray, router: IntArray) -> IntArray:
+    return np.unique(pair * 2**31 + router, return_inverse=True)[1]
 
 
 def _find_sparse_bin(

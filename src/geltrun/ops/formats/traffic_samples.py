@@ -179,9 +179,9 @@ class TrafficSamples:
     def _assign_rows(
         self, time_s: FloatArray, pair: IntArray, sample_gbps: FloatArray, default_interval_s: float
     ) -> tuple[IntArray, float]:
-        if interval_s := self._options.interval_s:
-            return assign_fixed_rows(time_s, pair, interval_s), interval_s
         router = np.asarray(self._routers)
+        if interval_s := self._options.interval_s:
+            return assign_fixed_rows(time_s, pair, router, interval_s), interval_s
         return infer_rows(self._path, time_s, pair, router, sample_gbps, default_interval_s)
 
     def _find_missed_cells(
