@@ -15,6 +15,7 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import BYTES_PER_GIGABIT, CounterReads, DemandView
 from geltrun.protocols.rpc.control_messages import decode_status, encode_status
 from geltrun.router.steps import StepDetector
+from tests.controller.test_demand_changes import HUB, simulate_rows
 from tests.lab.emulator.test_feed import build_scenario
 from tests.te.test_planner import LADDER, build_config, build_estimate
 
@@ -108,3 +109,13 @@ def test_a_matrix_that_bypasses_the_estimator_ignores_reports():
 def test_a_status_keeps_its_report_on_the_wire(report):
     status = RouterStatus(0, "test", 1, 1, 1, ForwardingKind.PLAN, 1.0, 2.0, ())
     assert decode_status(encode_status(replace(status, step_report=report))).step_report == report
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Without short readings, a swap waits for a read."
+)
+def test_swaps_without_short_readings_lose_under_five_percent(monkeypatch):
+    monkeypatch.setattr("geltrun.lab.emulator.readings._SHORT_READINGS_PER_ROW", 0)
+    rate_gbps = np.where(np.arange(30) // 6 % 2, 5.0, 90.0)
+    [cycle] = simulate_rows(HUB, {(0, 3): rate_gbps, (1, 3): 95 - rate_gbps})
+    assert cycle.throughput_vs_central >= 0.95

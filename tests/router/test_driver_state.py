@@ -77,3 +77,18 @@ async def test_an_unreadable_device_keeps_the_metrics_of_the_lease(tmp_path, mon
     assert {Metric.ROUTER_LEASE_STATE, Metric.ROUTER_LEASE_REMAINING_SECONDS} <= metrics.keys()
     assert not metrics[Metric.ROUTER_DATA_PLANE_READABLE]
     assert Metric.ROUTER_OFFERED_BYTES_TOTAL not in metrics
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="the device did not respond"),
+    reason="status lists a router as unreachable while its driver's read_state raises",
+)
+@run_in_event_loop
+async def test_an_unreadable_device_keeps_the_state_of_the_lease(tmp_path, monkeypatch):
+    def raise_timeout(_):
+        raise TimeoutError("the device did not respond")
+
+    _, reply, _ = await observe_router(tmp_path, monkeypatch, raise_timeout)
+    assert not isinstance(reply, Exception), reply
+    assert decode_state(reply).status.kind == "safe"

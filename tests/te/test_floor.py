@@ -10,6 +10,7 @@ from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import Mode
 from geltrun.router.headend import fit_policies
 from geltrun.te.planner import Planner
+from tests.controller.test_demand_changes import HUB, INTERACTIVE, simulate_rows
 from tests.router.test_headend import build_policies, fit_and_admit
 from tests.te.test_planner import build_config, build_estimate
 from tests.test_classes import BULK, DEFAULT, build_scenario, build_series, run_scenario
@@ -115,3 +116,11 @@ def test_a_pair_keeps_an_otherwise_idle_link_between_its_bursts(rates_gbps):
         result = planner.compute_routings(estimate, capacity_gbps, config.share, range(4))
     allowance = result.routings[0].allowance.to_dense(topology.arc_count)
     assert allowance[topology.find_arc("s2", "s3")] > 0.96
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="A router's floor yields to its interactive traffic."
+)
+def test_a_pair_does_not_starve_behind_its_own_routers_interactive_traffic():
+    [cycle] = simulate_rows(HUB, {(0, 3, INTERACTIVE): [300] * 30, (0, 3, BULK): [90] * 30})
+    assert cycle.starved_pair_count == 0

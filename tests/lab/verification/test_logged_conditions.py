@@ -225,21 +225,37 @@ def test_a_delay_on_a_wrong_clock_keeps_its_duration():
     assert log.select_events(events.TimerDelayed) == [events.TimerDelayed(3602, 3601)]
 
 
+def measure_evaluation_bytes(directory):
+    tracemalloc.start()
+    try:
+        check_run(directory, EvaluationOptions())
+        return tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+
+
 def test_an_evaluation_holds_no_later_traffic_rows_in_memory(tmp_path):
     def measure_peak_bytes(row_count):
         run = RecordedRun(tmp_path / str(row_count), np.full((row_count, 2), 20.0))
         run.scenario = replace(run.scenario, history=build_run(tmp_path).scenario.history)
         run.manifest = replace(run.manifest, cycle_count=2)
-        directory = run.write_directory()
-        tracemalloc.start()
-        try:
-            check_run(directory, EvaluationOptions())
-            return tracemalloc.get_traced_memory()[1]
-        finally:
-            tracemalloc.stop()
+        return measure_evaluation_bytes(run.write_directory())
 
     measure_peak_bytes(2)  # It loads the compiled functions.
     assert measure_peak_bytes(100_000) - measure_peak_bytes(3) < 100_000 * 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a check holds whole logs in memory")
+def test_the_memory_of_an_evaluation_does_not_grow_with_a_log(tmp_path, monkeypatch):
+    def measure_peak_bytes(plan_count):
+        run = RecordedRun(tmp_path / str(plan_count), [[20, 20]] * 20)
+        for time_s in np.linspace(1, 1999, plan_count).tolist():
+            run.install_plan(0, time_s, SAFE_TABLES[0])
+        return measure_evaluation_bytes(run.write_directory())
+
+    monkeypatch.setattr("geltrun.model.limits.MAX_FILE_BYTES", 2**16)  # the size of the read buffer
+    measure_peak_bytes(2)  # It loads the compiled functions.
+    assert measure_peak_bytes(4000) - measure_peak_bytes(2000) < 2000 * 100
 
 
 @pytest.mark.parametrize(

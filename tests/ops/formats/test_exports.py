@@ -268,6 +268,15 @@ def test_a_sparse_file_allocates_its_series_once(write_file, monkeypatch):
         ([5, 5, 5, None, None, None, 5, 5, 5], [5, 5, 5, 0, 0, 0, 5, 5, 5]),
         ([5, None, 5, None, None, 5], [5, 0, 5, 0, 0, 5]),
         ([5, 0, 5], [5, 0, 5]),
+        pytest.param(
+            [5, None, 5, None, 5],
+            [5, 0, 5, 0, 5],
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=pytest.RaisesExc(api.InputError, match="--absent-rates"),
+                reason="periodic traffic looks like a pair that is polled less often",
+            ),
+        ),
     ],
 )
 def test_only_a_short_gap_of_a_regular_pair_is_interpolated(import_rates, rates_gbps, expected):
@@ -276,3 +285,11 @@ def test_only_a_short_gap_of_a_regular_pair_is_interpolated(import_rates, rates_
     rows += [f"{time_s},B,A,1" for time_s, _ in polls]
     series = import_rates("time,source,target,rate_gbps", rows)
     assert series.rate_gbps[:, 0].tolist() == pytest.approx(expected)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the rows' times give an export's interval"
+)
+def test_an_export_without_odd_bins_keeps_its_interval(import_rates):
+    rows = [f"{START_S + 300 * index},A,B,10" for index in range(0, 10, 2)]
+    assert import_rates("time,source,target,rate_gbps", rows).interval_s == 300

@@ -135,6 +135,13 @@ def test_a_loan_returns_within_three_seconds_and_no_older_reading_reverses_that(
         assert ring.get_admitted_gbps(1) == pytest.approx(80), delay_s
 
 
+def test_a_slice_borrows_nothing_for_bursts_that_end_before_a_loan_arrives():
+    ring = Ring(traffic=build_traffic(([[40, 5]] * 5 + [[40, 150]]) * 50, interval_s=1.0))
+    for time_s in range(150, 300):
+        ring.run_until(time_s)
+        assert (ring.get_granted_share(2) <= provision_ring().share[0] + 1e-4).all(), time_s
+
+
 @pytest.mark.parametrize(("unmet_gbps", "is_recalled"), [(0.1, False), (0.35, True)])
 def test_a_shortfall_at_one_bottleneck_recalls_the_static_route(unmet_gbps, is_recalled):
     """Either shortfall is below 2% of the slice's load on all arcs."""
@@ -263,6 +270,16 @@ def test_a_restarted_router_leaves_the_floor_within_six_seconds_beside_a_recent_
         ring.cluster.stop_router(site)
     restart_router(ring, 1)
     ring.run_until(LOAN_AT_S + 6)
+    assert ring.get_admitted_gbps(1) == pytest.approx(10)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a restarted router has 3% of the provisioned shares"
+)
+def test_a_router_that_restarts_without_share_messages_keeps_its_provisioned_shares():
+    ring = start_loan(lambda *_: True)
+    restart_router(ring, 1)
+    ring.run_until(LOAN_AT_S + 1)
     assert ring.get_admitted_gbps(1) == pytest.approx(10)
 
 

@@ -196,3 +196,11 @@ def test_interactive_traffic_leaves_a_link_that_default_traffic_needs(monkeypatc
     topology = topology.replace_capacity(np.array([[100.0, 0.0]] * 4))
     demands = api.build_demands(topology, {("s0", "s2", "interactive"): 80, ("s1", "s2"): 90})
     assert api.plan_traffic(topology, demands).summary.carried_gbps == pytest.approx(170)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="too many demands for the exact program"
+)
+def test_a_plan_of_many_demands_is_exact(monkeypatch):
+    monkeypatch.setattr(routing, "MAX_DEMAND_COUNT", 0)
+    check_class_totals(*build_random_case(2, has_classes=True), tolerance=1e-7)
