@@ -39,3 +39,22 @@ async def test_a_request_that_never_arrives_does_not_block_its_callers_next_one(
         assert await channel.unary_unary(METHOD)(b"")
         await stalled_call.done_writing()
         assert await stalled_call.code() is grpc.StatusCode.INVALID_ARGUMENT
+
+
+@run_in_event_loop
+async def test_a_callers_waiting_requests_count_toward_its_limit(tmp_path, monkeypatch):
+    monkeypatch.setattr("geltrun.node.context.MAX_CALLS_PER_NODE", 4)
+    async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
+        channel = await cluster.connect("controller-1", "router-0")
+        calls = [channel.stream_unary(METHOD)() for _ in range(5)]
+        codes = asyncio.as_completed([call.code() for call in calls], timeout=20)
+        assert await next(codes) is grpc.StatusCode.RESOURCE_EXHAUSTED
+
+
+@run_in_event_loop
+async def test_a_controller_cannot_send_on_parallel_subscriptions(tmp_path):
+    async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
+        channel = await cluster.connect("controller-0", "router-0")
+        calls = [channel.stream_stream("/gnmi.gNMI/Subscribe")() for _ in range(2)]
+        codes = asyncio.as_completed([call.code() for call in calls], timeout=20)
+        assert await next(codes) is grpc.StatusCode.RESOURCE_EXHAUSTED

@@ -12,7 +12,8 @@ import grpc
 from google.protobuf.message import DecodeError
 
 from geltrun.model.errors import InputError, shorten_message
-from geltrun.node.request_reader import RequestReader
+
+ReadRequest = Callable[[Any], Awaitable[Any]]
 
 
 class RequestError(Exception):
@@ -26,8 +27,8 @@ class RequestError(Exception):
 class ErrorInterceptor(grpc.aio.ServerInterceptor):
     """Moves each method's deserializer into its handler, which can set the status."""
 
-    def __init__(self) -> None:
-        self._reader = RequestReader()
+    def __init__(self, read_request: ReadRequest) -> None:
+        self._read_request = read_request
 
     async def intercept_service(
         self,
@@ -35,7 +36,7 @@ class ErrorInterceptor(grpc.aio.ServerInterceptor):
         handler_call_details: grpc.HandlerCallDetails,
     ) -> Any:
         handler = await continuation(handler_call_details)
-        return handler and _wrap_handler(handler, self._reader)
+        return handler and _wrap_handler(handler, self._read_request)
 
 
 @asynccontextmanager
@@ -48,7 +49,7 @@ async def _abort_on_error(call: Any) -> AsyncIterator[None]:
         await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
 
 
-def _wrap_handler(handler: Any, reader: RequestReader) -> Any:
+def _wrap_handler(handler: Any, read_request: ReadRequest) -> Any:
     """A unary request is served as a stream of one, since gRPC would read it unasked."""
     is_streaming = handler.request_streaming, handler.response_streaming
     cardinality = "_".join("stream" if each else "unary" for each in is_streaming)
@@ -58,7 +59,7 @@ def _wrap_handler(handler: Any, reader: RequestReader) -> Any:
         if handler.request_streaming:
             return decode_stream(call)
         try:
-            return decode_message(await reader.read_request(call))
+            return decode_message(await read_request(call))
         except EOFError:
             raise InputError("the call has no request; expected one") from None
 

@@ -2,8 +2,9 @@
 
 from collections import Counter
 from collections.abc import AsyncIterator, Callable, Collection
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field, replace
+from functools import partial
 from pathlib import Path
 from typing import Any, cast
 
@@ -15,6 +16,7 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.node.call_errors import ErrorInterceptor
 from geltrun.node.inventory import Inventory, is_loopback_host, read_inventory
 from geltrun.node.metrics import SampleSource
+from geltrun.node.request_reader import RequestReader
 from geltrun.node.socket_owner import can_find_peer_user, find_peer_user
 from geltrun.node.transport import OBSERVER, OPERATOR, SERVER_OPTIONS, Connector
 from geltrun.storage.event_log import EventLogWriter
@@ -101,7 +103,7 @@ class NodeContext:
     async def serve(self, add_services: Callable[[grpc.aio.Server], None]) -> AsyncIterator[None]:
         """Listen for the duration of the ``async with`` block."""
         server = grpc.aio.server(
-            interceptors=[ErrorInterceptor()],
+            interceptors=[ErrorInterceptor(partial(self._read_request, RequestReader()))],
             options=list(SERVER_OPTIONS.items()),
             maximum_concurrent_rpcs=MAX_CONCURRENT_RPCS,
         )
@@ -128,13 +130,19 @@ class NodeContext:
         if strip_instance(caller) not in map(str, allowed):
             detail = f"{caller!r} may not make this call on {self.node}"
             await call.abort(grpc.StatusCode.PERMISSION_DENIED, detail)
-        limit = MAX_CALLS_PER_CLIENT if caller in (OBSERVER, OPERATOR) else MAX_CALLS_PER_NODE
+        limit = _get_call_limit(caller)
         if self.call_counts[caller] >= limit:
             detail = f"{caller!r} has the maximum of {limit} open calls on {self.node}"
             await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)
         self.call_counts[caller] += 1
         call.add_done_callback(cast(Any, lambda _: self.call_counts.subtract([caller])))
         return caller
+
+    async def _read_request(self, reader: RequestReader, call: Call) -> Any:
+        caller = ""  # ``authorize`` refuses an invalid identity, with the reason.
+        with suppress(InputError):
+            caller = self._identify_caller(call)
+        return await reader.read_request(call, caller, _get_call_limit(caller))
 
     def _identify_caller(self, call: Call) -> str:
         authenticator = self.connector.authenticator
@@ -159,3 +167,7 @@ class NodeContext:
             require_client_auth=True,
         )
         server.add_secure_port(self.listen_address, server_credentials)
+
+
+def _get_call_limit(caller: str) -> int:
+    return MAX_CALLS_PER_CLIENT if caller in (OBSERVER, OPERATOR) else MAX_CALLS_PER_NODE

@@ -4,12 +4,10 @@ gRPC copies and parses each request on the event loop, which also sends a router
 """
 
 import asyncio
+from collections import Counter, defaultdict
 from typing import Any
-from weakref import WeakValueDictionary
 
 import grpc
-
-from geltrun.node.authentication import CALLER_METADATA_KEY
 
 MAX_BYTES_PER_S = 50e6  # per caller
 # A request that is stuck in transit delays its caller's next one for at most this long.
@@ -20,13 +18,22 @@ class RequestReader:
     """Reads each caller's requests one at a time, at no more than ``MAX_BYTES_PER_S``."""
 
     def __init__(self) -> None:
-        self._locks = WeakValueDictionary[object, asyncio.Lock]()
+        self._locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
+        self._unread_counts = Counter[str]()
 
-    async def read_request(self, call: Any) -> Any:
+    async def read_request(self, call: Any, caller: str, max_call_count: int) -> Any:
         """Return the bytes of the only request of ``call``, or ``grpc.aio.EOF``."""
-        names = tuple(call.auth_context().get("x509_common_name", ()))
-        caller = names or dict(call.invocation_metadata() or ()).get(CALLER_METADATA_KEY)
-        lock, loop = self._locks.setdefault(caller, asyncio.Lock()), asyncio.get_running_loop()
+        if self._unread_counts[caller] >= max_call_count:
+            detail = f"{caller!r} has the maximum of {max_call_count} unread requests"
+            await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)
+        self._unread_counts[caller] += 1
+        try:
+            return await self._read_with_lock(call, self._locks[caller])
+        finally:
+            self._unread_counts[caller] -= 1
+
+    async def _read_with_lock(self, call: Any, lock: asyncio.Lock) -> Any:
+        loop = asyncio.get_running_loop()
         await lock.acquire()
         is_released = False
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing
 from functools import lru_cache, partial
@@ -12,7 +12,7 @@ from pygnmi.spec.v080 import gnmi_pb2, gnmi_pb2_grpc
 
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.messages import RouterState
-from geltrun.model.node import NodeId, Role
+from geltrun.model.node import NodeId, Role, strip_instance
 from geltrun.node.call_errors import RequestError
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.transport import OBSERVER, OPERATOR
@@ -51,7 +51,7 @@ class GnmiService:
         ]
         # Every controller estimates the whole traffic matrix, so it reads every router.
         self._readers: list[NodeId | str] = [OBSERVER, OPERATOR, *controllers]
-        self._subscription_count = 0
+        self._subscription_counts = Counter[str]()
         # One Get at a time per caller bounds memory, and no client waits for another.
         self._get_locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._next_get_at_s: dict[str, float] = defaultdict(float)
@@ -96,11 +96,17 @@ class GnmiService:
         self, messages: AsyncIterator[gnmi_pb2.SubscribeRequest], call: Call
     ) -> None:
         controller = NodeId(Role.CONTROLLER, self._get_config().slice_index)
-        await self._context.authorize(call, (OBSERVER, OPERATOR, controller))
-        if self._subscription_count >= MAX_SUBSCRIPTION_COUNT:
+        caller = strip_instance(
+            await self._context.authorize(call, (OBSERVER, OPERATOR, controller))
+        )
+        # Streams are not paced, and a controller's bug must not delay the router's hellos.
+        if caller == str(controller) and self._subscription_counts[caller]:
+            detail = f"{controller} already has a subscription; a controller may have one"
+            await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)
+        if self._subscription_counts.total() >= MAX_SUBSCRIPTION_COUNT:
             detail = f"{MAX_SUBSCRIPTION_COUNT} subscriptions are already open"
             await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)
-        self._subscription_count += 1
+        self._subscription_counts[caller] += 1
         try:
             requests = aiter(messages)
             # Any other first message has an empty subscription list, which is refused.
@@ -116,7 +122,7 @@ class GnmiService:
                 async for response in responses:
                     await call.write(response)
         finally:
-            self._subscription_count -= 1
+            self._subscription_counts[caller] -= 1
 
     def _read_subscribed_state(self, config: RouterConfig) -> RouterState:
         """A subscription's columns are those of ``config``."""
