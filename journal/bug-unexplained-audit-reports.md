@@ -1,12 +1,23 @@
-# Four unexplained reports of an audit
+# Five unexplained reports of audits
 
-**Found by.** A model that [audited machine faults](audit-of-machine-faults.md) on 0.4.0. Its records were not kept, and runs of processes do not repeat exactly, so each cause below is an inference from the symptom.
+**Found by.** A model that [audited machine faults](audit-of-machine-faults.md) on 0.4.0 made the first four. Its records were not kept, and runs of processes do not repeat exactly.
+Another model ran seeds 226 and 215 on 0.4.0 again, on starved CPUs, and scripted the likely causes.
 
-| Report | Bug with that symptom |
-| --- | --- |
-| Rate limits 2.4% of a link above the shares (seed 414) | [A false verdict](bug-restart-races-with-revocation.md) |
-| A plan above its allowance on a partly drained bundle for 0.6 s (seed 226) | [A delayed plan undid a drain](bug-drain-returns-before-undrain-plan.md), or [a returning router had missed it](bug-returning-site-uses-drained-link.md) |
-| A restored router of a frozen slice changed its paths at a migration step (seed 226) | [Its plan was withheld](bug-frozen-router-gets-other-paths.md) from the restarted controller |
-| One owner's grants were missing for 5 s (seed 215) | An owner with an old disk [waited 3 s](bug-missed-step-of-another-slice.md) for skipped steps before it began to grant. The audit excuses the time after a restart, so this is the least certain. |
+**Rate limits 2.4% of a link above the shares (seed 414).** The same report recurred on 0.4.0, with 15.7% (seed 226). A router was paused, its neighbours had taken its links down,
+and its controller had given its allowance away. `verify` still counted its limits. That is [a false verdict](bug-restart-races-with-revocation.md): today's `verify` finds no excess in the same logs.
+The test is `test_a_router_whose_neighbours_refuse_its_traffic_holds_no_share`.
 
-All of these are fixed. One new run each of seeds 226 and 215, at 3c8ec81a, had no such report in 31,454 checks of drained links, 8,131 of frozen paths and 2,631 of grants.
+**A restored router of a frozen slice changed its paths again at a migration step (seed 226).** A script reproduces this on 0.4.0. [A part of the bug](bug-frozen-interim-paths-change.md) had remained.
+
+**A plan above its allowance on a partly drained bundle for 0.6 s (seed 226).** It did not recur, so its cause is inferred.
+[A delayed plan undid a drain](bug-drain-returns-before-undrain-plan.md), or [a returning router had missed it](bug-returning-site-uses-drained-link.md). The excess of only 0.18 Gbps fits the second,
+since such a router is on the floor of its shares. Both are fixed, and their tests fail on 0.4.0.
+
+**One owner's grants were missing for 5 s (seed 215).** It did not recur, and its cause is not known. An owner with an old disk [waited 3 s](bug-missed-step-of-another-slice.md) for skipped steps,
+which is fixed. About 100 simulated sequences of lost disks, migration steps and changes of the share mode did not show it on 0.4.0. One of about 140 did on later code: overloaded routers, which handle
+grants every 2 s, left one router without an owner's grants 6 s after a migration step. The manual promises grants within 30 s, so that breaks no promise.
+
+**A link at 105.5%, and rate limits 15% above the shares (seed 215, after 0.4.0, on two cores).** The logs were kept, and `verify` was right. Half of a bundle failed at 160.27 s.
+The starved routers took about 0.5 s per hop to flood that, and the last headend fitted its limits at 162.28 s. Meanwhile one installed a larger plan. The link was above 100% for 0.44 s after its exempt second.
+Its router answered no poll from 159.8 to 163.2 s, and reported no overload. This is [the open bug of a member's failure on starved routers](bug-failure-behind-paused-router.md).
+Only headroom for every member's failure would rule it out. `test_member_failure_behind_slow_links_is_repaired_within_a_second` is its expected failure.

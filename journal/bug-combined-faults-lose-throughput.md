@@ -1,0 +1,44 @@
+# Cycles under combined faults carry under 95% of central
+
+**Found by.** A model that [audited machine faults](audit-of-machine-faults.md) on 0.4.0. Another repeated those audits, and listed each router's loss by the second.
+Four causes were fixed. **The promise is still missed.**
+
+## Runs
+
+All ran on four cores of a machine with a load average of 45 to 100, and an audit alone needs three. Routers were often short of CPU time, most of all in the runs beside tests.
+So the figures cannot be compared with each other or with 0.4.0's, and they do not show what the fixes gain. Each is the worst judged cycle, of central. No link exceeded 100%.
+
+| Audit (seed) | Cycles | At d2ec2f7 | With fixes |
+| --- | --- | --- | --- |
+| `random` (226) | 20 s | 64.7%, beside tests | 64.7%, beside tests |
+| `random` with commands (226) | 300 s | 71.0%, beside tests | |
+| Supervised (414) | 20 s | 74.9%, beside tests | |
+| Supervised (215) | 20 s | | 86.0% |
+| The recorded faults of `random` (226), simulated | 20 s | 90.6%; 2 of 24 cycles miss | |
+
+## The baseline
+
+It carries no traffic of a router that is down or has not started, with [one exception](bug-merged-states-raise-baseline.md) that cost one cycle one point. It does reroute in no time,
+and has neither shares nor freezes. In the first run's worst cycle the policies carried 80.0%. The starved emulator measured 64.7%, and the worse figure counts.
+
+## Where the traffic is lost
+
+| Cause | State |
+| --- | --- |
+| [A relay's short overload ended its loans](bug-short-overload-ends-loans.md). | fixed |
+| [One slow router made the leaders alternate](bug-slow-router-alternates-leaders.md). | fixed, unless all are slow |
+| [An even partition ended all loans](bug-even-partition-stops-loans.md). | fixed, except in a side of under half |
+| No loan moves for 14 s after adjacent routers stop. This caused the simulated 90.6%. | open |
+| A router that restarts just after another has stopped is on the floor for 2 s. This caused the simulated 94.9%. | open |
+| On starved CPUs, a router that returns takes 5 to 25 s to get its grants and plan, and so does a heal. | open |
+| A frozen slice keeps the paths and shares of the fault during which it was frozen. Two routers lost half of their traffic until `unfreeze`. | conflict with the freeze |
+| Static shares, a share outage or a relay's lasting overload leave shares idle. | [no static shares avoid that](static-share-limits.md) |
+| After [a late first start](late-first-start.md), a router admits nothing until its slice is fenced. | it cannot tell that from a lost disk |
+
+The waits of 14 s and 2 s protect promise 3. Routers that seem to have stopped may only be cut off, and may send by their old grants as soon as a link heals.
+[A wait of 2 s for a region](causal-resets.md) was tried before, and was unsafe. Holding a healed link down until the region has reset might make it safe, but routers of 0.4.0 would not hold it; we did not build that.
+These waits do not shrink with the cycle: on a ring they cost 9 to 12% of 20 s, and keep the promise in 300 s.
+
+## Tests
+
+`tests/test_combined_faults.py` has an expected failure for each open cause but the last, whose test is in `tests/controller/test_interim_routing.py`.
