@@ -18,7 +18,7 @@ pytestmark = pytest.mark.usefixtures("silence_logging")
     "seed",
     [
         *(5, 10, 20, 25, 76, 80, 116, 131, 160, 1042, 2020, 2070, 2080, 2102, 2114, 5191),
-        *(4202, 6175, 6180),
+        *(4202, 6175, 6180, 8205),
         pytest.param(
             4108,
             marks=pytest.mark.xfail(

@@ -11,6 +11,7 @@ from geltrun.te.shares.settings import DEFAULT_SHARE_RULE
 
 _OVERSHOOT = 15.0  # of a price beyond the drop price, by momentum or a large excess of traffic
 _MAX_CLAIM = 2.0  # of an arc's capacity
+_MAX_LOG_OVERLOAD = 3.5  # of interactive traffic over that claim; the price must rise to shed it
 # A slice is ignored for this many rounds, or until its claims above that have halved.
 _IGNORED_ROUND_COUNT = 300
 
@@ -18,6 +19,11 @@ _IGNORED_ROUND_COUNT = 300
 class BidFilter:
     def __init__(self, slice_count: int, drop_price: float) -> None:
         self._drop_price = drop_price
+        rule = DEFAULT_SHARE_RULE
+        cost = rule.interactive_overflow * drop_price + _MAX_LOG_OVERLOAD
+        max_price = min(cost / rule.price_sensitivity[0], rule.max_price - 2 * _OVERSHOOT)
+        # How much higher a price correct interactive claims can accept than default ones.
+        self._interactive_premium = max_price - drop_price / rule.price_sensitivity[1]
         self._remaining_round_count = np.zeros(slice_count, int)
         self._ignored_gbps = np.zeros(slice_count)
 
@@ -43,6 +49,8 @@ class BidFilter:
         total_gbps = excess_gbps.sum(axis=1)
         sensitivity = rule.price_sensitivity[1 if len(bid_gbps) > 2 else -1]
         max_cost = (self._drop_price / sensitivity + _OVERSHOOT) * total_gbps
+        if len(bid_gbps) > 2:
+            max_cost += self._interactive_premium * np.minimum(excess_gbps, bid_gbps[0]).sum(axis=1)
         is_irrational = excess_gbps @ price > max_cost
         self._remaining_round_count -= 1
         self._remaining_round_count[2 * total_gbps < self._ignored_gbps] = 0
