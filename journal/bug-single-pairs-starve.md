@@ -13,6 +13,10 @@ We fitted the safe plans of `backbone` to rows of its traffic, at static shares,
 **Failed attempts.** Moving interactive traffic off the blocked floors saved at most 3 policies, because in nine cases of ten that headend
 drops interactive traffic too. A floor would then break the order of classes. Reserving 10% for backups left 2 starved pairs and cost 0.11 points.
 
+**Before a replan.** A pair that starts with over 15% of its router's traffic now gets a plan [in about 2 s](bug-swap-inside-slice-loses-throughput.md)
+(`test_a_pair_that_starts_after_the_last_read_of_a_cycle_does_not_starve`). The workload `on-off-1.3` still has one starved pair in its six cycles, with 0.7%.
+We suspected the budget of plans, but both reads after that pair's start caused a plan. Its counter was lost in both, and it had resumed at 2.5 times its last rate.
+
 **Still open.** A fixed allowance cannot be 1% of an unknown demand, on a safe plan or before a replan. A floor also
 [yields to the promise of 95%](bug-protected-fraction-loses-throughput.md).
 

@@ -8,7 +8,7 @@ import pytest
 from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
 from geltrun.lab.evaluation.report import EvaluationOptions
 from geltrun.model.classes import TrafficClass
-from geltrun.model.scenario import Scenario, TelemetryModel
+from geltrun.model.scenario import Fault, FaultKind, Scenario, TelemetryModel
 from geltrun.model.traffic import TrafficSeries
 from tests.topologies import build_topology
 
@@ -18,14 +18,14 @@ INTERACTIVE, DEFAULT, BULK = TrafficClass
 HUB = [(0, 2, 400, 5), (1, 2, 400, 5), (2, 3, 100, 5)]
 
 
-def simulate_rows(links, rows, row_s=10.0, model=TelemetryModel.COUNTERS, seed=1):
+def simulate_rows(links, rows, row_s=10.0, model=TelemetryModel.COUNTERS, faults=()):
     """Return the cycles. ``rows`` has the Gbps of each row by (source, target[, class])."""
     source, target, *classes = np.array(list(rows), np.int32).T.copy()
     rate_gbps = np.array(list(rows.values()), float).T.copy()
     traffic = TrafficSeries(source, target, rate_gbps, 0.0, row_s, *map(np.int8, classes))
     history = traffic.build_series(np.tile(rate_gbps.mean(axis=0), (3, 1)), 0.0, 300.0)
     scenario = Scenario(
-        build_topology(links), traffic, history, 1, seed=seed, rows_per_cycle=round(300 / row_s)
+        build_topology(links), traffic, history, 1, faults=faults, rows_per_cycle=round(300 / row_s)
     )
     scenario = replace(scenario, telemetry=replace(scenario.telemetry, model=model))
     options = EvaluationOptions(breakdown_cycle_count=0, worker_count=1)
@@ -71,3 +71,12 @@ def test_swaps_inside_a_slice_lose_under_five_percent(interval_s, low_gbps, clas
 def test_a_pair_that_starts_after_the_last_read_of_a_cycle_does_not_starve():
     [cycle] = simulate_rows(HUB, {(0, 3): [150] * 30, (1, 3): [0] * 29 + [50]})
     assert cycle.starved_pair_count == 0
+
+
+@pytest.mark.parametrize("restart_s", [205, 302])
+def test_a_restarted_controller_plans_for_the_current_traffic(restart_s):
+    rate_gbps = np.where(np.arange(0, 600, 10) < restart_s - 50, 90.0, 5.0)
+    cycle, offset_s = divmod(restart_s, 300)
+    restart = Fault(FaultKind.CONTROLLER_KILL, 0, cycle, cycle, offset_s=offset_s)
+    cycles = simulate_rows(HUB, {(0, 3): rate_gbps, (1, 3): 95 - rate_gbps}, faults=(restart,))
+    assert cycles[cycle].delivered_gbps >= 0.99 * 95

@@ -233,6 +233,8 @@ class ControllerRuntime:
                 await asyncio.sleep(RETRY_DELAY_S)
                 continue
             schedule.record_read(read, node_clock.read_time())
+            if schedule.is_warming_up:
+                continue
             if samples:
                 self._last_read_cycle = read.last_cycle
             # After a pause the reply is outdated. Planning from it would waste a rollout.

@@ -82,7 +82,7 @@ class TelemetryFeed:
         """Return one sample per cycle of an inclusive range, without those before FIRST_CYCLE.
 
         The last is taken ``offset_s`` into its cycle. If that is within ``MIN_READ_INTERVAL_S`` of
-        a cycle's start or of another read by ``reader``, it repeats the read before it.
+        a cycle's start or of another read by ``reader``, it repeats the nearest served read.
         """
         offset_s = self._admit_read(last_cycle, offset_s, reader)
         has_counters = self._scenario.telemetry.model is TelemetryModel.COUNTERS
@@ -95,7 +95,7 @@ class TelemetryFeed:
         offsets_s = [0.0, *(each_s for index, each_s in self._reads[reader] if index == cycle)]
         spacing_s = min(abs(offset_s - each) for each in (*offsets_s, self._scenario.cycle_s))
         if spacing_s < MIN_READ_INTERVAL_S - TIME_TOLERANCE_S:
-            return max(each for each in offsets_s if each <= offset_s)
+            return min(offsets_s, key=lambda each: abs(offset_s - each))
         self._reads[reader].append((cycle, offset_s))
         return offset_s
 

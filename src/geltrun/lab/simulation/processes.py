@@ -31,6 +31,7 @@ from geltrun.model.messages import (
 )
 from geltrun.model.node import Instance, NodeId, Role
 from geltrun.model.shares import ShareMessage
+from geltrun.model.traffic import Telemetry
 from geltrun.model.write_marker import WriteMarker
 from geltrun.router.core import Router
 from geltrun.router.sequencer import QueueFullError, Sequencer
@@ -266,9 +267,15 @@ class ControllerProcess(Process):
         if is_due and self.node not in cluster.partitioned_controllers:
             started_s = time.perf_counter()
             feed = cluster.feeds[self.node.index]
-            samples = feed.read(read.first_cycle, read.last_cycle, read.offset_s, str(self.node))
+
+            def read_samples(read: Read) -> list[Telemetry]:
+                self._read_schedule.record_read(read, now_s)
+                return feed.read(read.first_cycle, read.last_cycle, read.offset_s, str(self.node))
+
+            samples = read_samples(read)
+            while self._read_schedule.is_warming_up:
+                samples += read_samples(self._get_next_read())
             self._wall_s -= time.perf_counter() - started_s  # the feed is the replayer's work
-            self._read_schedule.record_read(read, now_s)
             self.core.receive_telemetry(samples, now_s)
 
     def _get_next_read(self) -> Read:
