@@ -108,6 +108,17 @@ def test_router_that_misses_a_member_failure_is_cut_off_within_a_second(monkeypa
     assert get_down_links(cluster) == {1}
 
 
+def test_paused_router_stays_cut_off_when_its_neighbour_restarts(monkeypatch):
+    cluster = start_cluster()
+    pause_routers(cluster, monkeypatch, [2, 3])
+    set_links_failed(cluster, [1], True)
+    run_seconds(cluster, 0.8)
+    cluster.stop_router(1)
+    cluster.start_router(1)
+    run_seconds(cluster, 3)
+    assert cluster.routers[4].synchronizer.database.link_state.down_links == {1, 2, 3, 4, 5}
+
+
 def test_member_failure_takes_no_link_to_a_running_router_down():
     cluster = start_cluster(has_chain=True)
     fail_large_member(cluster)

@@ -288,6 +288,9 @@ class Synchronizer:
             self._collect_links(AdjacencyState.DOWN),
             withheld_links,
         )
+        if self.is_starting:  # Its previous process may have cut off a neighbour that is paused.
+            entry = self.database.get_link_advertisement(self._site)
+            self.down_links |= self.blocked_links.intersection(entry.down_links)
         self.up_neighbours = [n for n, links in self.bundles.items() if links - self.down_links]
         self._advertise_links(unverified_links, was_starting, now_s)
         self._start_probes(now_s)
