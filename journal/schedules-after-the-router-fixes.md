@@ -23,3 +23,13 @@ failed: [a forgotten generation](bug-forgotten-generation-stops-routers.md) and 
   A router that is connected to a majority or to a running source is still checked, whether or not its neighbours are starting.
 - **A router with an empty safe allowance need only be ready to admit.** Only the second deployment of the migration schedules has such routers. From the first
   migration command on, liveness and containment used to be off for every router. Without that deployment loaded, the condition is the old one.
+
+Both are fixed. A third campaign, from seed 81000000, again ran on several commits, and partly with selected faults. It found these, all fixed:
+
+| Seed | Invariant | Cause |
+| --- | --- | --- |
+| 81030616 | clock | [A response that was read late](bug-late-response-sets-clock-back.md) |
+| 81040336, selected faults | containment | [A lost, finished migration](bug-missed-step-of-another-slice.md) |
+| 81050079, selected faults | progress | [A write on a clock that was ahead](bug-corrected-clocks-stop-all-routers.md) |
+| 81080176 | containment | [The generation of an expired plan](bug-forgotten-generation-stops-routers.md) |
+| 81100084 | limits | [A restart beside a paused router](bug-failure-behind-paused-router.md) |

@@ -54,6 +54,8 @@ def list_problems(directory):
 def wait_for_plans(directory):
     for controller in "controller-0", "controller-1":
         wait_until(lambda name=controller: list_events(directory, name, events.RolloutFinished))
+    for site in range(4):  # A superseded rollout is logged although no router has its plan.
+        wait_until(lambda site=site: list_events(directory, f"router-{site}", events.PlanAccepted))
 
 
 def test_a_poll_counts_the_traffic_and_links_of_adjacent_stopped_routers(tmp_path, capsys):
