@@ -18,7 +18,7 @@ from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.router.shares.view import sort_relay_candidates
 from geltrun.storage.deployment import read_network
-from tests.commands import list_events, run_command, wait_until
+from tests.commands import list_events, read_view, run_command, wait_until
 from tests.topologies import build_topology
 
 # Site 3 is the least central, so it is no relay. The added site is linked only to it.
@@ -168,10 +168,12 @@ def test_site_is_added_and_removed(cluster, capsys):
     check_partly_restored_nodes_catch_up(cluster, first_inventory)
     assert run_step("prepare", "old", "--force") == 0
     cluster.stop_nodes(ADDED_ROUTER)
+    assert ADDED_ROUTER in str(read_view(capsys, "status", "cluster"))
     assert run_step("commit", "old") == 0
     cluster.wait_for_plans()
     assert run_step("finish", "old") == 0
     cluster.wait_for_plans()
+    assert ADDED_ROUTER not in str(read_view(capsys, "status", "cluster"))
 
 
 def commit_added_site(cluster):

@@ -112,6 +112,10 @@ class Poller:
         node_errors = {node: reply for node, reply in replies if isinstance(reply, str)}
         states = {node: reply for node, reply in replies if isinstance(reply, RouterState)}
         cluster = await self._choose_cluster(states.values())
+        for node in list(node_errors) if states else ():
+            # The inventory lists an added router before its commit, and after going back.
+            if node.role is Role.ROUTER and node.index >= cluster.network.topology.site_count:
+                del node_errors[node]
         for site in range(cluster.network.topology.site_count) if self._listed_nodes else ():
             if (node := NodeId(Role.ROUTER, site)) not in (self._listed_nodes or ()):
                 node_errors[node] = "this directory's inventory.json lacks its address"
