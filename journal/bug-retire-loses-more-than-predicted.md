@@ -1,11 +1,13 @@
-# A retirement loses more than it predicts
+# A retirement lost more than it predicted
 
 **Found.** A model that tested the running cluster retired a circuit under heavy load. The command predicted no loss, and 1.3 to 2.1% were lost.
 
-**Cause.** The prediction runs the share rule without the state of a running lender, such as its reserves. On the bottleneck of 300 Gbps it left the
-lender 197, where the running one kept 244 and used 204. Which of its rules keeps the rest is not traced.
+**Cause.** The prediction was right, and the lender wrong. One high reading recalled 1.1 times its load: 246 Gbps of a link, of which it used 204.
+Only a new publication ends a recall, but the deadband compared the new bids with shares that left the recall out. So on constant traffic it never ended.
 
-**Still open.** [Holding the shares of frozen slices](bug-drain-beside-frozen-slice-exceeds-limit.md) does not help, since it needs no freeze. Predicting
-with static shares was rejected: it would refuse every change that needs a loan.
+**Fix.** A lender with a recall also applies the deadband to the shares that include it. In simulations of the case, three of six seeds lost 1.2 to 2.0%
+before, and none over 0.03% afterwards. Predicting with static shares was rejected: it would refuse every change that needs a loan.
 
-**Test.** The case `operations/retire-loses-more-than-predicted` is an expected failure.
+**Cost.** One more transfer after a recall that another slice needs back.
+
+**Test.** `test_a_recall_ends_once_the_lender_no_longer_needs_it`, and the case `operations/retire-loses-more-than-predicted`.

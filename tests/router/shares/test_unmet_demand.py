@@ -55,3 +55,13 @@ def test_uneven_slices_carry_95_percent_of_central(share_mode):
         scenario, provision_scenario(scenario, 1), options, share_mode=share_mode
     )
     assert report.cycles[0].throughput_vs_central >= 0.95
+
+
+def test_a_recall_ends_once_the_lender_no_longer_needs_it(monkeypatch):
+    """The rise is too small a part of the lender's traffic to start pricing rounds."""
+    monkeypatch.setattr("geltrun.lab.emulator.readings.LOG_ERROR_DEVIATION", 0.0)
+    rates = {FIRST_PAIR: [35], SECOND_PAIR: [60] * 14 + [75] * 2 + [60], (1, 4): [3000]}
+    history = {FIRST_PAIR: 3, SECOND_PAIR: 90, (1, 4): 3000}
+    cluster = start_cluster(rates, [*BOTTLENECK_LINKS, (1, 4, 8000, 5)], (0, 1, 1, 1, 1), history)
+    assert measure_admitted_gbps(cluster, [FIRST_PAIR], 160, 164) < 30
+    assert measure_admitted_gbps(cluster, [FIRST_PAIR], 270, 290) > 0.99 * 35

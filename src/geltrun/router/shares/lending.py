@@ -187,6 +187,8 @@ class SliceLending:
         self.published_bid = apply_deadband(
             previous, bid, self._config.min_share, capacity_gbps, is_repair
         )
+        if self.published_bid is previous and self._is_recall_excessive(bid, capacity_gbps):
+            self.published_bid = bid
         if self.published_bid is not previous:
             self._published_price = self._bid_price
             self._recalled_share = np.zeros_like(capacity_gbps)
@@ -195,6 +197,15 @@ class SliceLending:
         self._expects_shortfall = bool(
             (unmet - MAX_EXPECTED_SHORTFALL * claim[index]) @ capacity_gbps > 0
         )
+
+    def _is_recall_excessive(self, bid: FloatArray, capacity_gbps: FloatArray) -> bool:
+        """Whether ``bid`` exceeds the deadband of the shares in force, which include the recall."""
+        if self.published_bid is None or not self._recalled_share.any():
+            return False
+        present, config = self.published_bid.copy(), self._config
+        retained_share = present[-1, config.slice_index]
+        np.maximum(retained_share, self._recalled_share, out=retained_share)
+        return apply_deadband(present, bid, config.min_share, capacity_gbps, False) is not present
 
     def get_retained_share(self) -> FloatArray | None:
         if self.published_bid is None:
