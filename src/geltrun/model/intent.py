@@ -6,7 +6,7 @@ A record is never deleted: an undrain is a later record, which a restored copy c
 """
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import StrEnum
 from typing import NamedTuple
 
@@ -75,6 +75,11 @@ class IntentRecord:
     def frozen_at_s(self) -> float:
         """Of kind FREEZE: when the freeze began, on the clock of its command."""
         return self.version.sequence / 1000 - self.version.step
+
+    def mark_enforced(self) -> "IntentRecord":
+        """Of a drain. The version is the next one, so a later ``undrain`` stays in force."""
+        sequence, nonce, step = self.version
+        return replace(self, version=Version(sequence, nonce + 1, -abs(step)))
 
     @property
     def is_valid(self) -> bool:
@@ -147,6 +152,17 @@ class OperationalState:
     share_mode: ShareMode = ShareMode.STATIC  # in force
     software_version: str = ""
     lacks_plan: bool = False  # no plan is in force; always False up to version 0.4.0
+
+
+def keep_enforcement(
+    records: Iterable[IntentRecord], stored_records: Iterable[IntentRecord]
+) -> list[IntentRecord]:
+    """A drain that repeats a stored, enforced one is enforced too."""
+    steps = {e.key: -e.version.step for e in stored_records if e.is_set and e.version.step < 0}
+    return [
+        each.mark_enforced() if each.is_set and each.version.step == steps.get(each.key) else each
+        for each in records
+    ]
 
 
 def select_latest(records: Iterable[IntentRecord]) -> dict[IntentKey, IntentRecord]:

@@ -24,6 +24,7 @@ from geltrun.model.intent import (
     IntentRecord,
     IntentWrite,
     Version,
+    keep_enforcement,
 )
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import LinkStateUpdate
@@ -115,7 +116,8 @@ class IntentReplica:
             is_current = ballot == IntentRecord(BALLOT_KEY, record.version._replace(step=0))
             return is_current and write.boot_nonce == boot_nonce
 
-        return [each for each in write.records if each.key != DEPLOYMENT_KEY or has_ballot(each)]
+        records = keep_enforcement(write.records, self._database.intent_records)
+        return [each for each in records if each.key != DEPLOYMENT_KEY or has_ballot(each)]
 
     def follow_selection(
         self, config: RouterConfig, now_s: float, is_starting: bool, is_isolated: bool = False

@@ -262,17 +262,8 @@ def test_dynamic_shares_are_refused_while_only_some_routers_are_upgraded(routers
         select_dynamic_shares()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="A drain's write supersedes a mark that it missed."
-)
-def test_drain_that_completes_just_before_another_writes_stays_enforced(routers):
-    write_drains(routers, sites=[0])
-    routers.update_states(avoided_links=frozenset([2]))
-    del routers.states[0]
-    records = write_drains(routers, [2])
-    repeat = drain.write_drains(routers.states, RING, [2], (), Version(2))
-    next(repeat)
-    write_round = repeat.send(routers.states)
-    wait_for_drains(routers, records)
-    routers.run_command(repeat, write_round)
+def test_drain_that_is_written_just_before_the_mark_of_another_is_enforced(routers):
+    records, states = write_drains(routers, [2]), routers.states
+    routers.run_command(drain.write_drains(states, RING, [2], (), Version(2)))
+    routers.run_command(drain.enforce_drains(states, records))
     assert collect_intent(routers.states).enforced_links == {2}

@@ -24,7 +24,13 @@ from geltrun.ops.operations.ballot import (
     apply_migration_step,
     check_step,
 )
-from geltrun.ops.operations.commands import change_share_mode, wait_for_routers
+from geltrun.ops.operations.commands import (
+    change_share_mode,
+    enforce_drains,
+    read_quorum,
+    wait_for_routers,
+)
+from geltrun.ops.operations.drain import write_drains
 from geltrun.router.intent import IntentReplica
 from tests.intent_writes import build_write
 
@@ -487,3 +493,20 @@ def test_controller_ends_a_failed_freeze_while_three_routers_are_down(cluster, i
     assert not cluster.routers[3].synchronizer.database.intent.frozen_slices
     if cluster.controllers[0][0].core.is_frozen:
         pytest.fail("controller-0 follows a freeze that no router has")
+
+
+def test_drain_that_completes_just_before_another_writes_stays_enforced(cluster):
+    def overlap_drains():
+        topology, states = cluster.deployment.network.topology, (yield from read_quorum(SITES))
+        records = yield from write_drains(states, topology, [2], (), Version(1))
+        repeat = write_drains(states, topology, [2], (), Version(2))
+        write_round = repeat.send((yield next(repeat)))
+        yield from enforce_drains(states, records)
+        yield write_round
+
+    assert not run_command(cluster, overlap_drains())
+    run_cycles(cluster, 0.1)
+    for router in cluster.routers.values():
+        database = router.synchronizer.database
+        assert database.advertisements[LINK_DRAIN].version.sequence == 2
+        assert database.intent.enforced_links == {2}

@@ -119,20 +119,20 @@ def _check_lending_versions(states: States) -> None:
 def enforce_drains(states: States, records: tuple[IntentRecord, ...]) -> Command[None]:
     """Make a router that returns with an earlier plan follow the complete drains of ``records``.
 
-    The version is the next after the key's latest drain, so a later ``undrain`` stays in force.
+    This marks each key's latest drain. A router that has the mark adds it to any later one.
     """
-    drains = select_latest(e for e in (*records, *collect_records(states).values()) if e.is_set)
-    enforced = []
-    for record in records:
-        sequence, nonce, step = drains[record.key].version
-        enforced.append(replace(record, version=Version(sequence, nonce + 1, -abs(step))))
-    yield from _write_records(states, tuple(enforced))
+    while records:
+        drains = select_latest(e for e in (*records, *collect_records(states).values()) if e.is_set)
+        records = tuple(drains[each.key].mark_enforced() for each in records)
+        latest = collect_records((yield from _write_records(states, records)))
+        records = tuple(latest[e.key] for e in records if latest[e.key].version.step > 0)
 
 
-def _write_records(states: States, records: tuple[IntentRecord, ...]) -> Command[None]:
+def _write_records(states: States, records: tuple[IntentRecord, ...]) -> Command[States]:
     replies = yield from _store_records(states, records)
     if keys := _find_reversed_keys(replies, records):
         raise RunError(f"a later command has reversed {keys[0].kind} {keys[0].target}")
+    return replies
 
 
 def _store_records(
