@@ -28,7 +28,7 @@ The first two show only on traffic that needs loans. `added_site.py` builds such
 | `2 420 --classes` | A resize predicts 0.87%, and loses 1.09%. No interactive traffic is lost. |
 | `3 500 --static --classes` | No violation. |
 
-These resemble `retire-loses-more-than-predicted`. Their causes were not traced.
+The retirements have the cause of [`retire-loses-more-than-predicted`](bug-retire-loses-more-than-predicted.md).
 
 ## Runs without a new bug
 
@@ -45,7 +45,7 @@ Only the first has a script. The others were single runs, judged by exit statuse
 
 ## Leads
 
-- After going back from an added site, `status` still lists its router as unreachable. If it is started again, it runs on the removed deployment.
+- If the router of a site that going back has removed is started again, it runs on the removed deployment.
 - After one upgrade and a migration back to the first deployment, 89% was delivered 8 s after `finish`, when the run ended.
 - `verify` found cycles at 78 to 91% of central in three of the single runs. The worst were cycle 0 or one with static shares,
   and four clusters shared the cores.

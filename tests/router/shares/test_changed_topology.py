@@ -128,3 +128,24 @@ def test_loans_continue_in_a_migration_that_swaps_the_provisioned_shares(step_co
         network.run_protocol(duration_s=45 if count == step_count else 12)
         if not network.lost_sites:
             assert network.get_shares()[2:4, arcs].min() >= 0.45, (step, index)
+
+
+@pytest.mark.parametrize(
+    ("old_gbps", "new_gbps", "step_count"),
+    [(200, 0, 6), (200, 10, 6), (200, 0, 4), (200, 0, 3), (200, 10, 3), (10, 200, 2)],
+)
+def test_slice_borrows_for_the_detour_around_a_changed_circuit(old_gbps, new_gbps, step_count):
+    """Without the chord, site 0 needs loans on both ways around the ring."""
+    old, new = (build_configs([*RING_LINKS, (0, 3, gbps, 1)]) for gbps in (old_gbps, new_gbps))
+    network = AgentNetwork(old, [replace(each, deployment_id="new") for each in new])
+    network.rate_gbps = np.zeros((6, 6))
+    network.rate_gbps[0, 3], network.rate_gbps[3, 0] = 160.0, 1.0
+    network.run_protocol(duration_s=12)
+    for step, index in [(step, index) for step in Step for index in (0, 1)][:step_count]:
+        network.selections[index] = network.selections[index].apply_step(step, "new")
+        network.run_protocol(duration_s=5)
+    if step is Step.PREPARE:  # A change of traffic starts new rounds.
+        network.rate_gbps[3, 0] = 160.0
+        network.run_protocol(duration_s=12)
+    arcs = build_topology(RING_LINKS).find_outgoing_arcs(0)
+    assert 100 * network.get_shares()[0, arcs].sum() + min(old_gbps, new_gbps) >= 160

@@ -39,19 +39,19 @@ class SliceLending:
     def __init__(self, config: ShareConfig, view: NetworkView, timing: ShareTiming) -> None:
         self.view, self._config, self._timing = view, config, timing
         self.bidder = SliceBidder(config.network, config.slice_index, config.min_share)
-        self.bidder.set_capacity(view.capacity_gbps, view.link_state.drained_sites)
+        self.bidder.set_capacity(view.active_gbps, view.link_state.drained_sites)
         topology = config.network.topology
         self._site_gbps = FLOOD_FACTOR * sum_by_index(
             topology.arc_head, topology.compute_arc_capacity(), topology.site_count
         )
-        self._reserve = LoadReserve(len(view.capacity_gbps))
+        self._reserve = LoadReserve(len(view.active_gbps))
         self._rate_gbps: FloatArray = np.zeros(0)  # [class, source, site]
         self._bid_price: FloatArray | None = None
         self._bid_rate_gbps: FloatArray | None = None
         self._bid_reserve_gbps = self._reserve.reserve_gbps
         self._reserve_fraction: FloatArray | float = 1.0  # [arc], that the last bid retained
         self._short_since_s, self._suspended_until_s = math.inf, -math.inf
-        self._load_gbps: FloatArray = np.zeros(len(view.capacity_gbps))  # of the last reading
+        self._load_gbps: FloatArray = np.zeros(len(view.active_gbps))  # of the last reading
         self._is_suspended = self._expects_shortfall = False
         self.awaits_prices = False  # it is far short, and no rounds have converged since
         self.is_recalling = False  # the last reading has raised the retained share
@@ -62,7 +62,7 @@ class SliceLending:
     def set_rates(
         self, rate_gbps: FloatArray, price: FloatArray, share: FloatArray, now_s: float
     ) -> None:
-        timing, capacity_gbps = self._timing, self.view.capacity_gbps
+        timing, capacity_gbps = self._timing, self.view.active_gbps
         self.bidder.update_static_routing(rate_gbps)
         routing_price = price if self._published_price is None else self._published_price
         load_gbps = (
@@ -136,9 +136,9 @@ class SliceLending:
         flooded_sites: Sequence[int] = (),
     ) -> FloatArray:
         """``flooded_sites`` are those that other slices flood."""
-        if view.link_state != self.view.link_state:
+        if not view.has_same_links(self.view):
             self.view, self._suspended_until_s, self._is_suspended = view, -math.inf, False
-            self.bidder.set_capacity(view.capacity_gbps, view.link_state.drained_sites)
+            self.bidder.set_capacity(view.active_gbps, view.link_state.drained_sites)
         self._bid_rate_gbps, self._bid_reserve_gbps = self._rate_gbps, self._reserve.reserve_gbps
         self._bid_price = price
         self._reserve_fraction = 1.0 if has_faulty_peer else self._compute_reserve_fraction(price)
@@ -156,7 +156,7 @@ class SliceLending:
     ) -> None:
         """Few pairs use one site's arcs, so the errors of their readings do not average out."""
         rule, topology = DEFAULT_SHARE_RULE, self._config.network.topology
-        capacity_gbps, load_gbps = self.view.capacity_gbps, bid_gbps[:-1].sum(axis=0)
+        capacity_gbps, load_gbps = self.view.active_gbps, bid_gbps[:-1].sum(axis=0)
         load_gbps /= 1 - self.bidder.margin.discount
         is_flooded = np.isin([topology.arc_tail, topology.arc_head], flooded_sites).any(axis=0)
         is_flooded &= price >= rule.contended_price
@@ -216,5 +216,5 @@ class SliceLending:
         if self._is_suspended or self._expects_shortfall or self.awaits_prices:
             reserve_gbps = self._reserve_fraction * self._reserve.reserve_gbps
             static_gbps = self.bidder.compute_static_reserve() + reserve_gbps
-            share = np.maximum(share, compute_utilization(static_gbps, self.view.capacity_gbps))
+            share = np.maximum(share, compute_utilization(static_gbps, self.view.active_gbps))
         return share

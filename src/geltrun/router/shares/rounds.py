@@ -129,10 +129,7 @@ class PricingRounds:
     def advance(self, participants: Participants, now_s: float) -> SliceClaims | None:
         """Finish the round if the participants' bids are in. Return any bid to send."""
         previous = self._participants or participants
-        if (
-            participants[1:] != previous[1:]
-            or participants.view.link_state != previous.view.link_state
-        ):
+        if participants[1:] != previous[1:] or not participants.view.has_same_links(previous.view):
             is_lost = participants.view.capacity_gbps < previous.view.capacity_gbps
             self._schedule_publications(FAILURE_ROUNDS if is_lost.any() else HEAL_ROUNDS)
             self._repair_until_s = now_s + REPAIR_INTERVAL_COUNT * self._timing.renewal_interval_s
@@ -181,7 +178,7 @@ class PricingRounds:
             self.config.site,
             now_s,
             current.index,
-            np.sqrt(bid_gbps).clip(max=6e4).astype(np.float16),
+            np.sqrt(bid_gbps * participants.view.bid_scale).clip(max=6e4).astype(np.float16),
             price if has_price and self._finished_at_s > -math.inf else price[:0],
             tuple(sorted(self._publication_rounds)),
             self.lending.find_flooded_sites(),
@@ -207,9 +204,11 @@ class PricingRounds:
             now_s < self._repair_until_s,
         )
         is_converged = residual <= (MAX_REPAIR_RESIDUAL if is_repair else MAX_RESIDUAL)
-        self.lending.bidder.record_bids(bid_gbps, capacity_gbps)
+        view = participants.view
+        own_gbps = bid_gbps if view.active_gbps is capacity_gbps else bid_gbps / view.bid_scale
+        self.lending.bidder.record_bids(own_gbps, view.active_gbps)
         self.lending.bidder.record_losses([claims.loss for claims in round_claims.values()])
-        is_converged &= self.lending.view.link_state == participants.view.link_state
+        is_converged &= self.lending.view.has_same_links(participants.view)
         if index in self._publication_rounds or is_converged:
             self.lending.publish_bids(bid_gbps, capacity_gbps, is_repair)
         self._publication_rounds.discard(index)

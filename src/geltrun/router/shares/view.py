@@ -37,6 +37,7 @@ class ShareConfig:
     # [site], a positive hash of the deployments whose shares that owner must assume.
     deployment_hash: IntArray
     keeps_shares: bool = False  # it is in a migration that changes no provisioned share
+    active_topology: Topology | None = None  # in a migration, that of this slice's new plans
 
     @classmethod
     def from_config(
@@ -70,6 +71,7 @@ class ShareConfig:
             deployment_share,
             hashes,
             keeps_shares,
+            config.network.topology if config.other else None,
         )
 
 
@@ -82,6 +84,7 @@ class NetworkView:
     relays: dict[int, int]  # by slice, its most central reachable site
     is_isolated: BoolArray  # [site]; see ``isolation``
     is_connected: BoolArray  # [site], reachable if no link were down
+    active_gbps: FloatArray  # [arc], the capacity that this slice's active deployment has
 
     @cached_property
     def reachable_fraction(self) -> float:
@@ -93,6 +96,21 @@ class NetworkView:
         """[site], the owners to which a relay may be acknowledging for this router."""
         may_be_isolated = self.reachable_fraction < MIN_UNISOLATED_REACH
         return ~(self.is_reachable if may_be_isolated else self.is_connected)
+
+    @cached_property
+    def bid_scale(self) -> FloatArray:
+        """[arc]. Relays exchange bids as the same fractions of ``capacity_gbps``."""
+        scale = np.ones(len(self.active_gbps))
+        np.divide(self.capacity_gbps, self.active_gbps, out=scale, where=self.active_gbps > 0)
+        return scale
+
+    def has_same_links(self, other: "NetworkView") -> bool:
+        """A migration changes capacities without changing the link state."""
+        return self is other or (
+            self.link_state == other.link_state
+            and np.array_equal(self.capacity_gbps, other.capacity_gbps)
+            and np.array_equal(self.active_gbps, other.active_gbps)
+        )
 
     def find_isolated_slices(self, site_slice: IntArray) -> BoolArray:
         """Return for each slice whether all of its routers are isolated."""
@@ -110,8 +128,21 @@ def build_view(config: ShareConfig, link_state: LinkState) -> NetworkView:
     is_isolated = np.zeros_like(is_reachable)
     _, _, component = _evaluate_links(topology, LinkState())
     is_connected = component == component[config.site]
+    active_gbps = capacity_gbps
+    if active := config.active_topology:
+        links = [
+            e for e in link_state.down_links | link_state.drained_links if e < active.link_count
+        ]
+        active_gbps = resize_with_zeros(active.compute_arc_capacity(links), len(capacity_gbps))
     return NetworkView(
-        capacity_gbps, link_state, is_drained, is_reachable, relays, is_isolated, is_connected
+        capacity_gbps,
+        link_state,
+        is_drained,
+        is_reachable,
+        relays,
+        is_isolated,
+        is_connected,
+        active_gbps,
     )
 
 
