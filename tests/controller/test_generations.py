@@ -379,6 +379,35 @@ def test_member_that_returns_with_an_expired_plan_stops_no_other():
     assert list_kinds(cluster, [2, 4]) == ["safe"] * 2
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="routers that are cut off together keep a generation that all others have forgotten",
+)
+def test_cut_off_group_revives_no_forgotten_generation():
+    cluster = start_cluster(has_chain=True)
+    cluster.stop_router(4)
+    run_seconds(cluster, 5)
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    links = [get_link(site, hub) for site in (2, 3, 4) for hub in (0, 1)]
+    set_links_failed(cluster, links, True)
+    cluster.stop_router(2)
+    restart_router_without_store(cluster, 3)
+    cluster.stop_router(3)
+    cluster.start_router(2)
+    restart_router_without_store(cluster, 2)
+    for site in 3, 4:
+        cluster.start_router(site)
+    cluster.start_controller(cluster.machines[CONTROLLER])
+    run_seconds(cluster, 10)
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    if list_kinds(cluster, [2, 3, 4]) != ["plan"] * 3:
+        pytest.fail("a router has no plan before the hubs return")
+    set_links_failed(cluster, links, False)
+    run_seconds(cluster, 5)
+    assert list_kinds(cluster, [2, 3, 4]) == ["plan"] * 3
+
+
 def fill_disks(cluster, sites):
     failure = WriteOutcome(is_stored=False, is_reported=False)
     cluster.environment.draw_write_outcome = lambda node: (

@@ -153,3 +153,21 @@ def test_router_admits_traffic_after_missing_the_steps_of_two_migrations(tmp_pat
     record = IntentRecord(DEPLOYMENT_KEY, Version(1), selections=selections)
     router.receive_advertisements([record], 10.0)
     assert router.admits_traffic
+
+
+REMOVED_BUNDLE_BUG = pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a router that misses a whole migration that removes bundles loses its plan",
+)
+
+
+@pytest.mark.parametrize("has_chain", [False, pytest.param(True, marks=REMOVED_BUNDLE_BUG)])
+def test_old_deployment_stays_usable_after_a_missed_migration(tmp_path, load_config, has_chain):
+    deployment = build_contended_network(2, is_saturated=True, has_chain=has_chain)[1]
+    write_deployment(replace(deployment, deployment_id=OLD_ID), tmp_path / "deployment")
+    router = start_router(load_config, OLD)
+    record = IntentRecord(DEPLOYMENT_KEY, Version(1), selections=(NEW, NEW))
+    router.receive_advertisements([record], 10.0)
+    router.advance(10.0 + FLOODING_TIME_S)
+    assert router.config.superseded is not None

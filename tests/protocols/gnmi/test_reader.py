@@ -351,3 +351,12 @@ def test_a_cache_beside_live_routers_looks_idle_for_one_lifetime_only(
     rate_gbps = estimate_rates(get_response, build_response)[:, 1]
     assert np.count_nonzero(rate_gbps < 9) <= (0 if has_cache_timestamp else np.ceil(cache_s / 10))
     assert np.allclose(rate_gbps[90:], 20, 0.05)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="beside live routers, a cache first reads as idle"
+)
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_short_cache_beside_live_routers_never_looks_idle(estimate_rates):
+    rate_gbps = estimate_rates(lambda t: build_response(t, count_bytes(t // 7 * 7)), build_response)
+    assert rate_gbps[:, 1].min() >= 9

@@ -9,12 +9,14 @@ from checking.share_exploration import CONFIGS, TIMING, VIEW
 from geltrun.model.events import ClockStepped
 from geltrun.model.intent import IntentKind
 from geltrun.model.messages import LoanRevocation
+from geltrun.model.node import NodeId, Role
 from geltrun.model.shares import RelayUpdate
 from geltrun.router.shares.agent import GRANT_TIMEOUT_S
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.owner import ShareOwner
 from geltrun.router.shares.reservations import ShareReservations
 from geltrun.router.shares.timing import FLOODING_BOUND_S
+from tests.controller.scripted_cluster import write_intent
 from tests.intent_writes import build_write
 from tests.router.shares.test_reactions import (
     LOAN_AT_S,
@@ -54,6 +56,22 @@ def test_a_frozen_slice_lends_again_after_its_loans_have_ended(restarted_sites):
     ring.run_until(LOAN_AT_S + (3 if restarted_sites == [2] else 100))
     assert ring.get_admitted_gbps(2) == pytest.approx(150)
     assert (ring.get_granted_share(1) > frozen_share - 1e-4).all()
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="Only its owner saves a link's frozen shares."
+)
+def test_a_frozen_slice_lends_after_all_routers_restart_and_an_owner_loses_its_disk():
+    ring = start_loan()
+    write_intent(ring.cluster, IntentKind.FREEZE, 1)
+    ring.run_until(LOAN_AT_S + 1)
+    for site in range(6):
+        ring.cluster.stop_router(site)
+    ring.cluster.machines[NodeId(Role.ROUTER, 2)].record = None
+    for site in range(6):
+        ring.cluster.start_router(site)
+    ring.run_until(LOAN_AT_S + 100)
+    assert ring.get_admitted_gbps(2) == pytest.approx(150)
 
 
 def test_a_restart_that_no_neighbour_notices_ends_the_owners_loans_without_share_messages():

@@ -365,3 +365,12 @@ def test_half_of_the_traffic_may_move_to_a_stalled_backup():
     primary = build_series(lambda t: count_bytes(t - max(t - 60, 0) / 2))
     backup = build_series(lambda t: count_bytes((t > 65) * (t - 60) / 2), path="backup")
     assert poll_rates([primary, backup], range(50, 80)) == pytest.approx([40] * 30)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a large slow series prolongs its pair's mean"
+)
+def test_a_large_slow_series_does_not_delay_a_fall_of_another():
+    live = build_series(lambda t: count_bytes(40 * t - 30 * max(t - 60, 0), 1))
+    slow = build_series(lambda t: count_bytes(t // 5 * 5, 40), policy="slow")
+    assert poll_rates([live, slow], range(50, 130))[20:] == pytest.approx(50, rel=0.12)

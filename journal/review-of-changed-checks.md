@@ -1,0 +1,58 @@
+# A second reading of the checks that the fixes changed
+
+A model that wrote none of these changes read their diffs. It ran code only where a row says so. Test paths are relative to `tests/`.
+
+## Compared with 0.4.0
+
+| Check | Change | Verdict |
+| --- | --- | --- |
+| `router/shares/test_relay_memory.py` | The test of the claims' block size is deleted | Nothing is lost: claims have no blocks now |
+| `router/shares/test_restarts_and_clocks.py` | New signatures and a new test | As strict |
+| `storage/test_store.py` | A newer format must repeat its number in `application_id` | As strict. The old input is a damaged header now, and a new test requires that its file is kept |
+| `verification/traffic.py` | Unknown time does not count among the cycles; unreadable drivers make a ratio unknown | Stricter for overload. A ratio is unknown only where missing data could change its verdict |
+| `verification/operations.py`, `lab/verification/test_operations.py` | Freezes are checked across restarts, fallbacks and migrations | Stricter, with one new exemption: a revoked router beside a drained site or a changed network. The manual allows that only for a site on its paths |
+| `verification/isolation.py`, `lab/verification/test_checks.py` | Processes whose policies vary are compared by their deliveries | **Weaker**: the tolerance is 5% plus the router's loss in the reference. An expected failure and a known issue record it |
+| `cases/variants.toml`, the sawtooth's `--reverse` | Replaced by an expected failure | Restored, with the same 95% |
+| `lab/verification/test_coverage.py` | Only logged pauses are excused; more cycles and the exit status are asserted | Stricter |
+| `test_commented_rows_are_no_links` | `#X2` in an ID column is a circuit | As exact, with the opposite meaning. Both rows are newer than 0.4.0 |
+| `test_a_second_start_changes_nothing` | Waits until all nodes listen | Same assertions. A second cluster's start while the first is loading is not tested |
+| `router/shares/test_unmet_demand.py` | The row (32, 5) became an expected failure | Restored |
+| `lab/emulator/test_feed.py` | Reads under 10 s apart were allowed | Restored, per controller instance. Instances get the same noise |
+| `te/test_planner.py` | Smaller long pairs | Both original rows are expected failures and known issues |
+| `test_random_networks.py`, the long pair | Only the short pairs were bounded | Restored: the long pair's own rate is asserted |
+| `router/test_service.py` | A replayer could watch status | Restored |
+| `router/shares/test_reactions.py` | The test that short bursts borrow nothing was deleted | **Restored here**, with bursts of 1 s, since a loan now arrives within the original 10 s. With the rule for fluctuating pairs disabled it fails, and its replacement passes |
+| The same file | Lending had to wait for three readings, and a shortfall ended all of it | Reversed by design, and as exact. The original wait fails when run; the bursts that it protected are expected failures |
+| `checking/containment.py` | The end of a generation was ignored | Restored, and now also checked during migrations. Its new exemption needs an empty safe allowance, which only a migration gives |
+| `checking/clock_invariant.py` | A starting router was no time source | **Slightly weaker**: it becomes one after a round trip per connected router, and in 0.4.0 before any message could arrive |
+| `cases/audit/checker/check.py` | 64 paths, and any sent plan after a restart | Restored. A plan that was saved but not logged must have been sent under the current fence. The floor is 3% of a share, as in the routers |
+| `cases/audit/checker/check_history.py` | `status --time` did not run | Restored. **Slightly weaker**: either of two polled leaders is accepted, and so is a partition of a controller whose routers all have faults |
+
+## Later changes
+
+| Check | Change | Verdict |
+| --- | --- | --- |
+| `router/shares/test_lending.py` | Five passing assertions became expected failures, and three of those marks were removed elsewhere | Assertions unchanged. **The system regressed** for large lenders and frequent bursts; both are known issues |
+| `ops/formats/test_exports.py` | The row with every other poll was replaced | Weaker: 0.4.0 read a file that is now refused. **Restored here** as an expected failure, with a known issue |
+| `router/test_overload.py` | A relay stops pricing within 50 s, not at once | Looser by design. It still requires the provisioned shares and no lapse, and a new test requires the opposite of the old bound |
+| `experiments/promises/checks.py`, `analysis.py` | An allowance may be 0 for 1.5 s after any link advertisement | **Weaker** for a brief loss, which routers now choose after a heal. Any other value is still checked |
+| `test_combined_faults.py` | The 40 s after a heal became 20 s | Stricter. The row with overloaded routers is an expected failure |
+| `ops/formats/test_poll_times.py` | Three expected failures and a warning became refusals with options | As exact. A refusal is less than the default reading that they demanded, so it is a known issue |
+| `ops/formats/test_edited_files.py` | A mark is removed | Stricter |
+| `shadow/prometheus/test_generated_counters.py` | Four marks are removed; one expected failure has another label | Stricter: its old label is a passing test |
+| `shadow/prometheus/test_matrix.py` | `job` became `policy` | As strict: `job` names replicas now, which has its own test |
+| `te/offline/test_plan_against_highs.py` | A shared function; a mark is removed | Same tolerance |
+| `controller/test_generations.py` | A mark is removed, and rows are added | Stricter |
+| `controller/test_revocation.py` | Asserts what it had arranged by hand | Stricter |
+| `controller/test_demand_changes.py` | The scenario has its default seed | Same seed |
+| `router/test_selection.py` | Asserts the share, between deployments that differ | Stricter |
+| `router/test_clocks.py`, `router/test_migration_faults.py` | Marks are removed | Stricter |
+| `router/test_logged_facts.py` | An unmeasured delivery is NaN | As strict |
+| `router/test_adapter_contract.py` | The pause is injected in another method | Same assertion |
+| `ops/operations/test_drain.py` | The expected failure of overlapping drains moved to `test_intent.py` | Same interleaving, on real router cores |
+| `commands.py`, `lab/supervisor/test_run.py`, `lab/verification/test_share_faults.py` | Only throughput may be violated | Stricter |
+| `ops/inspection/test_incidents.py`, `ops/operations/test_routine_changes.py`, `ops/web/test_report_agreement.py` | Assert the exit status or the promises | Stricter |
+| `router/loopback_cluster.py`, `protocols/gnmi/test_reader.py`, `ops/operations/test_added_site.py`, `test_guard.py`, `test_migration_commands.py` | Fixtures | Same assertions |
+| The cases `restart-ends-loans-of-frozen-slice` and `power-loss-after-configure` | New variants | Stricter |
+| `evaluation/baselines.py`, `cycle_range.py` | A missed cycle is solved again with every capacity state | Exact where the baseline was too high |
+| The emulator and the simulation | Routers get short readings, with the usual noise, bias and loss | A new input, on which the tests of swaps and bursts depend. An expected failure now runs without it |
