@@ -129,6 +129,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Testing clients and connectors under faults](testing-connectors-under-faults.md)
 - [Testing imports, plans, shadow mode and alerts](testing-imports-plans-and-shadow.md)
 - [Testing supervised machines and upgrades](testing-supervised-machines-and-upgrades.md)
+- [Testing the clock and command fixes](testing-the-clock-and-command-fixes.md)
 - [Testing the command fixes](testing-the-command-fixes.md)
 - [Testing the connectors](testing-the-connectors.md)
 - [Testing the core's fixes](testing-the-core-fixes.md)
