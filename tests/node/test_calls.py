@@ -34,6 +34,7 @@ def test_peer_user_is_known_only_while_the_connection_is_open(listen_host):
             peer = "ipv4:{}:{}".format(*client.getsockname())
             assert find_peer_user(peer, address) == os.geteuid()
         assert find_peer_user(peer, address) is None
+        assert find_peer_user("unknown", address) is None
 
 
 @run_in_event_loop

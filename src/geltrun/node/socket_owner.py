@@ -24,6 +24,8 @@ logger = logging.getLogger(__name__)
 
 def find_peer_user(peer: str, listen_address: str) -> int | None:
     """Return the user ID that has the connection of gRPC's ``peer``, or None if it is closed."""
+    if not peer.startswith(("ipv4:", "ipv6:")):  # gRPC has "unknown" for a call without a peer.
+        return None
     peer_host, peer_port = _split_address(unquote(peer).partition(":")[2])
     host, port = _split_address(listen_address)
     source = _parse_ip(peer_host)
