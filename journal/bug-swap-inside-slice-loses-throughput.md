@@ -34,7 +34,7 @@ This adds an input to the emulator: the format limits the rate of a controller's
 | Random network 6180, a burst of 10 s in each minute | 94.6 | 98.9 |
 | `demo --rows-per-cycle 30 --on-off 0.7 --load 1.3` | 98.6 | 99.0 |
 
-**Cost.** Up to one pushed status per router in 10 s. A burst of under 9 s, if it is the first in a cycle, keeps its allowance for about 10 s: 0.3 points for a burst of 2 s.
+**Cost.** Up to one pushed status per router in 10 s. Brief steps [caused a regression](bug-two-short-bursts-idle-link.md).
 Shares still follow the readings of 10 s, so swaps between slices gain nothing. A driver that gives no short readings behaves as before.
 
 **What no report can fix.** If both routers may send 90 Gbps, the link can reach 180%. So one limit rises only after the other has

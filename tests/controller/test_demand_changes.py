@@ -80,3 +80,12 @@ def test_a_restarted_controller_plans_for_the_current_traffic(restart_s):
     restart = Fault(FaultKind.CONTROLLER_KILL, 0, cycle, cycle, offset_s=offset_s)
     cycles = simulate_rows(HUB, {(0, 3): rate_gbps, (1, 3): 95 - rate_gbps}, faults=(restart,))
     assert cycles[cycle].delivered_gbps >= 0.99 * 95
+
+
+@pytest.mark.parametrize("burst_rows", [[21], [21, 26]])
+def test_a_burst_of_two_seconds_keeps_no_allowance_after_its_end(burst_rows):
+    burst_gbps = np.where(np.isin(np.arange(150), burst_rows), 90, 2)
+    [cycle] = simulate_rows(
+        HUB, {(0, 3, INTERACTIVE): burst_gbps, (1, 3, DEFAULT): [90] * 150}, 2.0
+    )
+    assert cycle.throughput_vs_central >= 0.98

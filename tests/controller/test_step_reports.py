@@ -30,8 +30,8 @@ KEY = 3 * CLASS_COUNT + TrafficClass.DEFAULT
         pytest.param({10: 60, 20: 46}, {}, id="noise"),
         pytest.param({10: np.nan, 10.5: 90}, {10.5: 90}, id="lost reading"),
         pytest.param({10: 1, 20: 3}, {10: 1}, id="small part of the traffic"),
-        pytest.param({10: 90, 12: 5, 20: 5}, {10: 90, 20: 5}, id="one report in 10 s"),
-        pytest.param({10: 90, 12: 5, 40: 90, 400: 5}, {10: 90, 400: 5}, id="brief steps"),
+        pytest.param({10: 90, 19.5: 5, 20: 5}, {10: 90, 20: 5}, id="one report in 10 s"),
+        pytest.param({10: 90, 12: 5, 40: 90, 400: 5}, {10: None, 400: 5}, id="brief steps"),
         pytest.param({900: 90, 10: 90, 20: 5}, {900: 90, 20: 5}, id="clock steps back"),
     ],
 )
@@ -41,7 +41,7 @@ def test_a_router_reports_only_large_lasting_steps(readings_gbps, expected_gbps)
     for time_s, rate_gbps in readings_gbps.items():
         detector.record_short_reading(TrafficReading(time_s, np.array([0, np.nan, 20, rate_gbps])))
         if report := detector.report:
-            reported_gbps[report.time_s] = dict(report.rates_gbps)[KEY]
+            reported_gbps[report.time_s] = dict(report.rates_gbps).get(KEY)  # None if withdrawn
     assert reported_gbps == expected_gbps
 
 

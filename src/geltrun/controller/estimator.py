@@ -97,6 +97,8 @@ class Estimator:
             topology.site_count,
         )
         self._view: DemandView | None = None
+        # By source: the time of its last step report, the pairs' keys and their earlier filters.
+        self._last_steps: dict[int, tuple[float, IntArray, _RecordArray]] = {}
         # All of shape [pair], in ascending order of the key.
         self._key = forecast.pair_keys
         self._trusted_read = np.full(len(self._key), _NO_READ)
@@ -116,6 +118,8 @@ class Estimator:
 
     def apply_steps(self, source: int, report: StepReport, time_s: float) -> bool:
         """Return whether the estimate has changed. ``time_s`` is the report's scenario time."""
+        if not report.rates_gbps:
+            return self._withdraw_steps(source, time_s)
         column, rate_gbps = np.reshape(report.rates_gbps, (-1, 2)).T
         target, pair_class = np.divmod(column.astype(np.int64), CLASS_COUNT)
         is_valid = (column >= 0) & (target < len(self._site_capacity_gbps)) & (rate_gbps >= 0)
@@ -129,6 +133,8 @@ class Estimator:
         is_new = state["step_time_s"][pairs] < step_time_s
         is_new &= ~(self._trusted_read["time_s"][pairs] >= step_time_s + MIN_READ_INTERVAL_S)
         pairs, rate_gbps = pairs[is_new], np.minimum(rate_gbps[is_valid][is_new], max_gbps)
+        if len(pairs):
+            self._last_steps[source] = time_s, self._key[pairs], state[pairs]
         measured_gbps = np.full(len(self._key), np.nan)
         measured_gbps[pairs] = rate_gbps
         innovation = np.log((measured_gbps + _IDLE_GBPS) / (state["level_gbps"] + _IDLE_GBPS))
@@ -137,6 +143,16 @@ class Estimator:
         state["step_time_s"][pairs], state["omission_count"][pairs] = step_time_s, 0
         self._earlier_read[pairs] = _NO_READ
         return len(pairs) > 0
+
+    def _withdraw_steps(self, source: int, time_s: float) -> bool:
+        if (last := self._last_steps.pop(source, None)) is None:
+            return False
+        reported_at_s, key, earlier_filter = last
+        if reported_at_s != time_s:
+            return False
+        pairs = np.searchsorted(self._key, key)
+        self._filter[pairs], self._earlier_read[pairs] = earlier_filter, _NO_READ
+        return True
 
     def compute_estimate(self, cycle: int) -> DemandEstimate:
         if self._view is not None:

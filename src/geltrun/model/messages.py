@@ -145,7 +145,10 @@ def is_status_poll(request: RouterRequest) -> bool:
 
 @dataclass(frozen=True)
 class StepReport:
-    """A router's noisy readings of the pairs whose rates have just changed by a large step."""
+    """A router's noisy readings of the pairs whose rates have just changed by a large step.
+
+    Without any, it withdraws the report of the same ``time_s``.
+    """
 
     time_s: float  # when the router had the last of them
     rates_gbps: tuple[tuple[int, float], ...]  # (endpoint * CLASS_COUNT + class, rate), ascending

@@ -18,8 +18,8 @@ from geltrun.model.traffic import MIN_READ_INTERVAL_S
 from geltrun.te.traffic_change import find_steps
 
 MIN_STEP_FRACTION = 0.15  # of the router's traffic, summed over the pairs
-# In scenario seconds. After a briefer step, a router reports only its end for one cycle, since
-# plans would follow such steps in antiphase.
+# In scenario seconds. After a briefer step, a router withdraws its report and sends none for one
+# cycle, since plans would follow such steps in antiphase.
 MIN_STEP_DURATION_S = 9.0
 _TIME_TOLERANCE_S = 1e-3
 
@@ -63,6 +63,8 @@ class StepDetector:
             self._unreported_gbps[has_step] = change_gbps[has_step]
         if change_gbps[is_brief].sum() > min_change_gbps:
             self._suppressed_until_s = time_s + settings.cycle_s
+            self._unreported_gbps[:] = 0.0
+            self.report = self.report and StepReport(self.report.time_s, ())
         self._step_at_s[has_step] = time_s
 
         is_large = self._unreported_gbps.sum() > min_change_gbps
