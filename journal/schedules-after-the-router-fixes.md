@@ -17,13 +17,6 @@ and only the last 209 mixed ones ran on the final routers and controllers. Every
 A later campaign ran 7,058 mixed schedules from seed 71000000, on seven commits while its finds were fixed. Eight failed. The last 2,072 ran on the fixed routers and controllers, and two of them
 failed: [a forgotten generation](bug-forgotten-generation-stops-routers.md) and [a stale vote](bug-vote-outlasts-clock-step.md).
 
-## Two checks that a second reader called weaker
-
-- **A starting router is no time source.** The old rule required a right clock of a router that had received no message, which no protocol can meet.
-  A router that is connected to a majority or to a running source is still checked, whether or not its neighbours are starting.
-- **A router with an empty safe allowance need only be ready to admit.** Only the second deployment of the migration schedules has such routers. From the first
-  migration command on, liveness and containment used to be off for every router. Without that deployment loaded, the condition is the old one.
-
 Both are fixed. A third campaign, from seed 81000000, again ran on several commits, and partly with selected faults. It found these, all fixed:
 
 | Seed | Invariant | Cause |
@@ -33,3 +26,11 @@ Both are fixed. A third campaign, from seed 81000000, again ran on several commi
 | 81050079, selected faults | progress | [A write on a clock that was ahead](bug-corrected-clocks-stop-all-routers.md) |
 | 81080176 | containment | [The generation of an expired plan](bug-forgotten-generation-stops-routers.md) |
 | 81100084 | limits | [A restart beside a paused router](bug-failure-behind-paused-router.md) |
+| 81110610 | lease | [A write across a correction](bug-slow-write-outlasts-clock-correction.md) |
+
+## Two checks that a second reader called weaker
+
+- **A starting router is no time source.** The old rule required a right clock of a router that had received no message, which no protocol can meet.
+  A router that is connected to a majority or to a running source is still checked, whether or not its neighbours are starting.
+- **A router with an empty safe allowance need only be ready to admit.** Only the second deployment of the migration schedules has such routers. From the first
+  migration command on, liveness and containment used to be off for every router. Without that deployment loaded, the condition is the old one.

@@ -521,3 +521,13 @@ def test_lost_write_on_a_clock_that_was_slightly_ahead_erases_no_store():
     response = LinkStateUpdate(witnessed_sequence=lost_write.next_record.sequence)
     receive_response(restarted, 0, response, 110.0)
     assert restarted.get_status().version == PLAN.version
+
+
+def test_plan_from_before_a_backward_clock_step_during_its_write_is_refused():
+    router = start_planned_router()
+    plan = replace(PLAN, version=11, bridge_at_s=90_900.0, safe_at_s=91_200.0)
+    pending = router.begin_request(plan, 90_000.0)
+    router.synchronizer.clocks.correction_s = -90_000.0
+    router.record_clock_step(-90_000.0, 1.0)
+    reply = router.finish_request(pending, True, 2.0)
+    assert (reply.refusal, reply.status.safe_at_s) == (Refusal.OVER_LIMIT, 1200.0)

@@ -206,6 +206,11 @@ class Router:
             return self._refuse_request(request, Refusal.STORE_FAILED, "the store write failed")
         self._has_volatile_fence = not is_durable
         if isinstance(request, Plan):
+            if request.safe_at_s > self.settings.compute_lease_bound(now_s):
+                self._recovery.start_quarantine(now_s)
+                self._update_state(now_s)
+                detail = f"the clock stepped back to {now_s} during the write"
+                return self._refuse_request(request, Refusal.OVER_LIMIT, detail)
             self._log_plan(request)
         self._update_state(now_s)
         if isinstance(request, Fence) and request.deployment_id != self.config.deployment_id:
