@@ -6,14 +6,17 @@ Four causes were fixed. **The promise is still missed.**
 ## Runs
 
 All ran on four cores of a machine with a load average of 45 to 100, and an audit alone needs three. Routers were often short of CPU time, most of all in the runs beside tests.
-So the figures cannot be compared with each other or with 0.4.0's, and they do not show what the fixes gain. Each is the worst judged cycle, of central. No link exceeded 100%.
+So the figures cannot be compared with each other or with 0.4.0's, and they do not show what the fixes gain. Each is the worst judged cycle, of central.
+In the supervised run in cycles of 300 s, routers measured 138.8% after a member's failure, while their timers were over 1 s late. The replay of their policies has no overload, so the emulated flows were late.
+No other run had a link above 100%.
 
 | Audit (seed) | Cycles | At d2ec2f7 | With fixes |
 | --- | --- | --- | --- |
-| `random` (226) | 20 s | 64.7%, beside tests | 64.7%, beside tests |
-| `random` with commands (226) | 300 s | 71.0%, beside tests | |
+| `random` (226) | 20 s | 64.7%, beside tests | 79.1%; 64.7% beside tests |
+| `random` with commands (226) | 300 s | 71.0%, beside tests | 90.5% |
 | Supervised (414) | 20 s | 74.9%, beside tests | |
 | Supervised (215) | 20 s | | 86.0% |
+| Supervised (215), 18 cycles, 10 polls per second | 300 s | 94.5%, in a share outage; 1 of 18 cycles misses | |
 | The recorded faults of `random` (226), simulated | 20 s | 90.6%; 2 of 24 cycles miss | |
 
 ## The baseline
@@ -37,7 +40,7 @@ and has neither shares nor freezes. In the first run's worst cycle the policies 
 
 The waits of 14 s and 2 s protect promise 3. Routers that seem to have stopped may only be cut off, and may send by their old grants as soon as a link heals.
 [A wait of 2 s for a region](causal-resets.md) was tried before, and was unsafe. Holding a healed link down until the region has reset might make it safe, but routers of 0.4.0 would not hold it; we did not build that.
-These waits do not shrink with the cycle: on a ring they cost 9 to 12% of 20 s, and keep the promise in 300 s.
+These waits do not shrink with the cycle: on a ring they cost 9 to 12% of 20 s, and keep the promise in 300 s. But `random` restarts about 20 routers in its first 300 s, and that cycle misses too.
 
 ## Tests
 

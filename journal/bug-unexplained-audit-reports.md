@@ -14,7 +14,7 @@ The test is `test_a_router_whose_neighbours_refuse_its_traffic_holds_no_share`.
 since such a router is on the floor of its shares. Both are fixed, and their tests fail on 0.4.0.
 
 **One owner's grants were missing for 5 s (seed 215).** It did not recur, and its cause is not known. An owner with an old disk [waited 3 s](bug-missed-step-of-another-slice.md) for skipped steps,
-which is fixed. About 100 simulated sequences of lost disks, migration steps and changes of the share mode did not show it on 0.4.0. One of about 140 did on later code: overloaded routers, which handle
+which is fixed. About 100 simulated sequences of lost disks, migration steps and changes of the share mode did not show it on 0.4.0. One of 23 with overloads did on later code: overloaded routers, which handle
 grants every 2 s, left one router without an owner's grants 6 s after a migration step. The manual promises grants within 30 s, so that breaks no promise.
 
 **A link at 105.5%, and rate limits 15% above the shares (seed 215, after 0.4.0, on two cores).** The logs were kept, and `verify` was right. Half of a bundle failed at 160.27 s.
