@@ -5,10 +5,10 @@
 
 **Cause.** The guard took the added site's links as up, although its router starts only after the commit.
 
-**Fix.** It also checks the new deployment without the added routers that do not run. Their slices get no plans until then, so if the migration
-lowers a capacity, those slices are predicted on the plans that they have. The baseline has the same plans, so that the model's error cancels out.
+**Fix.** It also checks the new deployment without the added routers that do not run.
 
-My first version relied on the link state, in which no router reports a link of a deployment that it has not loaded.
+My first version relied on the link state, in which no router reports a link of a deployment that it has not loaded. The second assumed that the
+added router's slice gets no plans until it starts. A tester showed that it does, so that version refused harmless migrations (`operations/added-site-refuses-harmless-recabling`).
 
 **Cost.** Inserting a site takes two migrations, or `--force`. A migration that adds a site runs up to twice as many predictions.
 

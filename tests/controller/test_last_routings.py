@@ -213,3 +213,15 @@ def test_revoked_router_admits_traffic_without_telemetry_and_no_lease_is_renewed
     assert cluster.routers[SITE].core.policies.rate_limit_gbps[:2].min() > 100
     run_cycles(cluster, LEASE_CYCLES - cycle_count)
     assert [cluster.routers[site].status.kind for site in (2, 3)] == ["safe"] * 2
+
+
+def test_expired_plan_is_replaced_if_all_paths_of_a_pair_are_drained(frozen):
+    restart_router_without_store(frozen, SITE)
+    start_controller(frozen)  # The router's plan now has only the direct paths.
+    frozen.stop_controller(frozen.controllers[0][0])
+    run_cycles(frozen, LEASE_CYCLES + 1)
+    write_intent(frozen, IntentKind.LINK_DRAIN, 6)  # from SITE to site 0
+    run_seconds(frozen, 5)
+    start_controller(frozen)
+    router = frozen.routers[SITE]
+    assert router.status.kind != "safe" and router.core.policies.rate_limit_gbps[:2].all()

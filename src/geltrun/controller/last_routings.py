@@ -157,8 +157,9 @@ class LastRoutings:
         """A drain or a retirement neither waits for nor checks a routing that is not in force."""
         topology, policies = self._config.network.topology, self.by_site[site].policies
         paths, drained_sites = policies.paths, self._drains.drained_sites - {site}
-        width_gbps = paths.sum_by_demand(paths.compute_path_minimum(self._capacity_gbps))
-        is_reachable = topology.find_reachable_sites([site], self._capacity_gbps > 0)
+        capacity_gbps = topology.compute_arc_capacity(self._drains.drained_links)
+        width_gbps = paths.sum_by_demand(paths.compute_path_minimum(capacity_gbps))
+        is_reachable = topology.find_reachable_sites([site], capacity_gbps > 0)
         is_retired = ((width_gbps == 0) & is_reachable[policies.endpoint])[paths.path_demand]
         return not (is_retired | find_transit_paths(topology, paths, drained_sites)).any()
 

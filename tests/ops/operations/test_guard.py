@@ -415,15 +415,23 @@ def build_site_migration(cluster, retired_links):
     return Change(migration=(source, replace(target, deployment_id="new")))
 
 
-@pytest.mark.parametrize(
-    ("retired_links", "expected_text"), [((3, 4), "cut off site 's3'"), ((5,), "cut off site")]
-)
-def test_migration_is_checked_for_the_time_before_an_added_router_starts(
-    cluster, retired_links, expected_text
-):
-    """Until then, site 3 has no link, or site 4 has no plan for its other link."""
+def test_migration_is_checked_for_the_time_before_an_added_router_starts(cluster):
     cluster.policies[4] = build_policies(TOPOLOGY.find_arc("s4", "s0"))
     cluster.check_change(build_site_migration(cluster, ()))
-    cluster.check_change(build_site_migration(cluster, (6,)))
-    with pytest.raises(InputError, match=f"^until the start of router-5, .* {expected_text}"):
-        cluster.check_change(build_site_migration(cluster, retired_links))
+    cluster.check_change(build_site_migration(cluster, (5,)))
+    with pytest.raises(InputError, match=r"^until the start of router-5, .* cut off site 's3'"):
+        cluster.check_change(build_site_migration(cluster, (3, 4)))
+
+
+def test_drain_is_checked_for_the_return_of_a_frozen_slices_controller(cluster):
+    cluster.policies[3] = build_policies(TOPOLOGY.find_arc("s3", "s0"))
+    cluster.controlled_slices = []
+    deployment = cluster.deployments["old"]
+    target = circuits.recompute_safe_plans(
+        cluster.build_migration(TOPOLOGY.fail_links([3])).migration[1]
+    )
+    cluster.deployments["old"] = replace(deployment, safe_routings=target.safe_routings)
+    cluster.check_drain(3)
+    cluster.write_flag(IntentKind.FREEZE, 0)
+    with pytest.raises(InputError, match=r"renews its plans, .* cut off site"):
+        cluster.check_drain(3)

@@ -147,12 +147,22 @@ class Guard:
             _check_outcome(*outcome, self.change.migrated_sites)
         if self.change.is_reduction:
             self._check_recoveries()
+            self._check_renewal()
+
+    def _check_renewal(self) -> None:
+        models = {name: each.renew_frozen_plans() for name, each in self.models.items()}
+        if models != self.models:
+            try:
+                replace(self, models=models).check_change()
+            except InputError as error:
+                context = "once a frozen slice's controller renews its plans"
+                raise InputError(f"{context}, {error}") from error
 
     def check_pending_change(self, pending: PendingChange) -> None:
         """Raise ``InputError`` if ``pending`` and the proposals together exceed the limits."""
-        after = self.models[pending.target_id]
+        after = self.models[pending.target_id].renew_frozen_plans()
         for source_id in sorted(pending.source_ids & self.models.keys()):
-            before = self.models[source_id].remove_drains(pending.links, ())
+            before = self.models[source_id].renew_frozen_plans().remove_drains(pending.links, ())
             _check_outcome(before, after, "it has no plans yet for a drain or a migration, so ")
             self._check_joint_outcome(before, after)
 
@@ -279,15 +289,10 @@ class Guard:
         ]
 
     def _list_unstarted_outcomes(self, before: ClusterModel, after: ClusterModel) -> list[_Outcome]:
-        """An added router starts only after its commit. Until then, its slice gets no plans."""
-        network = after.deployment.network
+        """An added router starts only after its commit."""
         live_sites = set(self.states).union(*(e.live_neighbours for e in self.states.values()))
         if not (sites := [site for site in self.change.added_sites if site not in live_sites]):
             return []
-        if self.change.proposals:  # Otherwise the paths of those plans keep their capacity.
-            is_waiting = np.isin(network.site_slice, network.site_slice[sites])
-            waiting_sites = np.flatnonzero(is_waiting).tolist()
-            before, after = before.keep_plans(waiting_sites), after.keep_plans(waiting_sites)
         context = (
             f"until the start of {format_routers(sites)}, which an earlier migration can add, "
         )

@@ -55,6 +55,7 @@ class Headend:
     routing: Routing  # in force, with its allowance as a fraction of its slice's share
     network: Network | None = None  # the largest that is loaded, if ``routing`` may need it
     has_responded: bool = True  # otherwise the other fields are estimates
+    awaits_renewal: bool = False  # it has a frozen plan, but no controller that renews it
 
 
 @dataclass(frozen=True, eq=False)
@@ -119,6 +120,15 @@ class ClusterModel:
         link_state = replace(self.link_state, down_links=self.link_state.down_links & failed_links)
         is_unchanged = headends == self.headends and link_state == self.link_state
         return self if is_unchanged else replace(self, link_state=link_state, headends=headends)
+
+    def renew_frozen_plans(self) -> "ClusterModel":
+        """Return the cluster once the controllers of the frozen slices have returned."""
+        headends = {
+            site: replace(each, reaction=Reaction.FROZEN_PLAN, awaits_renewal=False)
+            for site, each in self.headends.items()
+            if each.awaits_renewal
+        }
+        return replace(self, headends={**self.headends, **headends}) if headends else self
 
     def keep_plans(self, sites: Collection[int]) -> "ClusterModel":
         """Return the cluster in which the routers of ``sites`` fit the plans that they have."""
@@ -305,7 +315,14 @@ def build_models(
             np.maximum(slice_share, share, out=slice_share)
         allowance = rescale_allowance(state.allowance, share, np.ones(len(share)))
         routing = Routing(state.policies, allowance)
-        headends[state.status.site] = Headend(offered_gbps, reaction, routing, network)
+        awaits_renewal = (
+            reaction is Reaction.SAFE_PLAN
+            and slice_index in intent.frozen_slices
+            and state.status.kind is ForwardingKind.PLAN
+        )
+        headends[state.status.site] = Headend(
+            offered_gbps, reaction, routing, network, awaits_renewal=awaits_renewal
+        )
     if states:
         database.set_topology(active.network.topology)
         live_sites = database.topology.fail_links(database.link_state.down_links).linked_sites
