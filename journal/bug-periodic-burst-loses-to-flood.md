@@ -99,7 +99,6 @@ Simulated on one link, from 120 to 420 s. Each cell has the percent of what fits
 | No rule for fluctuating pairs | Loans followed swaps every 3 s in antiphase, at 64% of static shares. |
 
 **Cost.** Large frequent bursts now lose their first 2 s, where they had kept their capacity idle. Only lending keeps the brief's 95%.
-With a driver that takes no short readings, they lose 13 s.
 
 **What remains.** A burst that cannot be foreseen loses one short reading and one transfer, so 99% of static shares is out of reach.
 

@@ -76,6 +76,7 @@ class MemberReport(Message, frozen=True):
     grants: Records  # the sender's, to all slices
     acknowledged_s: FloatArray  # [2, site], the sender's part of an acknowledgment's time_s[1:]
     is_urgent: bool  # False for a renewal
+    has_short_readings: bool = False  # release 0.4 has none
 
 
 class RelayReport(Message, frozen=True):

@@ -342,6 +342,12 @@ def test_short_bursts_of_a_borrower_cost_neither_slice_its_static_share(row_s, m
     assert measure_pair(FIRST_PAIR) > 0.99 * (5 * 5 + 50) / 6
 
 
+def test_a_lender_without_short_readings_retains_the_capacity_of_frequent_bursts():
+    cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: [0, 45] * 15})
+    cluster.routers[1].receive_short_reading = lambda reading: None
+    assert measure_admitted_gbps(cluster, [SECOND_PAIR], 101.5, 300) > 0.95 * 45 / 2
+
+
 def test_an_overloaded_slice_with_bursts_borrows_idle_capacity():
     cluster = start_cluster({FIRST_PAIR: [150, 150, 150, 600] * 8, SECOND_PAIR: [10]})
     assert measure_bottleneck_gbps(cluster, 100, 300, FINE_STEP_S) > 95

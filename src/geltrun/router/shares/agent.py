@@ -321,6 +321,8 @@ class ShareAgent:
             self._shares_change_at_s = now_s
             rate_gbps, is_urgent = reports.start_report(self._owner.reservations.grant, now_s)
             fields = self._owner.build_grants(self._resets.digest), self._held.renew_leases(now_s)
-            report = MemberReport(self._config.site, now_s, rate_gbps, *fields, is_urgent)
+            report = MemberReport(
+                self._config.site, now_s, rate_gbps, *fields, is_urgent, reports.has_short_readings
+            )
             envelopes.append((self._relay_site, report))
         return envelopes

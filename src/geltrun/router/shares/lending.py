@@ -54,6 +54,7 @@ class SliceLending:
         self._load_gbps: FloatArray = np.zeros(len(view.active_gbps))  # of the last reading
         self._is_suspended = self._expects_shortfall = False
         self.awaits_prices = False  # it is far short, and no rounds have converged since
+        self.hears_of_steps = False  # every member with traffic takes short readings
         self.is_recalling = False  # the last reading has raised the retained share
         self._recalled_share = self._load_gbps  # retained without waiting for a publication
         self._published_price: FloatArray | None = None  # for which the shares were divided
@@ -172,10 +173,11 @@ class SliceLending:
         np.maximum(bid_gbps[-1], retained_gbps, out=bid_gbps[-1], where=is_flooded)
 
     def _compute_reserve_fraction(self, price: FloatArray) -> FloatArray:
-        """A reserve is lent where the price shows that other slices drop traffic."""
-        prices = self.bidder.drop_price - DEFAULT_SHARE_RULE.detour_margin * np.array([1.0, 0.5])
-        fraction: FloatArray = np.interp(price, prices, [1.0, 0.0])
-        return fraction
+        """Where others drop traffic, lend a reserve if the throughput promise can then hold."""
+        rule, drop_price = DEFAULT_SHARE_RULE, self.bidder.drop_price
+        is_lent = self._reserve.find_lendable_arcs(rule.max_idle_margin * self.view.capacity_gbps)
+        prices = drop_price - rule.detour_margin * np.array([1.0, 0.5])
+        return np.where(is_lent | self.hears_of_steps, np.interp(price, prices, [1.0, 0.0]), 1.0)
 
     def publish_bids(
         self, bid_gbps: FloatArray, capacity_gbps: FloatArray, is_repair: bool

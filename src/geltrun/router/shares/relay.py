@@ -37,6 +37,7 @@ class Relay:
         self._rounds: PricingRounds | None = None  # None until it has rates, and after a failure
         self._previous_rounds: PricingRounds | None = None  # of another topology, for its prices
         self._rates: dict[int, FloatArray] = {}  # by member; kept for one that returns
+        self._slow_members: set[int] = set()  # they have had traffic, but no short readings
         # [site], since when each member has been reachable without sending rates.
         self._read_at_s = np.full(config.network.topology.site_count, now_s)
         self._heard_at_s = np.full(config.network.slice_count, now_s)  # from each slice's relay
@@ -78,6 +79,10 @@ class Relay:
         tables.merge_member_report(message, max_time_s)
         self._batches.schedule_reports(message.is_urgent, now_s)
         if message.rate_gbps is not None:
+            if message.has_short_readings:
+                self._slow_members.discard(message.sender)
+            elif message.rate_gbps.any():
+                self._slow_members.add(message.sender)
             # Equal rates also continue unconverged rounds, and end reserves and suspensions.
             is_due = now_s > self._rates_updated_at_s + 1.5 * self._timing.renewal_interval_s
             if is_due or not np.array_equal(message.rate_gbps, self._rates.get(message.sender, ())):
@@ -168,6 +173,7 @@ class Relay:
         if not self._rounds or self._rounds.config is not config:
             previous, self._previous_rounds = self._rounds or self._previous_rounds, None
             self._rounds = PricingRounds(config, self._view, self._timing, previous)
+        self._rounds.lending.hears_of_steps = not self._slow_members
         self._rounds.set_rates(rate_gbps, share, now_s)
         if self._rounds.lending.is_recalling:
             self._batches.schedule_reports(True, now_s)

@@ -1,7 +1,7 @@
 """The load that a slice retains beyond its claims, because its traffic may soon return.
 
-A loan takes a short reading and a transfer to come back, which costs a short burst much of its
-traffic. But a reserve is idle capacity, so a single fall does not cause one. Where the load
+A loan takes a reading and a transfer to come back, so it loses traffic if the lender was idle only
+briefly. But a reserve is idle capacity, so a single fall does not cause one. Where the load
 falls repeatedly, in short dips or bursts, a slice retains falls of up to that size until the next
 one is overdue.
 """
@@ -19,6 +19,7 @@ MAX_BURST_DURATION = 2.5
 MAX_FALL_PERIOD = 13.5  # between two falls that count as repeated
 DIP_HALF_LIFE = 90.0
 HOLD_PERIOD_COUNT = 1.5  # how many of those periods a repeated fall is retained
+RECALL_DELAY = 1.3  # from a change of the load to its transfer, without short readings
 LARGE_CHANGE = 0.5  # of the load; smaller changes average out over a slice's arcs
 
 
@@ -30,6 +31,7 @@ class LoadReserve:
         # Any large fall. It is lent for other slices' claims, but not for their headroom.
         self._past_fall_gbps = self.soft_reserve_gbps = self._level_gbps
         self._fall_time = self._hold_end_time = np.full(arc_count, -math.inf)
+        self._fall_period: FloatArray = np.zeros(arc_count)  # of the last repeated fall
 
     def record_change(self, change_gbps: FloatArray, load_gbps: FloatArray, time: float) -> None:
         """``change_gbps[arc]`` is due to traffic alone; rerouting leaves no reserve behind."""
@@ -61,12 +63,17 @@ class LoadReserve:
             each * (each > LARGE_CHANGE * load_gbps) for each in (fall_gbps, self._past_fall_gbps)
         )
 
+    def find_lendable_arcs(self, max_idle_gbps: FloatArray) -> BoolArray:
+        """Return where lending the reserve would idle a mean of at most ``max_idle_gbps``."""
+        return RECALL_DELAY * self.reserve_gbps < self._fall_period * max_idle_gbps
+
     def _update_holds(self, has_fallen: BoolArray, time: float) -> BoolArray:
         """Return the arcs on which the load is expected to return."""
         period = time - self._fall_time
         is_repeated = has_fallen & (period < MAX_FALL_PERIOD)
         end_time = np.where(is_repeated, time + HOLD_PERIOD_COUNT * period, -math.inf)
         self._hold_end_time = np.maximum(self._hold_end_time, end_time)
+        self._fall_period = np.where(is_repeated, period, self._fall_period)
         self._fall_time = np.where(has_fallen, time, self._fall_time)
         is_held: BoolArray = self._hold_end_time > time
         return is_held
