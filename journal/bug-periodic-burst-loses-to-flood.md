@@ -99,6 +99,8 @@ Simulated on one link, from 120 to 420 s. Each cell has the percent of what fits
 | No rule for fluctuating pairs | Loans followed swaps every 3 s in antiphase, at 64% of static shares. |
 
 **Cost.** Large frequent bursts now lose their first 2 s, where they had kept their capacity idle. Only lending keeps the brief's 95%.
+Refits per router and cycle rose from 23 to 47 on `demo-on-off`. Two cycles of `on-off-1.3` had 134 instead of 127, 99.9% of central instead of 99.3%, and one starved pair, which we did not trace.
+In `benchmarks.share_guarantee`, these rules and the smaller margin together lowered no worst figure of `demo` or `shared-link` by more than 0.1 points.
 
 **What remains.** A burst that cannot be foreseen loses one short reading and one transfer, so 99% of static shares is out of reach.
 

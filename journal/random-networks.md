@@ -44,6 +44,25 @@ so its figures may be too high. Three known seeds still miss:
 An overestimated `default` pair on 18 full links stays open too. Its controller sees the same estimate whether or not that is right. So the only remedy in the planner
 is to drop `default` traffic for `bulk` also where the estimate is exact, although both promises hold there today.
 
+## Sweeps with short readings
+
+A [smaller margin](bug-lender-margin-idles-link.md) then fixed 76, 2114 and 5191, and a [faster recall](bug-periodic-burst-loses-to-flood.md) 5, 4202 and 6175.
+Each sweep ran on new seeds, and no link exceeded 100%.
+
+| Seeds | Code | Mean of central | Misses |
+| --- | --- | --- | --- |
+| 6000 to 6299 | before both fixes | | 6175 (94.9%) and 6180 (94.6%) |
+| 7000 to 7299 | a draft of the faster recall | 100.1% | none |
+| 8000 to 8299 | 4eff8c7b | 100.2% | [8205](bug-interactive-overload-counts-as-faulty.md) (90.6%), since fixed |
+| 9000 to 9299 | 7dfbefbd | 100.2% | 9021 (91.5%) and 9230 (94.2%) |
+
+Three seeds are expected failures:
+
+- **9021** had 90.9% before these fixes. A slice with bursts retains 55 Gbps of a detour on which it claims 1 and sends 18. Why it does is not established.
+- **9230** was not traced.
+- **4108** carries 94.3%. Between its bursts the slices carry 924 Gbps, and an exact solve with strict priorities 958. A `default` pair on several full links keeps its guarantee,
+  and margins and floors idle more. A price sensitivity of 0.6 for `default` traffic gained nothing.
+
 ## What did not help
 
 | Attempt | Result |
