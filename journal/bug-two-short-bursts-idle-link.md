@@ -10,5 +10,6 @@ Found by a model that tested the running cluster. It was a regression from [the 
 in 10 s. It restores the estimates from before the report, and follows the counters.
 
 **Cost.** The first brief step in a cycle causes two plans, and holds its allowance for about its own duration.
+After a dip of 2 s on a full link, a pair is thus limited for 2 s. That cost an interactive pair 0.6% of its cycle on each of three seeds.
 
 **Tests.** `test_a_burst_of_two_seconds_keeps_no_allowance_after_its_end`, and the case `core/two-short-bursts-idle-link`.
