@@ -11,5 +11,6 @@ My first version relied on the link state, in which no router reports a link of 
 added router's slice gets no plans until it starts. A tester showed that it does, so that version refused harmless migrations (`operations/added-site-refuses-harmless-recabling`).
 
 **Cost.** Inserting a site takes two migrations, or `--force`. A migration that adds a site runs up to twice as many predictions.
+It is refused beside a stopped controller if that slice's new safe plans need the added site.
 
 **Test.** `test_migration_is_checked_for_the_time_before_an_added_router_starts`, and the case `operations/inserted-site-cuts-off-neighbour`.

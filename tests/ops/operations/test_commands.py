@@ -226,7 +226,10 @@ def test_cluster_migrates_and_returns_while_a_controller_is_paused(cluster):
     cluster.run_step("prepare", "new", "--slice", 0, "--inventory", cluster.root / "new.csv")
     assert "not prepared" in cluster.run_step("commit", "new", "--slice", 0, expected_status=2)
     cluster.send_signal("controller-1", signal.SIGSTOP)
-    cluster.run_step("prepare", "new", "--slice", 1)
+    # In its new safe plans, the only path of one pair crosses the added site.
+    output = cluster.run_step("prepare", "new", "--slice", 1, expected_status=2)
+    assert "until the start of router-6" in output
+    cluster.run_step("prepare", "new", "--slice", 1, "--force")
     assert "not committed" in cluster.run_step("finish", "new", expected_status=2)
     cluster.run_step("commit", "new")
     with start_command("node", cluster.directory, "router-6"):

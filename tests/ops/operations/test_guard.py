@@ -421,6 +421,8 @@ def test_migration_is_checked_for_the_time_before_an_added_router_starts(cluster
     cluster.check_change(build_site_migration(cluster, (5,)))
     with pytest.raises(InputError, match=r"^until the start of router-5, .* cut off site 's3'"):
         cluster.check_change(build_site_migration(cluster, (3, 4)))
+    cluster.controlled_slices = []  # These safe plans do not need the added site.
+    cluster.check_change(build_site_migration(cluster, ()))
 
 
 def test_drain_is_checked_for_the_return_of_a_frozen_slices_controller(cluster):
