@@ -283,9 +283,10 @@ class ControllerProcess(Process):
         return self._read_schedule.get_next_read(self.cluster.scheduler.now_s + 1e-9)
 
     def _get_read_deadline(self) -> float:
-        """Return when a read inside the cycle is due. The cluster schedules each cycle's own."""
+        """Return when a read is due. The cluster schedules the first, and each cycle's own."""
         read = self._get_next_read()
-        if not read.offset_s or self.node in self.cluster.partitioned_controllers:
+        is_scheduled = not read.offset_s or read.overdue_count > 0
+        if is_scheduled or self.node in self.cluster.partitioned_controllers:
             return math.inf
         return self.cluster.settings.get_time(read.last_cycle, read.offset_s) + self._clock_offset_s
 
