@@ -32,7 +32,7 @@ A model that wrote none of these changes read their diffs. It ran code only wher
 
 | Check | Change | Verdict |
 | --- | --- | --- |
-| `router/shares/test_lending.py` | Five passing assertions became expected failures, and three of those marks were removed elsewhere | Assertions unchanged. **The system regressed** for large lenders and frequent bursts; both are known issues |
+| `router/shares/test_lending.py` | Five passing assertions became expected failures, and three other marks are removed | Assertions unchanged. **The system regressed** for large lenders and frequent bursts; both are known issues |
 | `ops/formats/test_exports.py` | The row with every other poll was replaced | Weaker: 0.4.0 read a file that is now refused. **Restored here** as an expected failure, with a known issue |
 | `router/test_overload.py` | A relay stops pricing within 50 s, not at once | Looser by design. It still requires the provisioned shares and no lapse, and a new test requires the opposite of the old bound |
 | `experiments/promises/checks.py`, `analysis.py` | An allowance may be 0 for 1.5 s after any link advertisement | **Weaker** for a brief loss, which routers now choose after a heal. Any other value is still checked |
@@ -56,3 +56,8 @@ A model that wrote none of these changes read their diffs. It ran code only wher
 | The cases `restart-ends-loans-of-frozen-slice` and `power-loss-after-configure` | New variants | Stricter |
 | `evaluation/baselines.py`, `cycle_range.py` | A missed cycle is solved again with every capacity state | Exact where the baseline was too high |
 | The emulator and the simulation | Routers get short readings, with the usual noise, bias and loss | A new input, on which the tests of swaps and bursts depend. An expected failure now runs without it |
+| `ops/operations/test_commands.py` | One `prepare` must now be refused, and is repeated with `--force` | Changed by design: the safe plans need a router that has yet to start. The later assertions are the same |
+| `ops/operations/test_guard.py` | A harmless recabling is accepted | Right: a case on processes showed that the refusal was false |
+| `controller/test_step_reports.py` | A brief step's report is withdrawn | As exact. The withdrawal is a second message within 10 s, without rates |
+| `ops/inspection/test_view_agreement.py` | Waits for every router's plan | Same assertions |
+| `test_random_networks.py`, the seeds | Two marks are removed; two new seeds are expected failures | Stricter |
