@@ -89,3 +89,15 @@ def test_a_burst_of_two_seconds_keeps_no_allowance_after_its_end(burst_rows):
         HUB, {(0, 3, INTERACTIVE): burst_gbps, (1, 3, DEFAULT): [90] * 150}, 2.0
     )
     assert cycle.throughput_vs_central >= 0.98
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="The plan for a brief dip arrives after its end."
+)
+def test_an_interactive_pair_loses_nothing_after_a_brief_dip():
+    def measure_loss(dip_gbps):
+        rows = {(0, 3, INTERACTIVE): [40] * 52 + [dip_gbps] + [40] * 97, (1, 3, BULK): [90] * 150}
+        interactive = simulate_rows(HUB, rows, 2.0)[0].classes["interactive"]
+        return 1 - interactive.delivered_gbps / interactive.offered_gbps
+
+    assert measure_loss(2) <= measure_loss(40) + 0.001
