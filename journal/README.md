@@ -147,16 +147,21 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Testing the supervisor and guard fixes](testing-the-supervisor-and-guard-fixes.md)
 - [Testing the verdict fixes](testing-the-verdict-fixes.md)
 - [Testing upgrades and restores](testing-upgrades-and-restores.md)
+- [A second reading of the checks that the fixes changed](review-of-changed-checks.md)
+- [Testing the fixes to readings and replans](testing-the-reading-and-replan-fixes.md)
 
 ## Bugs
 
 - [An added address bypassed the loopback guard](bug-added-address-bypasses-loopback-guard.md)
 - [A new circuit ID swapped two members of a bundle](bug-added-id-swaps-bundle-members.md)
 - [An added router did not start on its own machine](bug-added-router-never-starts.md)
+- [An added router had no grants until `finish`](bug-added-router-refuses-grants.md)
+- [A slice with an added site lent nothing](bug-added-site-stops-lending.md)
 - [Adding a site crashed a relay](bug-adding-a-site-crashes-relay.md)
 - [Adjacent switched-off sites kept their BGP policies](bug-adjacent-offline-sites-keep-bgp-policies.md)
 - [Routers that resumed together showed a false overload](bug-adjacent-pauses-false-overload.md)
 - [An adopted node's pause started late](bug-adopted-pause-starts-late.md)
+- [Ambiguous traffic files were read wrongly](bug-ambiguous-traffic-files.md)
 - [Announcer stops after lost connection](bug-announcer-stops-after-lost-connection.md)
 - [Api accepts invalid input](bug-api-accepts-invalid-input.md)
 - [Blank row hides falling traffic](bug-blank-row-hides-falling-traffic.md)
@@ -179,6 +184,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A class's margin and an idle slice's floor added up](bug-class-margin-and-floor-idle-link.md)
 - [A network with classes carried under 95%](bug-classes-carry-under-95-percent.md)
 - [A cluster without replayers cannot be configured](bug-cluster-without-replayers.md)
+- [Cycles under combined faults carry under 95% of central](bug-combined-faults-lose-throughput.md)
 - [`commit` took an expired lease as a new plan](bug-commit-succeeds-after-lease.md)
 - [`commit` did not wait for the last slice's plans](bug-commit-succeeds-without-plans.md)
 - [`web --compare` called runs with different settings comparable](bug-compare-misses-different-inputs.md)
@@ -187,16 +193,19 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A controller that started on a fast clock stayed down](bug-controller-boot-clock-false-outage.md)
 - [A controller kept a failed command while its only router was down](bug-controller-keeps-record-of-dead-router.md)
 - [Controllers left a long link idle](bug-controller-leaves-long-link-idle.md)
+- [A controller's outage hid a freeze from a drain](bug-controller-outage-hides-freeze.md)
 - [A controller's pause outlasted its supervisor](bug-controller-pause-never-ends.md)
 - [A controller's restart and its following of a migration were confused](bug-controller-restart-confused-with-migration.md)
 - [A copy of the logs could show a running cluster as stopped](bug-copied-logs-hide-running-nodes.md)
 - [A node that was down kept a mistyped address](bug-corrected-address-misses-stopped-node.md)
+- [No router admitted traffic after all clocks were set back](bug-corrected-clocks-stop-all-routers.md)
 - [A corrected address was ignored](bug-corrected-inventory-ignored.md)
 - [A store's corrupt format number stopped its node](bug-corrupt-format-number-stops-node.md)
 - [A corrupt store refused every write](bug-corrupt-store-never-writable.md)
 - [A router that could not start counted as up](bug-crash-loop-shown-as-up.md)
 - [A crashed cluster was shown as stopped and healthy](bug-crashed-cluster-shown-healthy.md)
 - [`status` named a cut-off leader beside its successor](bug-cut-off-leader-still-reported.md)
+- [A cut-off standby kept a slice frozen in `status`](bug-cut-off-standby-shows-ended-freeze.md)
 - [`verify` skipped every cycle between two log gaps](bug-cycles-between-gaps-unchecked.md)
 - [A node with a damaged deployment file exited at every start](bug-damaged-deployment-file-never-repaired.md)
 - [A damaged file of the first deployment stopped its node for good](bug-damaged-first-deployment-stops-node.md)
@@ -218,10 +227,12 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A partly drained bundle at 98% was shown at 49%](bug-drained-capacity-in-utilization.md)
 - [Drains that reached no common router did not see each other](bug-drains-without-a-common-router.md)
 - [A cluster with drivers was judged on the scenario's traffic](bug-driver-cluster-verified-on-scenario-traffic.md)
+- [One error of a driver stopped a router's writes for good](bug-driver-error-stops-plan-writes.md)
 - [A driver's repair of 0.4 s counted as an overload](bug-driver-first-second-counts-as-overload.md)
 - [Short link failures were missing from the history](bug-driver-link-failure-missing-from-history.md)
 - [Throughput was judged on a driver's mean traffic](bug-driver-mean-traffic-wrong-verdict.md)
 - [`verify` exempted two seconds of a driver's overload](bug-driver-overload-exempt-for-two-seconds.md)
+- [`status` showed no delivered traffic with drivers](bug-driver-status-shows-no-delivery.md)
 - [`--dry-run` missed a refusal](bug-dry-run-misses-refusal.md)
 - [Duplex rows read as directions](bug-duplex-rows-read-as-directions.md)
 - [`shares dynamic` accepted a partly upgraded cluster](bug-dynamic-shares-during-upgrade.md)
@@ -231,12 +242,14 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A restored store brought an ended drain back into the logs](bug-ended-drain-returns-in-logs.md)
 - [Ended drains slowed every command](bug-ended-drains-slow-every-command.md)
 - [Equal readings stopped the price rounds](bug-equal-readings-stop-pricing.md)
+- [A partition into halves ended all loans](bug-even-partition-stops-loans.md)
 - [A failback counts traffic twice](bug-failback-counts-traffic-twice.md)
 - [A repeated drain that failed let a returning router use the link](bug-failed-drain-cancels-enforcement.md)
 - [A failed `fsync` replaced the acknowledged plan](bug-failed-fsync-causes-quarantine.md)
 - [A disk that failed each fsync stopped a router's start](bug-failing-fsync-stops-start.md)
 - [A member's failure overloaded its bundle behind a paused router](bug-failure-behind-paused-router.md)
 - [The failure of a 1 Mbps link was charged 7,007 Gb and 271 s](bug-failure-charged-with-traffic-changes.md)
+- [The fall of a fully served pair caused no replan](bug-fall-causes-no-replan.md)
 - [A clock step or a restore removed the fallback's deadline](bug-fallback-check-has-no-deadline.md)
 - [A router that started on a fast clock kept later traffic and link signals](bug-fast-clock-applies-conditions-early.md)
 - [One fast clock reordered later commands](bug-fast-clock-reorders-later-commands.md)
@@ -245,13 +258,17 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A floor's lease outlasted the bound of a share outage](bug-floor-lease-outlasts-outage.md)
 - [A router started with another node's certificate](bug-foreign-certificate-is-accepted.md)
 - [One fence stopped another slice](bug-foreign-generation-stops-other-slice.md)
+- [One controller's Gets stopped another slice's telemetry](bug-foreign-gets-stop-gnmi-reads.md)
 - [A forgotten generation stopped healthy routers](bug-forgotten-generation-stops-routers.md)
 - [The fork server's exit counted as every node's](bug-fork-server-exit-invents-restarts.md)
 - [Any freeze blocked the return from a migration](bug-freeze-blocks-cancelling-a-migration.md)
 - [The freeze check skipped the first plan after every restart](bug-freeze-check-skips-restarts.md)
 - [`freeze` was confirmed although the controller went on planning](bug-freeze-confirmed-behind-partition.md)
+- [A freeze during a commit cut off a site](bug-freeze-during-commit-cuts-off-site.md)
 - [A freeze failed beside a site that was switched off](bug-freeze-fails-beside-switched-off-site.md)
+- [A frozen controller renewed an expired plan over a drained link](bug-freeze-revives-plan-over-drained-link.md)
 - [A frozen slice's BGP policies crossed a drained link](bug-frozen-drain-keeps-bgp-policies.md)
+- [A frozen router's candidate paths changed when its controller restarted](bug-frozen-interim-paths-change.md)
 - [A frozen plan could not be renewed under a lower segment depth](bug-frozen-plan-exceeds-new-depth.md)
 - [A revoked router of a frozen slice got other paths](bug-frozen-router-gets-other-paths.md)
 - [A frozen router got paths over retired circuits](bug-frozen-router-gets-retired-paths.md)
@@ -268,11 +285,14 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A gNMI cache of over 30 s reads as idle](bug-gnmi-long-cache-reads-as-idle.md)
 - [A gNMI outage renews leases](bug-gnmi-outage-renews-leases.md)
 - [gNMI refuses an advertised model](bug-gnmi-refuses-advertised-model.md)
+- [A starting controller planned an idle pair at its forecast](bug-gnmi-restart-plans-idle-pair.md)
 - [With gNMI, a stopped pair keeps its capacity](bug-gnmi-stopped-pair-keeps-capacity.md)
 - [Going back ignored the limit on loss](bug-going-back-skips-loss-limit.md)
 - [Edges of undirected graphs lost their direction](bug-graph-edges-lose-direction.md)
 - [A group of routers that starts with one clock error uses it](bug-group-starts-with-wrong-clock.md)
+- [A heal stopped the routers on both sides of a cut](bug-heal-revokes-both-sides.md)
 - [A healthy relay counted as late](bug-healthy-relay-counts-as-late.md)
+- [A running router stopped counting its traffic](bug-healthy-router-stops-counting.md)
 - [A held pair is planned as idle](bug-held-pair-is-planned-as-idle.md)
 - [The history omitted one-way cuts, late nodes and delays at a start](bug-history-omits-cuts-and-late-nodes.md)
 - [A host name bound only loopback](bug-host-name-binds-only-loopback.md)
@@ -281,23 +301,28 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [`import` omitted a live circuit, and a router's rows](bug-import-omits-live-rows.md)
 - [Import utilization samples one cycle](bug-import-utilization-samples-one-cycle.md)
 - [Import vary drops classes](bug-import-vary-drops-classes.md)
+- [Inserting a site cut off its neighbour](bug-inserted-site-cuts-off-neighbour.md)
 - [A router erased an intact store](bug-intact-store-is-erased.md)
 - [Interactive traffic above a link's capacity stopped its loans](bug-interactive-at-capacity-stops-loans.md)
 - [Constant interactive traffic was dropped beside its own slice's bulk](bug-interactive-dropped-beside-own-bulk.md)
 - [Interactive traffic claimed no detour for its excess](bug-interactive-excess-claims-no-detour.md)
 - [Interactive headroom idled a link](bug-interactive-headroom-idles-link.md)
+- [A slice with far too much interactive traffic counted as faulty](bug-interactive-overload-counts-as-faulty.md)
 - [Interactive traffic took a link that another class needed](bug-interactive-takes-needed-link.md)
 - [An interim plan sent interactive traffic on a path of 80 ms](bug-interim-plan-ignores-latency-bound.md)
 - [An invalid write marker decided the durability verdict](bug-invalid-marker-excuses-lost-plan.md)
 - [A node was restarted before its predecessor had released the lock](bug-killed-node-still-holds-its-lock.md)
 - [Repeating a killed `prepare` left its proposals set](bug-killed-prepare-keeps-proposals.md)
 - [The last slice could not borrow](bug-last-slice-cannot-borrow.md)
+- [A short pause during a start set a router's clock back](bug-late-response-sets-clock-back.md)
 - [A router counted as up before its first start](bug-late-router-shown-as-up.md)
 - [Latency bound after a member's failure](bug-latency-bound-after-member-failure.md)
 - [The latency bound cost up to 17% of central](bug-latency-bound-costs-throughput.md)
 - [One empty router renewed every lease without telemetry](bug-leases-renewed-without-telemetry.md)
 - [A leftover lineage file blocked a rerun](bug-leftover-lineage-blocks-rerun.md)
 - [A large lender's margin idled 7% of a link](bug-lender-margin-idles-link.md)
+- [A lender trusted prices that a late relay had not agreed to](bug-lender-trusts-prices-of-late-relay.md)
+- [A lender without short readings lost its bursts](bug-lender-without-short-readings-loses-bursts.md)
 - [A slice lent its share for a detour that it may not use](bug-lends-for-a-detour-above-the-depth.md)
 - [A link between two dead routers was shown as up](bug-link-between-dead-routers-up.md)
 - [A live `status` omitted the traffic of a router that was down](bug-live-status-omits-down-router.md)
@@ -309,6 +334,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A long pair kept other slices off several links](bug-long-pair-blocks-other-slices.md)
 - [Lowest peak misses small link](bug-lowest-peak-misses-small-link.md)
 - [Megabytes read as bytes](bug-megabytes-read-as-bytes.md)
+- [The central baseline carried the traffic of stopped routers](bug-merged-states-raise-baseline.md)
 - [`chown`, `chmod` or a hard link cost a router its plan](bug-metadata-change-discards-plan.md)
 - [A migration could escape the check of its loss](bug-migration-escapes-loss-check.md)
 - [A migration reversed later changes of circuits](bug-migration-replaces-added-circuit.md)
@@ -317,6 +343,8 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Missed scrapes delayed a pair's rate by 27 scrapes](bug-missed-scrapes-delay-a-fall.md)
 - [A router committed beside a slice that was not prepared](bug-missed-step-of-another-slice.md)
 - [One load of NaN hid every measured overload](bug-missing-link-load-hides-overload.md)
+- [One missing link reading hid a router](bug-missing-reading-hides-router.md)
+- [One missing reading silenced the policer alert for good](bug-missing-reading-silences-policer-alert.md)
 - [A missing and an unresponsive router left the others no share](bug-missing-report-leaves-no-share.md)
 - [Routers got over 60 plans in a cycle](bug-more-than-60-plans-per-cycle.md)
 - [A store that was moved back resumed an old plan](bug-moved-back-store-resumes-old-plan.md)
@@ -336,6 +364,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [One burst stopped a slice's loans](bug-one-burst-stops-loans.md)
 - [One caller could hold all calls of a router](bug-one-caller-exhausts-calls.md)
 - [One down row doubles every link](bug-one-down-row-doubles-every-link.md)
+- [One faulty request locked every later controller out](bug-one-fence-locks-out-controllers.md)
 - [One node that could not start blocked its machine](bug-one-node-blocks-machine-start.md)
 - [One refusing router blocked every command](bug-one-refusing-router-blocks-commands.md)
 - [A router could lower the baseline by keeping a link down](bug-one-sided-timeout-lowers-baseline.md)
@@ -344,6 +373,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A flood of one small site stopped rerouting everywhere](bug-overloaded-stub-stops-rerouting.md)
 - [A plan with millions of paths stalled a router](bug-oversized-plan-stalls-router.md)
 - [A plan with millions of paths stopped transit traffic](bug-oversized-plan-stops-transit.md)
+- [The page kept replaced certificates](bug-page-keeps-replaced-certificates.md)
 - [No check covered the end of only some faults](bug-partial-recovery-is-unchecked.md)
 - [Past states used the old capacity during a migration](bug-past-capacity-in-open-migration.md)
 - [Past states had no leader after a cut-off leader returned](bug-past-state-loses-returning-leader.md)
@@ -358,6 +388,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Plan leaves long backup link idle](bug-plan-leaves-long-backup-link-idle.md)
 - [Plan with classes drops traffic that fits](bug-plan-with-classes-drops-traffic-that-fits.md)
 - [A slow disk delayed the leader's heartbeats](bug-polls-wait-for-writes.md)
+- [A power loss after a copy of the cluster's directory kept its routers from restarting](bug-power-loss-after-copy.md)
 - [A power loss emptied the inventory](bug-power-loss-empties-inventory.md)
 - [A backup from before an upgrade resumed an old plan](bug-pre-upgrade-backup-resumes-old-plan.md)
 - [`prepare` skipped its check after a `circuit add`](bug-prepare-skips-loss-check.md)
@@ -367,6 +398,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [`provision --from` reset the segment depth](bug-provision-from-resets-segment-depth.md)
 - [Provision imports the working directory](bug-provision-imports-working-directory.md)
 - [`provision --from` restored a circuit without a message](bug-provision-restores-circuit-silently.md)
+- [One caller's unread requests locked out another slice's controller](bug-queued-calls-lock-out-controller.md)
 - [A log that lost events was marked complete](bug-queued-events-lost-without-gap.md)
 - [One failed read discarded an intact store](bug-read-error-discards-store.md)
 - [A read error counted as a configuration error](bug-read-error-exits-as-configuration-error.md)
@@ -378,7 +410,9 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Link readings differed from the replay in cycles with faults](bug-readings-differ-from-replay.md)
 - [A rebooted router admitted nothing beside two silent neighbours](bug-reboot-beside-silent-neighbours.md)
 - [A site whose bundles were all replaced never returned](bug-recabled-site-never-returns.md)
+- [Sites with only inbound links kept a slice from electing a leader](bug-receive-only-site-prevents-leader.md)
 - [`verify --reference` failed runs of processes that had no bug](bug-reference-fails-every-process-run.md)
+- [`verify --reference` held for processes whose other slices lost traffic](bug-reference-hides-lost-traffic.md)
 - [A refitted allowance crashed a controller](bug-refitted-allowance-crashes-controller.md)
 - [A refused migration made the logs unreadable](bug-refused-prepare-disables-history.md)
 - [A router that restarted without its driver kept that driver's traffic](bug-removed-driver-keeps-its-traffic.md)
@@ -395,6 +429,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A replayer's restart recomputed the cluster's whole age](bug-replayer-restart-replays-whole-history.md)
 - [Replicas without a replica label count twice](bug-replicas-without-label-count-twice.md)
 - [`report` held the traffic of all cycles in memory](bug-report-memory-grows-per-cycle.md)
+- [Parallel oversized requests stopped another slice](bug-request-flood-stops-other-slice.md)
 - [A rerun deleted the user's files](bug-rerun-deletes-user-files.md)
 - [A rerun overwrote an edited scenario in a run of 0.4.0](bug-rerun-overwrites-edited-scenario-of-release-4.md)
 - [Replicas counted twice after a reset](bug-reset-counts-replicas-twice.md)
@@ -404,6 +439,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Traffic above a circuit's old capacity is omitted](bug-resized-circuit-traffic-omitted.md)
 - [A restart ended the loans of a frozen slice](bug-restart-ends-loans-of-frozen-slice.md)
 - [A restarted router was exempt for as long as its links stayed down](bug-restart-exemption-has-no-limit.md)
+- [A restarted controller planned for the last cycle's traffic](bug-restart-plans-for-past-traffic.md)
 - [Rate limits were counted on links that their traffic could not reach](bug-restart-races-with-revocation.md)
 - [A restart repeated a quarantine that had ended](bug-restart-repeats-ended-quarantine.md)
 - [A failed member with unequal directions was advertised as up](bug-restart-revives-asymmetric-member.md)
@@ -425,6 +461,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A retirement loses more than it predicts](bug-retire-loses-more-than-predicted.md)
 - [A retirement read as 250% on an emulated link](bug-retire-reports-false-overload.md)
 - [Retired circuits kept a rebooted router in quarantine](bug-retired-circuits-quarantine-rebooted-router.md)
+- [A retired member kept a cut-off router from being revoked](bug-retired-member-blocks-revocation.md)
 - [A second attempt at a migration reversed a retirement](bug-retried-migration-reverses-retirement.md)
 - [A recovering replica made its pair idle](bug-returning-replica-zeroes-pair.md)
 - [A router that a drain had skipped returned to the link](bug-returning-site-uses-drained-link.md)
@@ -453,6 +490,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A link of high latency was never lent](bug-shares-never-lend-long-link.md)
 - [One shift between slices cost a tenth of a cycle](bug-shift-between-slices-costs-a-tenth.md)
 - [A controller's pause of under a cycle was missing from the history](bug-short-controller-pause-fails-throughput.md)
+- [A relay that was briefly short of CPU time ended its slice's loans](bug-short-overload-ends-loans.md)
 - [Short timeouts were missing from the history and the replay](bug-short-timeouts-missing-from-verdicts.md)
 - [A live `show router` omitted drops beyond the first hop](bug-show-router-omits-transit-loss.md)
 - [Simulate crashes with rogue and one way link](bug-simulate-crashes-with-rogue-and-one-way-link.md)
@@ -464,6 +502,8 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A slice without plans lends the share that its last plan needs (partly fixed)](bug-slice-without-controller-lends-needed-share.md)
 - [A slow counter reads zero early](bug-slow-counter-reads-zero-early.md)
 - [A slow drain missed a retirement](bug-slow-drain-misses-retirement.md)
+- [One slow router made a slice's controllers take over in turn](bug-slow-router-alternates-leaders.md)
+- [A slow write installed a plan from a time that was already corrected](bug-slow-write-outlasts-clock-correction.md)
 - [A clock error of 0.96 s left a slice without plans](bug-small-clock-error-stops-plans.md)
 - [Small input faults](bug-small-input-faults.md)
 - [The solver needed a writable cache](bug-solver-import-needs-writable-cache.md)
@@ -482,6 +522,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A full disk started no node](bug-start-fails-on-full-disk.md)
 - [`start` cut off a router that already ran](bug-start-isolates-router-that-already-runs.md)
 - [A starved router that had just started failed the fallback check](bug-starved-start-fails-fallback.md)
+- [`status` listed a removed router as unreachable](bug-status-lists-removed-router.md)
 - [Status needs a temporary directory](bug-status-needs-temporary-directory.md)
 - [SIGTERM to a loading `start` left nodes running](bug-stop-of-loading-supervisor-leaves-nodes.md)
 - [A stopped counter keeps its rate for 7 updates (open)](bug-stopped-counter-keeps-its-rate.md)
@@ -489,6 +530,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A stopped router overloaded a distant emulated link](bug-stopped-router-overloads-distant-link.md)
 - [A stopped series returns with probes](bug-stopped-series-returns-with-probes.md)
 - [The alert for a full disk is silent after a controller's restart](bug-store-failing-alert-silent.md)
+- [Parallel oversized subscriptions stopped another slice](bug-subscribe-flood-stops-other-slice.md)
 - [A superseded command wrote an old selection](bug-superseded-command-writes-stale-selection.md)
 - [A supervisor's wrong clock misdated faults](bug-supervisor-clock-misdates-faults.md)
 - [A deleted working directory stopped a machine's nodes](bug-supervisor-depends-on-working-directory.md)
@@ -503,8 +545,11 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Traffic option ignores latency bound](bug-traffic-option-ignores-latency-bound.md)
 - [A truncated store kept a node from starting](bug-truncated-store-never-starts.md)
 - [Two faults of a counter distort its pair's rate](bug-two-counter-faults-distort-rate.md)
+- [Two short bursts idled a link for half a minute](bug-two-short-bursts-idle-link.md)
 - [Four unexplained reports of an audit](bug-unexplained-audit-reports.md)
+- [A call without a peer address logged a traceback](bug-unknown-peer-raises.md)
 - [Going back took an unreachable router as stopped](bug-unreachable-added-router-counts-as-stopped.md)
+- [An unreadable device silenced the lease's alerts](bug-unreadable-driver-silences-lease-alerts.md)
 - [An unreadable driver was verified on its last reading](bug-unreadable-driver-verified-as-held.md)
 - [An unreadable device without traffic passed the throughput check](bug-unreadable-idle-device-passes-throughput.md)
 - [Polls with unrecognized times were summed](bug-unrecognized-times-are-summed.md)

@@ -6,7 +6,8 @@
 
 **Cause.** Where timing changes the policies, the comparison was dropped, and only leases were checked.
 
-**Fix.** Such runs are compared by each router's mean deliveries from the first fault on.
+**Fix.** Such runs are compared by each router's mean deliveries from the first fault on. If those match but the policies differ,
+the verdict is `not_exercised`. So `verify` says "held" for no comparison that 0.4.0 failed.
 
 **Options that lost.** Five runs of `demo` as processes, in cycles of 6 s:
 

@@ -338,8 +338,8 @@ def compare_process_runs(directory, share_mode, changed_at_s, table, kind=Forwar
     ("share_mode", "changed_at_s", "kind", "expected_status"),
     [
         (ShareMode.STATIC, 310, ForwardingKind.REPAIR, "violated"),
-        (ShareMode.STATIC, 10, ForwardingKind.REPAIR, "held"),
-        (ShareMode.DYNAMIC, 310, ForwardingKind.REPAIR, "held"),
+        (ShareMode.STATIC, 10, ForwardingKind.REPAIR, "not_exercised"),
+        (ShareMode.DYNAMIC, 310, ForwardingKind.REPAIR, "not_exercised"),
         (ShareMode.DYNAMIC, 310, ForwardingKind.SAFE, "violated"),
     ],
 )

@@ -221,8 +221,11 @@ def _check_controller_faults(
             period_s = faults[0].start_s, until_s
             traffic_differences += _compare_deliveries(history, references, sites, *period_s)
     if differences and not _is_repeatable(history, reference, faults[0].start_s):
-        reason = "policies vary with timing; deliveries match the fault-free run"
-        return _check_leases(history, faults, violations + traffic_differences, reason)
+        reason = "their deliveries match the fault-free run; their policies vary with timing"
+        verdict = _check_leases(history, faults, violations + traffic_differences, reason)
+        # The fault may have caused a difference, so the promise is not shown to hold.
+        is_violated = verdict.status is PromiseStatus.VIOLATED
+        return verdict if is_violated else Verdict(PromiseStatus.NOT_EXERCISED, verdict.detail)
     evidence = f"{router_count} routers of other slices match the fault-free run bit for bit"
     return build_verdict(violations + differences, evidence, router_count > 0)
 
