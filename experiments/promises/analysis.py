@@ -136,18 +136,26 @@ class Audit:
         return [(site, c.received_s, c.reply) for site, cs in self.replies.items() for c in cs]
 
     def list_reconnection_delays(self):
-        """Yield ``list_states``, each with whether a cut may just have healed.
-
-        A cut can begin and end between two polls, so any new link advertisement counts.
-        """
+        """Yield ``list_states``, each with the arcs whose site has just become reachable again."""
+        topology = self.topology
         for site, calls in self.replies.items():
-            previous, end_s = (), -math.inf
+            previous, end_s = {}, np.full(topology.site_count, -math.inf)
             for _, time_s, state in calls:
-                current = state.status.advertisements
-                if any(isinstance(e, LinkAdvertisement) for e in set(current).difference(previous)):
-                    end_s = state.time_s + RECONNECTION_DELAY_S + MAX_STALL_S
+                entries = state.status.advertisements
+                current = {e.origin: e for e in entries if isinstance(e, LinkAdvertisement)}
+                down_links = find_down_links(state)
+                links = set(down_links).union(*(each.down_links for each in previous.values()))
+                for origin, each in current.items():
+                    # A renewal with the same links down ends a failure that no poll saw.
+                    last = previous.get(origin)
+                    if not last or (each != last and each.down_links == last.down_links):
+                        links.update(topology.find_site_links(origin))
+                if links != down_links:
+                    is_live = topology.compute_arc_capacity(links) > 0
+                    was_cut_off = ~topology.find_reachable_sites([site], is_live)
+                    end_s[was_cut_off] = state.time_s + RECONNECTION_DELAY_S + MAX_STALL_S
                 previous = current
-                yield site, time_s, state, state.time_s < end_s
+                yield site, time_s, state, state.time_s < end_s[topology.arc_tail]
 
     def list_transitions(self):
         return [(site, *pair) for site, calls in self.replies.items() for pair in pairwise(calls)]

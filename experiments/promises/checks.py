@@ -141,7 +141,7 @@ def check_plan_allowances(audit):
             key = site, (status.version if status.kind == "plan" else "safe"), status.deployment_id
             share = deployments[status.deployment_id].share[audit.site_slice[site]]
             fraction = compute_fraction(state.allowance, apply_grants(share, status.granted_units))
-            is_known = (fraction > 0) | (not is_delayed)  # The delay sets an allowance to 0.
+            is_known = (fraction > 0) | ~is_delayed  # The delay sets an allowance to 0.
             expected = fractions.setdefault(key, np.full(len(share), np.nan))
             np.copyto(expected, fraction, where=is_known & np.isnan(expected))
             is_held = np.allclose(expected[is_known], fraction[is_known], rtol=1e-9)
