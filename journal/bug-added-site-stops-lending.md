@@ -2,7 +2,7 @@
 
 Found by a model that tested the running cluster.
 
-**Symptom.** For as long as an added site's router ran, 72% of the traffic was delivered, as with static shares.
+**Symptom.** For as long as an added site's router ran, 72% of the traffic was delivered, as with static shares. A bundle between two added sites also used only one member.
 
 **Cause.** No replayer serves an added site, so its router had no reading. A slice lends nothing without the readings of one of its routers.
 
@@ -10,4 +10,4 @@ Found by a model that tested the running cluster.
 
 **Cost.** None.
 
-**Test.** `test_the_slice_of_an_added_site_lends_before_and_after_the_finish`, and the case `operations/added-site-stops-lending`.
+**Test.** `test_the_slice_of_an_added_site_lends_before_and_after_the_finish`, and the cases `operations/added-site-stops-lending` and `operations/added-sites-use-one-bundle-member`.

@@ -12,3 +12,5 @@ carried 94% of central. A migration's commit starts the core in the same way.
 **Cost.** Two more round trips to the feed at a start.
 
 **Test.** `test_a_restarted_controller_plans_for_the_current_traffic`.
+
+The first version of this fix bypassed the simulation's read delay, which a test in `tests/ops/operations/test_intent.py` showed.

@@ -11,7 +11,7 @@ A model that wrote none of these changes read their diffs. It ran code only wher
 | `storage/test_store.py` | A newer format must repeat its number in `application_id` | As strict. The old input is a damaged header now, and a new test requires that its file is kept |
 | `verification/traffic.py` | Unknown time does not count among the cycles; unreadable drivers make a ratio unknown | Stricter for overload. A ratio is unknown only where missing data could change its verdict |
 | `verification/operations.py`, `lab/verification/test_operations.py` | Freezes are checked across restarts, fallbacks and migrations | Stricter, with one new exemption: a revoked router beside a drained site or a changed network. The manual allows that only for a site on its paths |
-| `verification/isolation.py`, `lab/verification/test_checks.py` | Processes whose policies vary are compared by their deliveries | **Weaker**: the tolerance is 5% plus the router's loss in the reference. An expected failure and a known issue record it |
+| `verification/isolation.py`, `lab/verification/test_checks.py` | Processes whose policies vary are compared by their deliveries | Says `held` only where 0.4.0 did. Still **weaker** at finding a violation: a change under 5% plus the router's loss in the reference is `not_exercised`. That is an expected failure and a known issue |
 | `cases/variants.toml`, the sawtooth's `--reverse` | Replaced by an expected failure | Restored, with the same 95% |
 | `lab/verification/test_coverage.py` | Only logged pauses are excused; more cycles and the exit status are asserted | Stricter |
 | `test_commented_rows_are_no_links` | `#X2` in an ID column is a circuit | As exact, with the opposite meaning. Both rows are newer than 0.4.0 |
@@ -26,16 +26,16 @@ A model that wrote none of these changes read their diffs. It ran code only wher
 | `checking/containment.py` | The end of a generation was ignored | Restored, and now also checked during migrations. Its new exemption needs an empty safe allowance, which only a migration gives |
 | `checking/clock_invariant.py` | A starting router was no time source | **Slightly weaker**: it becomes one after a round trip per connected router, and in 0.4.0 before any message could arrive |
 | `cases/audit/checker/check.py` | 64 paths, and any sent plan after a restart | Restored. A plan that was saved but not logged must have been sent under the current fence. The floor is 3% of a share, as in the routers |
-| `cases/audit/checker/check_history.py` | `status --time` did not run | Restored. **Slightly weaker**: either of two polled leaders is accepted, and so is a partition of a controller whose routers all have faults |
+| `cases/audit/checker/check_history.py` | `status --time` did not run; either of two polled leaders was accepted, and so was a partition of a controller whose routers all had faults | Restored, **the last two here**: the leader has the highest election ID, and no partition is excused. Two earlier records pass |
 
 ## Later changes
 
 | Check | Change | Verdict |
 | --- | --- | --- |
-| `router/shares/test_lending.py` | Five passing assertions became expected failures, and three other marks are removed | Assertions unchanged. **The system regressed** for large lenders and frequent bursts; both are known issues |
+| `router/shares/test_lending.py` | Five passing assertions became expected failures, and three other marks are removed | Assertions unchanged. When run, they show that **the system regressed** by 3% for a large lender and by 8 to 9% for frequent bursts; both are known issues |
 | `ops/formats/test_exports.py` | The row with every other poll was replaced | Weaker: 0.4.0 read a file that is now refused. **Restored here** as an expected failure, with a known issue |
 | `router/test_overload.py` | A relay stops pricing within 50 s, not at once | Looser by design. It still requires the provisioned shares and no lapse, and a new test requires the opposite of the old bound |
-| `experiments/promises/checks.py`, `analysis.py` | An allowance may be 0 for 1.5 s after any link advertisement | **Weaker** for a brief loss, which routers now choose after a heal. Any other value is still checked |
+| `experiments/promises/checks.py`, `analysis.py` | An allowance could be 0 for 1.5 s after any link advertisement | Weaker. **Narrowed here** to the arcs of sites that a link's heal can have reconnected. In two records, the exempt samples fell from 27 and 11% to 6 and 3%. The first now has 4 reports in 38,130 polls, all within 5 s of many link changes. They may be cuts that no poll saw, and were not traced |
 | `test_combined_faults.py` | The 40 s after a heal became 20 s | Stricter. The row with overloaded routers is an expected failure |
 | `ops/formats/test_poll_times.py` | Three expected failures and a warning became refusals with options | As exact. A refusal is less than the default reading that they demanded, so it is a known issue |
 | `ops/formats/test_edited_files.py` | A mark is removed | Stricter |
