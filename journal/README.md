@@ -571,4 +571,5 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [An open page showed an added router as unreachable, and its panel failed](bug-web-ignores-added-nodes.md)
 - [A replayer without its disk made every counter jump](bug-wiped-replayer-corrupts-estimate.md)
 - [A clock that was behind cut a router off under TLS](bug-wrong-clock-with-certificates.md)
+- [A burst of one second keeps a limit below its share](bug-short-burst-keeps-planned-limit.md)
 - [Routers with a wrong time stopped those with the right one](bug-wrong-time-revokes-routers.md)
