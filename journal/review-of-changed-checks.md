@@ -61,3 +61,4 @@ A model that wrote none of these changes read their diffs. It ran code only wher
 | `controller/test_step_reports.py` | A brief step's report is withdrawn | As exact. The withdrawal is a second message within 10 s, without rates |
 | `ops/inspection/test_view_agreement.py` | Waits for every router's plan | Same assertions |
 | `test_random_networks.py`, the seeds | Two marks are removed; two new seeds are expected failures | Stricter |
+| `router/shares/test_lending.py`, bursts of 1 s | A passing row became an expected failure | Assertion unchanged. **The system regressed** by 4% with the withdrawal of brief steps; it is a known issue |
