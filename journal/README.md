@@ -572,4 +572,5 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A replayer without its disk made every counter jump](bug-wiped-replayer-corrupts-estimate.md)
 - [A clock that was behind cut a router off under TLS](bug-wrong-clock-with-certificates.md)
 - [A burst of one second keeps a limit below its share](bug-short-burst-keeps-planned-limit.md)
+- [A `start` whose nodes all failed slowly never exited](bug-slow-second-start-never-exits.md)
 - [Routers with a wrong time stopped those with the right one](bug-wrong-time-revokes-routers.md)

@@ -153,7 +153,7 @@ class Supervisor:
         async with asyncio.TaskGroup() as tasks:
             for child in self._children:
                 tasks.create_task(self._supervise_child(child))
-            await self._wait_for_first_starts()
+            await self._wait_for_first_starts(tasks)
             tasks.create_task(self._update_process_list())
             for child in self._children:
                 if child.faults:
@@ -212,12 +212,15 @@ class Supervisor:
             process.join()
         return len(orphans)
 
-    async def _wait_for_first_starts(self) -> None:
-        starts = [child.first_start for child in self._children]
+    async def _check_first_starts(self) -> None:
+        await asyncio.wait(starts := [child.first_start for child in self._children])
+        if all(start.result() for start in starts):
+            raise RunError(starts[0].result())
+
+    async def _wait_for_first_starts(self, tasks: asyncio.TaskGroup) -> None:
         if self._on_loaded is None:
-            _, pending = await asyncio.wait(starts, timeout=FIRST_LIST_TIMEOUT_S)
-            if not pending and all(start.result() for start in starts):
-                raise RunError(starts[0].result())
+            check = tasks.create_task(self._check_first_starts())
+            await asyncio.wait([check], timeout=FIRST_LIST_TIMEOUT_S)
             return
         started_at_s, router_load_s = time.monotonic(), 0.0
         for child in self._children:
