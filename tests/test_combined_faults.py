@@ -15,7 +15,15 @@ from geltrun.ops.formats.scenario import write_scenario
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.run_directory import RunDirectory
 from tests.intent_writes import build_write
-from tests.router.shares.test_reactions import TOPOLOGY, Ring, build_traffic, provision_ring
+from tests.router.shares.test_reactions import (
+    LOAN_AT_S,
+    TOPOLOGY,
+    Ring,
+    build_traffic,
+    provision_ring,
+    restart_router,
+    start_loan,
+)
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
@@ -102,6 +110,22 @@ def test_the_20_seconds_after_a_heal_keep_the_throughput_promise(is_overloaded):
         ring.run_until(70 + step / 10)
         admitted_gbps.append(ring.get_admitted_gbps(1) + ring.get_admitted_gbps(2))
     ratio = fmean(admitted_gbps) / 160
+    assert ratio >= 0.95, f"{ratio:.1%} of central"
+
+
+LATE_GRANT_BUG = expect_missed_cycle("one grant after GRANT_TIMEOUT_S revokes all loans")
+
+
+@pytest.mark.parametrize("overload_s", [2, pytest.param(3, marks=LATE_GRANT_BUG)])
+def test_loans_are_in_force_from_6_seconds_after_a_restart_under_overload(overload_s):
+    ring, admitted_gbps = start_loan(), []
+    restart_router(ring, 4)
+    for elapsed_s in range(26):
+        for router in ring.cluster.routers.values():
+            router.sequencer.is_overloaded = elapsed_s < overload_s
+        ring.run_until(LOAN_AT_S + elapsed_s + 1)
+        admitted_gbps.append(ring.get_admitted_gbps(1) + ring.get_admitted_gbps(2))
+    ratio = fmean(admitted_gbps[6:]) / 160
     assert ratio >= 0.95, f"{ratio:.1%} of central"
 
 
