@@ -19,6 +19,33 @@ No other run had a link above 100%.
 | Supervised (215), 18 cycles, 10 polls per second | 300 s | 94.5%, in a share outage; 1 of 18 cycles misses | |
 | The recorded faults of `random` (226), simulated | 20 s | 90.6%; 2 of 24 cycles miss | |
 
+## A regression from 0.4.0
+
+`random` (226) ran in cycles of 20 s on 0.4.0 and on the later code at the same time, each on four cores of a shared machine. Both drew the same faults, within a second of each other until cycle 14.
+One version of `verify` judged both. This is one run of each.
+
+| | 0.4.0 | Later code |
+| --- | --- | --- |
+| Worst judged cycle, of central | 94.2% | 85.3% |
+| Judged cycles below 95% | 1 of 9 | 4 of 9 |
+| Cycles 6, 9 and 11 | 94.2%, 95.6%, 95.7% | 91.0%, 92.4%, 85.3% |
+| Whole run | 96.7% | 95.3% |
+| Worst of all cycles | 80.4% | 84.8% |
+| Restarts without a plan or traffic after 5 s | 2 of 30 | 11 of 30 |
+| Warnings that a router is short of CPU time | 1 | 17 |
+
+**Cycle 11.** Three routers restarted at 214.8 s. On 0.4.0 all grants had arrived by 219 s. On the later code, timers were up to 2.5 s late, and four routers reduced their share work to once in 2 s.
+At 220.8 s all policers moved at once, which we read as the revocation that follows `GRANT_TIMEOUT_S` (3.5 s); no event records one. No loan moved until the floor's lease ended at 246 s.
+The largest headend got its plan at 224 s instead of 218 s, and then lost 22 to 32% of its traffic instead of mostly 2 to 13%. An earlier run has the same gap.
+
+**Cycles 8 and 9** have such a gap from 173 s to 191 s, when a restarted router's grants took 6.0 s instead of 2.3 s. **In cycle 6**, returning routers admitted traffic 1 to 2 s later.
+0.4.0 has the same timeout, and loses as much on a ring when it is exceeded. The later code exceeds it more often.
+
+**CPU time.** The audit's seconds 25 to 85 were repeated on the same four cores. All processes used 155 s on 0.4.0, and 178 s and 185 s on the later code.
+In profiles of four routers, pricing took 2.2 times as long, refits 1.7 times, and the static routing within pricing 3.6 times. The last is three quarters of their added time.
+Since 5eb6035f a relay takes up to 60 steps of that routing for new rates, where it took 3. It repeats them at each change of link state, and forwards no grant meanwhile.
+The effects of the lower floor, the heal delay and the plan budget were not separated.
+
 ## The baseline
 
 It carries no traffic of a router that is down or has not started, with [one exception](bug-merged-states-raise-baseline.md) that cost one cycle one point. It does reroute in no time,
@@ -34,6 +61,7 @@ and has neither shares nor freezes. In the first run's worst cycle the policies 
 | No loan moves for 14 s after adjacent routers stop. This caused the simulated 90.6%. | open |
 | A router that restarts just after another has stopped is on the floor for 2 s. This caused the simulated 94.9%. | open |
 | On starved CPUs, a router that returns takes 5 to 25 s to get its grants and plan, and so does a heal. | open |
+| One grant that is over 3.5 s late revokes all loans until the floor's lease ends, about 18 s later. | open |
 | A frozen slice keeps the paths and shares of the fault during which it was frozen. Two routers lost half of their traffic until `unfreeze`. | conflict with the freeze |
 | Static shares, a share outage or a relay's lasting overload leave shares idle. | [no static shares avoid that](static-share-limits.md) |
 | After [a late first start](late-first-start.md), a router admits nothing until its slice is fenced. | it cannot tell that from a lost disk |
