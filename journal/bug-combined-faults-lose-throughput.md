@@ -31,7 +31,7 @@ One version of `verify` judged both. This is one run of each.
 | Cycles 6, 9 and 11 | 94.2%, 95.6%, 95.7% | 91.0%, 92.4%, 85.3% |
 | Whole run | 96.7% | 95.3% |
 | Worst of all cycles | 80.4% | 84.8% |
-| Restarts without a plan or traffic after 5 s | 2 of 30 | 11 of 30 |
+| Restarts without a plan or traffic after 5 s, by each version's audit | 2 of 30 | 11 of 30 |
 | Warnings that a router is short of CPU time | 1 | 17 |
 
 **Cycle 11.** Three routers restarted at 214.8 s. On 0.4.0 all grants had arrived by 219 s. On the later code, timers were up to 2.5 s late, and four routers reduced their share work to once in 2 s.
@@ -43,8 +43,11 @@ The largest headend got its plan at 224 s instead of 218 s, and then lost 22 to 
 
 **CPU time.** The audit's seconds 25 to 85 were repeated on the same four cores. All processes used 155 s on 0.4.0, and 178 s and 185 s on the later code.
 In profiles of four routers, pricing took 2.2 times as long, refits 1.7 times, and the static routing within pricing 3.6 times. The last is three quarters of their added time.
-Since 5eb6035f a relay takes up to 60 steps of that routing for new rates, where it took 3. It repeats them at each change of link state, and forwards no grant meanwhile.
+Since a7a70fd8 a relay takes [up to 60 steps](bounded-retention.md) of that routing for new rates, where it took 3. It repeats them at each change of link state, and forwards no grant meanwhile.
 The effects of the lower floor, the heal delay and the plan budget were not separated.
+
+**An attempt, not merged.** `SliceBidder` gave the extra steps only to rates that differ in value, and not after `set_capacity`. In one repeat of those 60 s the static routing took 2.0 times as long as on 0.4.0.
+There was 1 warning of CPU time, after 7 and 5 without the change and none on 0.4.0. The total stayed at 179 s. Neither the whole audit nor `benchmarks.share_guarantee` ran with it.
 
 ## The baseline
 
@@ -61,7 +64,7 @@ and has neither shares nor freezes. In the first run's worst cycle the policies 
 | No loan moves for 14 s after adjacent routers stop. This caused the simulated 90.6%. | open |
 | A router that restarts just after another has stopped is on the floor for 2 s. This caused the simulated 94.9%. | open |
 | On starved CPUs, a router that returns takes 5 to 25 s to get its grants and plan, and so does a heal. | open |
-| One grant that is over 3.5 s late revokes all loans until the floor's lease ends, about 18 s later. | open |
+| One grant that is over 3.5 s late revokes all loans until the floor's lease ends, 18 to 26 s later. | open |
 | A frozen slice keeps the paths and shares of the fault during which it was frozen. Two routers lost half of their traffic until `unfreeze`. | conflict with the freeze |
 | Static shares, a share outage or a relay's lasting overload leave shares idle. | [no static shares avoid that](static-share-limits.md) |
 | After [a late first start](late-first-start.md), a router admits nothing until its slice is fenced. | it cannot tell that from a lost disk |
