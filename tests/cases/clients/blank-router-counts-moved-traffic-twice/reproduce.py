@@ -1,0 +1,44 @@
+"""Traffic that moves from a router with blank rates to its peer counts once.
+
+The active router is down for two polls. With --replaced its successor takes over for good, and
+is blank until then. With --control the rates are 0 instead of blank.
+"""
+
+import json
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+import harness
+
+START_S, POLL_COUNT, RATE_GBPS = 1_767_600_000, 48, 80
+
+
+def generate_rows():
+    blank, is_replaced = "0" if harness.IS_CONTROL else "", "--replaced" in sys.argv
+    for poll in range(POLL_COUNT):
+        rates = RATE_GBPS, blank if is_replaced else 0
+        if 20 <= poll < (POLL_COUNT if is_replaced else 22):
+            rates = blank, RATE_GBPS
+        for router, rate in enumerate(rates):
+            yield f"{START_S + 300 * poll},a,b,r{router},{rate}"
+
+
+def check_promise(workspace):
+    harness.write_links(workspace.root / "links.csv", [("a", "b", 100)])
+    rows = ["time,source,target,router,rate_gbps", *generate_rows()]
+    (workspace.root / "traffic.csv").write_text("\n".join(rows))
+    result = workspace.run_geltrun(
+        "plan", "links.csv", "--traffic", "traffic.csv", "--json", check=False
+    )
+    harness.log(result.stderr)
+    if result.returncode == 2 and " --" in result.stderr and not harness.IS_CONTROL:
+        return False, "the file is refused until an option says what it means"
+    offered_gbps = json.loads(result.stdout)["summary"]["offered_gbps"]
+    return (
+        abs(offered_gbps / RATE_GBPS - 1) > 0.1,
+        f"expected a peak of {RATE_GBPS} Gbps; observed {offered_gbps:g}",
+    )
+
+
+harness.run_reproduction(check_promise)
