@@ -121,6 +121,7 @@ class Cluster:
         self.processes, self.commands, self.ports = {}, [], {}
         self.has_own_directories = True
         self.host = "127.0.0.1"
+        self.start_delay_s = 15
 
     def allocate_port(self):
         for port in random.sample(PORT_RANGE, len(PORT_RANGE)):
@@ -161,7 +162,7 @@ class Cluster:
         self.require_success(
             "configure", "scenario", "--deployment=first", "--output=cluster",
             f"--inventory={self.write_inventory(self.nodes)}", f"--cycle-seconds={cycle_s}",
-            "--start-delay=15", *options,
+            f"--start-delay={self.start_delay_s}", *options,
         )  # fmt: skip
         if has_tls:
             self.require_success("certify", "cluster", "authority")

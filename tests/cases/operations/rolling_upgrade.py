@@ -122,7 +122,9 @@ def run_test(cluster, is_control):
     cluster.require_success("drain", "cluster", "--site", DRAINED_SITE, "--force")
     cluster.require_success("freeze", "cluster", "--slice", FROZEN_SLICE)
     if "--dynamic" not in sys.argv:
+        harness.GELTRUN = old_geltrun if is_control or "--from-0.3.0" in sys.argv else NEW_GELTRUN
         cluster.require_success("shares", "cluster", "static")
+        harness.GELTRUN = old_geltrun
     if "--open-migration" in sys.argv:
         cluster.require_success("provision", "scenario", "new", "--from=cluster")
         cluster.run_step("prepare", "new", "--force")

@@ -1,0 +1,33 @@
+"""Without --force, a drain must lose at most 1%, also while a frozen router restarts (O20)."""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
+from frozen_spur import OSL_SITE, start_frozen_cluster
+from harness import run_reproduction, wait_until
+
+
+def run_test(cluster, is_control):
+    start_frozen_cluster(cluster, cycle_s=30)
+    if not is_control:
+        cluster.kill_node(f"router-{OSL_SITE}")
+    command = (
+        ("circuit", "retire", "cluster")
+        if "--retire" in sys.argv
+        else ("drain", "cluster", "--link")
+    )
+    process = cluster.start_command(*command, "OSL-AMS", "--timeout=60")
+    if not is_control:
+        wait_until(lambda: process.poll() is not None or cluster.read_intent().drained_links, 20)
+        cluster.start_node(f"router-{OSL_SITE}")
+    result = cluster.finish_command(process)
+    fraction = cluster.measure_settled_fraction(30, 10)
+    return (
+        fraction < 0.99,
+        "the command exits with 2, or at least 99% is delivered",
+        f"it exits with {result.returncode}, and {fraction:.1%} is delivered",
+    )
+
+
+run_reproduction(run_test)
