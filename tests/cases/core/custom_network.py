@@ -1,5 +1,8 @@
 """A ``harness.Cluster`` on a given list of links, with constant traffic."""
 
+import os
+from pathlib import Path
+
 import harness
 import numpy as np
 
@@ -37,6 +40,19 @@ def build_cluster(links, history_gbps, traffic_gbps, **options):
 
     harness.write_scenario = write_scenario
     return harness.Cluster(site_count=1 + max(max(link[:2]) for link in links), **options)
+
+
+def start_nodes_with_clock_offsets(cluster, offsets_s):
+    """Start every node, with its wall clock ahead by ``offsets_s.get(node, 0)``."""
+    library_path = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"))
+    for node in cluster.nodes:
+        if offset_s := offsets_s.get(node):
+            os.environ["LD_PRELOAD"] = str(library_path)
+            os.environ.update(FAKETIME=f"{offset_s:+}", DONT_FAKE_MONOTONIC="1")
+        cluster.start_node(node)
+        os.environ.pop("LD_PRELOAD", None)
+    sites = range(cluster.site_count)
+    harness.require_condition(lambda: all(map(cluster.has_plan, sites)), 120, "all hold a plan")
 
 
 def format_link_failure(link, start_cycle, end_cycle):
