@@ -386,6 +386,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A periodic burst loses to another slice's overload (open)](bug-periodic-burst-loses-to-flood.md)
 - [Plan below bound under overload](bug-plan-below-bound-under-overload.md)
 - [Plan leaves long backup link idle](bug-plan-leaves-long-backup-link-idle.md)
+- [`plan` predicted less traffic than controllers carry](bug-plan-predicts-less-than-controllers.md)
 - [Plan with classes drops traffic that fits](bug-plan-with-classes-drops-traffic-that-fits.md)
 - [A slow disk delayed the leader's heartbeats](bug-polls-wait-for-writes.md)
 - [A power loss after a copy of the cluster's directory kept its routers from restarting](bug-power-loss-after-copy.md)

@@ -16,7 +16,7 @@ from typing import NamedTuple
 
 import numpy as np
 from scipy.optimize import linprog
-from scipy.sparse import coo_array
+from scipy.sparse import coo_array, vstack
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets, sum_by_index
 from geltrun.model.packing import USABLE_FRACTION, limit_flows, shrink_flows
@@ -51,6 +51,7 @@ class RefinementProblem:
     latency_cost: float = LATENCY_COST
     max_hops: int | None = None
     drained_sites: frozenset[int] = frozenset()
+    min_carried_gbps: float = 0.0  # of all demands; at most what the starting flows carry
 
 
 class Refinement(NamedTuple):
@@ -146,10 +147,16 @@ def _solve_program(
     hops = np.ones(len(free_paths.arc)), (free_paths.arc, free_paths.hop_path)
     column_demand = np.append(free_paths.path_demand, np.arange(demand_count).repeat(tier_count))
     sign = np.where(np.arange(column_count) < path_count, 1.0, -1.0)
+    rows = coo_array(hops, (arc_count, column_count))
+    row_limit_gbps = np.minimum(limit_gbps, 2 * tier_gbps.sum())
+    if problem.min_carried_gbps:
+        min_gbps = min(problem.min_carried_gbps, flow_gbps.sum()) - flow_gbps[~is_variable].sum()
+        rows = vstack([rows, coo_array(np.minimum(sign, 0.0)[None])])
+        row_limit_gbps = np.append(row_limit_gbps, -min_gbps)
     solution = linprog(
         np.append(path_cost[is_variable], -problem.tier_value[is_free]),
-        coo_array(hops, (arc_count, column_count)),
-        np.minimum(limit_gbps, 2 * tier_gbps.sum()) / unit_gbps,
+        rows,
+        row_limit_gbps / unit_gbps,
         coo_array((sign, (column_demand, np.arange(column_count)))),
         np.zeros(demand_count),
         bounds / unit_gbps,
@@ -162,7 +169,7 @@ def _solve_program(
     )
     flow_gbps = flow_gbps.copy()
     flow_gbps[is_variable] = shrink_flows(free_paths, free_gbps, limit_gbps)
-    return flow_gbps, np.maximum(-solution.ineqlin.marginals, 0.0), solution.nit
+    return flow_gbps, np.maximum(-solution.ineqlin.marginals[:arc_count], 0.0), solution.nit
 
 
 class PathPricer:

@@ -204,3 +204,39 @@ def test_interactive_traffic_leaves_a_link_that_default_traffic_needs(monkeypatc
 def test_a_plan_of_many_demands_is_exact(monkeypatch):
     monkeypatch.setattr(routing, "MAX_DEMAND_COUNT", 0)
     check_class_totals(*build_random_case(2, has_classes=True), tolerance=1e-7)
+
+
+@pytest.mark.parametrize("max_count", [0, routing.MAX_DEMAND_COUNT])
+@pytest.mark.parametrize(
+    ("long_gbps", "expected_gbps"),
+    [(10, 2), (100, 4), (250, 5), (2000, 7)],
+    ids=["protected part", "2% of the maximum", "floor", "3.5% of the maximum"],
+)
+def test_a_long_pair_costs_as_much_as_under_a_controller(
+    monkeypatch, max_count, long_gbps, expected_gbps
+):
+    monkeypatch.setattr(routing, "MAX_DEMAND_COUNT", max_count)
+    topology = build_topology([(0, 1, 100, 1), (1, 2, 100, 1)])
+    rate_gbps = {("s0", "s1"): 100, ("s0", "s2"): long_gbps, ("s1", "s2"): 100}
+    assert compute_carried(topology, api.build_demands(topology, rate_gbps)) == pytest.approx(
+        [100 - expected_gbps, expected_gbps, 100 - expected_gbps], abs=1e-5 if max_count else 0.1
+    )
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_priorities_have_a_bounded_cost_on_a_saturated_ring(seed):
+    rng = np.random.default_rng(seed)
+    topology = build_topology([(a, (a + 1) % 7, rng.uniform(50, 200), 1) for a in range(7)])
+    pairs = permutations(topology.site_names, 2)
+    demands = api.build_demands(topology, {each: 10 ** rng.uniform(1, 2.5) for each in pairs})
+    zeros = 0 * demands.rate_gbps
+    max_gbps = PathProgram(topology, demands).maximize_carried(zeros == 0, zeros)
+    assert compute_carried(topology, demands).sum() >= (0.965 - 1e-7) * max_gbps
+    check_class_totals(topology, demands, tolerance=1e-7)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with classes, floors have any cost")
+def test_the_floor_of_a_long_bulk_pair_has_a_bounded_cost():
+    topology = build_topology([(0, 1, 100, 1), (1, 2, 100, 1)])
+    rate_gbps = {("s0", "s1", "bulk"): 100, ("s0", "s2", "bulk"): 2000, ("s1", "s2", "bulk"): 100}
+    assert compute_carried(topology, api.build_demands(topology, rate_gbps)).sum() >= 0.95 * 200

@@ -34,7 +34,7 @@ from geltrun.te.objective import compute_curvature, compute_default_value, compu
 from geltrun.te.offline.joint_classes import JointClassSolver
 from geltrun.te.pairs import SliceTraffic
 from geltrun.te.path_finder import PathFinder
-from geltrun.te.planner_settings import PlannerSettings
+from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
 
 SOLVER_SETTINGS = SolverSettings(gap_tolerance=1e-4)
 # The matrix is exact, so the penalties only break ties and are smaller than a controller's.
@@ -54,6 +54,10 @@ EXACT_SETTINGS = PlannerSettings(
     round_gain=1e-4,
     slice_solver=SOLVER_SETTINGS,
 )
+CLASSLESS_SETTINGS = replace(
+    EXACT_SETTINGS, max_throughput_cost=DEFAULT_PLANNER_SETTINGS.max_throughput_cost
+)
+MIN_CARRIED_FRACTION = 1 - CLASSLESS_SETTINGS.max_throughput_cost  # of the maximum flow
 JOINT_SETTINGS = replace(EXACT_SETTINGS, latency_cost=0.001, round_gain=1e-6, path_rounds=60)
 MIN_SPLIT = 1e-4  # a smaller fraction of a demand's flow is a residual of the solver
 ROUNDING_ERROR = 1e-9
@@ -78,7 +82,8 @@ def route_demands(finder: PathFinder, previous: Allocation | None) -> Allocation
         compute_slice_curvature(limit_gbps, True, EXACT_SETTINGS),
     )
     finder = replace(finder, demands=traffic.demands)
-    settings = _limit_latency_cost(finder, EXACT_SETTINGS)
+    settings = EXACT_SETTINGS if traffic.has_classes else CLASSLESS_SETTINGS
+    settings = _limit_latency_cost(finder, settings)
     return allocate_flows(finder, traffic, limit_gbps, curvature, previous, settings)
 
 
@@ -113,8 +118,7 @@ def reroute_classes(
 ) -> tuple[PathSet, FloatArray]:
     """Move interactive traffic, which was routed alone, off the links that other classes need."""
     demands = finder.demands
-    reachable_gbps = demands.rate_gbps[np.diff(paths.demand_offset) > 0].sum()
-    min_gbps = (1 - SOLVER_SETTINGS.gap_tolerance) * reachable_gbps
+    min_gbps = (1 - SOLVER_SETTINGS.gap_tolerance) * _sum_reachable_rates(demands, paths)
     is_small = find_limited_demands(demands, paths, flow_gbps).sum() <= _get_max_count(finder)
     if not demands.has_classes or (is_small and flow_gbps.sum() >= min_gbps):
         return paths, flow_gbps
@@ -129,14 +133,46 @@ def refine_routing(finder: PathFinder, paths: PathSet, flow_gbps: FloatArray) ->
     """Solve exactly for the demands that lose traffic, and for those that are in their way."""
     max_count = _get_max_count(finder)
     limited_count = find_limited_demands(finder.demands, paths, flow_gbps).sum()
+    unrefined = Refinement(paths, flow_gbps, 0 * finder.capacity_gbps, bool(limited_count == 0))
     if not 0 < limited_count <= max_count:
-        return Refinement(paths, flow_gbps, 0 * finder.capacity_gbps, bool(limited_count == 0))
-    return refine_flows(_build_refinement_problem(finder, paths), paths, flow_gbps, max_count)
+        return unrefined
+    problem = _build_refinement_problem(finder, paths)
+    refined = refine_flows(problem, paths, flow_gbps, max_count)
+    min_gbps = MIN_CARRIED_FRACTION * _sum_reachable_rates(finder.demands, paths)
+    if finder.demands.has_classes or refined.flow_gbps.sum() >= min_gbps:
+        return refined
+    refined = _limit_priority_cost(problem, refined, max_count)
+    return refined if refined.is_optimal else unrefined
 
 
 def select_used_paths(paths: PathSet, flow_gbps: FloatArray) -> tuple[PathSet, FloatArray]:
     is_used = flow_gbps > ROUNDING_ERROR * paths.sum_by_demand(flow_gbps)[paths.path_demand]
     return paths.select_paths(is_used), flow_gbps[is_used]
+
+
+def _limit_priority_cost(
+    problem: RefinementProblem, refined: Refinement, max_count: int
+) -> Refinement:
+    """Return the optimum of ``problem`` among the flows that a controller's cost limits allow."""
+
+    def solve_from(start: Refinement, variant: RefinementProblem) -> Refinement:
+        if not start.is_optimal:
+            return start
+        return refine_flows(variant, start.paths, start.flow_gbps, max_count)
+
+    maximum = solve_from(refined, replace(problem, tier_value=np.ones_like(problem.tier_value)))
+    max_gbps = maximum.flow_gbps.sum()
+    if refined.flow_gbps.sum() >= MIN_CARRIED_FRACTION * max_gbps:
+        return refined
+    floor_value = np.where(np.isin(problem.tier_value, FLOOR_VALUES), problem.tier_value, 1.0)
+    floored_gbps = solve_from(maximum, replace(problem, tier_value=floor_value)).flow_gbps.sum()
+    min_fraction = 1 - CLASSLESS_SETTINGS.max_floor_cost
+    fraction = np.clip(floored_gbps / max_gbps, min_fraction, MIN_CARRIED_FRACTION)
+    return solve_from(maximum, replace(problem, min_carried_gbps=float(fraction * max_gbps)))
+
+
+def _sum_reachable_rates(demands: Demands, paths: PathSet) -> float:
+    return float(demands.rate_gbps[np.diff(paths.demand_offset) > 0].sum())
 
 
 def _get_max_count(finder: PathFinder) -> int:
