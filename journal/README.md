@@ -281,6 +281,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A controller's full disk blocked every migration](bug-full-standby-disk-blocks-migration.md)
 - [A future-dated read halved an estimate for minutes](bug-future-dated-read-corrupts-estimate.md)
 - [A counter for an added site voids a gNMI response](bug-gnmi-added-site-voids-response.md)
+- [Cached gNMI counters had wrong rates after a controller's start](bug-gnmi-cache-after-controller-start.md)
 - [With gNMI, an idle router keeps its forecast](bug-gnmi-idle-router-keeps-forecast.md)
 - [A gNMI cache of over 30 s reads as idle](bug-gnmi-long-cache-reads-as-idle.md)
 - [A gNMI outage renews leases](bug-gnmi-outage-renews-leases.md)

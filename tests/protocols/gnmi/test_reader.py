@@ -245,9 +245,6 @@ def test_a_counter_for_an_added_site_leaves_the_others_measured(estimate_rates):
     assert np.allclose(rate_gbps, EXPECTED_GBPS, 1e-4)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a cache that has not changed yet reads as idle"
-)
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
 def test_a_cache_without_timestamps_is_not_idle_before_its_first_change(estimate_rates):
     rate_gbps = estimate_rates(lambda t: build_response(t, count_bytes(t // 120 * 120)))
@@ -360,3 +357,79 @@ def test_a_cache_beside_live_routers_looks_idle_for_one_lifetime_only(
 def test_a_short_cache_beside_live_routers_never_looks_idle(estimate_rates):
     rate_gbps = estimate_rates(lambda t: build_response(t, count_bytes(t // 7 * 7)), build_response)
     assert rate_gbps[:, 1].min() >= 9
+
+
+@pytest.mark.parametrize("cache_s", [35, 60, 280, 300])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_an_unchanged_counter_is_idle_only_after_its_cache_has_changed(estimate_rates, cache_s):
+    def get_response(time_s):
+        return build_response(time_s, count_bytes(time_s // cache_s * cache_s) | idle_counters)
+
+    idle_counters = {}
+    assert estimate_rates(get_response)[:, 1].min() >= 19
+    idle_counters = {3: 10**12}
+    assert not estimate_rates(get_response)[cache_s // 10 + 1 :, 1].any()
+
+
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_an_idle_network_loses_its_forecast_after_the_longest_cache(estimate_rates):
+    assert not estimate_rates(lambda t: build_response(t, count_bytes(0)))[31:].any()
+
+
+@pytest.mark.parametrize("has_traffic", [False, True])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_the_first_traffic_of_an_idle_network_is_measured_at_once(estimate_rates, has_traffic):
+    def get_response(time_s, is_active=True):
+        return build_response(time_s, count_bytes(is_active * max(time_s - 100.1, 0)))
+
+    rate_gbps = estimate_rates(lambda time_s: get_response(time_s, has_traffic), get_response)
+    assert np.allclose(rate_gbps[11:, 1], 20 * has_traffic, 0.05)
+
+
+def build_cached_response(time_s, cache_s, get_counters=count_bytes, offset_s=0, units_per_s=1e9):
+    cached_at_s = time_s - (time_s - 0.3) % cache_s
+    counters = get_counters(cached_at_s)
+    return build_response(cached_at_s + offset_s, counters, units_per_s=units_per_s)
+
+
+@pytest.mark.parametrize("cache_s", [1, 3, 5, 7, 9.7, 10, 30, 60])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_cache_with_timestamps_is_measured_after_two_steps(estimate_rates, cache_s):
+    rate_gbps = estimate_rates(lambda time_s: build_cached_response(time_s, cache_s))
+    assert np.allclose(rate_gbps[int(2 * max(cache_s, 10) // 10) + 1 :], EXPECTED_GBPS, 0.05)
+
+
+@pytest.mark.parametrize(
+    "get_response",
+    [
+        *(
+            lambda t, step_s=step_s: build_cached_response(t, 7, offset_s=step_s * (t > 15))
+            for step_s in (-3600, -5, -0.5, 0.5, 5, 3600)
+        ),
+        *(
+            lambda t, units=units: build_cached_response(t, 7, units_per_s=units)
+            for units in (0, 1, 1e3, 1e6)
+        ),
+        *(
+            lambda t, stray_s=stray_s: build_cached_response(
+                t, 7, lambda cached_at_s: count_bytes(cached_at_s + stray_s * (15 < t < 25))
+            )
+            for stray_s in (-UPTIME_S, -1000, -3, 3, 1000)
+        ),
+    ],
+)
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_cache_with_wrong_timestamps_or_values_gives_no_wrong_rate(estimate_rates, get_response):
+    rate_gbps = estimate_rates(get_response)[:, 1]
+    assert np.allclose(rate_gbps[rate_gbps != OFFERED_GBPS], 20, 0.05)
+    assert OFFERED_GBPS not in rate_gbps[45:]
+
+
+@pytest.mark.parametrize("cache_s", [3, 7, 8, 9.7, 35])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_rounded_timestamp_is_not_that_of_the_cache(estimate_rates, cache_s):
+    def get_response(time_s):
+        return build_response(int(time_s), count_bytes(time_s - (time_s - 0.3) % cache_s))
+
+    rate_gbps = estimate_rates(get_response)[:, 1]
+    assert np.allclose(rate_gbps[rate_gbps != OFFERED_GBPS], 20, 0.05)

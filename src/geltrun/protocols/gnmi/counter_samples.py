@@ -43,6 +43,7 @@ class CounterSample:
     key: IntArray  # [counter], int32, ascending: target * CLASS_COUNT + class
     byte_count: FloatArray  # [counter]
     has_old_timestamp: bool = False  # the router gave it the time of its previous sample
+    cached_at_s: float = np.nan  # the router's timestamp, if that may be the time of a cache
 
 
 def decode_sample(response: gnmi_pb2.GetResponse | None, site_count: int) -> CounterSample:

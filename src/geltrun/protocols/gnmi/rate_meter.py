@@ -23,6 +23,7 @@ CACHED_WINDOW_S = 200.0
 # A counter is idle, not cached, once it is unchanged for this long and two lifetimes of its cache.
 IDLE_TIME_S, IDLE_CACHE_COUNT = 30.0, 2
 MAX_CACHE_S = 300.0  # also assumed after a first change, and while a router repeats a timestamp
+MAX_DATED_RATE_CHANGE = 0.05  # between successive rates by a cache's timestamps
 
 _POINT = np.dtype([("byte_count", np.float64), ("time_s", np.float64)])
 _COUNTER = np.dtype(
@@ -38,6 +39,8 @@ _COUNTER = np.dtype(
         ("is_live", np.bool_),
         ("live_bytes_per_s", np.float64),  # at last_live
         ("cached_change_count", np.int64),  # since it was live
+        ("first_dated", _POINT),  # the ends of its last steady span, by the cache's timestamps
+        ("last_dated", _POINT),
     ]
 )
 _NO_POINT = np.array((np.nan, np.nan), _POINT)
@@ -54,6 +57,8 @@ class RateMeter:
         self.anomalies: list[str] = []
         self._counters = np.zeros(0, _COUNTER)
         self._last_start_s = self._last_time_s = np.nan  # of the previous samples
+        self._has_old_timestamp = False  # in any of them
+        self._has_cache_timestamps = False  # the samples of the last burst had one cached_at_s
         self._reads_since_burst = 0
 
     def needs_burst(self, sample: CounterSample) -> bool:
@@ -73,11 +78,8 @@ class RateMeter:
     def has_live_counter(self) -> bool:
         return bool(self._counters["is_live"].any())
 
-    def update(self, samples: Sequence[CounterSample], expects_live: bool = False) -> None:
-        """Measure the rates up to ``samples``, which is one sample or a burst.
-
-        With ``expects_live``, a counter that has never changed is idle, unless a cache has shown.
-        """
+    def update(self, samples: Sequence[CounterSample]) -> None:
+        """Measure the rates up to ``samples``, which is one sample or a burst."""
         for sample in samples:
             self._register_counters(sample.key)
         points = np.stack([self._align_sample(sample) for sample in samples])
@@ -87,21 +89,27 @@ class RateMeter:
             self._reads_since_burst = 0
             self._counters["is_live"] = _is_live(points["byte_count"], self._counters["is_live"])
             burst_rate = np.fmax(_compute_rates(points[:-1], points[1:], 0.0).min(axis=0), 0.0)
+            self._has_cache_timestamps = samples[0].cached_at_s - samples[-1].cached_at_s == 0
         median_index = np.argsort(points["byte_count"], axis=0, kind="stable")[len(samples) // 2]
         point = points[median_index, np.arange(len(self.key))]
         self._measure_rates(point, burst_rate, all(each.has_old_timestamp for each in samples))
-        if expects_live and not any(each.has_old_timestamp for each in samples):
-            self._mark_unchanged_counters_idle(point)
+        if self._has_cache_timestamps:
+            self._measure_dated_rates(point, samples[0].cached_at_s)
+        self._has_old_timestamp = any(each.has_old_timestamp for each in samples)
         if (np.diff(points["byte_count"], axis=0) < 0).any():
             self.anomalies.append("a stray value was discarded")
         self._last_start_s, self._last_time_s = samples[0].time_s, samples[-1].time_s
 
-    def _mark_unchanged_counters_idle(self, point: _Points) -> None:
-        """They count as live counters that have stopped, so any change gives an interim rate."""
-        counters = self._counters
+    def mark_unchanged_counters_idle(self) -> None:
+        """Give rate 0 to the counters that have never changed, unless a cache has shown.
+
+        They count as live counters that have stopped, so any change gives an interim rate.
+        """
+        counters, point = self._counters, self._counters["last_change"].copy()
+        point["time_s"] = self._last_time_s
         is_idle = np.isnan(counters["cache_s"]) & self.is_listed & np.isnan(self.bytes_per_s)
         is_idle &= point["byte_count"] == counters["trusted"]["byte_count"]
-        if not counters["cached_change_count"].any():
+        if not (self._has_old_timestamp or counters["cached_change_count"].any()):
             self.bytes_per_s[is_idle] = counters["cache_s"][is_idle] = 0.0
             counters["last_live"][is_idle] = point[is_idle]
             counters["live_bytes_per_s"][is_idle] = np.inf
@@ -113,9 +121,10 @@ class RateMeter:
         new_key = np.setdiff1d(key, self.key, assume_unique=True)
         position, zero = np.searchsorted(self.key, new_key), (0.0, self._last_time_s)
         absent = np.nan, np.nan
-        fields = zero, absent, zero, absent, 0.0, 0.0, 0.0, np.nan, False, 0.0, 0
+        fields = zero, absent, zero, absent, 0.0, 0.0, 0.0, np.nan, False, 0.0, 0, absent, absent
         new_counter = np.array(fields, _COUNTER)
         self.key = np.insert(self.key, position, new_key)
+        self.is_listed = np.insert(self.is_listed, position, False)
         self._counters = np.insert(self._counters, position, new_counter)
 
     def _align_sample(self, sample: CounterSample) -> _Points:
@@ -135,6 +144,19 @@ class RateMeter:
         cache_s[counters["is_live"]] = 0.0
         counters["cached_change_count"] += is_cached
         counters["cached_change_count"][counters["is_live"]] = 0
+
+    def _measure_dated_rates(self, point: _Points, cached_at_s: float) -> None:
+        """Until a long window gives a positive rate, accept two successive steps that agree."""
+        counters, point = self._counters, point.copy()
+        point["time_s"] = cached_at_s
+        first, last = counters["first_dated"], counters["last_dated"]
+        earlier_rate, step_rate = _compute_rates(first, last, 0.0), _compute_rates(last, point, 0.0)
+        is_steady = np.abs(step_rate - earlier_rate) < MAX_DATED_RATE_CHANGE * earlier_rate
+        is_accepted = is_steady & (counters["bytes_per_s"] == 0) & ~counters["is_live"]
+        np.copyto(self.bytes_per_s, _compute_rates(first, point, 0.0), where=is_accepted)
+        is_new = last["time_s"] != cached_at_s
+        np.copyto(first, last, where=is_new & ~is_steady)
+        np.copyto(last, point, where=is_new)
 
     def _compute_interim_rates(self, point: _Points, has_changed: BoolArray) -> FloatArray:
         """Return the rates of the counters that were live within the long window; otherwise NaN.
@@ -158,6 +180,9 @@ class RateMeter:
         is_live, last_change = counters["is_live"], counters["last_change"]
         has_changed = is_listed & (point["byte_count"] != last_change["byte_count"])
         is_cached = has_changed & ~is_live & (last_change["byte_count"] > 0)
+        # A counter that is live at its first change was idle, not cached, until the previous read.
+        was_idle = np.isnan(counters["cache_s"]) & (last_change["time_s"] < self._last_start_s)
+        counters["trusted"]["time_s"][was_idle & is_live & self.is_listed] = self._last_time_s
         self._measure_cache_lifetimes(point, is_cached)
         # A cached counter has no rate within a burst, so an earlier step supports its first rate.
         # Behind a cache that outlives a read, the first value is too old for that.
@@ -185,6 +210,9 @@ class RateMeter:
         rate[~is_due | np.isinf(error).all(axis=0)] = np.nan
         cache_s = MAX_CACHE_S if is_old else counters["cache_s"]
         idle_time_s = np.fmax(IDLE_CACHE_COUNT * cache_s, IDLE_TIME_S)
+        if np.isnan(counters["cache_s"]).all() and not self._has_cache_timestamps:
+            # Until any counter of the router changes, its cache may have the longest lifetime.
+            idle_time_s = np.fmax(idle_time_s, MAX_CACHE_S)
         rate[is_listed & (point["time_s"] - last_change["time_s"] > idle_time_s)] = 0.0
 
         is_trusted = ~np.isnan(rate) | (is_listed & np.isnan(earlier["time_s"][0]))

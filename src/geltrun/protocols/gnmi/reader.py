@@ -20,12 +20,14 @@ from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import CounterReads, Telemetry
 from geltrun.protocols.gnmi.counter_samples import DEMANDS_PATH, CounterSample, decode_sample
-from geltrun.protocols.gnmi.rate_meter import BURST_SAMPLE_COUNT, RateMeter
+from geltrun.protocols.gnmi.rate_meter import BURST_SAMPLE_COUNT, MAX_CACHE_S, RateMeter
 
 # Of one Get. It is also capped at an eighth of the cycle.
 READ_TIMEOUT_S = 2.0
 # A starting controller reads twice, at least this far apart. The same cap applies.
 BASELINE_INTERVAL_S = 0.5
+# A timestamp that is set for each response follows the local clock within this error.
+MAX_TIMESTAMP_ERROR_S = 0.2
 DEMANDS_REQUEST = gnmi_pb2.GetRequest(
     path=[{"elem": [{"name": name} for name in DEMANDS_PATH]}], encoding=gnmi_pb2.JSON
 )
@@ -53,13 +55,14 @@ class _Router:
         self._clock_offset_s = time.monotonic() - node_clock.read_time()
         self._totals = np.zeros(0, _TOTAL)
         self._last_timestamp_s = 0.0
+        self._has_stale_timestamps = False
 
-    async def measure_rates(self, timeout_s: float, expects_live: bool) -> None:
+    async def measure_rates(self, timeout_s: float) -> None:
         self.clock_change_s = 0.0
         samples = [await self._fetch_sample(timeout_s)]
         if self.meter.needs_burst(samples[0]):
             samples += [await self._fetch_sample(timeout_s) for _ in range(BURST_SAMPLE_COUNT - 1)]
-        self.meter.update(samples, expects_live)
+        self.meter.update(samples)
 
     def integrate_rates(self, time_s: float, interval_s: float) -> tuple[_Totals, _Totals]:
         """Return some earlier reads, and the totals at ``time_s``.
@@ -102,7 +105,13 @@ class _Router:
         self._clock_offset_s += time_s - claimed_time_s
         self.clock_change_s = max(self.clock_change_s, abs(time_s - claimed_time_s))
         has_old_timestamp = 0 < sample.time_s == self._last_timestamp_s
+        if self._last_timestamp_s and abs(time_s - claimed_time_s) > MAX_TIMESTAMP_ERROR_S:
+            self._has_stale_timestamps = True
         self._last_timestamp_s = sample.time_s
+        # A whole second may be the rounded time of the response.
+        is_exact = sample.time_s % 1 and abs(sample.time_s - node_clock.read_time()) < MAX_CACHE_S
+        if is_exact and self._has_stale_timestamps:
+            sample = replace(sample, cached_at_s=sample.time_s)
         return replace(sample, time_s=time_s, has_old_timestamp=has_old_timestamp)
 
 
@@ -154,7 +163,7 @@ class GnmiReader:
 
         async def read_router(router: _Router) -> None:
             try:
-                await router.measure_rates(timeout_s, self._has_live_counter)
+                await router.measure_rates(timeout_s)
             except grpc.aio.AioRpcError as error:
                 failures[router.site] = str(error.details())
             except ValueError as error:
@@ -166,6 +175,9 @@ class GnmiReader:
             logger.warning("lost %d gNMI reads; router-%d: %s", len(failures), site, reason)
         routers = [router for router in self._routers if router.site not in failures]
         self._has_live_counter = any(router.meter.has_live_counter for router in routers)
+        if self._has_live_counter and self._has_baseline:
+            for router in routers:
+                router.meter.mark_unchanged_counters_idle()
         self._log_anomalies(routers)
         return routers
 
