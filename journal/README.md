@@ -492,6 +492,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A link of high latency was never lent](bug-shares-never-lend-long-link.md)
 - [One shift between slices cost a tenth of a cycle](bug-shift-between-slices-costs-a-tenth.md)
 - [A controller's pause of under a cycle was missing from the history](bug-short-controller-pause-fails-throughput.md)
+- [Short-lived series made their pair idle](bug-short-lived-series-idle-their-pair.md)
 - [A relay that was briefly short of CPU time ended its slice's loans](bug-short-overload-ends-loans.md)
 - [Short timeouts were missing from the history and the replay](bug-short-timeouts-missing-from-verdicts.md)
 - [A live `show router` omitted drops beyond the first hop](bug-show-router-omits-transit-loss.md)

@@ -374,3 +374,58 @@ def test_a_large_slow_series_does_not_delay_a_fall_of_another():
     live = build_series(lambda t: count_bytes(40 * t - 30 * max(t - 60, 0), 1))
     slow = build_series(lambda t: count_bytes(t // 5 * 5, 40), policy="slow")
     assert poll_rates([live, slow], range(50, 130))[20:] == pytest.approx(50, rel=0.12)
+
+
+def build_short_lived_series(get_gigabits, lifetime_s, phase_s, **labels):
+    """Each series counts from 0. They are scraped at whole seconds, until 260 s."""
+    return [
+        build_series(
+            lambda t, start_s=start_s: (
+                (get_gigabits(t) - get_gigabits(start_s)) * BYTES_PER_GIGABIT
+            ),
+            range(max(math.ceil(start_s), 0), math.ceil(start_s + lifetime_s)),
+            lsp_id=str(start_s),
+            **labels,
+        )
+        for start_s in np.arange(phase_s - lifetime_s, 260, lifetime_s).tolist()
+    ]
+
+
+@pytest.mark.parametrize("has_new_labels", [True, False], ids=["new series", "resets"])
+@pytest.mark.parametrize(("tunnel_count", "lifetime_s"), [(2, 10), (8, 32), (16, 40)])
+def test_a_pair_is_followed_while_its_counters_keep_restarting(
+    tunnel_count, lifetime_s, has_new_labels
+):
+    def get_gigabits(time_s):
+        return (10 * time_s + 30 * max(time_s - 80, 0)) / tunnel_count
+
+    all_series = []
+    for tunnel in range(tunnel_count):
+        phase_s = 0.3 + tunnel * lifetime_s / tunnel_count
+        members = build_short_lived_series(get_gigabits, lifetime_s, phase_s, tunnel=str(tunnel))
+        samples = [sample for each in members for sample in each.values]
+        all_series += members if has_new_labels else [Series(members[0].metric, samples)]
+    rates_gbps = poll_rates(all_series, range(50, 230, 3))
+    assert rates_gbps[:10] == pytest.approx(10, rel=0.2)
+    assert rates_gbps[20:] == pytest.approx(40, rel=0.05)
+
+
+@pytest.mark.parametrize(("series_count", "series_gbps"), [(1, 1), (12, 0.3)])
+def test_short_lived_series_count_beside_a_large_one(series_count, series_gbps):
+    all_series = [build_series(times_s=range(260))]
+    for index in range(series_count):
+        all_series += build_short_lived_series(
+            lambda time_s: series_gbps * time_s, 8, 0.3 + index % 8, tunnel=str(index)
+        )
+    rates_gbps = poll_rates(all_series, range(50, 230, 6))
+    assert rates_gbps[4:] == pytest.approx(40 + series_count * series_gbps, rel=0.01)
+
+
+def test_two_routers_may_return_from_an_outage_one_scrape_apart():
+    all_series = [
+        build_series(lambda t: count_bytes(t, 20), [*range(30), *range(200 + i, 230)], router=str(i))
+        for i in range(2)
+    ]
+    rates_gbps = poll_rates(all_series, range(200, 230))
+    assert rates_gbps[~np.isnan(rates_gbps)] == pytest.approx(40)
+    assert rates_gbps[6:] == pytest.approx(40)

@@ -58,6 +58,8 @@ class Increment(msgspec.Struct, gc=False):
 class ByteCounter(NamedTuple):
     increments: list[Increment]  # the valid ones, oldest first
     first_sample_s: float
+    last_sample_s: float
+    scrape_s: float
     last_change_s: float
     last_bytes: float
     update_s: float  # the interval of its collector
@@ -224,6 +226,8 @@ def parse_counter(runs: Runs, max_gbps: float, update_s: float, max_age_s: float
     return ByteCounter(
         increments if increments and increments[-1].end_s > oldest_s else [],
         runs.samples[0][0],
+        runs.samples[-1][0],
+        runs.scrape_s,
         runs.settled_s.get(last_change_s, last_change_s),
         runs.last_bytes,
         update_s,

@@ -20,6 +20,7 @@ from geltrun.shadow.prometheus.client import Series
 from geltrun.shadow.prometheus.counters import (
     MAX_DELAY_UPDATES,
     MAX_SCRAPE_JITTER,
+    MIN_POINT_COUNT,
     MIN_REGULAR_RUN_COUNT,
     Increment,
     Runs,
@@ -191,6 +192,8 @@ def _parse_pair(
         is_new = counter.first_sample_s > max(
             min(starts_s) + counter.update_s, time_s - MAX_DELAY_UPDATES * counter.update_s
         )
+        # After an outage, the series of a pair return within one scrape of each other.
+        is_new |= len(runs.samples) < MIN_POINT_COUNT and not window.is_overdue(runs)
         if counter.increments or (is_new and not is_removed):
             counters.append((series.metric, counter))
     return counters

@@ -2,7 +2,8 @@
 
 Traffic that moves between the counters then counts once. A *block* is an interval that neither
 starts nor ends inside an indivisible increment. It is valid if valid increments of every counter
-cover it. The span consists of the newest valid blocks.
+cover it. The span consists of the newest valid blocks. If counters start, end or reset so often
+that no recent block is valid, each one's adjacent increments stand for its missing ones.
 """
 
 import math
@@ -33,11 +34,19 @@ def sum_rates(counters: Sequence[ByteCounter], span_s: float) -> float:
     """Return the total Gbps over at least ``span_s``; NaN if ``counters`` have no common span."""
     min_gbps = NEGLIGIBLE_FRACTION * max(counter.peak_gbps for counter in counters)
     is_small = [_is_negligible(each, min_gbps) for each in counters]
-    groups = [[each] for each in compress(counters, is_small) if each.increments]
-    small_gbps = sum(_compute_common_rate(group, span_s) for group in groups)
+    small = [each for each in compress(counters, is_small) if each.increments]
     large = list(compress(counters, map(not_, is_small)))
     large = [_shorten_recent_pause(each, large) for each in large]
-    return small_gbps + _compute_bounded_rate(large, span_s)
+    return _sum_small_rates(small, span_s) + _compute_bounded_rate(large, span_s)
+
+
+def _sum_small_rates(counters: Sequence[ByteCounter], span_s: float) -> float:
+    """With its own span, a series that has ended counts beside its successors until its removal."""
+    if sum(each.end_s == math.inf for each in counters) > 1:
+        end_s = min(each.last_sample_s if each.end_s < math.inf else math.inf for each in counters)
+        if end_s < math.inf:
+            return _compute_filled_rate(counters, end_s, span_s)
+    return sum(_compute_common_rate([each], span_s) for each in counters)
 
 
 def _is_negligible(counter: ByteCounter, min_gbps: float) -> bool:
@@ -117,10 +126,33 @@ def _compute_common_rate(counters: Sequence[ByteCounter], span_s: float) -> floa
         min_gigabits = sum(c.min_span_s * _find_peak(c) for c in counters if c.min_span_s)
         return _average_blocks(chain([newest], blocks), span_s, mean_span_s, min_gigabits)
     divided = list(_generate_blocks(counters, end_s, divides_all=True))
-    if sum(block.duration_s for block in divided) < MIN_INTERPOLATED_UPDATE_COUNT * update_s:
+    min_span_s = MIN_INTERPOLATED_UPDATE_COUNT * update_s
+    if not divided or divided[0].end_s <= end_s - MAX_DELAY_UPDATES * update_s:
+        return _compute_filled_rate(counters, end_s, max(mean_span_s, min_span_s))
+    if sum(block.duration_s for block in divided) < min_span_s:
         return math.nan
     span_s = max(mean_span_s, INTERPOLATED_UPDATE_COUNT * update_s)
     return _average_blocks(iter(divided), span_s, span_s, min_gigabits=0.0)
+
+
+def _compute_filled_rate(counters: Sequence[ByteCounter], end_s: float, span_s: float) -> float:
+    """Return the mean Gbps in the ``span_s`` before ``end_s``, with every gap filled.
+
+    On average, a series exists from half a scrape before its first sample to half after its last.
+    """
+    start_s, gigabits = end_s - span_s, 0.0
+    if start_s < min(counter.first_sample_s for counter in counters):
+        return math.nan
+    for counter in counters:
+        steps = [each for each in counter.increments if each.end_s < math.inf]
+        bounds_s = [
+            counter.first_sample_s - counter.scrape_s / 2,
+            *((earlier.end_s + later.start_s) / 2 for earlier, later in pairwise(steps)),
+            counter.last_sample_s + counter.scrape_s / 2,
+        ]
+        for step, (first_s, last_s) in zip(steps, pairwise(bounds_s), strict=False):
+            gigabits += step.rate_gbps * max(min(last_s, end_s) - max(first_s, start_s), 0.0)
+    return gigabits / span_s
 
 
 def _average_blocks(

@@ -84,7 +84,11 @@ class TrafficSource:
             self.series_count = len(series)
         last_sample_s = find_last_sample_time(series)
         is_continued = 0 <= last_sample_s - state.last_sample_s < window_s
-        if not is_continued and any(map(_may_be_slow, series)):
+        # A series that has ended delays its pair's span, which may then precede the window.
+        ended_s = last_sample_s - window_s / 3
+        if not is_continued and any(
+            _may_be_slow(each) or find_last_sample_time([each]) < ended_s for each in series
+        ):
             series = await self._fetch_long_window(series, time_s)
 
         def measure_series() -> Measurement:
