@@ -161,9 +161,11 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Adjacent switched-off sites kept their BGP policies](bug-adjacent-offline-sites-keep-bgp-policies.md)
 - [Routers that resumed together showed a false overload](bug-adjacent-pauses-false-overload.md)
 - [An adopted node's pause started late](bug-adopted-pause-starts-late.md)
+- [Two pollers that took turns doubled the traffic](bug-alternating-pollers-double-traffic.md)
 - [Ambiguous traffic files were read wrongly](bug-ambiguous-traffic-files.md)
 - [Announcer stops after lost connection](bug-announcer-stops-after-lost-connection.md)
 - [Api accepts invalid input](bug-api-accepts-invalid-input.md)
+- [Traffic that left a router with blank rates counted twice](bug-blank-router-counts-moved-traffic-twice.md)
 - [Blank row hides falling traffic](bug-blank-row-hides-falling-traffic.md)
 - [A controller that blocked its own event loop counted as paused](bug-blocked-controller-counts-as-paused.md)
 - [Bulk displaced default on a long path](bug-bulk-displaces-default-on-long-path.md)
@@ -352,6 +354,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A moved circuit made the logs unreadable](bug-moved-circuit-disables-history.md)
 - [A surviving node with a moved data directory kept running](bug-moved-data-directory-leaves-node-running.md)
 - [A moved node that had outlived its supervisor kept running](bug-moved-orphan-keeps-running.md)
+- [One router was added to itself](bug-named-router-is-added-to-itself.md)
 - [An added circuit could not be drained before the last commit](bug-new-circuit-cannot-be-drained.md)
 - [A new cluster took the commands of an old one](bug-new-cluster-inherits-old-commands.md)
 - [A new cluster ran the old cluster's deployment](bug-new-cluster-runs-old-clusters-deployment.md)
@@ -388,6 +391,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Plan below bound under overload](bug-plan-below-bound-under-overload.md)
 - [Plan leaves long backup link idle](bug-plan-leaves-long-backup-link-idle.md)
 - [`plan` predicted less traffic than controllers carry](bug-plan-predicts-less-than-controllers.md)
+- [`plan` selected its matrix by traffic that uses no link](bug-plan-selects-matrix-by-self-demand.md)
 - [Plan with classes drops traffic that fits](bug-plan-with-classes-drops-traffic-that-fits.md)
 - [A slow disk delayed the leader's heartbeats](bug-polls-wait-for-writes.md)
 - [A power loss after a copy of the cluster's directory kept its routers from restarting](bug-power-loss-after-copy.md)
@@ -545,6 +549,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A sweep hid lost interactive traffic](bug-sweep-hides-interactive-loss.md)
 - [A plan of an unloaded deployment failed durability](bug-switched-off-site-fails-durability.md)
 - [A switched-off site's BGP policies crossed a drained link](bug-switched-off-site-keeps-bgp-policies.md)
+- [`--traffic-interval` multiplied the rates of the other file](bug-traffic-interval-multiplies-other-file.md)
 - [Traffic option ignores latency bound](bug-traffic-option-ignores-latency-bound.md)
 - [A truncated store kept a node from starting](bug-truncated-store-never-starts.md)
 - [Two faults of a counter distort its pair's rate](bug-two-counter-faults-distort-rate.md)

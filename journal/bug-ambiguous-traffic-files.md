@@ -23,4 +23,9 @@ refuse most files. So do unequal ones in under 24 rows, unless their interval is
 **Failed attempt.** Refusing every file whose rows all occur twice also refused two routers of one constant rate. The rates must now vary.
 Spaced routers were first assigned to a fixed grid. A model that tested this found a peak of 120 Gbps for 80 where the poller drifted, so their steps are counted.
 
+Accepting a periodic pair with only three rows as idle between them removed 5 refusals among 750 generated flow exports. It also turned 28 refusals among 250 files with a slower
+poller into wrong rates, so it was undone: both have the same rows.
+
+**Constant overlaps.** Sorted exports of constant rates that overlapped in over half of their polls were summed. They are now refused if the polls at both ends are single.
+
 **Tests.** `tests/ops/formats/test_edited_files.py`, `test_poll_times.py`, and the case `contained-export-is-summed`.

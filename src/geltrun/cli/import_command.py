@@ -9,8 +9,10 @@ from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_
 from geltrun.cli.generate_command import print_summary
 from geltrun.cli.import_options import (
     add_file_options,
+    add_history_options,
     build_topology_options,
     find_traffic_file,
+    read_history_file,
     read_traffic_file,
 )
 from geltrun.cli.parser import Options
@@ -48,6 +50,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--cycles N", parse_count, "default: every matrix, or 12 if synthetic")
     add("--slices N", parse_count, "default: 8, at most one per site")
     add("--seed N", parse_index, default=1)
+    add_history_options(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> None:
@@ -86,7 +89,7 @@ def _load_traffic(
             f"{traffic.row_count}; pass --vary to synthesize any number of cycles"
         )
     if arguments.history:
-        history = read_traffic_file(arguments, arguments.history, topology, interval_s)
+        history = read_history_file(arguments, topology)
         if traffic.start_time_s == 0:
             traffic = replace(traffic, start_time_s=history.end_time_s)
     else:

@@ -1,6 +1,7 @@
 """The options that ``import``, ``plan`` and ``shadow`` share for reading a user's files."""
 
 import argparse
+import re
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_positive_number
@@ -9,12 +10,14 @@ from geltrun.model.errors import InputError
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats import sndlib
+from geltrun.ops.formats.polls import MAX_JITTER
 from geltrun.ops.formats.table import read_text
 from geltrun.ops.formats.topology_import import TopologyOptions
 from geltrun.ops.formats.traffic_import import DEFAULT_INTERVAL_S, import_traffic
 from geltrun.ops.formats.traffic_samples import ABSENT_RATE_MODES, REPEATED_ROW_MODES, PollOptions
 from geltrun.ops.formats.units import GBPS_PER_UNIT, MS_PER_UNIT, TRAFFIC_UNITS
 
+_POLL_OPTION = re.compile(r"--(?:traffic-(?=interval)|(?=repeated-rows|absent-rates))")
 _UNIT_HELP = "if the file states none: %(choices)s"
 
 
@@ -73,6 +76,13 @@ def add_file_options(parser: argparse.ArgumentParser) -> None:
     )
 
 
+def add_history_options(parser: argparse.ArgumentParser) -> None:
+    add = Options(parser.add_argument_group("the file of --history")).add
+    add("--history-interval S", parse_positive_number, "like --traffic-interval")
+    add("--history-repeated-rows MODE", str, "like --repeated-rows", choices=REPEATED_ROW_MODES)
+    add("--history-absent-rates MODE", str, "like --absent-rates", choices=ABSENT_RATE_MODES)
+
+
 def build_topology_options(arguments: argparse.Namespace) -> TopologyOptions:
     return TopologyOptions(
         arguments.sites,
@@ -98,13 +108,34 @@ def read_traffic_file(
     path: Path,
     topology: Topology,
     interval_s: float = DEFAULT_INTERVAL_S,
+    polls: PollOptions | None = None,
 ) -> TrafficSeries:
     columns, classes = map(build_mapping, (arguments.traffic_column, arguments.traffic_class))
     unit = arguments.traffic_unit
-    polls = PollOptions(arguments.traffic_interval, arguments.repeated_rows, arguments.absent_rates)
+    polls = polls or PollOptions(
+        arguments.traffic_interval, arguments.repeated_rows, arguments.absent_rates
+    )
     return import_traffic(
         path, topology, unit, interval_s, columns=columns, classes=classes, polls=polls
     )
+
+
+def read_history_file(arguments: argparse.Namespace, topology: Topology) -> TrafficSeries:
+    """``--history`` has its own poll options, because another collector may have written it."""
+    path, interval_s = arguments.history, arguments.history_interval
+    polls = PollOptions(interval_s, arguments.history_repeated_rows, arguments.history_absent_rates)
+    try:
+        history = read_traffic_file(arguments, path, topology, arguments.interval_seconds, polls)
+    except InputError as error:
+        raise InputError(_POLL_OPTION.sub("--history-", str(error))) from error
+    is_inferred = not interval_s and history.row_count > 1 and path.suffix.lower() != ".npz"
+    if is_inferred and history.interval_s < (1 - MAX_JITTER) * (arguments.traffic_interval or 0):
+        raise InputError(
+            f"{path} has rows more often than --traffic-interval, which does not apply to it; "
+            f"pass --history-interval {history.interval_s:g} "
+            f"or --history-interval {arguments.traffic_interval:g}"
+        )
+    return history
 
 
 def _parse_mapping(text: str) -> tuple[str, str]:

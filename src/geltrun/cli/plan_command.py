@@ -147,7 +147,7 @@ def _read_inputs(
         settings = {"latency_bound": read_latency_bound(settings_path)}
     elif arguments.network.is_dir():
         settings = read_settings(settings_path, topology, traffic.interval_s)
-    total_gbps = traffic.rate_gbps.sum(axis=1)
+    total_gbps = traffic.rate_gbps.sum(axis=1, where=traffic.source != traffic.target)
     if (cycle := arguments.cycle) is not None:
         row_cycle = np.arange(traffic.row_count) // settings.get("rows_per_cycle", 1)
         if cycle > int(row_cycle[-1]):

@@ -6,6 +6,9 @@ from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 
 # Rows are in a stable order if they vary at most this many times as much as when they are sorted.
 MAX_VARIATION_RATIO = 2.0
+# Traffic has moved to other routers if their rate jumps by this many of its median changes.
+MIN_MOVED_CHANGE_COUNT = 4.0
+MIN_CONCURRENT_FRACTION = 0.5  # of the polls of a router; with fewer in common, two take turns
 
 
 def fill_blank_rates(
@@ -22,12 +25,39 @@ def fill_blank_rates(
         if len(np.unique(row[samples])) == len(samples):
             continue
         router = _identify_routers(sample_gbps[samples], row[samples], tag[samples])
-        is_blank = np.isnan(sample_gbps[samples])
-        for each in np.unique(router[is_blank & (router >= 0)]):
-            blank, known = (samples[(router == each) & mask] for mask in (is_blank, ~is_blank))
-            filled_gbps[blank] = (
-                np.interp(row[blank], row[known], sample_gbps[known]) if len(known) else 0.0
-            )
+        samples, router = samples[router >= 0], router[router >= 0]
+        rows, poll = np.unique(row[samples], return_inverse=True)
+        rate_gbps = np.full((router.max(initial=0) + 1, len(rows)), np.nan)
+        rate_gbps[router, poll] = sample_gbps[samples]
+        for each in np.unique(router[np.isnan(sample_gbps[samples])]):
+            is_own = router == each
+            filled_gbps[samples[is_own]] = _fill_router(rate_gbps, rows, each)[poll[is_own]]
+    return filled_gbps
+
+
+def _fill_router(rate_gbps: FloatArray, rows: IntArray, router: int) -> FloatArray:
+    """Interpolate ``rate_gbps[router, poll]``, without the traffic that other routers took over."""
+    is_known = ~np.isnan(rate_gbps)
+    count, common_count = is_known.sum(axis=1), (is_known & is_known[router]).sum(axis=1)
+    is_concurrent = common_count > MIN_CONCURRENT_FRACTION * np.minimum(count, count[router])
+    other_gbps = np.nan_to_num(rate_gbps)
+    for index in np.flatnonzero(is_concurrent):
+        other_gbps[index] = np.interp(
+            rows, rows[is_known[index]], rate_gbps[index, is_known[index]]
+        )
+    other_gbps = np.delete(other_gbps, router, axis=0).sum(axis=0)
+    change_gbps = np.abs(np.diff(other_gbps, prepend=other_gbps[0]))
+    min_moved_gbps = MIN_MOVED_CHANGE_COUNT * np.quantile(change_gbps, 0.5, method="lower")
+    filled_gbps: FloatArray = np.nan_to_num(rate_gbps[router])
+    bounds = np.flatnonzero(np.diff(is_known[router], prepend=True, append=True))
+    for start, end in bounds.reshape(-1, 2) if count[router] else ():
+        # A poll at either end of the gap may have only a part of the moved traffic.
+        gap_gbps = other_gbps[start:end]
+        ends = [(start - 1, gap_gbps[:2].max()), (end, gap_gbps[-2:].max())]
+        polls, inner_gbps = map(list, zip(*(e for e in ends if 0 <= e[0] < len(rows)), strict=True))
+        moved_gbps = inner_gbps - other_gbps[polls]
+        kept_gbps = (filled_gbps[polls] - moved_gbps * (moved_gbps > min_moved_gbps)).clip(0)
+        filled_gbps[start:end] = np.interp(rows[start:end], rows[polls], kept_gbps)
     return filled_gbps
 
 

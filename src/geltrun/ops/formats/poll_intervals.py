@@ -31,12 +31,22 @@ def infer_rows(
     router: IntArray,
     sample_gbps: FloatArray,
     default_interval_s: float,
+    may_be_poller: bool,
 ) -> tuple[IntArray, float]:
     """Return each sample's row and the interval, or raise ``InputError`` if that is ambiguous."""
-    if result := _assign_router_rows(time_s, pair, router, default_interval_s):
+    result = _assign_router_rows(time_s, pair, router, default_interval_s)
+    if result and not may_be_poller:
         return result
-    row, interval_s = assign_rows(origin, time_s, pair, default_interval_s)
-    if other_s := _find_sparse_bin(time_s, pair, row, interval_s, default_interval_s):
+    try:
+        row, interval_s = assign_rows(origin, time_s, pair, default_interval_s)
+    except InputError:
+        if result:
+            return result
+        raise
+    if result:
+        other_s = result[1]
+        cause = f"its hosts may be routers that are each polled every {other_s:g} s"
+    elif other_s := _find_sparse_bin(time_s, pair, row, interval_s, default_interval_s):
         cause = f"its times also fit bins of {other_s:g} s that omit idle pairs"
     elif other_s := _find_rate_period(pair, row, sample_gbps, interval_s, default_interval_s):
         cause = f"its rates alternate like those of several routers polled every {other_s:g} s"

@@ -17,6 +17,7 @@ MAX_COPY_DIFFERENCE = 1e-5  # relative; a copy may also be rounded to fewer digi
 MAX_JUMP_RATIO = 0.25  # of the jumps at the ends of a repeat: those of its sum to those of one copy
 MIN_CHANGE_COUNT = 4
 MIN_REPEATED_CELL_COUNT = 3  # fewer may be the chance result of a flow export
+MAX_RETRY_FRACTION = 0.1  # of a series' polls; more polls with two times are those of two routers
 
 
 def find_repeated_samples(
@@ -35,9 +36,7 @@ def find_repeated_samples(
     is_omitted, time_index = np.zeros(len(pair), bool), np.unique(time_s, return_inverse=True)[1]
     if len(np.unique(time_index * (pair.max() + 1) + pair)) == len(pair):
         return is_omitted
-    tagged = np.unique(pair * 2**31 + tag, return_inverse=True)[1]
-    series = tagged if 2 * (tagged.max() + 1) <= len(pair) else pair
-    cells = _Cells(time_index, row, series, sample_gbps)
+    cells = _Cells(time_index, row, _index_series(pair, tag), sample_gbps)
     if (is_repeated := cells.find_copied_cells()).any():
         is_overlap = is_forced or cells.classify_copies(is_repeated)
         if not is_forced and cells.has_different_tags(is_repeated, tag):
@@ -54,8 +53,76 @@ def find_repeated_samples(
         is_repeated, usual_count = cells.find_inexact_repeats()
         if is_forced or not is_repeated.any():
             return cells.select_first_samples(is_repeated * (cells.count - usual_count))
+    raise _build_error(origin, time_s, cells, is_repeated)
+
+
+def find_repeated_router_samples(
+    origin: object,
+    time_s: FloatArray,
+    row: IntArray,
+    pair: IntArray,
+    sample_gbps: FloatArray,
+    tag: IntArray,
+    router: IntArray,
+    is_forced: bool,
+) -> BoolArray:
+    """Like ``find_repeated_samples``, for appended exports of single values of ``router``."""
+    is_omitted, series = np.zeros(len(pair), bool), _index_series(pair, tag)
+    _, first, count = np.unique(
+        series * (row.max() + 1) + row, return_index=True, return_counts=True
+    )
+    for each in np.unique(router[first[count > 1]]):
+        own = np.flatnonzero(router == each)
+        time_index, index = (np.unique(a[own], return_inverse=True)[1] for a in (time_s, series))
+        cells = _Cells(time_index, row[own], index, sample_gbps[own])
+        is_repeated = cells.find_copied_cells() & cells.is_concatenated
+        if is_repeated.sum() < MIN_REPEATED_CELL_COUNT:
+            continue
+        is_distinct = cells.has_different_tags(is_repeated, tag[own])
+        is_overlap = not is_distinct and cells.classify_copies(is_repeated)
+        if is_overlap is None and not is_forced:
+            raise _build_error(origin, time_s[own], cells, is_repeated)
+        if is_overlap is not False:
+            is_omitted[own] = cells.is_extra_copy & is_repeated[cells.sample_cell]
+    return is_omitted
+
+
+def find_retried_samples(
+    time_s: FloatArray, row: IntArray, pair: IntArray, sample_gbps: FloatArray, tag: IntArray
+) -> BoolArray:
+    """Return the samples that a later, complete poll of a regular series in their row replaces."""
+    series, row_count = _index_series(pair, tag), row.max() + 1
+    keys, cell = np.unique(series * row_count + row, return_inverse=True)
+    cell_series, last_s = keys // row_count, np.full(len(keys), -np.inf)
+    np.maximum.at(last_s, cell, time_s)
+    is_early: BoolArray = time_s < last_s[cell]
+    has_two_times, last_count = np.bincount(cell, is_early) > 0, np.bincount(cell, ~is_early)
+    cell_count = np.bincount(cell_series)
+    is_regular = (np.bincount(cell_series, has_two_times) <= MAX_RETRY_FRACTION * cell_count) & (
+        cell_count >= MIN_REPORTED_FRACTION * row_count
+    )
+    mean_count = np.bincount(series) / cell_count
+    is_retry = is_regular[cell_series] & (last_count > mean_count[cell_series] - 0.5)
+    # Traffic that spreads over a further router keeps its sum.
+    total_gbps, last_gbps = (
+        np.bincount(cell, np.nan_to_num(sample_gbps) * each) for each in (True, ~is_early)
+    )
+    is_first = np.diff(cell_series, prepend=-1) > 0
+    adjacent_gbps = np.where(is_first, np.roll(last_gbps, -1), np.roll(last_gbps, 1))
+    is_retry &= np.abs(last_gbps - adjacent_gbps) < np.abs(total_gbps - adjacent_gbps)
+    return is_early & is_retry[cell]
+
+
+def _index_series(pair: IntArray, tag: IntArray) -> IntArray:
+    tagged = np.unique(pair * 2**31 + tag, return_inverse=True)[1]
+    return tagged if 2 * (tagged.max() + 1) <= len(pair) else pair
+
+
+def _build_error(
+    origin: object, time_s: FloatArray, cells: "_Cells", is_repeated: BoolArray
+) -> InputError:
     start = datetime.fromtimestamp(time_s[is_repeated[cells.sample_cell]].min(), UTC)
-    raise InputError(
+    return InputError(
         f"{origin}: {cells.count_rows(is_repeated)} polls from {start} repeat their pairs' rows, "
         "which may be overlapping exports or further routers; pass --repeated-rows once to keep "
         "the last export, or --repeated-rows sum to add the rows"
@@ -78,7 +145,7 @@ class _Cells:
         self._total_gbps = np.bincount(self.sample_cell, np.nan_to_num(sample_gbps))
         # A series returns to an earlier time where a second export starts.
         ordered_cells = self.sample_cell[np.argsort(series, kind="stable")]
-        self._is_concatenated = np.count_nonzero(np.diff(ordered_cells)) >= len(first)
+        self.is_concatenated = np.count_nonzero(np.diff(ordered_cells)) >= len(first)
 
         order = np.lexsort((sample_gbps, self.sample_cell))
         is_copy = _are_copies(sample_gbps[order[:-1]], sample_gbps[order[1:]])
@@ -120,8 +187,10 @@ class _Cells:
             return False
         fraction = self.count_rows(is_repeated) / len(np.unique(self._row))
         may_be_missed = not self._has_long_run(~is_repeated)  # by one of the routers
-        is_suspect = self._has_varying_rates(is_repeated) or not may_be_missed
-        if self._is_concatenated and fraction < 1:
+        rows = np.unique(self._row[is_repeated])
+        is_inner_run = np.ptp(rows) < len(rows) and 0 < rows[0] <= rows[-1] < self._row.max()
+        is_suspect = self._has_varying_rates(is_repeated) or not may_be_missed or is_inner_run
+        if self.is_concatenated and fraction < 1:
             return None if may_be_missed and fraction >= MIN_REPORTED_FRACTION else True
         return fraction < 0.5 or (None if is_suspect else False)
 
@@ -150,7 +219,7 @@ class _Cells:
                 2 * self._copied_count[is_repeated].sum() > self.count[is_repeated].sum()
                 and is_repeated.sum() >= MIN_REPEATED_CELL_COUNT
                 and (
-                    self._is_concatenated
+                    self.is_concatenated
                     or self._has_long_run(~is_repeated)
                     or self._has_varying_rates(is_repeated & (self._copied_count > 0))
                 )

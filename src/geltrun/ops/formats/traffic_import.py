@@ -45,6 +45,7 @@ COMPACT_TIME = re.compile(rf"20\d\d{_MONTH_AND_DAY}{_HOUR}|[23]\d{_MONTH_AND_DAY
 ROUTER_HEADER = re.compile(
     r"(?:(?:src|source|ingress)_)?(?:router|device|host|node|headend|exporter)_?(?:name|id|ip|address)?"
 )
+POLLER_PREFIXES = ("host", "node", "exporter")  # of those that may also name a poller
 NO_TIME_HEADER = re.compile(
     r"(?:.*_)?(?:uptime|duration|age|version|serial|flows)|.*(?:bytes|octets|packets|pkts|bps)"
 )
@@ -94,6 +95,7 @@ def import_traffic(
             )
         headers = _find_ignored_headers(text, schema)
         routers = [column for column, name in headers.items() if ROUTER_HEADER.fullmatch(name)]
+        samples.may_name_pollers = any(headers[c].startswith(POLLER_PREFIXES) for c in routers)
         rows = rows if "time" in schema.mapping else _check_times(rows, headers, routers)
         capacity_gbps = float(topology.compute_link_capacity().sum())
         return _read_long_form(samples, rows, rate, interval_s, capacity_gbps, routers)

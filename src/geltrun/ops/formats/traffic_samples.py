@@ -16,11 +16,10 @@ from geltrun.model.classes import CLASS_NAMES, NO_CLASSES, TrafficClass
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_RATE_GBPS, MAX_TIME_S, check_traffic_size
 from geltrun.model.traffic import TrafficSeries, compute_pair_keys, split_pair_keys
-from geltrun.ops.formats import polls
+from geltrun.ops.formats import polls, repeated_polls
 from geltrun.ops.formats.blank_rates import fill_blank_rates
 from geltrun.ops.formats.columns import format_names, log_count
 from geltrun.ops.formats.poll_intervals import assign_fixed_rows, infer_rows
-from geltrun.ops.formats.repeated_polls import find_repeated_samples
 from geltrun.ops.formats.table import fold_spelling
 from geltrun.ops.formats.topology_csv import index_names
 
@@ -80,6 +79,7 @@ class TrafficSamples:
         self._values = array("d")  # time and rate of each sample
         self._tags = array("i")  # a hash of each sample's ignored columns
         self._routers = array("i")  # a hash of those that name a router
+        self.may_name_pollers = False  # the headers of those columns also suit a poller
         self._unknown_sites: set[str] = set()
         self._unknown_classes: set[str] = set()
         self._skipped_gbps = 0.0
@@ -131,14 +131,10 @@ class TrafficSamples:
         if has_local_times:
             polls.check_local_times(self._path, time_s, row, pair)
         tag = np.asarray(self._tags)
-        if (mode := self._options.repeated_rows) != "sum":
-            is_repeated = find_repeated_samples(
-                self._path, time_s, row, pair, sample_gbps, tag, is_forced=mode == "once"
-            )
-            message = "rows repeat a whole poll, as where two exports overlap, and are left out"
-            log_count(self._path, int(is_repeated.sum()), message)
-            row, pair, tag = row[~is_repeated], pair[~is_repeated], tag[~is_repeated]
-            sample_gbps = sample_gbps[~is_repeated]
+        if self._options.repeated_rows != "sum":
+            router = indexes[:, 0].astype(np.int64) * 2**31 + self._routers
+            kept = self._select_distinct_samples(time_s, row, pair, sample_gbps, router, is_volume)
+            row, pair, tag, sample_gbps = row[kept], pair[kept], tag[kept], sample_gbps[kept]
 
         blank_count = np.isnan(sample_gbps).sum()
         sample_gbps = fill_blank_rates(sample_gbps, row, pair, tag)
@@ -176,13 +172,46 @@ class TrafficSamples:
         classes = pair_class if np.any(pair_class != TrafficClass.DEFAULT) else NO_CLASSES
         return TrafficSeries(source, target, rate_gbps, float(time_s.min()), interval_s, classes)
 
+    def _select_distinct_samples(
+        self,
+        time_s: FloatArray,
+        row: IntArray,
+        pair: IntArray,
+        sample_gbps: FloatArray,
+        router: IntArray,
+        is_volume: bool,
+    ) -> IntArray:
+        kept, tag = np.arange(len(pair)), np.asarray(self._tags)
+        is_forced = self._options.repeated_rows == "once"
+
+        def get_columns() -> tuple[FloatArray, IntArray, IntArray, FloatArray, IntArray]:
+            return time_s[kept], row[kept], pair[kept], sample_gbps[kept], tag[kept]
+
+        kept = kept[~repeated_polls.find_repeated_samples(self._path, *get_columns(), is_forced)]
+        is_repeated = repeated_polls.find_repeated_router_samples(
+            self._path, *get_columns(), router[kept], is_forced
+        )
+        kept = kept[~is_repeated]
+        if not is_volume:
+            kept = kept[~repeated_polls.find_retried_samples(*get_columns())]
+        message = "rows repeat a whole poll, as where two exports overlap, and are left out"
+        log_count(self._path, len(pair) - len(kept), message)
+        return kept
+
     def _assign_rows(
         self, time_s: FloatArray, pair: IntArray, sample_gbps: FloatArray, default_interval_s: float
     ) -> tuple[IntArray, float]:
         router = np.asarray(self._routers)
         if interval_s := self._options.interval_s:
             return assign_fixed_rows(time_s, pair, router, interval_s), interval_s
-        return infer_rows(self._path, time_s, pair, router, sample_gbps, default_interval_s)
+        # A name that belongs to one of several sources is a router's.
+        source = np.asarray(self._indexes)[::3].astype(np.int64)
+        may_be_poller = self.may_name_pollers and bool(
+            not np.ptp(source) or len(np.unique(source * 2**31 + router)) > len(np.unique(router))
+        )
+        return infer_rows(
+            self._path, time_s, pair, router, sample_gbps, default_interval_s, may_be_poller
+        )
 
     def _find_missed_cells(
         self,
