@@ -26,6 +26,7 @@ Spaced routers were first assigned to a fixed grid. A model that tested this fou
 Accepting a periodic pair with only three rows as idle between them removed 5 refusals among 750 generated flow exports. It also turned 28 refusals among 250 files with a slower
 poller into wrong rates, so it was undone: both have the same rows.
 
-**Constant overlaps.** Sorted exports of constant rates that overlapped in over half of their polls were summed. They are now refused if the polls at both ends are single.
+Sorted exports of constant rates that overlap in over half of their polls are summed. Refusing them if the polls at both ends are single
+also refused two routers that each missed one poll, and was undone.
 
 **Tests.** `tests/ops/formats/test_edited_files.py`, `test_poll_times.py`, and the case `contained-export-is-summed`.

@@ -423,7 +423,9 @@ def test_short_lived_series_count_beside_a_large_one(series_count, series_gbps):
 
 def test_two_routers_may_return_from_an_outage_one_scrape_apart():
     all_series = [
-        build_series(lambda t: count_bytes(t, 20), [*range(30), *range(200 + i, 230)], router=str(i))
+        build_series(
+            lambda t: count_bytes(t, 20), [*range(30), *range(200 + i, 230)], router=str(i)
+        )
         for i in range(2)
     ]
     rates_gbps = poll_rates(all_series, range(200, 230))

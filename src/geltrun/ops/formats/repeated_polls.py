@@ -110,7 +110,8 @@ def find_retried_samples(
     is_first = np.diff(cell_series, prepend=-1) > 0
     adjacent_gbps = np.where(is_first, np.roll(last_gbps, -1), np.roll(last_gbps, 1))
     is_retry &= np.abs(last_gbps - adjacent_gbps) < np.abs(total_gbps - adjacent_gbps)
-    return is_early & is_retry[cell]
+    is_early &= is_retry[cell]
+    return is_early
 
 
 def _index_series(pair: IntArray, tag: IntArray) -> IntArray:
@@ -187,9 +188,7 @@ class _Cells:
             return False
         fraction = self.count_rows(is_repeated) / len(np.unique(self._row))
         may_be_missed = not self._has_long_run(~is_repeated)  # by one of the routers
-        rows = np.unique(self._row[is_repeated])
-        is_inner_run = np.ptp(rows) < len(rows) and 0 < rows[0] <= rows[-1] < self._row.max()
-        is_suspect = self._has_varying_rates(is_repeated) or not may_be_missed or is_inner_run
+        is_suspect = self._has_varying_rates(is_repeated) or not may_be_missed
         if self.is_concatenated and fraction < 1:
             return None if may_be_missed and fraction >= MIN_REPORTED_FRACTION else True
         return fraction < 0.5 or (None if is_suspect else False)
