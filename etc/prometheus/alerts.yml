@@ -71,12 +71,23 @@ groups:
           sum by (job, slice)
           (label_replace(geltrun_router_exhausted_shares, "slice", "$1", "traffic_slice", "(.*)"))
 
-      - alert: GeltrunInteractiveDrops
+      - record: slice:geltrun_interactive_admitted:ratio5m
         expr: >
           sum by (job, slice)
           (rate(geltrun_router_class_admitted_bytes_total{traffic_class="interactive"}[5m]))
-          < 0.995 * sum by (job, slice)
+          / sum by (job, slice)
           (rate(geltrun_router_class_offered_bytes_total{traffic_class="interactive"}[5m]))
+
+      # One short loss stays in the mean for 5 minutes. So a minute without drops ends the
+      # condition, unless the preceding 5 minutes had drops too.
+      - alert: GeltrunInteractiveDrops
+        expr: >
+          slice:geltrun_interactive_admitted:ratio5m < 0.995 unless (
+          sum by (job, slice)
+          (rate(geltrun_router_class_admitted_bytes_total{traffic_class="interactive"}[1m]))
+          >= 0.995 * sum by (job, slice)
+          (rate(geltrun_router_class_offered_bytes_total{traffic_class="interactive"}[1m]))
+          unless slice:geltrun_interactive_admitted:ratio5m offset 5m < 0.995)
         for: 5m
         labels: {severity: critical}
         annotations:

@@ -124,6 +124,30 @@ tests:
           - exp_labels: {slice: "0", severity: critical}
             exp_annotations: {summary: Rate limits drop interactive traffic of slice 0.}
 
+  - name: recurring interactive drops alert, and one outage of 45 s or 3 minutes does not
+    interval: 15s
+    input_series:
+      - series: geltrun_router_class_offered_bytes_total{slice="0",traffic_class="interactive"}
+        values: 0+1000x60
+      - series: geltrun_router_class_admitted_bytes_total{slice="0",traffic_class="interactive"}
+        values: 0+1000x3 3000 3000 3000+1000x54
+      - series: geltrun_router_class_offered_bytes_total{slice="1",traffic_class="interactive"}
+        values: 0+1000x60
+      - series: geltrun_router_class_admitted_bytes_total{slice="1",traffic_class="interactive"}
+        values: 0+1000x3 3000+0x10 3000+1000x45
+      - series: geltrun_router_class_offered_bytes_total{slice="2",traffic_class="interactive"}
+        values: 0+1000x60
+      - series: geltrun_router_class_admitted_bytes_total{slice="2",traffic_class="interactive"}
+        values: 0+1000x3 3800+1000x11 15600+1000x11 27400+1000x11 39200+1000x11 51000+1000x8
+    alert_rule_test:
+      - {alertname: GeltrunInteractiveDrops, eval_time: 6m}
+      - {alertname: GeltrunInteractiveDrops, eval_time: 8m}
+      - alertname: GeltrunInteractiveDrops
+        eval_time: 12m
+        exp_alerts:
+          - exp_labels: {slice: "2", severity: critical}
+            exp_annotations: {summary: Rate limits drop interactive traffic of slice 2.}
+
   - name: a certificate enters its last 21 days
     interval: 1m
     input_series:
