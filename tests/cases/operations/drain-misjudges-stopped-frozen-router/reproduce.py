@@ -12,12 +12,7 @@ def run_test(cluster, is_control):
     start_frozen_cluster(cluster, cycle_s=30)
     if not is_control:
         cluster.kill_node(f"router-{OSL_SITE}")
-    command = (
-        ("circuit", "retire", "cluster")
-        if "--retire" in sys.argv
-        else ("drain", "cluster", "--link")
-    )
-    process = cluster.start_command(*command, "OSL-AMS", "--timeout=60")
+    process = cluster.start_command("drain", "cluster", "--link=OSL-AMS", "--timeout=60")
     if not is_control:
         wait_until(lambda: process.poll() is not None or cluster.read_intent().drained_links, 20)
         cluster.start_node(f"router-{OSL_SITE}")

@@ -1,0 +1,27 @@
+"""Repeating `shares dynamic` must lose no traffic (O17)."""
+
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
+from added_site import start_borrowing_cluster
+from harness import run_reproduction
+
+
+def run_test(cluster, is_control):
+    start_borrowing_cluster(cluster)
+    cluster.require_success("shares", "cluster", "dynamic")
+    time.sleep(12)
+    if not is_control:
+        cluster.require_success("shares", "cluster", "dynamic")
+    fractions = [time.sleep(0.5) or cluster.measure_delivered_fraction() for _ in range(20)]
+    low_count = sum(each < 0.9 for each in fractions)
+    return (
+        low_count >= 3,
+        "all traffic is delivered",
+        f"{low_count} samples, 0.5 s apart, are below 90%; the lowest is {min(fractions):.1%}",
+    )
+
+
+run_reproduction(run_test)
