@@ -18,9 +18,15 @@ from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_LATENCY_MS, MAX_RATE_GBPS
 from geltrun.model.topology import Topology
 from geltrun.ops.operations import circuits
+from geltrun.ops.operations.ballot import DeploymentChangedError, can_take_over, is_migration_forced
+from geltrun.ops.operations.client import OperatorClient
+from geltrun.ops.operations.commands import States, collect_intent
 from geltrun.ops.operations.guard import Change
 from geltrun.ops.operations.migrate import Migration, list_loaded_ids
 from geltrun.storage.deployment import read_deployment
+
+# The change is derived again after each earlier command that has changed the deployment meanwhile.
+MAX_EARLIER_COMMAND_COUNT = 3
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -53,21 +59,58 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 async def run_command(arguments: argparse.Namespace) -> None:
     async with open_client(arguments) as client:
         states = await client.fetch_quorum()
-        directories = map(client.catalog.get_directory, list_loaded_ids(states))
-        loaded = list(map(read_deployment, directories))
-        source, target = _select_deployments(arguments, loaded)
-        if target not in loaded:
-            target = circuits.recompute_safe_plans(target)
-        preview = await fetch_preview(client, Change(migration=(source, target)), states)
-        if not preview.review_change(arguments):
-            return
-        if arguments.force:
-            preview.print_prediction()
-        migration = Migration(client, source.deployment_id, target, arguments.force)
-        async with preview.exclude_conflicts(arguments.force):
-            await migration.apply_all_steps(None if arguments.force else preview.repeat_check)
-        print(f"The cluster runs {client.catalog.get_directory(target.deployment_id)}.")
-        print_skipped_nodes(migration.skipped_nodes)
+        for _ in range(MAX_EARLIER_COMMAND_COUNT):
+            with suppress(DeploymentChangedError):
+                return await _change_circuit(client, arguments, states)
+            states = await _complete_earlier_command(client, arguments.force)
+        await _change_circuit(client, arguments, states)
+
+
+async def _change_circuit(
+    client: OperatorClient, arguments: argparse.Namespace, states: States
+) -> None:
+    loaded = _read_deployments(client, list_loaded_ids(states))
+    source, target = _select_deployments(arguments, loaded)
+    if target not in loaded:
+        target = circuits.recompute_safe_plans(target)
+    await _run_migration(client, arguments, states, source, target)
+
+
+async def _complete_earlier_command(client: OperatorClient, is_forced: bool) -> States:
+    """This command's ballot may have stopped it in mid-migration. Return the states afterwards."""
+    states = await client.fetch_quorum()
+    if not can_take_over(states, client.start_states, client.version):
+        return states
+    if (selection := collect_intent(states).selections[0]).other_id:
+        print("Completing the migration of an earlier command first.")
+        active, other = _read_deployments(client, selection.deployment_ids)
+        source, target = (active, other) if selection.is_prepared else (other, active)
+        options = argparse.Namespace(dry_run=False, force=is_forced or is_migration_forced(states))
+        await _run_migration(client, options, states, source, target)
+    return await client.fetch_quorum()
+
+
+async def _run_migration(
+    client: OperatorClient,
+    arguments: argparse.Namespace,
+    states: States,
+    source: Deployment,
+    target: Deployment,
+) -> None:
+    preview = await fetch_preview(client, Change(migration=(source, target)), states)
+    if not preview.review_change(arguments):
+        return
+    if arguments.force:
+        preview.print_prediction()
+    migration = Migration(client, source.deployment_id, target, arguments.force)
+    async with preview.exclude_conflicts(arguments.force):
+        await migration.apply_all_steps(None if arguments.force else preview.repeat_check)
+    print(f"The cluster runs {client.catalog.get_directory(target.deployment_id)}.")
+    print_skipped_nodes(migration.skipped_nodes)
+
+
+def _read_deployments(client: OperatorClient, deployment_ids: list[str]) -> list[Deployment]:
+    return [read_deployment(client.catalog.get_directory(each)) for each in deployment_ids]
 
 
 def _edit_topology(arguments: argparse.Namespace, topology: Topology) -> Topology:

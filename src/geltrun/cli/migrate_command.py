@@ -5,6 +5,7 @@ import asyncio
 from collections import Counter
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
+from dataclasses import replace
 from pathlib import Path
 
 from tabulate import tabulate
@@ -113,7 +114,11 @@ async def _review_step(
     from geltrun.ops.operations.guard import Change
 
     source = read_deployment(client.catalog.get_directory(source_id))
-    preview = await fetch_preview(client, Change(migration=(source, target)), states)
+    change = Change(migration=(source, target))
+    if step is Step.COMMIT and arguments.slice:
+        slices = frozenset(index for index, each in enumerate(selections) if each.is_prepared)
+        change = replace(change, deferred_slices=slices.difference(arguments.slice))
+    preview = await fetch_preview(client, change, states)
     preview.review_change(arguments)
     if step is Step.COMMIT:  # Every other command sees the prepared deployment.
         yield None if arguments.force else preview.repeat_check

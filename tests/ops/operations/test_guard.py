@@ -437,3 +437,24 @@ def test_drain_is_checked_for_the_return_of_a_frozen_slices_controller(cluster):
     cluster.write_flag(IntentKind.FREEZE, 0)
     with pytest.raises(InputError, match=r"renews its plans, .* cut off site"):
         cluster.check_drain(3)
+
+
+@pytest.mark.parametrize("share_mode", list(ShareMode))
+def test_commit_of_one_slice_is_not_offset_by_the_gain_of_another(cluster, deployment, share_mode):
+    """The migration takes 50 Gbps from site 3 of slice 0, and gives as much to site 4."""
+
+    def resize_links(first_gbps, second_gbps):
+        topology = circuits.set_capacity(TOPOLOGY.fail_links([4, 6]), "3", first_gbps)
+        return circuits.set_capacity(topology, "5", second_gbps)
+
+    topology, site_slice = resize_links(400, 50), np.int32([0, 0, 0, 0, 1])
+    network = replace(deployment.network, topology=topology, slice_count=2, site_slice=site_slice)
+    share = np.full((2, topology.arc_count), 0.5)
+    cluster.deployments["old"] = replace(deployment, network=network, share=share)
+    cluster.settings, cluster.controlled_slices = replace(SETTINGS, share_mode=share_mode), [0, 1]
+    change = cluster.build_migration(resize_links(50, 400))
+    cluster.load_target(change, LoadedDeployments("old", "new", is_prepared=True))
+    cluster.check_change(change)
+    cluster.check_change(replace(change, deferred_slices=frozenset([0])))
+    with pytest.raises(InputError, match=r"^until the other slices commit, .* of all traffic"):
+        cluster.check_change(replace(change, deferred_slices=frozenset([1])))

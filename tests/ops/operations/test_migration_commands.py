@@ -16,6 +16,7 @@ from geltrun.model.migration import LoadedDeployments, Step
 from geltrun.model.node import NodeId, Role
 from geltrun.ops.operations.circuits import replace_topology, set_capacity
 from geltrun.ops.operations.commands import collect_intent
+from geltrun.ops.operations.drain import PendingChange, find_pending_change
 from geltrun.ops.operations.migrate import Migration, find_lagging_nodes
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.selection import DeploymentCatalog
@@ -113,6 +114,25 @@ def test_check_is_repeated_before_the_commit_of_each_slice(client):
     with pytest.raises(InputError, match="stays open before slice 1: refused"):
         asyncio.run(client.apply_steps(Step.PREPARE, Step.COMMIT, check=check))
     assert [each.active_id for each in collect_intent(client.states).selections] == [NEW_ID, OLD_ID]
+
+
+def test_a_freeze_sees_a_commit_from_before_its_checks_until_its_end(client):
+    def find_change():
+        return find_pending_change(OLD.network, 1, client.states, client.states)
+
+    async def refuse_second_slice():
+        changes.append(find_change())
+        if len(changes) == 2:
+            raise InputError("refused")
+
+    changes = []
+    asyncio.run(client.apply_steps(Step.PREPARE))
+    assert find_change() is None
+    with pytest.raises(InputError, match="refused"):
+        asyncio.run(client.apply_steps(Step.COMMIT, check=refuse_second_slice))
+    assert changes == [PendingChange(frozenset([OLD_ID]), NEW_ID, frozenset())] * 2
+    assert find_change() is None
+    asyncio.run(client.apply_steps(Step.COMMIT, Step.FINISH))
 
 
 def test_superseded_command_caches_the_latest_selection(client):

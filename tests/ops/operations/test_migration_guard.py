@@ -1,7 +1,10 @@
 """The loss limits of migrations, on the cluster of ``test_routine_changes``."""
 
+import asyncio
 import shutil
+import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from dataclasses import replace
 from unittest.mock import AsyncMock, Mock
 
@@ -91,6 +94,55 @@ def test_retire_is_undone_if_an_undrain_has_hidden_it_from_a_drain(run_operation
     assert "another command is removing link 2" in output
     assert "prepared" not in run_operation("migrate status CLUSTER")
     run_operation("undrain CLUSTER --link 2")
+
+
+@pytest.mark.parametrize(
+    ("earlier_method", "later_method", "capacity_gbps"),
+    [
+        (None, "_acquire_ballot", 401),
+        ("_commit_slices", "_acquire_ballot", 402),
+        ("_commit_slices", "_supply_nodes", 403),
+        ("_end_commit", "_supply_nodes", 404),
+    ],
+)
+def test_later_resize_takes_over_from_one_that_overtook_it(
+    cluster, catalog, monkeypatch, earlier_method, later_method, capacity_gbps
+):
+    """While the later command is at its method, the earlier one runs up to its own, or ends."""
+
+    def start_resize(gbps):
+        command = "circuit", "resize", cluster.directory, "3", "--capacity-gbps", gbps
+        return executor.submit(run_command, *command)
+
+    def add_breakpoint(method_name):
+        """Pause the method's next call. Return the events for reaching it and for resuming it."""
+
+        async def pause_call(*arguments):
+            monkeypatch.setattr(Migration, method_name, method)
+            is_reached.set()
+            assert await asyncio.to_thread(may_resume.wait, 300)
+            return await method(*arguments)
+
+        method = getattr(Migration, method_name)
+        is_reached, may_resume = threading.Event(), threading.Event()
+        monkeypatch.setattr(Migration, method_name, pause_call)
+        stack.callback(may_resume.set)
+        return is_reached, may_resume
+
+    with ThreadPoolExecutor(2) as executor, ExitStack() as stack:
+        has_earlier_started, may_earlier_resume = add_breakpoint("apply_all_steps")
+        earlier = start_resize(800)
+        assert has_earlier_started.wait(300)
+        has_later_started, may_later_resume = add_breakpoint(later_method)
+        later = start_resize(capacity_gbps)
+        assert has_later_started.wait(300)
+        wait_for_earlier = add_breakpoint(earlier_method)[0].wait if earlier_method else None
+        may_earlier_resume.set()
+        (wait_for_earlier or earlier.result)(300)
+        may_later_resume.set()
+        assert later.result() == 0
+    assert earlier.result() == (3 if earlier_method else 0)
+    assert catalog.read_active_network().topology.link_capacity_gbps[3] == capacity_gbps
 
 
 def test_cancelled_deployment_does_not_count_as_going_back(

@@ -5,6 +5,9 @@ ballots, and their replies hold every value that such a ballot wrote. The comman
 value again under its own version, which supersedes a copy on any router that it could not reach.
 Then it writes its steps. Every write is a barrier: it is on every router's disk and in force before
 the next one starts. So at most two values are in force, and they are one step apart.
+
+A command that commits numbers its writes from ``FIRST_COMMITTING_STEP``. So other commands can tell
+its prepared slices, which are about to commit, from those of a confirmed ``migrate prepare``.
 """
 
 from collections.abc import Callable, Collection
@@ -31,12 +34,21 @@ from geltrun.ops.operations.commands import (
     raise_version,
     read_states,
     wait_for_routers,
+    withdraw_proposals,
 )
+
+FIRST_COMMITTING_STEP = 2**30
+_TAKEOVER_MESSAGE = "a later command has taken over; see `geltrun migrate status`"
+
+
+class DeploymentChangedError(InputError):
+    """Another command has loaded a deployment since this one chose its source."""
 
 
 class Ballot:
-    def __init__(self, site_slice: list[int]) -> None:
+    def __init__(self, site_slice: list[int], is_committing: bool = False) -> None:
         """The barriers cover the sites of ``site_slice``."""
+        self._first_step = FIRST_COMMITTING_STEP * is_committing
         self._site_slice = site_slice
         self._sites = range(len(site_slice))
         self._version: Version | None = None
@@ -49,7 +61,9 @@ class Ballot:
     ) -> Command[None]:
         """If ``read_states`` will wait for a router, first supersede other waiting commands."""
         if find_missing_sites(self._sites, start_states):
-            self.states = {site: start_states[site] for site in start_states.keys() & self._sites}
+            sites = start_states.keys() & self._sites
+            self.states = {site: start_states[site] for site in sites}
+            self.states |= yield from read_states(sites)
             self._read_values()
             check_command()
             write = IntentWrite((_build_ballot(start_states, version),))
@@ -60,15 +74,27 @@ class Ballot:
         self._read_values()
 
     def acquire(
-        self, version: Version, required_deployment_id: str = "", start_states: States | None = None
+        self,
+        version: Version,
+        required_deployment_id: str = "",
+        start_states: States | None = None,
+        check_command: Callable[[], None] = lambda: None,
     ) -> Command[None]:
         """Must follow ``read_states``. ``start_states`` is from before that call's wait."""
         ballot = _build_ballot(start_states or self.states, version)
-        self._version = ballot.version
+        self._version = ballot.version._replace(step=self._first_step)
         write = IntentWrite((ballot,), required_deployment_id=required_deployment_id)
         yield from self._run_barrier(write, lambda _, state: ballot in state.records)
         self._read_values()
+        check_command()
+        # A command that has completed another's migration continues after those steps.
+        self._version = _find_ballot_step(self.states) or self._version
         yield from self.write_step(self.selections)
+
+    def end_commit(self) -> Command[None]:
+        """Tell later commands that this one will not commit the slices that are still prepared."""
+        if self._version and any(each.is_prepared for each in self.selections):
+            yield from withdraw_proposals(self.states, [IntentRecord(BALLOT_KEY, self._version)])
 
     def write_step(self, selections: tuple[LoadedDeployments, ...]) -> Command[None]:
         assert self._version is not None, "the ballot has been acquired"
@@ -119,7 +145,7 @@ class Ballot:
         writes = {site: replace(write, boot_nonce=nonces.get(site, 0)) for site in self._sites}
         self.states = yield Round(writes, find_pending_sites)
         if self._is_superseded(self.states):
-            raise RunError("a later command has taken over; see `geltrun migrate status`")
+            raise RunError(_TAKEOVER_MESSAGE)
         if sites := find_missing_sites(self._sites, self.states):
             raise RunError(
                 f"no response from {format_routers(sites)}; "
@@ -139,6 +165,27 @@ class Ballot:
 def is_migration_forced(states: States) -> bool:
     record = collect_records(states).get(DEPLOYMENT_KEY)
     return record is not None and record.is_set
+
+
+def is_commit_running(states: States) -> bool:
+    """A command that was killed counts until the next ballot."""
+    return (_find_ballot_step(states) or Version()).step >= FIRST_COMMITTING_STEP
+
+
+def _find_ballot_step(states: States) -> Version | None:
+    """Return the version of the last step, if the current ballot wrote it."""
+    ballot, record = map(collect_records(states).get, (BALLOT_KEY, DEPLOYMENT_KEY))
+    if ballot and record and record.version[:2] == ballot.version[:2]:
+        return record.version
+    return None
+
+
+def can_take_over(states: States, start_states: States, version: Version) -> bool:
+    """Return whether the last step is of a command that commits. Raise if that is a later one."""
+    record = collect_records(states).get(DEPLOYMENT_KEY)
+    if record and record.version[:2] > _build_ballot(start_states, version).version[:2]:
+        raise RunError(_TAKEOVER_MESSAGE)
+    return record is not None and record.version.step >= FIRST_COMMITTING_STEP
 
 
 def _build_ballot(start_states: States, version: Version) -> IntentRecord:
@@ -208,7 +255,9 @@ def check_step(step: Step, source_id: str, target_id: str, ballot: Ballot) -> No
     failure = f"cannot {step} deployment {target_id}"
     for index, selection in enumerate(ballot.selections):
         if other_ids := {selection.active_id, selection.other_id} - {"", source_id, target_id}:
-            raise InputError(f"{failure}: slice {index} has since loaded {min(other_ids)}")
+            raise DeploymentChangedError(
+                f"{failure}: slice {index} has since loaded {min(other_ids)}"
+            )
         if step is Step.COMMIT and not selection.is_ready_for(target_id):
             raise InputError(f"{failure}: slice {index} is not prepared; prepare every slice first")
         if step is Step.FINISH and selection.active_id != target_id:

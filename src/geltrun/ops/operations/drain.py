@@ -21,6 +21,7 @@ from geltrun.model.intent import (
 from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_COUNT
 from geltrun.model.migration import get_topology_size
 from geltrun.model.topology import Topology
+from geltrun.ops.operations.ballot import is_commit_running
 from geltrun.ops.operations.client import RETRY_DELAY_S, OperatorClient
 from geltrun.ops.operations.commands import (
     Command,
@@ -212,7 +213,7 @@ class PendingChange(NamedTuple):
     """What a slice's plans have yet to follow."""
 
     source_ids: frozenset[str]  # the deployments of those plans
-    target_id: str  # the slice's active deployment
+    target_id: str  # the slice's active deployment, or the one that a command is committing
     links: frozenset[int]  # drained
 
 
@@ -227,8 +228,10 @@ def find_pending_change(
     selection = intent.selections[slice_index] if intent.selections else routers[0].selection
     links = intent.drained_links.intersection(range(network.topology.link_count))
     links -= frozenset.intersection(*(each.avoided_links for each in routers))
-    if links or source_ids != {selection.active_id} or list_proposals(states):
-        return PendingChange(source_ids, selection.active_id, links)
+    is_committing = selection.is_prepared and is_commit_running(states)
+    target_id = selection.other_id if is_committing else selection.active_id
+    if links or source_ids != {target_id} or list_proposals(states):
+        return PendingChange(source_ids, target_id, links)
     return None
 
 

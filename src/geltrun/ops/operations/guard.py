@@ -10,6 +10,7 @@ checked again before each slice's commit, when every later command sees the prep
 
 A freeze loses nothing by itself, but it withholds the plans on which such a check has counted. So
 it repeats the check of the changes that its slice has yet to follow, before and after its write.
+A commit counts among them from its ballot on, which precedes its own checks.
 """
 
 from collections.abc import Collection, Mapping
@@ -69,6 +70,7 @@ class Change:
     sites: frozenset[int] = frozenset()
     migration: tuple[Deployment, Deployment] | None = None
     migrated_sites: frozenset[int] = frozenset()  # whose slices already run the target
+    deferred_slices: frozenset[int] = frozenset()  # they stay prepared after the command
 
     @cached_property
     def proposals(self) -> dict[IntentKey, int]:
@@ -130,7 +132,7 @@ class Guard:
         """Return the change's own loss, under the loaded deployment in which it is highest."""
         losses = (
             Loss.from_models(before, after, self.change.migrated_sites)
-            for before, after, _ in self._outcomes + self._prepare_outcomes
+            for before, after, _ in self._outcomes + self._prepare_outcomes + self._partial_outcomes
         )
         return max(losses, key=lambda loss: (loss.interactive_gbps, loss.total_gbps))
 
@@ -244,6 +246,8 @@ class Guard:
             if self.change.is_reduction:
                 self._check_joint_outcome(before, after)
             _check_outcome(before, after, context, self.change.migrated_sites)
+        for outcome in self._partial_outcomes if predicts_loss else ():
+            _check_outcome(*outcome, self.change.migrated_sites)
 
     @cached_property
     def headends(self) -> dict[int, Headend]:
@@ -312,6 +316,20 @@ class Guard:
         is_prepared = all(each.is_ready_for(target.deployment_id) for each in selections)
         context = "on the smaller of the old and new shares until the commit, "
         return [] if is_prepared or after is before else [_Outcome(before, after, context)]
+
+    @cached_property
+    def _partial_outcomes(self) -> list[_Outcome]:
+        """Those of ``commit --slice``, whose loss the gains of the other slices do not offset."""
+        if not (slices := self.change.deferred_slices) or not self.change.is_reduction:
+            return []
+        return [
+            _Outcome(
+                before.prepare_slices(after.deployment),
+                after.defer_slices(before, slices),
+                f"until the other slices commit, {context}",
+            )
+            for before, after, context in self._outcomes
+        ]
 
     @cached_property
     def _concurrent_proposals(self) -> dict[IntentKey, int]:

@@ -67,7 +67,9 @@ class ClusterModel:
     link_state: LinkState
     headends: Mapping[int, Headend]  # by site, of the routers that responded or have a link up
     held_share: FloatArray | None = None  # [slice, arc], the current shares of the frozen slices
-    prepared_target: Deployment | None = None  # whose smaller shares limit every slice
+    prepared_target: Deployment | None = None  # whose safe allowances limit every router too
+    usable_share: FloatArray | None = None  # [slice, arc], if a migration limits the deployment's
+    prepared_models: Mapping[int, "ClusterModel"] | None = None  # by site, if it has yet to commit
 
     @property
     def usable_topology(self) -> Topology:
@@ -147,7 +149,18 @@ class ClusterModel:
         has_safe_plans = any(e.reaction is Reaction.SAFE_PLAN for e in self.headends.values())
         is_limited = self.settings.share_mode is ShareMode.STATIC or has_safe_plans
         is_limited &= has_lower_share(target, self.deployment)
-        return replace(self, prepared_target=target) if is_limited else self
+        share = _limit_shares(self.deployment, target)
+        return replace(self, prepared_target=target, usable_share=share) if is_limited else self
+
+    def defer_slices(self, source: "ClusterModel", slices: Collection[int]) -> "ClusterModel":
+        """Return the cluster in which ``slices`` still run ``source``, prepared for this one."""
+        old, new = source.deployment, self.deployment
+        is_deferred = np.isin(np.arange(len(new.share)), list(slices))[:, None]
+        share = np.where(is_deferred, _limit_shares(new, old), new.share)
+        old_share = resize_with_zeros(share, old.share.shape[1])
+        prepared = replace(source, prepared_target=new, usable_share=old_share)
+        sites = (site for index in slices for site in old.network.find_slice_sites(index))
+        return replace(self, usable_share=share, prepared_models=dict.fromkeys(sites, prepared))
 
     def limit_capacity(self, limits_gbps: Mapping[int, float]) -> "ClusterModel":
         """Lower both directions of each link to at most ``limits_gbps[link]``."""
@@ -163,8 +176,8 @@ class ClusterModel:
         """The predicted traffic by ``[source, class]``."""
         drained_sites, share_mode = self.link_state.drained_sites, self.settings.share_mode
         demands, deployment = self._build_demands(), self.deployment
-        if self.prepared_target:
-            deployment = replace(deployment, share=_limit_shares(deployment, self.prepared_target))
+        if self.usable_share is not None:
+            deployment = replace(deployment, share=self.usable_share)
         predictor = Predictor(
             demands,
             deployment,
@@ -176,7 +189,9 @@ class ClusterModel:
         delivered_gbps = np.zeros((routing.topology.site_count, CLASS_COUNT))
         np.add.at(delivered_gbps, (demands.source, demands.pair_class), routing.carried_gbps)
         for site in self.headends.keys() & range(len(delivered_gbps)):
-            if self.headends[site].reaction is not Reaction.NEW_PLAN:
+            if self.prepared_models and site in self.prepared_models:
+                delivered_gbps[site] = self.prepared_models[site].delivered_gbps[site]
+            elif self.headends[site].reaction is not Reaction.NEW_PLAN:
                 delivered_gbps[site] = self._fit_headend(site, routing.topology, routing.share)
             elif not deployment.network.has_classes:
                 is_source = demands.source == site

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import statistics
 from collections.abc import Awaitable, Callable, Collection, Mapping
+from contextlib import suppress
 from functools import partial
 from itertools import compress
 
@@ -103,10 +104,14 @@ class Migration:
         # A slice that gains a site plans only once that router has started, so it is the last.
         added_slices = [self._all_slices[site] for site in self._added_sites]
         slices = slices or sorted(range(self._source.slice_count), key=added_slices.count)
+        self._ballot = Ballot(self._common_slices, is_committing=step is Step.COMMIT)
         controlled_slices = await self._acquire_ballot(step, slices, inventory)
         ids = self._source_id, self._target.deployment_id
         if step is Step.COMMIT:
-            await self._commit_slices(slices, controlled_slices, repeat_check)
+            try:
+                await self._commit_slices(slices, controlled_slices, repeat_check)
+            finally:
+                await self._end_commit()
         await self._run_steps(
             apply_migration_step(
                 self._ballot, step, *ids, slices, controlled_slices, added_slices, self._is_forced
@@ -115,6 +120,7 @@ class Migration:
 
     async def apply_all_steps(self, repeat_check: Check | None) -> None:
         """If ``repeat_check`` raises ``InputError`` before the first commit, undo the prepare."""
+        self._ballot = Ballot(self._common_slices, is_committing=True)
         controlled_slices = await self._acquire_ballot(Step.PREPARE)
         ballot, ids = self._ballot, (self._source_id, self._target.deployment_id)
         await self._run_steps(
@@ -127,6 +133,8 @@ class Migration:
             if not self._list_committed_slices():
                 await self._run_steps(apply_migration_step(ballot, Step.FINISH, *ids[::-1], ()))
             raise
+        finally:
+            await self._end_commit()
         await self._run_steps(complete_migration(ballot, *ids, controlled_slices))
 
     async def _commit_slices(
@@ -148,6 +156,11 @@ class Migration:
                 context = f"the migration stays open before slice {index}: "
                 raise InputError(f"{context if committed_slices else ''}{error}") from error
             await self._run_steps(apply_migration_step(ballot, Step.COMMIT, *ids, [index]))
+
+    async def _end_commit(self) -> None:
+        """If this fails, ``freeze`` only refuses more, until the next step."""
+        with suppress(InputError, RunError):
+            await self._client.run_command(self._ballot.end_commit())
 
     def _list_committed_slices(self) -> list[int]:
         selections = enumerate(self._ballot.selections)
@@ -178,7 +191,7 @@ class Migration:
             await client.run_command(ballot.read_states())
         client.catalog.add_target(self._target)
         controllers = await client.fetch_controller_states()
-        supplied_nodes = await self._supply_nodes(controllers, added_routers)
+        supplied_nodes = await self._supply_nodes(controllers, added_routers, check_command)
         routers = (NodeId(Role.ROUTER, site) for site in range(len(self._common_slices)))
         self.skipped_nodes = sorted({*client.list_controllers(), *routers} - supplied_nodes)
         if target_id not in list_loaded_ids(ballot.states):
@@ -188,7 +201,10 @@ class Migration:
         return sorted({node.index for node in controllers.keys() - self.skipped_nodes})
 
     async def _supply_nodes(
-        self, controllers: Collection[NodeId], added_routers: Inventory | None
+        self,
+        controllers: Collection[NodeId],
+        added_routers: Inventory | None,
+        check_command: Callable[[], None],
     ) -> set[NodeId]:
         """Send the files and acquire the ballot. Return the nodes that have the files."""
 
@@ -204,7 +220,7 @@ class Migration:
         while True:
             try:
                 await client.run_command(
-                    ballot.acquire(client.version, target_id, client.start_states)
+                    ballot.acquire(client.version, target_id, client.start_states, check_command)
                 )
                 return supplied_nodes
             except InputError:  # A router refuses the ballot if it was down during the transfer.
