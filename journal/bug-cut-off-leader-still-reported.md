@@ -8,7 +8,7 @@ An instance learns of its successor only from the routers.
 
 ## Fix
 
-Controllers report their election IDs, and a poll names only the instance whose nonce is in the routers' highest ID. A past state names the instance that took over last. The cut-off instance's own metric still says that it leads, which is all it can know.
+Controllers report their election IDs, and a poll names only the instance whose nonce is in the routers' highest ID. A past state names the instance that took over last. Its own metric was [another bug](bug-cut-off-leaders-metric.md).
 
 ## Test
 

@@ -6,6 +6,6 @@
 
 **Cause.** The driver's exception failed the whole scrape.
 
-**Fix.** The scrape then has the control plane's metrics alone. `GeltrunNodeDown` no longer covers that case, so a gauge and `GeltrunDataPlaneUnreadable` do. `GetState` still fails, because zeros would pass for counters, so `status` lists the router with the driver's error.
+**Fix.** The scrape then has the control plane's metrics alone. `GeltrunNodeDown` no longer covers that case, so a gauge and `GeltrunDataPlaneUnreadable` do. `status` had [the same fault](bug-unreadable-driver-shown-as-unreachable.md).
 
 **Tests.** `test_an_unreadable_device_keeps_the_metrics_of_the_lease`, and `tests/cases/clients/unreadable-driver-silences-lease-alerts`.

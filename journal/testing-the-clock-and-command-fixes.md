@@ -34,7 +34,7 @@ clock. Each of these reports occurred in one run, and none was traced:
 
 These come from reading the code:
 
-- `migrate commit` holds no proposal. A `freeze` that completes between its last check and its write passes both checks.
+- `migrate commit` holds no proposal. A `freeze` that completes between its last check and its write passes both checks ([fixed](bug-freeze-inside-paused-commit.md)).
 - `check_freeze` permits a freeze whenever the pending change exceeds a limit without it too, however much more the freeze loses.
 - A plan that a driver's setter always refuses is saved first, so the router may exit at every start until the lease ends.
 - `sync_input_files` reads and syncs every past deployment, so each `circuit` command makes later starts slower.

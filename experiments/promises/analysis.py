@@ -136,7 +136,7 @@ class Audit:
         return [(site, c.received_s, c.reply) for site, cs in self.replies.items() for c in cs]
 
     def list_reconnection_delays(self):
-        """Yield ``list_states``, each with the arcs whose site has just become reachable again."""
+        """Yield ``list_states``, each with the arcs whose site has returned during a revocation."""
         topology = self.topology
         for site, calls in self.replies.items():
             previous, end_s = {}, np.full(topology.site_count, -math.inf)
@@ -150,7 +150,9 @@ class Audit:
                     last = previous.get(origin)
                     if not last or (each != last and each.down_links == last.down_links):
                         links.update(topology.find_site_links(origin))
-                if links != down_links:
+                generation = state.status.find_generation(int(self.site_slice[site]))
+                is_revoking = state.time_s < generation.until_s + RECONNECTION_DELAY_S
+                if links != down_links and is_revoking:
                     is_live = topology.compute_arc_capacity(links) > 0
                     was_cut_off = ~topology.find_reachable_sites([site], is_live)
                     end_s[was_cut_off] = state.time_s + RECONNECTION_DELAY_S + MAX_STALL_S

@@ -215,6 +215,18 @@ def test_revoked_router_admits_traffic_without_telemetry_and_no_lease_is_renewed
     assert [cluster.routers[site].status.kind for site in (2, 3)] == ["safe"] * 2
 
 
+def test_router_reports_the_expired_plan_that_its_controller_then_renews(frozen):
+    start_controller(frozen)
+    core = frozen.routers[SITE].core
+    assert core.find_expired_routing() is None
+    frozen.stop_controller(frozen.controllers[0][0])
+    run_cycles(frozen, LEASE_CYCLES + 1)
+    expired_arcs = core.find_expired_routing().policies.paths.arc.tolist()
+    start_controller(frozen)
+    assert core.find_expired_routing() is None
+    assert core.policies.paths.arc.tolist() == expired_arcs
+
+
 def test_expired_plan_is_replaced_if_all_paths_of_a_pair_are_drained(frozen):
     restart_router_without_store(frozen, SITE)
     start_controller(frozen)  # The router's plan now has only the direct paths.

@@ -382,6 +382,27 @@ def test_router_with_a_full_disk_reserves_only_its_safe_allowance_after_its_leas
     assert list_kinds(cluster, [2, 3, 4]) == ["plan"] * 3
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="changed its allowance"),
+    reason="after a revocation, a plan has no allowance through a returning site for 1 s",
+)
+def test_member_keeps_its_plans_allowance_when_a_site_returns():
+    cluster = start_cluster(5)
+    cluster.stop_router(6)
+    run_seconds(cluster, 5)
+    cluster.stop_controller(cluster.controllers[0][0])
+    links = [0, 1, 3, 5, 7, 9, 10]
+    set_links_failed(cluster, links, True)
+    run_seconds(cluster, 5)
+    core = cluster.routers[2].core
+    expected_total = core.allowance.fraction.sum()
+    set_links_failed(cluster, links, False)
+    for _ in range(20):
+        run_seconds(cluster, 0.25)
+        assert core.allowance.fraction.sum() == expected_total, "router-2 changed its allowance"
+
+
 def test_member_and_revoked_router_do_not_share_a_link_when_a_cut_heals():
     """Site 6 starts behind a cut with hub 1, which has restarted and forgotten the generation."""
     cluster = start_cluster(5)

@@ -6,6 +6,7 @@ from dataclasses import replace
 import pytest
 
 from checking.invariants import InvariantError
+from geltrun.controller.operations_service import OperationsService
 from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.model.events import LeadershipChanged, PlanSent, RolloutFinished
 from geltrun.model.node import NodeId, Role
@@ -73,16 +74,19 @@ def test_first_instance_leads_without_interruption():
     assert writers == {"controller-0"}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match=r"\[0, 1\] == \[1\]"),
-    reason="a cut-off leader cannot hear of its successor, so its metric says that it leads",
-)
-def test_cut_off_leader_reports_that_it_was_replaced():
-    cluster = start_cluster(len(SITES), instance_count=2)
+@pytest.mark.parametrize(("instance_count", "expected_values"), [(1, [0]), (2, [1, 0])])
+def test_cut_off_leader_reports_that_it_was_replaced(instance_count, expected_values):
+    def read_standby_metric(controller):
+        service = OperationsService(context=None)
+        service.set_core(controller.core)
+        [sample] = service.collect_samples()
+        return sample.value
+
+    cluster = start_cluster(len(SITES), instance_count=instance_count)
+    assert list(map(read_standby_metric, cluster.controllers[0])) == [0, 1][:instance_count]
     block_messages(cluster, 0, SITES)
     run_seconds(cluster, 70)
-    assert list_leaders(cluster) == [1]
+    assert list(map(read_standby_metric, cluster.controllers[0])) == expected_values
 
 
 @pytest.mark.parametrize("fault", FAULTS)

@@ -10,13 +10,14 @@ import pytest
 from geltrun.model import events
 from geltrun.node.metrics import Metric
 from geltrun.protocols.rpc.control_messages import decode_state
+from geltrun.protocols.rpc.generated.control_pb2 import GetStateRequest
 from geltrun.router.data_plane import DataPlane
 from geltrun.router.service import RouterService
 from geltrun.storage.event_log import read_events
 from tests.router.loopback_cluster import LoopbackCluster, run_in_event_loop
 
 
-async def observe_router(directory, monkeypatch, change_state):
+async def observe_router(directory, monkeypatch, change_state, allows_unmeasured=False):
     """Return the metrics, the reply to ``GetState`` or its error, and the logged loads."""
 
     class Driver(DataPlane):
@@ -28,7 +29,8 @@ async def observe_router(directory, monkeypatch, change_state):
     monkeypatch.setattr(type(context), "authorize", lambda *_: asyncio.sleep(0))
     router = RouterService(context, math.inf, Driver)
     task = asyncio.create_task(router.run_forever())
-    [reply] = await asyncio.gather(router.GetState(None, None), return_exceptions=True)
+    request = GetStateRequest(allows_unmeasured=allows_unmeasured)
+    [reply] = await asyncio.gather(router.GetState(request, None), return_exceptions=True)
     path, types = cluster.directory.get_event_log_path("router-0"), (events.DriverStarted,)
     while not list(read_events(path, types)):
         await asyncio.sleep(0.05)
@@ -73,22 +75,19 @@ async def test_an_unreadable_device_keeps_the_metrics_of_the_lease(tmp_path, mon
     def raise_timeout(_):
         raise TimeoutError
 
-    metrics, _, _ = await observe_router(tmp_path, monkeypatch, raise_timeout)
+    metrics, reply, _ = await observe_router(tmp_path, monkeypatch, raise_timeout)
+    assert isinstance(reply, TimeoutError)  # A client of 0.4.0 would take zeros for counters.
     assert {Metric.ROUTER_LEASE_STATE, Metric.ROUTER_LEASE_REMAINING_SECONDS} <= metrics.keys()
     assert not metrics[Metric.ROUTER_DATA_PLANE_READABLE]
     assert Metric.ROUTER_OFFERED_BYTES_TOTAL not in metrics
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="the device did not respond"),
-    reason="status lists a router as unreachable while its driver's read_state raises",
-)
 @run_in_event_loop
 async def test_an_unreadable_device_keeps_the_state_of_the_lease(tmp_path, monkeypatch):
     def raise_timeout(_):
         raise TimeoutError("the device did not respond")
 
-    _, reply, _ = await observe_router(tmp_path, monkeypatch, raise_timeout)
+    _, reply, _ = await observe_router(tmp_path, monkeypatch, raise_timeout, allows_unmeasured=True)
     assert not isinstance(reply, Exception), reply
     assert decode_state(reply).status.kind == "safe"
+    assert "the device did not respond" in decode_state(reply).data_plane_error

@@ -61,7 +61,8 @@ async def run_command(arguments: argparse.Namespace) -> None:
         states = await client.fetch_quorum()
         for _ in range(MAX_EARLIER_COMMAND_COUNT):
             with suppress(DeploymentChangedError):
-                return await _change_circuit(client, arguments, states)
+                await _change_circuit(client, arguments, states)
+                return
             states = await _complete_earlier_command(client, arguments.force)
         await _change_circuit(client, arguments, states)
 

@@ -115,7 +115,7 @@ def take_snapshot(
         return asyncio.run(poll_once())
     if cluster.can_restart and arguments.cycle is None and arguments.time is None:
         with suppress(InputError, OSError):  # Reading the logs needs no credentials.
-            if (snapshot := asyncio.run(poll_once())).routers:
+            if (snapshot := asyncio.run(poll_once())).reached_routers:
                 return snapshot
     recording = Recording(cluster)
     snapshot = recording.read_snapshot(choose_time(recording, arguments))

@@ -16,4 +16,4 @@ def run_command(arguments: argparse.Namespace) -> int:
     cluster = inspection_options.read_cluster(arguments)
     snapshot = inspection_options.take_snapshot(cluster, arguments)
     inspection_options.print_view(describe_cluster(snapshot, arguments.top), arguments)
-    return ExitStatus.SUCCESS if snapshot.routers else ExitStatus.RUN_FAILED
+    return ExitStatus.SUCCESS if snapshot.reached_routers else ExitStatus.RUN_FAILED

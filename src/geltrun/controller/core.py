@@ -107,6 +107,10 @@ class Controller:
         return self._election.state is ElectionState.STANDBY
 
     @property
+    def is_leading(self) -> bool:
+        return not (self.is_standby or self._monitor.may_be_replaced)
+
+    @property
     def has_router_status(self) -> bool:
         """Without one, ``is_frozen`` does not reflect the routers' records."""
         return bool(self._deployment_ids)

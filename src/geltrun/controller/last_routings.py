@@ -20,6 +20,7 @@ from geltrun.model.link_state import LinkState
 from geltrun.model.messages import RouterReply
 from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable, Routing
 from geltrun.model.settings import Mode
+from geltrun.model.topology import Topology
 
 MIN_ALLOWANCE_FRACTION = 1e-9  # a smaller one is a rounding error
 MAX_WITHHELD_FRACTION = 0.05  # of a reported plan's traffic
@@ -72,7 +73,8 @@ class LastRoutings:
         if (drains := replace(link_state, down_links=frozenset())) != self._drains:
             self._drains, self._interim_routings = drains, {}
         for site in self._leaseless_sites:
-            if site not in self.by_site or not self._is_usable(site):
+            routing, topology = self.by_site.get(site), self._config.network.topology
+            if not (routing and can_renew_policies(routing.policies, topology, site, drains)):
                 self._set_routing(site, self.get_interim_routing(site))
         self._fit_share()
 
@@ -153,15 +155,17 @@ class LastRoutings:
         needed = needed.clip(routing.allowance.to_dense(len(share)), share)
         return np.where(needed < MIN_ALLOWANCE_FRACTION, 0.0, needed)
 
-    def _is_usable(self, site: int) -> bool:
-        """A drain or a retirement neither waits for nor checks a routing that is not in force."""
-        topology, policies = self._config.network.topology, self.by_site[site].policies
-        paths, drained_sites = policies.paths, self._drains.drained_sites - {site}
-        capacity_gbps = topology.compute_arc_capacity(self._drains.drained_links)
-        width_gbps = paths.sum_by_demand(paths.compute_path_minimum(capacity_gbps))
-        is_reachable = topology.find_reachable_sites([site], capacity_gbps > 0)
-        is_retired = ((width_gbps == 0) & is_reachable[policies.endpoint])[paths.path_demand]
-        return not (is_retired | find_transit_paths(topology, paths, drained_sites)).any()
+
+def can_renew_policies(
+    policies: PolicyTable, topology: Topology, site: int, drains: LinkState
+) -> bool:
+    """A drain or a retirement does not wait for a routing that is not in force."""
+    paths, drained_sites = policies.paths, drains.drained_sites - {site}
+    capacity_gbps = topology.compute_arc_capacity(drains.drained_links)
+    width_gbps = paths.sum_by_demand(paths.compute_path_minimum(capacity_gbps))
+    is_reachable = topology.find_reachable_sites([site], capacity_gbps > 0)
+    is_retired = ((width_gbps == 0) & is_reachable[policies.endpoint])[paths.path_demand]
+    return not (is_retired | find_transit_paths(topology, paths, drained_sites)).any()
 
 
 def _compute_limit_flows(policies: PolicyTable) -> FloatArray:

@@ -79,6 +79,11 @@ class RouterMonitor:
         missing_sites = self._contacts.keys() - sites - self._retired_sites
         return is_majority or (bool(sites) and missing_sites <= self.disconnected_sites)
 
+    @property
+    def may_be_replaced(self) -> bool:
+        """Without a quorum a leader sends no heartbeats, and need not hear of its successor."""
+        return self._has_standbys and not self.is_quorum(self._reached_sites)
+
     def set_down_links(self, down_links: frozenset[int]) -> None:
         """If a bundle has failed or returned, find out at once which routers answer."""
         topology, was_live_arc = self._config.network.topology, self._is_live_arc

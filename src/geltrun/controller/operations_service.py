@@ -2,12 +2,14 @@
 
 import asyncio
 import time
+from collections.abc import Iterator
 
 import grpc
 
 from geltrun.controller.core import Controller
 from geltrun.model.software import SOFTWARE_VERSION
 from geltrun.node.context import Call, NodeContext
+from geltrun.node.metrics import Metric, Sample
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.rpc.deployment_files import DeploymentFileService
 from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
@@ -33,6 +35,10 @@ class OperationsService:
     def add_to_server(self, server: grpc.aio.Server) -> None:
         operations_pb2_grpc.add_ControllerOperationsServicer_to_server(self, server)
         DeploymentFileService(self._context).add_to_server(server)
+
+    def collect_samples(self) -> Iterator[Sample]:
+        if self.core:
+            yield Sample(Metric.CONTROLLER_STANDBY, not self.core.is_leading)
 
     async def GetFreeze(
         self, _: operations_pb2.GetFreezeRequest, call: Call

@@ -64,6 +64,7 @@ async def serve_controller(
         node, lambda each: _read_usable_config(context, each.active_id)
     )
     operations = OperationsService(context)
+    context.sample_sources.append(operations.collect_samples)
     async with context.serve(operations.add_to_server):
         while True:
             deployment_id = await _serve_deployment(

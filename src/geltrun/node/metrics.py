@@ -21,7 +21,9 @@ class Metric(Enum):
     LOG_MESSAGES_TOTAL = "Lines written to the JSON log.", "level"
     CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS = "The Unix time at which the certificate in use expires."
 
-    CONTROLLER_STANDBY = "1 while this controller is a standby, and 0 while it leads its slice."
+    CONTROLLER_STANDBY = (
+        "0 while this controller leads; 1 on a standby, or on a cut-off leader that has standbys."
+    )
     CONTROLLER_ESTIMATED_DEMAND_BYTES_PER_SECOND = "The last estimate of all slices' traffic."
     CONTROLLER_ROLLOUT_TIMESTAMP_SECONDS = "The Unix time at which the last rollout ended."
     CONTROLLER_ROLLOUT_SECONDS = "The time from the last rollout's trigger to its end."

@@ -345,6 +345,12 @@ class Router:
             has_failed_write=self._recovery.has_failed_write,
         )
 
+    def find_expired_routing(self) -> Routing | None:
+        """Return ``RouterState.expired_routing``."""
+        is_frozen = self.config.slice_index in self._database.intent.frozen_slices
+        is_in_force = self.get_status().kind is ForwardingKind.PLAN
+        return self._find_renewable_routing() if is_frozen and not is_in_force else None
+
     def get_operational_state(self) -> OperationalState:
         config, forwarding, synchronizer = self.config, self.forwarding, self.synchronizer
         plan, bundles = forwarding.get_leased_plan(), synchronizer.bundles.items()
@@ -483,22 +489,24 @@ class Router:
         status = self.get_status()
         if isinstance(request, Plan):
             return RouterReply(request.election_id, request.version, status)
-        config = self.config
-        # A restored plan may be stale, and a frozen slice would renew it.
-        plan, routing = self._record.plan, None
-        if plan and request.election_id and not self._record.is_plan_copied:
-            routing = self.forwarding.find_plan_routing()
-            if routing is None:  # Its deployment is unloaded, so only its paths still apply.
-                arc = config.safe_routing.allowance.arc
-                routing = Routing(plan.routing.policies, Allowance(arc, np.zeros(len(arc))))
         return RouterReply(
             request.election_id,
             0,
             status,
             request_id=request.request_id,
-            routing=routing,
-            safe_allowance=self._safe_allowance_report.report_allowance(request, config),
+            routing=self._find_renewable_routing() if request.election_id else None,
+            safe_allowance=self._safe_allowance_report.report_allowance(request, self.config),
         )
+
+    def _find_renewable_routing(self) -> Routing | None:
+        """A restored plan may be stale, and a frozen slice would renew it."""
+        if (plan := self._record.plan) is None or self._record.is_plan_copied:
+            return None
+        if routing := self.forwarding.find_plan_routing():
+            return routing
+        # Its deployment is unloaded, so only its paths still apply.
+        arc = self.config.safe_routing.allowance.arc
+        return Routing(plan.routing.policies, Allowance(arc, np.zeros(len(arc))))
 
     def _update_state(self, now_s: float) -> None:
         """Derive everything that depends on the inputs and the time, and log what has changed."""

@@ -24,7 +24,7 @@ from geltrun.model.messages import (
     RouterStatus,
     is_status_poll,
 )
-from geltrun.model.plan import Allowance, ForwardingKind
+from geltrun.model.plan import Allowance, ForwardingKind, Routing
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
 from geltrun.model.topology import Topology
@@ -207,6 +207,9 @@ class RouterRuntime:
 
     def get_state(self) -> RouterState:
         return self._build_state(self.data_plane.read_state)
+
+    def find_expired_routing(self) -> Routing | None:
+        return self._core.find_expired_routing()
 
     def get_control_state(self) -> RouterState:
         """Return the state without reading the device. Its rates and counters are 0."""

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
+from dataclasses import replace
 from functools import partial
 from typing import Any
 
@@ -158,12 +159,20 @@ class RouterService:
         async for status in self._runtime.watch_status():
             yield encode_status(status)
 
-    async def GetState(self, _: object, call: Call) -> control_pb2.RouterState:
+    async def GetState(
+        self, request: control_pb2.GetStateRequest, call: Call
+    ) -> control_pb2.RouterState:
         await self._context.authorize(call, [self._controller, OBSERVER, OPERATOR])
         with suppress(TimeoutError):
             async with asyncio.timeout_at(self._hold_state_until_s):
                 await self._runtime.is_synchronized.wait()
-        return encode_state(self._states.read_state())
+        try:
+            state = self._states.read_state()
+        except Exception as error:  # A driver can raise any.
+            if not request.allows_unmeasured:
+                raise
+            state = replace(self._runtime.get_control_state(), data_plane_error=repr(error))
+        return encode_state(replace(state, expired_routing=self._runtime.find_expired_routing()))
 
     async def GetTime(self, _: object, call: Call) -> control_pb2.RouterTime:
         await self._context.authorize(call, [NodeId(Role.REPLAYER, self._controller.index)])

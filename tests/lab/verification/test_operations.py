@@ -117,3 +117,18 @@ def test_only_a_drain_changes_frozen_paths_that_were_out_of_force(
     run.change_table(0, 150, build_table(limit_gbps, (0, 2, 3)), kind)
     roll_out(run, 151, 20, paths_digest="b")
     assert check_freezes(build_history(run)).status == expected_status
+
+
+@pytest.mark.parametrize(
+    ("links", "sites", "expected_status"),
+    [((), (1,), "violated"), ((), (3,), "violated"), ((2,), (), "violated"), ((2, 3), (), "held")],
+)
+def test_a_drain_changes_revoked_frozen_paths_only_if_they_are_unusable(
+    run, links, sites, expected_status
+):
+    run.log_router(0, events.IntentChanged(10, links, sites, (0,)))
+    for time_s in 21, 101:
+        roll_out(run, time_s, 20, paths_digest="a")
+    run.change_table(0, 150, build_table(0, (0, 2, 3)), ForwardingKind.REPAIR)
+    roll_out(run, 151, 20, paths_digest="b")
+    assert check_freezes(build_history(run)).status == expected_status

@@ -80,3 +80,13 @@ async def test_the_page_opens_its_channels_again_with_replaced_certificates(tmp_
     cluster = follower.Cluster.from_directory(directory)
     source = SimpleNamespace(cluster=cluster, add_snapshot=replace_certificate)
     assert not await page._poll_inventory(source, 0.01)
+
+
+@run_in_event_loop
+async def test_a_router_with_an_unreadable_device_has_a_lease_but_no_traffic(tmp_path):
+    snapshot = await poll_replies(tmp_path, lambda state: replace(state, data_plane_error="failed"))
+    status = describe_cluster(snapshot, 5)
+    assert status.slices[0].routers["safe"] == 1
+    assert status.unreachable_nodes == snapshot.unreachable_sites == []
+    assert [(row.node, row.error) for row in status.unreadable_routers] == [("router-0", "failed")]
+    assert status.offered_gbps is status.delivered_gbps is status.max_utilization is None

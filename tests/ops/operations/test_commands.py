@@ -255,6 +255,22 @@ def test_cluster_migrates_and_returns_while_a_controller_is_paused(cluster):
             assert not reading.policer_drop_gbps.any()
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(AssertionError, match="until the start of router-6"),
+    reason="new safe plans can need an added site, whose router starts only after the commit",
+)
+def test_a_site_is_added_without_force_while_a_controller_is_paused(cluster):
+    cluster.run_step("prepare", "new", "--slice", 0, "--inventory", cluster.root / "new.csv")
+    cluster.send_signal("controller-1", signal.SIGSTOP)
+    try:
+        cluster.run_step("prepare", "new", "--slice", 1)
+    finally:
+        cluster.send_signal("controller-1", signal.SIGCONT)
+        cluster.run_step("finish", "old")
+        cluster.wait_for_rollouts(2)
+
+
 def test_a_circuit_change_restarts_one_controller_at_a_time(cluster):
     output = run_command("circuit", "resize", cluster.directory, 0, "--capacity-gbps", 800)
     assert ".cc:" not in output  # Each log line of gRPC's C library names its source file.

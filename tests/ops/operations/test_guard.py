@@ -1,6 +1,7 @@
 """The guard on scripted states. Sites 0 to 2 are a triangle, and 3 and 4 have two links to it."""
 
 from dataclasses import replace
+from itertools import pairwise
 from types import SimpleNamespace
 
 import numpy as np
@@ -11,7 +12,7 @@ from geltrun.model.intent import DEPLOYMENT_KEY, IntentKey, IntentKind, IntentRe
 from geltrun.model.messages import LinkAdvertisement
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.paths import PathSet
-from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable
+from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable, Routing
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.model.traffic import TrafficSeries
@@ -44,7 +45,7 @@ class Cluster(ScriptedRouters):
         super().__init__(5, "old")
         self.deployments, self.policies, self.link_advertisements = {"old": deployment}, {}, ()
         self.controlled_slices, self.settings = [0], SETTINGS
-        self.offered_byte_count = 1
+        self.offered_byte_count, self.expired_routings = 1, {}
 
     def fail_links(self, *links):
         self.link_advertisements = tuple(LinkAdvertisement(site, 1, links) for site in range(5))
@@ -74,7 +75,7 @@ class Cluster(ScriptedRouters):
             site=site,
             deployment_id=active.deployment_id,
             advertisements=state.records + self.link_advertisements,
-            kind=ForwardingKind.PLAN,
+            kind=ForwardingKind.SAFE if self.expired_routings else ForwardingKind.PLAN,
             safe_at_s=LEASE_CYCLES * SETTINGS.cycle_s,
             granted_units=b"",
         )
@@ -85,6 +86,7 @@ class Cluster(ScriptedRouters):
             offered_byte_count=np.full(5, self.offered_byte_count),
             policies=self.policies.get(site, active.safe_routings[site].policies),
             allowance=Allowance.from_dense(active.share[0]),
+            expired_routing=self.expired_routings.get(site),
         )
 
     def check_drain(self, link, start_states=None):
@@ -458,3 +460,25 @@ def test_commit_of_one_slice_is_not_offset_by_the_gain_of_another(cluster, deplo
     cluster.check_change(replace(change, deferred_slices=frozenset([0])))
     with pytest.raises(InputError, match=r"^until the other slices commit, .* of all traffic"):
         cluster.check_change(replace(change, deferred_slices=frozenset([1])))
+
+
+def test_drain_is_checked_for_the_renewal_of_an_expired_plan(cluster):
+    def set_expired_paths(*site_lists):
+        arcs = [[topology.find_arc(*hop) for hop in pairwise(sites)] for sites in site_lists]
+        flow_gbps = np.full(len(arcs), OFFERED_GBPS[3] / len(arcs))
+        policies = PolicyTable.from_flows(np.int32([0]), PathSet.from_lists([arcs]), flow_gbps)
+        cluster.expired_routings[3] = Routing(policies, Allowance.from_dense(deployment.share[0]))
+
+    topology = circuits.set_capacity(TOPOLOGY, "4", 50)
+    topology = circuits.add_circuit(topology, "X-7", ["s3", "s2"], 1, 400)
+    deployment = circuits.replace_topology(cluster.deployments["old"], topology)
+    without_link = circuits.replace_topology(deployment, topology.fail_links([3]))
+    safe_routings = circuits.recompute_safe_plans(without_link).safe_routings
+    cluster.deployments["old"] = replace(deployment, safe_routings=safe_routings)
+    cluster.controlled_slices = []
+    cluster.write_flag(IntentKind.FREEZE, 0)
+    set_expired_paths(["s3", "s0"])
+    cluster.check_drain(3)  # The controller would replace that plan.
+    set_expired_paths(["s3", "s0"], ["s3", "s1", "s0"])
+    with pytest.raises(InputError, match=r"renews its plans, this would lose 2\d\."):
+        cluster.check_drain(3)

@@ -17,7 +17,7 @@ from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES, Mode
 from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import LoggedIntent, find_intent
-from geltrun.ops.history.node_logs import DrainUse, ForwardingState
+from geltrun.ops.history.node_logs import DrainUse, ForwardingState, PlanPaths
 
 MAX_NOTIFICATION_DELAY_S = 0.5  # from a router to its controller
 
@@ -105,7 +105,7 @@ def _list_frozen_renewals(
     """Yield each plan that a freeze applies to, with the paths digest of the plan before it.
 
     A router may get other paths after a lost or restored store, at a migration that changes the
-    network, or if it had no plan in force while that or the drain of a site made them unusable.
+    network, or if it had no plan in force while that or a drain made them unusable.
     """
     slice_index = history.network.site_slice[site]
     frozen_at_s, digest, accepted_at_s = math.inf, "", -math.inf
@@ -113,6 +113,7 @@ def _list_frozen_renewals(
     has_network_change = history.has_segment_depth_change or bool(
         history.absences or history.capacity_changes
     )
+    policy_paths: list[list[list[int]]] = []
     for event in history.logs.get_router_log(site).events:
         if isinstance(event, events.IntentChanged):
             is_frozen = slice_index in event.frozen_slices
@@ -130,15 +131,35 @@ def _list_frozen_renewals(
             is_frozen = all(slice_index in intent.frozen_slices for intent in intents)
             intents.append(find_intent(history.intent_changes, accepted_at_s))
             since_s = max(frozen_at_s, migrated_at_s) if has_network_change else frozen_at_s
-            if has_network_change or any(intent.sites for intent in intents):
+            is_changed = is_frozen and event.paths_digest != digest
+            if is_changed and _has_unusable_paths(history, site, policy_paths, intents):
                 since_s = max(since_s, interrupted_at_s)
             if digest and is_frozen and rollouts.has_applied(site, since_s, event.time_s):
                 yield event, digest
             digest, accepted_at_s = event.paths_digest, event.time_s
+        elif isinstance(event, PlanPaths):
+            policy_paths = event.policy_paths
         elif isinstance(event, events.MigrationStepApplied):
             migrated_at_s = event.time_s
         elif isinstance(event, ForwardingState) and not (event.is_leased and event.admits_traffic):
             interrupted_at_s = event.time_s
+
+
+def _has_unusable_paths(
+    history: History, site: int, policy_paths: list[list[list[int]]], intents: list[LoggedIntent]
+) -> bool:
+    """Return whether a path crosses a drained site, or all of a policy's are drained or retired."""
+    topology = history.network.topology
+    sites = {each for intent in intents for each in intent.sites} - {site}
+    links = {each for intent in intents for each in intent.links if each < topology.link_count}
+    links |= {each.link for each in history.capacity_changes if not each.capacity_gbps.all()}
+    links |= {each.target for each in history.absences if each.kind is FaultKind.LINK_DOWN}
+    capacity_gbps = topology.compute_arc_capacity(links)
+    return any(
+        any(sites.intersection(topology.arc_tail[arcs]) for arcs in paths)
+        or not any(capacity_gbps[arcs].all() for arcs in paths)
+        for paths in filter(None, policy_paths)
+    )
 
 
 class _Rollouts:

@@ -29,7 +29,6 @@ class MonitoredEventLog(BackgroundEventLog):
         self._event_counts: Counter[str] = Counter()
         self._refusal_counts: Counter[Refusal] = Counter()
         self._estimated_gbps: float | None = None
-        self._is_standby: bool | None = None
         self._rollout: events.RolloutFinished | None = None
         self._grants: events.GrantsChanged | None = None
         self._load: events.LinkLoadChanged | None = None
@@ -50,10 +49,8 @@ class MonitoredEventLog(BackgroundEventLog):
                 self._load = event
             case events.GrantsChanged():
                 self._grants = event
-            case events.ControllerStarted():
-                self._is_standby = False
             case events.LeadershipChanged():
-                self._is_standby, self._rollout = event.is_standby, None
+                self._rollout = None
             case events.DemandEstimated():
                 self._estimated_gbps = float(event.demands.rate_gbps.sum())
             case events.RolloutFinished():
@@ -71,8 +68,6 @@ class MonitoredEventLog(BackgroundEventLog):
                 self._compute_policed_gigabits(node_clock.read_time()) * BYTES_PER_GIGABIT
             )
             yield from label_samples(Metric.ROUTER_POLICER_DROPPED_BYTES_TOTAL, byte_counts)
-        if self._is_standby is not None:
-            yield Sample(Metric.CONTROLLER_STANDBY, self._is_standby)
         if self._estimated_gbps is not None:
             byte_rate = self._estimated_gbps * BYTES_PER_GIGABIT
             yield Sample(Metric.CONTROLLER_ESTIMATED_DEMAND_BYTES_PER_SECOND, byte_rate)

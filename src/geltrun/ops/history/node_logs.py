@@ -7,6 +7,7 @@ from collections import Counter
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
+from itertools import pairwise
 from operator import attrgetter
 from typing import Any, TypeVar
 
@@ -25,6 +26,7 @@ from geltrun.model.events import (
 )
 from geltrun.model.limits import MAX_CONTROLLERS_PER_SLICE
 from geltrun.model.node import NodeId, Role
+from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.topology import Topology
 from geltrun.ops.history.clock_steps import ClockCorrections, correct_times, find_clock_corrections
@@ -74,6 +76,12 @@ class DrainUse(Event, frozen=True):
     is_leased: bool
     limit_gbps: dict[int, float]  # by arc with a drained member
     transit_sites: frozenset[int]
+
+
+class PlanPaths(Event, frozen=True):
+    """The paths of a router's last plan. It follows each change of them during a freeze."""
+
+    policy_paths: list[list[list[int]]]  # [policy][path], the arcs
 
 
 class NodeLog:
@@ -173,7 +181,7 @@ def summarize_router_log(
     safe_digests: Collection[str],
     has_digests: bool = True,
 ) -> NodeLog:
-    """Replace each ``ForwardingChanged`` by a ``ForwardingState``, and add each ``DrainUse``.
+    """Replace each ``ForwardingChanged`` by a ``ForwardingState``, and add the derived events.
 
     ``safe_digests`` are those of the router's safe paths in each deployment of the run. Only a
     comparison with a reference run needs the states' digests. With digests or drains, ``events``
@@ -182,6 +190,7 @@ def summarize_router_log(
     summary: list[Event] = []
     policies, intent, kind = NO_POLICIES, _NO_INTENT, ForwardingKind.EMPTY
     state = ForwardingState(-math.inf, kind, kind, 0, "", compute_digest(policies.paths))
+    plan_paths, plan_digest, summarized_digest = policies.paths, "", ""
     for event in events:
         had_drains = intent.drained_links or intent.drained_sites
         if isinstance(event, IntentChanged | RouterStarted):
@@ -212,6 +221,11 @@ def summarize_router_log(
                 bool(policies.rate_limit_gbps.any()),
             )
         summary.append(event)
+        if event is state and state.is_leased and policies.paths.path_count:
+            plan_paths, plan_digest = policies.paths, state.paths_digest
+        if intent.frozen_slices and plan_digest != summarized_digest:
+            summary.append(PlanPaths(event.time_s, _list_policy_paths(plan_paths)))
+            summarized_digest = plan_digest
         has_changed = isinstance(event, ForwardingState | IntentChanged | RouterStarted)
         if has_changed and (had_drains or intent.drained_links or intent.drained_sites):
             is_leased = state.lease_state is not ForwardingKind.SAFE
@@ -221,6 +235,11 @@ def summarize_router_log(
                 DrainUse(event.time_s, intent.time_s, links, frozen_slices, is_leased, *use)
             )
     return NodeLog.from_records(summary)
+
+
+def _list_policy_paths(paths: PathSet) -> list[list[list[int]]]:
+    arcs = [paths.arc[start:end].tolist() for start, end in pairwise(paths.path_offset)]
+    return [arcs[first:last] for first, last in pairwise(paths.demand_offset)]
 
 
 def get_lease_state(

@@ -191,7 +191,7 @@ class Poller:
         channel, timeout_s = self._channels[node], self._timeout_s + MAX_EXTENSION_S
         try:
             if node.role is Role.ROUTER:
-                return await RouterClient(channel).get_state(timeout_s)
+                return await RouterClient(channel).get_state(timeout_s, allows_unmeasured=True)
             return await fetch_controller_state(channel, timeout_s)
         except InputError as error:
             return str(error)
@@ -270,17 +270,20 @@ def _build_snapshot(
         link_state = _add_cut_off_links(link_state, topology, node_errors)
     capacity_gbps = topology.compute_arc_capacity(link_state.down_links)
     share, load_gbps, drop_gbps = np.full((3, *cluster.share.shape), np.nan)
-    routers = {}
+    routers, unreadable_routers = dict[int, RouterSnapshot](), dict[int, RouterSnapshot]()
     for state in states:
         capacity_gbps[state.outgoing_arc] = state.capacity_gbps
         share[:, state.outgoing_arc] = cluster.share[:, state.outgoing_arc]
         if state.policer_share is not None:
             share[:, state.outgoing_arc] = state.policer_share
-        load_gbps[:, state.outgoing_arc] = state.slice_load_gbps
-        drop_gbps[:, state.outgoing_arc] = state.policer_drop_gbps
+        if error := state.data_plane_error:
+            node_errors = node_errors | {NodeId(Role.ROUTER, state.status.site): error}
+        else:
+            load_gbps[:, state.outgoing_arc] = state.slice_load_gbps
+            drop_gbps[:, state.outgoing_arc] = state.policer_drop_gbps
         records = (each for each in state.status.advertisements if isinstance(each, IntentRecord))
         offered_gbps = resize_with_zeros(state.offered_gbps, topology.site_count)
-        routers[state.status.site] = RouterSnapshot(
+        (unreadable_routers if error else routers)[state.status.site] = RouterSnapshot(
             state.status.deployment_id,
             state.status.kind,
             state.status.version,
@@ -294,7 +297,7 @@ def _build_snapshot(
             Intent.from_records(records).share_mode or cluster.manifest.settings.share_mode,
             state.ungranted_arc_count,
         )
-    delivered_gbps = sum(state.delivered_gbps for state in states)
+    delivered_gbps = np.nan if unreadable_routers else sum(each.delivered_gbps for each in states)
     return Snapshot(
         cluster,
         time_s,
@@ -306,6 +309,7 @@ def _build_snapshot(
         slice_load_gbps=load_gbps,
         policer_drop_gbps=drop_gbps,
         node_errors=node_errors,
+        unreadable_routers=unreadable_routers,
         delivered_gbps=delivered_gbps if states and np.isfinite(delivered_gbps) else None,
         has_measured_loads=True,
         frozen_slices=database.intent.frozen_slices,

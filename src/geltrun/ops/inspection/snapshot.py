@@ -109,6 +109,8 @@ class Snapshot:
     slice_load_gbps: FloatArray  # [slice, arc], before the policer
     policer_drop_gbps: FloatArray  # [slice, arc]
     node_errors: dict[NodeId, str] = field(default_factory=dict)
+    # By site, those that responded without measurements. They are in ``node_errors`` too.
+    unreadable_routers: dict[int, RouterSnapshot] = field(default_factory=dict)
     delivered_gbps: float | None = None  # only router processes measure it
     has_measured_loads: bool = False  # so they are after the drops upstream
     # By site, the last known offered traffic of the unreachable routers.
@@ -138,14 +140,21 @@ class Snapshot:
         return self.settings.get_cycle(self.time_s)
 
     @property
+    def reached_routers(self) -> dict[int, RouterSnapshot]:
+        return self.routers | self.unreadable_routers
+
+    @property
     def unreachable_sites(self) -> list[int]:
-        sites = range(self.topology.site_count)
+        sites = (s for s in range(self.topology.site_count) if s not in self.unreadable_routers)
         return [site for site in sites if NodeId(Role.ROUTER, site) in self.node_errors]
 
     def get_router(self, site: int) -> RouterSnapshot:
         if (node := NodeId(Role.ROUTER, site)) in self.node_errors:
             name = self.topology.site_names[site]
-            raise RunError(f"{node} at {name!r} is unreachable: {self.node_errors[node]}")
+            state = (
+                "cannot read its device" if site in self.unreadable_routers else "is unreachable"
+            )
+            raise RunError(f"{node} at {name!r} {state}: {self.node_errors[node]}")
         return self.routers[site]
 
     @cached_property

@@ -103,6 +103,9 @@ class ClusterStatus:
     busiest_links: list[ArcRow]
     most_limited_demands: list[DemandRow]
     unreachable_nodes: list[NodeError]
+    unreadable_routers: (
+        list[NodeError] | None
+    )  # their traffic is in no total; None if there is none
 
 
 def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
@@ -114,13 +117,21 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
     arcs = arcs[~np.isnan(snapshot.utilization[arcs])]
     down_links = snapshot.link_state.down_links - network.topology.retired_links
     unusable_links = down_links | snapshot.link_state.drained_links - network.topology.retired_links
+    routers = snapshot.reached_routers.values()
+    errors = {
+        node: NodeError(str(node), router_names.get(node), error)
+        for node, error in sorted(snapshot.node_errors.items())
+    }
+    device_errors = [
+        errors.pop(NodeId(Role.ROUTER, s)) for s in sorted(snapshot.unreadable_routers)
+    ]
     return ClusterStatus(
         origin="live" if snapshot.is_live else "logs",
         time=snapshot.calendar.format_time(snapshot.time_s),
         cycle=snapshot.cycle,
         mode=snapshot.settings.mode,
-        share_modes=dict(Counter(router.share_mode.value for router in snapshot.routers.values())),
-        deployments=dict(Counter(router.deployment_id for router in snapshot.routers.values())),
+        share_modes=dict(Counter(router.share_mode.value for router in routers)),
+        deployments=dict(Counter(router.deployment_id for router in routers)),
         software_versions=dict(Counter(snapshot.software_versions.values())) or None,
         offered_gbps=_sum_known(row.offered_gbps for row in slices),
         limited_gbps=_sum_known(row.limited_gbps for row in slices),
@@ -136,10 +147,8 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
         unusable_links=describe_members(snapshot, sorted(unusable_links)) or None,
         busiest_links=[describe_arc(snapshot, arc) for arc in arcs],
         most_limited_demands=list_limited_demands(snapshot, snapshot.routers, row_count),
-        unreachable_nodes=[
-            NodeError(str(node), router_names.get(node), error)
-            for node, error in sorted(snapshot.node_errors.items())
-        ],
+        unreachable_nodes=list(errors.values()),
+        unreadable_routers=device_errors or None,
     )
 
 
@@ -235,11 +244,14 @@ def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
     settings = snapshot.settings
     sites = snapshot.network.find_slice_sites(slice_index)
     routers = [snapshot.routers[site] for site in sites if site in snapshot.routers]
-    state_counts = Counter(router.lease_state.value for router in routers)
-    state_counts += {"unreachable": len(sites) - len(routers)}
+    reached_routers = list(filter(None, map(snapshot.reached_routers.get, sites)))
+    state_counts = Counter(router.lease_state.value for router in reached_routers)
+    state_counts += {"unreachable": len(sites) - len(reached_routers)}
     age_cycles = remaining_s = None
     if lease_ends_s := [
-        router.safe_at_s for router in routers if router.has_lease and np.isfinite(router.safe_at_s)
+        router.safe_at_s
+        for router in reached_routers
+        if router.has_lease and np.isfinite(router.safe_at_s)
     ]:
         plan_cycle = settings.get_cycle(min(lease_ends_s) + settings.cycle_s / 2) - LEASE_CYCLES
         age_cycles = max(snapshot.cycle - plan_cycle, 0)

@@ -13,6 +13,7 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import shortest_path
 
+from geltrun.controller.last_routings import can_renew_policies
 from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.deployment import Deployment, Network
@@ -52,10 +53,11 @@ class Reaction(Enum):
 class Headend:
     offered_gbps: FloatArray  # [class, site], without the traffic to its own site
     reaction: Reaction
-    routing: Routing  # in force, with its allowance as a fraction of its slice's share
+    routing: Routing  # of its plan, with the allowance as a fraction of its slice's share
     network: Network | None = None  # the largest that is loaded, if ``routing`` may need it
     has_responded: bool = True  # otherwise the other fields are estimates
     awaits_renewal: bool = False  # it has a frozen plan, but no controller that renews it
+    is_expired: bool = False  # that plan is no longer in force
 
 
 @dataclass(frozen=True, eq=False)
@@ -216,11 +218,23 @@ class ClusterModel:
                 )
         return is_routed
 
+    def _uses_safe_routing(self, site: int) -> bool:
+        """It also stands for the candidate paths that replace an unusable, expired plan."""
+        headend, topology = self.headends[site], self.deployment.network.topology
+        if headend.reaction is Reaction.SAFE_PLAN or not headend.is_expired:
+            return headend.reaction is Reaction.SAFE_PLAN
+        policies = headend.routing.policies
+        return not (
+            policies.paths.arc.max(initial=-1) < topology.arc_count
+            and policies.endpoint.max(initial=-1) < topology.site_count
+            and can_renew_policies(policies, topology, site, self.link_state)
+        )
+
     def _select_routing(self, site: int, topology: Topology) -> tuple[Network, Routing, FloatArray]:
         """For a router without a new plan. The capacity in Gbps is that of the network's arcs."""
         headend, capacity_gbps = self.headends[site], topology.compute_arc_capacity()
         network, routing = headend.network or self.deployment.network, headend.routing
-        if headend.reaction is Reaction.SAFE_PLAN:
+        if self._uses_safe_routing(site):
             network, routing = self.deployment.network, self.deployment.safe_routings[site]
             avoided_sites = list(self.link_state.drained_sites - {site})
             capacity_gbps[np.isin(topology.arc_tail, avoided_sites)] = 0.0
@@ -244,7 +258,7 @@ class ClusterModel:
         network, routing, capacity_gbps = self._select_routing(site, topology)
         index, routing_share = deployment.network.site_slice[site], np.ones(len(capacity_gbps))
         allowance, target = routing.allowance, self.prepared_target
-        if headend.reaction is Reaction.SAFE_PLAN:
+        if self._uses_safe_routing(site):
             routing_share = deployment.share[index]
             if target and site < target.network.topology.site_count:
                 config, other = (each.build_router_config(site) for each in (deployment, target))
@@ -330,14 +344,10 @@ def build_models(
             np.maximum(slice_share, share, out=slice_share)
         allowance = rescale_allowance(state.allowance, share, np.ones(len(share)))
         routing = Routing(state.policies, allowance)
-        awaits_renewal = (
-            reaction is Reaction.SAFE_PLAN
-            and slice_index in intent.frozen_slices
-            and state.status.kind is ForwardingKind.PLAN
-        )
-        headends[state.status.site] = Headend(
-            offered_gbps, reaction, routing, network, awaits_renewal=awaits_renewal
-        )
+        headend = Headend(offered_gbps, reaction, routing, network)
+        if reaction is Reaction.SAFE_PLAN and slice_index in intent.frozen_slices:
+            headend = _add_renewal(headend, state, active.share[slice_index])
+        headends[state.status.site] = headend
     if states:
         database.set_topology(active.network.topology)
         live_sites = database.topology.fail_links(database.link_state.down_links).linked_sites
@@ -351,6 +361,17 @@ def build_models(
             deployment, settings, database.link_state, headends, share
         )
     return models
+
+
+def _add_renewal(headend: Headend, state: RouterState, provisioned_share: FloatArray) -> Headend:
+    """For a frozen slice without a controller. Version 0.4.0 reports no expired plan."""
+    if (routing := state.expired_routing) is None:
+        return replace(headend, awaits_renewal=state.status.kind is ForwardingKind.PLAN)
+    allowance = rescale_allowance(
+        routing.allowance, provisioned_share, np.ones(len(provisioned_share))
+    )
+    routing = Routing(routing.policies, allowance)
+    return replace(headend, routing=routing, awaits_renewal=True, is_expired=True)
 
 
 def estimate_headends(

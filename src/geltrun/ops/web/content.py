@@ -41,7 +41,7 @@ class HistoryPoint:
 
 
 def build_overview(snapshot: Snapshot) -> Overview:
-    topology, routers = snapshot.topology, snapshot.routers
+    topology, routers = snapshot.topology, snapshot.reached_routers
     status = describe_cluster(snapshot, ROW_COUNT)
     pairs = dict.fromkeys((row.source, row.target) for row in status.most_limited_demands)
     return Overview(

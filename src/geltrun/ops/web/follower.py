@@ -157,7 +157,7 @@ class DirectoryFollower:
                 snapshot = await poller.poll_snapshot()
                 if self._revision.is_live:
                     source.add_snapshot(snapshot)
-                elif snapshot.routers:
+                elif snapshot.reached_routers:
                     self._restart_log_time_ns = self._read_supervisor_log_time()
                     return True
                 self._has_polled = True

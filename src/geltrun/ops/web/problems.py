@@ -39,7 +39,7 @@ class Problem:
 
 def list_problems(snapshot: Snapshot, status: ClusterStatus) -> list[Problem]:
     """Return the most severe first."""
-    if not snapshot.routers:
+    if not snapshot.reached_routers:
         error = next(iter(snapshot.node_errors.values()))
         return [Problem(Severity.CRITICAL, "all_routers_unreachable", error)]
     problems = [*_list_node_problems(snapshot, status)]
@@ -71,6 +71,9 @@ def _list_node_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[P
         sites = names[node.index : node.index + 1] or None  # a migration may add a site later
         if error == NO_RECORDS:
             detail = f"the log of {node} lacks this instant"
+            yield Problem(Severity.WARNING, "state_unknown", detail, sites=sites)
+        elif node.role is Role.ROUTER and node.index in snapshot.unreadable_routers:
+            detail = f"{node} cannot read its device: {error}"
             yield Problem(Severity.WARNING, "state_unknown", detail, sites=sites)
         elif node.role is Role.ROUTER:
             detail = f"{_describe_lost_traffic(snapshot, node.index)} ({detail})"

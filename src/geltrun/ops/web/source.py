@@ -192,7 +192,7 @@ class RunSource:
 
     def _get_phase(self, samples: Samples | None) -> Phase:
         if samples:
-            return Phase.LIVE if samples.snapshot.routers else Phase.UNREACHABLE
+            return Phase.LIVE if samples.snapshot.reached_routers else Phase.UNREACHABLE
         is_run = RUN_SUPERVISOR_NAME in self.get_recording().history.logs.by_writer
         has_last_cycle = self.cluster.manifest.is_simulated or is_run
         return Phase.FINISHED if self._report and has_last_cycle else Phase.STOPPED

@@ -58,8 +58,10 @@ class RouterClient:
         finally:
             call.cancel()
 
-    async def get_state(self, timeout_s: float = 5.0) -> RouterState:
-        request = control_pb2.GetStateRequest()
+    async def get_state(
+        self, timeout_s: float = 5.0, allows_unmeasured: bool = False
+    ) -> RouterState:
+        request = control_pb2.GetStateRequest(allows_unmeasured=allows_unmeasured)
         return decode_state(await self._stub.GetState(request, timeout=timeout_s))
 
     async def get_time(self, timeout_s: float) -> float:

@@ -169,7 +169,7 @@ def decode_advertisements(
 
 
 def encode_state(state: RouterState) -> control_pb2.RouterState:
-    share = state.policer_share
+    share, expired_fields = state.policer_share, _encode_routing(state.expired_routing)
     return control_pb2.RouterState(
         status=encode_status(state.status),
         policies=_encode_policies(state.policies),
@@ -189,6 +189,9 @@ def encode_state(state: RouterState) -> control_pb2.RouterState:
         policer_share=b"" if share is None else pack_array(share, FLOAT64),
         has_classes=state.offered_gbps.ndim == 2,
         ungranted_arc_count=state.ungranted_arc_count,
+        expired_policies=expired_fields["policies"],
+        expired_allowance=expired_fields["allowance"],
+        data_plane_error=state.data_plane_error,
     )
 
 
@@ -206,6 +209,11 @@ def decode_state(message: control_pb2.RouterState) -> RouterState:
     share = None
     if message.policer_share:
         share = unpack_rates(message, "policer_share", size).reshape(shape)
+    expired_routing = None
+    if message.HasField("expired_policies"):
+        expired_routing = Routing(
+            _decode_policies(message.expired_policies), _decode_allowance(message.expired_allowance)
+        )
     return RouterState(
         status=decode_status(message.status),
         policies=_decode_policies(message.policies),
@@ -223,6 +231,8 @@ def decode_state(message: control_pb2.RouterState) -> RouterState:
         delivered_gbps=message.delivered_gbps,
         policer_share=share,
         ungranted_arc_count=message.ungranted_arc_count,
+        expired_routing=expired_routing,
+        data_plane_error=message.data_plane_error,
     )
 
 

@@ -136,7 +136,10 @@ function listEquipmentFigures(overview, instant) {
 
 function describeMissingRouters({ status, site_states: siteStates }) {
   const count = siteStates.filter((state) => state === "unreachable").length;
-  if (!status.unreachable_gbps) return count ? `; routers not in the totals: ${count}` : "";
+  const omittedCount = count + (status.unreadable_routers?.length ?? 0);
+  if (!status.unreachable_gbps) {
+    return omittedCount ? `; routers not in the totals: ${omittedCount}` : "";
+  }
   const rate = formatRate(status.unreachable_gbps);
   return `; unreachable routers: ${count}, whose last known ${rate} count as lost`;
 }

@@ -320,11 +320,13 @@ class RouterTime(_message.Message):
     def __init__(self, clock_s: _Optional[float] = ...) -> None: ...
 
 class GetStateRequest(_message.Message):
-    __slots__ = ()
-    def __init__(self) -> None: ...
+    __slots__ = ("allows_unmeasured",)
+    ALLOWS_UNMEASURED_FIELD_NUMBER: _ClassVar[int]
+    allows_unmeasured: bool
+    def __init__(self, allows_unmeasured: bool = ...) -> None: ...
 
 class RouterState(_message.Message):
-    __slots__ = ("status", "policies", "allowance", "time_s", "offered_gbps", "offered_byte_count", "admitted_byte_count", "outgoing_arc", "capacity_gbps", "slice_load_gbps", "policer_drop_gbps", "sent_byte_count", "dropped_byte_count", "delivered_gbps", "slice_count", "has_classes", "policer_share", "ungranted_arc_count")
+    __slots__ = ("status", "policies", "allowance", "time_s", "offered_gbps", "offered_byte_count", "admitted_byte_count", "outgoing_arc", "capacity_gbps", "slice_load_gbps", "policer_drop_gbps", "sent_byte_count", "dropped_byte_count", "delivered_gbps", "slice_count", "has_classes", "policer_share", "ungranted_arc_count", "expired_policies", "expired_allowance", "data_plane_error")
     STATUS_FIELD_NUMBER: _ClassVar[int]
     POLICIES_FIELD_NUMBER: _ClassVar[int]
     ALLOWANCE_FIELD_NUMBER: _ClassVar[int]
@@ -343,6 +345,9 @@ class RouterState(_message.Message):
     HAS_CLASSES_FIELD_NUMBER: _ClassVar[int]
     POLICER_SHARE_FIELD_NUMBER: _ClassVar[int]
     UNGRANTED_ARC_COUNT_FIELD_NUMBER: _ClassVar[int]
+    EXPIRED_POLICIES_FIELD_NUMBER: _ClassVar[int]
+    EXPIRED_ALLOWANCE_FIELD_NUMBER: _ClassVar[int]
+    DATA_PLANE_ERROR_FIELD_NUMBER: _ClassVar[int]
     status: RouterStatus
     policies: PolicyTable
     allowance: Allowance
@@ -361,4 +366,7 @@ class RouterState(_message.Message):
     has_classes: bool
     policer_share: bytes
     ungranted_arc_count: int
-    def __init__(self, status: _Optional[_Union[RouterStatus, _Mapping]] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., time_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., offered_byte_count: _Optional[bytes] = ..., admitted_byte_count: _Optional[bytes] = ..., outgoing_arc: _Optional[bytes] = ..., capacity_gbps: _Optional[bytes] = ..., slice_load_gbps: _Optional[bytes] = ..., policer_drop_gbps: _Optional[bytes] = ..., sent_byte_count: _Optional[bytes] = ..., dropped_byte_count: _Optional[bytes] = ..., delivered_gbps: _Optional[float] = ..., slice_count: _Optional[int] = ..., has_classes: bool = ..., policer_share: _Optional[bytes] = ..., ungranted_arc_count: _Optional[int] = ...) -> None: ...
+    expired_policies: PolicyTable
+    expired_allowance: Allowance
+    data_plane_error: str
+    def __init__(self, status: _Optional[_Union[RouterStatus, _Mapping]] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., time_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., offered_byte_count: _Optional[bytes] = ..., admitted_byte_count: _Optional[bytes] = ..., outgoing_arc: _Optional[bytes] = ..., capacity_gbps: _Optional[bytes] = ..., slice_load_gbps: _Optional[bytes] = ..., policer_drop_gbps: _Optional[bytes] = ..., sent_byte_count: _Optional[bytes] = ..., dropped_byte_count: _Optional[bytes] = ..., delivered_gbps: _Optional[float] = ..., slice_count: _Optional[int] = ..., has_classes: bool = ..., policer_share: _Optional[bytes] = ..., ungranted_arc_count: _Optional[int] = ..., expired_policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., expired_allowance: _Optional[_Union[Allowance, _Mapping]] = ..., data_plane_error: _Optional[str] = ...) -> None: ...
