@@ -207,6 +207,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A router that could not start counted as up](bug-crash-loop-shown-as-up.md)
 - [A crashed cluster was shown as stopped and healthy](bug-crashed-cluster-shown-healthy.md)
 - [`status` named a cut-off leader beside its successor](bug-cut-off-leader-still-reported.md)
+- [A cut-off leader's metric said that it led](bug-cut-off-leaders-metric.md)
 - [A cut-off standby kept a slice frozen in `status`](bug-cut-off-standby-shows-ended-freeze.md)
 - [`verify` skipped every cycle between two log gaps](bug-cycles-between-gaps-unchecked.md)
 - [A node with a damaged deployment file exited at every start](bug-damaged-deployment-file-never-repaired.md)
@@ -238,6 +239,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [`--dry-run` missed a refusal](bug-dry-run-misses-refusal.md)
 - [Duplex rows read as directions](bug-duplex-rows-read-as-directions.md)
 - [`shares dynamic` accepted a partly upgraded cluster](bug-dynamic-shares-during-upgrade.md)
+- [An earlier `circuit` command overtook a later one](bug-earlier-circuit-command-overtakes.md)
 - [An earlier command reversed a later one](bug-earlier-command-reverses-later-one.md)
 - [Concatenated, commented and rewritten exports are misread](bug-edited-exports-are-misread.md)
 - [An empty disk and an early clock looked like a first start](bug-empty-disk-with-early-clock-admits.md)
@@ -245,6 +247,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Ended drains slowed every command](bug-ended-drains-slow-every-command.md)
 - [Equal readings stopped the price rounds](bug-equal-readings-stop-pricing.md)
 - [A partition into halves ended all loans](bug-even-partition-stops-loans.md)
+- [A drain did not count the loss of an expired frozen plan](bug-expired-frozen-plan-is-unchecked.md)
 - [A failback counts traffic twice](bug-failback-counts-traffic-twice.md)
 - [A repeated drain that failed let a returning router use the link](bug-failed-drain-cancels-enforcement.md)
 - [A failed `fsync` replaced the acknowledged plan](bug-failed-fsync-causes-quarantine.md)
@@ -268,6 +271,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [`freeze` was confirmed although the controller went on planning](bug-freeze-confirmed-behind-partition.md)
 - [A freeze during a commit cut off a site](bug-freeze-during-commit-cuts-off-site.md)
 - [A freeze failed beside a site that was switched off](bug-freeze-fails-beside-switched-off-site.md)
+- [A freeze inside a paused commit passed both checks](bug-freeze-inside-paused-commit.md)
 - [A frozen controller renewed an expired plan over a drained link](bug-freeze-revives-plan-over-drained-link.md)
 - [A frozen slice's BGP policies crossed a drained link](bug-frozen-drain-keeps-bgp-policies.md)
 - [A frozen router's candidate paths changed when its controller restarted](bug-frozen-interim-paths-change.md)
@@ -378,6 +382,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A plan with millions of paths stalled a router](bug-oversized-plan-stalls-router.md)
 - [A plan with millions of paths stopped transit traffic](bug-oversized-plan-stops-transit.md)
 - [The page kept replaced certificates](bug-page-keeps-replaced-certificates.md)
+- [`commit --slice` was checked as the whole migration](bug-partial-commit-is-unchecked.md)
 - [No check covered the end of only some faults](bug-partial-recovery-is-unchecked.md)
 - [Past states used the old capacity during a migration](bug-past-capacity-in-open-migration.md)
 - [Past states had no leader after a cut-off leader returned](bug-past-state-loses-returning-leader.md)
@@ -533,6 +538,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Status needs a temporary directory](bug-status-needs-temporary-directory.md)
 - [SIGTERM to a loading `start` left nodes running](bug-stop-of-loading-supervisor-leaves-nodes.md)
 - [A stopped counter keeps its rate for 7 updates (open)](bug-stopped-counter-keeps-its-rate.md)
+- [A drain predicted a stopped frozen router on its safe plan](bug-stopped-frozen-router-is-misjudged.md)
 - [The page of a stopped cluster missed logs that were collected later](bug-stopped-page-keeps-partial-logs.md)
 - [A stopped router overloaded a distant emulated link](bug-stopped-router-overloads-distant-link.md)
 - [A stopped series returns with probes](bug-stopped-series-returns-with-probes.md)
@@ -557,6 +563,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Four unexplained reports of an audit](bug-unexplained-audit-reports.md)
 - [A call without a peer address logged a traceback](bug-unknown-peer-raises.md)
 - [Going back took an unreachable router as stopped](bug-unreachable-added-router-counts-as-stopped.md)
+- [`status` listed a router with an unreadable device as unreachable](bug-unreadable-driver-shown-as-unreachable.md)
 - [An unreadable device silenced the lease's alerts](bug-unreadable-driver-silences-lease-alerts.md)
 - [An unreadable driver was verified on its last reading](bug-unreadable-driver-verified-as-held.md)
 - [An unreadable device without traffic passed the throughput check](bug-unreadable-idle-device-passes-throughput.md)

@@ -13,7 +13,13 @@ from geltrun.ops.operations.client import OperatorClient, create_version
 from geltrun.ops.operations.commands import Proposal, States, collect_intent, format_routers
 from geltrun.ops.operations.drain import PendingChange, add_name_checksums
 from geltrun.ops.operations.guard import Change, Guard
-from geltrun.ops.operations.impact import Reaction, build_models
+from geltrun.ops.operations.impact import (
+    Headend,
+    Reaction,
+    build_models,
+    estimate_frozen_headend,
+    get_largest_network,
+)
 from geltrun.ops.operations.migrate import find_migrated_sites, list_loaded_ids
 from geltrun.storage.deployment import read_deployment
 
@@ -140,11 +146,32 @@ async def _fetch_inputs(
     return deployments, routers, controlled_slices
 
 
+async def _fetch_frozen_headends(
+    client: OperatorClient,
+    states: States,
+    deployments: dict[str, Deployment],
+    routers: list[RouterState],
+) -> dict[int, Headend | None]:
+    """Return ``ClusterModel.frozen_headends``."""
+    network = get_largest_network(deployments)
+    slices = collect_intent(states).frozen_slices
+    sites = {site for index in slices for site in network.find_slice_sites(index)}
+    sites -= {router.status.site for router in routers}
+    headends: dict[int, Headend | None] = dict.fromkeys(sites)
+    for node, state in (await client.fetch_controller_states()).items() if sites else ():
+        if state.is_frozen and (deployment := deployments.get(state.deployment_id)):
+            for site, routing in (await client.fetch_frozen_routings(node, sites)).items():
+                headends[site] = estimate_frozen_headend(deployment, site, routing, network)
+    return headends
+
+
 async def _fetch_guard(
     client: OperatorClient, change: Change, states: States, known_deployments: Iterable[Deployment]
 ) -> Guard:
     deployments, routers, controlled_slices = await _fetch_inputs(client, states, known_deployments)
+    frozen_headends = await _fetch_frozen_headends(client, states, deployments, routers)
     models = build_models(deployments, client.settings, routers, controlled_slices)
+    models = {name: each.add_frozen_headends(frozen_headends) for name, each in models.items()}
     if change.migration:
         topologies = (each.network.topology for each in change.migration)
         states = add_name_checksums(states, client.catalog, *topologies)

@@ -11,7 +11,7 @@ and ``session`` (retries).
 import logging
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 
 import numpy as np
@@ -114,6 +114,10 @@ class Controller:
     def has_router_status(self) -> bool:
         """Without one, ``is_frozen`` does not reflect the routers' records."""
         return bool(self._deployment_ids)
+
+    def get_frozen_routings(self) -> Mapping[int, Routing]:
+        """Return by site those that this instance would renew."""
+        return self._last_routings.by_site if self.is_frozen and not self.is_standby else {}
 
     def get_link_state_database(self) -> LinkStateDatabase:
         return self._link_state.database

@@ -11,6 +11,7 @@ from geltrun.model.software import SOFTWARE_VERSION
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.metrics import Metric, Sample
 from geltrun.node.transport import OBSERVER, OPERATOR
+from geltrun.protocols.rpc.control_messages import encode_routings
 from geltrun.protocols.rpc.deployment_files import DeploymentFileService
 from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
 
@@ -54,6 +55,14 @@ class OperationsService:
             is_standby=self.core.is_standby,
             election_id=self.core.election_id,
         )
+
+    async def GetFrozenPlans(
+        self, request: operations_pb2.GetFrozenPlansRequest, call: Call
+    ) -> operations_pb2.FrozenPlans:
+        await self._context.authorize(call, [OBSERVER, OPERATOR])
+        routings = self.core.get_frozen_routings() if self.core else {}
+        selected = {site: routings[site] for site in routings.keys() & request.sites}
+        return operations_pb2.FrozenPlans(plans=encode_routings(selected))
 
     def _get_known_freeze(self) -> bool | None:
         return (

@@ -19,7 +19,7 @@ from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.operations import circuits
 from geltrun.ops.operations.commands import Proposal, collect_records, write_flags
 from geltrun.ops.operations.guard import Change, Guard
-from geltrun.ops.operations.impact import build_models
+from geltrun.ops.operations.impact import build_models, estimate_frozen_headend
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from tests.scripted_routers import ScriptedRouters
 from tests.topologies import build_topology
@@ -45,7 +45,7 @@ class Cluster(ScriptedRouters):
         super().__init__(5, "old")
         self.deployments, self.policies, self.link_advertisements = {"old": deployment}, {}, ()
         self.controlled_slices, self.settings = [0], SETTINGS
-        self.offered_byte_count, self.expired_routings = 1, {}
+        self.offered_byte_count, self.expired_routings, self.frozen_headends = 1, {}, {}
 
     def fail_links(self, *links):
         self.link_advertisements = tuple(LinkAdvertisement(site, 1, links) for site in range(5))
@@ -96,6 +96,7 @@ class Cluster(ScriptedRouters):
         routers = [self.build_router_state(site) for site in self.states]
         deployments = self.deployments | {e.deployment_id: e for e in change.migration or ()}
         models = build_models(deployments, self.settings, routers, self.controlled_slices)
+        models = {name: e.add_frozen_headends(self.frozen_headends) for name, e in models.items()}
         Guard(change, start_states or self.states, self.states, models).check_change()
 
 
@@ -462,12 +463,18 @@ def test_commit_of_one_slice_is_not_offset_by_the_gain_of_another(cluster, deplo
         cluster.check_change(replace(change, deferred_slices=frozenset([1])))
 
 
-def test_drain_is_checked_for_the_renewal_of_an_expired_plan(cluster):
+@pytest.mark.parametrize("stopped_node", ["controller", "router"])
+def test_drain_is_checked_for_the_renewal_of_an_expired_plan(cluster, stopped_node):
     def set_expired_paths(*site_lists):
         arcs = [[topology.find_arc(*hop) for hop in pairwise(sites)] for sites in site_lists]
         flow_gbps = np.full(len(arcs), OFFERED_GBPS[3] / len(arcs))
         policies = PolicyTable.from_flows(np.int32([0]), PathSet.from_lists([arcs]), flow_gbps)
-        cluster.expired_routings[3] = Routing(policies, Allowance.from_dense(deployment.share[0]))
+        routing = Routing(policies, Allowance.from_dense(deployment.share[0]))
+        if stopped_node == "controller":
+            cluster.expired_routings[3] = routing
+        else:
+            headend = estimate_frozen_headend(deployment, 3, routing, deployment.network)
+            cluster.frozen_headends[3] = headend
 
     topology = circuits.set_capacity(TOPOLOGY, "4", 50)
     topology = circuits.add_circuit(topology, "X-7", ["s3", "s2"], 1, 400)
@@ -475,10 +482,27 @@ def test_drain_is_checked_for_the_renewal_of_an_expired_plan(cluster):
     without_link = circuits.replace_topology(deployment, topology.fail_links([3]))
     safe_routings = circuits.recompute_safe_plans(without_link).safe_routings
     cluster.deployments["old"] = replace(deployment, safe_routings=safe_routings)
-    cluster.controlled_slices = []
+    if stopped_node == "controller":
+        cluster.controlled_slices = []
+    else:
+        del cluster.states[3]
+        cluster.fail_links(3, 4, 7)
     cluster.write_flag(IntentKind.FREEZE, 0)
     set_expired_paths(["s3", "s0"])
     cluster.check_drain(3)  # The controller would replace that plan.
     set_expired_paths(["s3", "s0"], ["s3", "s1", "s0"])
-    with pytest.raises(InputError, match=r"renews its plans, this would lose 2\d\."):
+    with pytest.raises(InputError, match=r"(renews its|no new) plans, this would lose 2\d\."):
         cluster.check_drain(3)
+
+
+def test_link_drain_needs_the_frozen_plan_of_a_stopped_router(cluster):
+    cluster.write_flag(IntentKind.FREEZE, 0)
+    del cluster.states[3]
+    cluster.fail_links(3, 4)
+    cluster.frozen_headends[3] = None
+    with pytest.raises(InputError, match="router-3 does not respond, and no controller has its"):
+        cluster.check_drain(4)
+    cluster.check_change(Change(sites=frozenset([3])))
+    cluster.check_change(cluster.build_migration(circuits.set_capacity(TOPOLOGY, "4", 400)))
+    cluster.write_flag(IntentKind.LINK_DRAIN, 4)
+    cluster.check_drain(4)

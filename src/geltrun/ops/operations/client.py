@@ -18,6 +18,7 @@ from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import IntentWrite, OperationalState, Version
 from geltrun.model.messages import ControllerState, RouterState
 from geltrun.model.node import NodeId, Role
+from geltrun.model.plan import Routing
 from geltrun.node.inventory import Inventory
 from geltrun.node.transport import OPERATOR, Connector
 from geltrun.ops.operations.commands import (
@@ -29,9 +30,13 @@ from geltrun.ops.operations.commands import (
     read_quorum,
 )
 from geltrun.protocols.rpc.clients import RouterClient, fetch_controller_state
+from geltrun.protocols.rpc.control_messages import decode_routings
 from geltrun.protocols.rpc.deployment_files import download_deployment, send_deployment
 from geltrun.protocols.rpc.generated import operations_pb2
-from geltrun.protocols.rpc.generated.operations_pb2_grpc import RouterOperationsStub
+from geltrun.protocols.rpc.generated.operations_pb2_grpc import (
+    ControllerOperationsStub,
+    RouterOperationsStub,
+)
 from geltrun.protocols.rpc.operations_messages import decode_operational_state, encode_intent_write
 from geltrun.storage.deployment import read_manifest, read_network, write_deployment
 from geltrun.storage.run_directory import RunDirectory, write_json
@@ -183,6 +188,17 @@ class OperatorClient:
             call = fetch_controller_state(channel, PROBE_TIMEOUT_S, wait_for_ready=True)
             return await _await_response(node, call)
         return None
+
+    async def fetch_frozen_routings(
+        self, node: NodeId, sites: Collection[int]
+    ) -> dict[int, Routing]:
+        """Return by site those that the controller knows. Version 0.4.0 lacks the call."""
+        with suppress(InputError, grpc.aio.AioRpcError):
+            stub = ControllerOperationsStub(self._get_channel(node))
+            request = operations_pb2.GetFrozenPlansRequest(sites=sites)
+            response = await stub.GetFrozenPlans(request, timeout=self.timeout_s)
+            return decode_routings(response.plans)
+        return {}
 
     async def send_deployment(
         self, node: NodeId, deployment_id: str, added_routers: Inventory | None = None

@@ -34,6 +34,7 @@ from geltrun.ops.operations.impact import (
     Loss,
     Reaction,
     check_connectivity,
+    check_unknown_plans,
     estimate_headends,
     find_site_links,
     has_lower_share,
@@ -246,6 +247,7 @@ class Guard:
             if self.change.is_reduction:
                 self._check_joint_outcome(before, after)
             _check_outcome(before, after, context, self.change.migrated_sites)
+            check_unknown_plans(before, after, self.change.migrated_sites)
         for outcome in self._partial_outcomes if predicts_loss else ():
             _check_outcome(*outcome, self.change.migrated_sites)
 

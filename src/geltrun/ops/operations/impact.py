@@ -5,7 +5,7 @@ has, so its traffic is predicted with the router's own fitting function.
 """
 
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from enum import Enum, auto
 from functools import cached_property
 
@@ -72,6 +72,8 @@ class ClusterModel:
     prepared_target: Deployment | None = None  # whose safe allowances limit every router too
     usable_share: FloatArray | None = None  # [slice, arc], if a migration limits the deployment's
     prepared_models: Mapping[int, "ClusterModel"] | None = None  # by site, if it has yet to commit
+    # By site, of the frozen slices' routers that do not respond. None if no controller has the plan.
+    frozen_headends: Mapping[int, Headend | None] = field(default_factory=dict)
 
     @property
     def usable_topology(self) -> Topology:
@@ -115,6 +117,7 @@ class ClusterModel:
         unplanned_sites: Collection[int],
     ) -> "ClusterModel":
         """Return the cluster once only those links are down, and only those sites get no plans."""
+        added_headends = {s: self.frozen_headends.get(s) or e for s, e in added_headends.items()}
         headends = {
             site: each
             if each.reaction is Reaction.NEW_PLAN or site in unplanned_sites
@@ -124,6 +127,15 @@ class ClusterModel:
         link_state = replace(self.link_state, down_links=self.link_state.down_links & failed_links)
         is_unchanged = headends == self.headends and link_state == self.link_state
         return self if is_unchanged else replace(self, link_state=link_state, headends=headends)
+
+    def add_frozen_headends(self, frozen_headends: Mapping[int, Headend | None]) -> "ClusterModel":
+        """The plan of a router whose links are up is still in force."""
+        headends = dict(self.headends) | {
+            site: replace(each, is_expired=False)
+            for site, each in frozen_headends.items()
+            if each and site in self.headends
+        }
+        return replace(self, headends=headends, frozen_headends=frozen_headends)
 
     def renew_frozen_plans(self) -> "ClusterModel":
         """Return the cluster once the controllers of the frozen slices have returned."""
@@ -298,6 +310,11 @@ def _limit_shares(source: Deployment, target: Deployment) -> FloatArray:
     return share
 
 
+def get_largest_network(deployments: Mapping[str, Deployment]) -> Network:
+    networks = (each.network for each in deployments.values())
+    return max(networks, key=lambda each: get_topology_size(each.topology))
+
+
 def build_models(
     deployments: Mapping[str, Deployment],
     settings: ClusterSettings,
@@ -310,8 +327,7 @@ def build_models(
     ``controlled_slices`` are those whose controller responds. ``frozen_slices`` overrides the
     routers' records.
     """
-    networks = (each.network for each in deployments.values())
-    network = max(networks, key=lambda each: get_topology_size(each.topology))
+    network = get_largest_network(deployments)
     database, headends, models = LinkStateDatabase(network.topology), {}, {}
     database.merge_advertisements(each for s in states for each in s.status.advertisements)
     intent, held_share = (
@@ -342,8 +358,7 @@ def build_models(
         if slice_index in intent.frozen_slices:
             slice_share = held_share[slice_index, : len(share)]
             np.maximum(slice_share, share, out=slice_share)
-        allowance = rescale_allowance(state.allowance, share, np.ones(len(share)))
-        routing = Routing(state.policies, allowance)
+        routing = _divide_allowance(Routing(state.policies, state.allowance), share)
         headend = Headend(offered_gbps, reaction, routing, network)
         if reaction is Reaction.SAFE_PLAN and slice_index in intent.frozen_slices:
             headend = _add_renewal(headend, state, active.share[slice_index])
@@ -367,11 +382,24 @@ def _add_renewal(headend: Headend, state: RouterState, provisioned_share: FloatA
     """For a frozen slice without a controller. Version 0.4.0 reports no expired plan."""
     if (routing := state.expired_routing) is None:
         return replace(headend, awaits_renewal=state.status.kind is ForwardingKind.PLAN)
-    allowance = rescale_allowance(
-        routing.allowance, provisioned_share, np.ones(len(provisioned_share))
-    )
-    routing = Routing(routing.policies, allowance)
+    routing = _divide_allowance(routing, provisioned_share)
     return replace(headend, routing=routing, awaits_renewal=True, is_expired=True)
+
+
+def _divide_allowance(routing: Routing, share: FloatArray) -> Routing:
+    allowance = rescale_allowance(routing.allowance, share, np.ones(len(share)))
+    return Routing(routing.policies, allowance)
+
+
+def estimate_frozen_headend(
+    deployment: Deployment, site: int, routing: Routing, network: Network
+) -> Headend:
+    """For a router that is down, and to which its controller will send ``routing`` again."""
+    offered_gbps = estimate_headends(deployment, [site], ())[site].offered_gbps
+    routing = _divide_allowance(routing, deployment.share[deployment.network.site_slice[site]])
+    return Headend(
+        offered_gbps, Reaction.FROZEN_PLAN, routing, network, has_responded=False, is_expired=True
+    )
 
 
 def estimate_headends(
@@ -485,3 +513,27 @@ def check_connectivity(before: ClusterModel, after: ClusterModel) -> None:
             f"this would cut off site {site_name!r} from {lost_count.max()} sites, "
             f"and {lost_count.sum() // 2} pairs of sites in all"
         )
+
+
+def check_unknown_plans(
+    before: ClusterModel, after: ClusterModel, unchanged_sites: Collection[int]
+) -> None:
+    """A frozen router whose plan is unknown can lose any of its traffic if a bundle shrinks."""
+    sites = {site for site, each in before.frozen_headends.items() if each is None}
+    sites = sites.intersection(before.headends).difference(unchanged_sites)
+    if not sites:
+        return
+    old_gbps, new_gbps = (each.usable_topology.compute_arc_capacity() for each in (before, after))
+    is_reduced = np.any(resize_with_zeros(new_gbps, len(old_gbps)) < old_gbps)
+    if is_reduced or has_lower_share(after.deployment, before.deployment):
+        class_gbps = np.sum([before.headends[s].offered_gbps.sum(axis=1) for s in sites], axis=0)
+        offered_gbps = sum(each.offered_gbps.sum() for each in before.headends.values())
+        try:
+            Loss(
+                offered_gbps, class_gbps.sum(), class_gbps[TrafficClass.INTERACTIVE]
+            ).check_limits()
+        except InputError as error:
+            raise InputError(
+                f"router-{min(sites)} does not respond, and no controller has its frozen plan, so "
+                f"at worst {error}; start it or unfreeze its slice"
+            ) from error

@@ -8,7 +8,7 @@ refusal.
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Mapping
 from dataclasses import asdict
 from typing import Any
 
@@ -244,6 +244,14 @@ def _decode_link_advertisement(message: control_pb2.LinkAdvertisement) -> LinkAd
         tuple(message.generation_ids),
         tuple(message.unverified_links),
     )
+
+
+def encode_routings(routings: Mapping[int, Routing]) -> list[control_pb2.Plan]:
+    return [control_pb2.Plan(headend=site, **_encode_routing(e)) for site, e in routings.items()]
+
+
+def decode_routings(messages: Iterable[control_pb2.Plan]) -> dict[int, Routing]:
+    return {message.headend: _decode_routing(message) for message in messages}
 
 
 def _encode_routing(routing: Routing | None) -> dict[str, Any]:

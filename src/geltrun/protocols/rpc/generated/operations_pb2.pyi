@@ -81,3 +81,15 @@ class Freeze(_message.Message):
     is_standby: bool
     election_id: int
     def __init__(self, is_frozen: bool = ..., software_version: _Optional[str] = ..., deployment_id: _Optional[str] = ..., is_standby: bool = ..., election_id: _Optional[int] = ...) -> None: ...
+
+class GetFrozenPlansRequest(_message.Message):
+    __slots__ = ("sites",)
+    SITES_FIELD_NUMBER: _ClassVar[int]
+    sites: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, sites: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class FrozenPlans(_message.Message):
+    __slots__ = ("plans",)
+    PLANS_FIELD_NUMBER: _ClassVar[int]
+    plans: _containers.RepeatedCompositeFieldContainer[_control_pb2.Plan]
+    def __init__(self, plans: _Optional[_Iterable[_Union[_control_pb2.Plan, _Mapping]]] = ...) -> None: ...

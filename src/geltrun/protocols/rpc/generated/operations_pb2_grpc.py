@@ -156,6 +156,11 @@ class ControllerOperationsStub(object):
                 request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.GetFreezeRequest.SerializeToString,
                 response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Freeze.FromString,
                 _registered_method=True)
+        self.GetFrozenPlans = channel.unary_unary(
+                '/geltrun.v1.ControllerOperations/GetFrozenPlans',
+                request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.GetFrozenPlansRequest.SerializeToString,
+                response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.FrozenPlans.FromString,
+                _registered_method=True)
 
 
 class ControllerOperationsServicer(object):
@@ -167,6 +172,13 @@ class ControllerOperationsServicer(object):
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def GetFrozenPlans(self, request, context):
+        """Returns the plans that a frozen leader would renew on these routers, as far as it knows them.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
 
 def add_ControllerOperationsServicer_to_server(servicer, server):
     rpc_method_handlers = {
@@ -174,6 +186,11 @@ def add_ControllerOperationsServicer_to_server(servicer, server):
                     servicer.GetFreeze,
                     request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.GetFreezeRequest.FromString,
                     response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Freeze.SerializeToString,
+            ),
+            'GetFrozenPlans': grpc.unary_unary_rpc_method_handler(
+                    servicer.GetFrozenPlans,
+                    request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.GetFrozenPlansRequest.FromString,
+                    response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.FrozenPlans.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -203,6 +220,33 @@ class ControllerOperations(object):
             '/geltrun.v1.ControllerOperations/GetFreeze',
             geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.GetFreezeRequest.SerializeToString,
             geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Freeze.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def GetFrozenPlans(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/geltrun.v1.ControllerOperations/GetFrozenPlans',
+            geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.GetFrozenPlansRequest.SerializeToString,
+            geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.FrozenPlans.FromString,
             options,
             channel_credentials,
             insecure,
