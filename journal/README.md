@@ -339,6 +339,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Loans lapsed between the readings of a long cycle](bug-long-cycles-lapse-loans.md)
 - [A long host name stopped the routers](bug-long-host-name-stops-routers.md)
 - [A long pair kept other slices off several links](bug-long-pair-blocks-other-slices.md)
+- [A migration to a lower depth predicted a frozen plan with its long paths](bug-lower-depth-ignores-frozen-paths.md)
 - [Lowest peak misses small link](bug-lowest-peak-misses-small-link.md)
 - [Megabytes read as bytes](bug-megabytes-read-as-bytes.md)
 - [The central baseline carried the traffic of stopped routers](bug-merged-states-raise-baseline.md)

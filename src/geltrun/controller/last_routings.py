@@ -14,7 +14,7 @@ import numpy as np
 from geltrun.controller.interim_routing import build_interim_routing, find_transit_paths
 from geltrun.controller.reservations import ROUNDING_MARGIN
 from geltrun.model.arrays import FloatArray
-from geltrun.model.deployment import ControllerConfig
+from geltrun.model.deployment import ControllerConfig, Network
 from geltrun.model.limits import MAX_PATHS_PER_POLICY
 from geltrun.model.link_state import LinkState
 from geltrun.model.messages import RouterReply
@@ -56,7 +56,7 @@ class LastRoutings:
             self._leaseless_sites.add(site)
         if site in self.by_site:
             return
-        if not (routing := routing and self._fit_network(routing, site)):
+        if not (routing := routing and fit_routing(self._config.network, routing, site)):
             self._leaseless_sites.add(site)
             return
         if self._is_budgeted and self._is_withheld(routing):
@@ -119,25 +119,6 @@ class LastRoutings:
             for row, (site, each) in enumerate(self.by_site.items())
         }
 
-    def _fit_network(self, routing: Routing, site: int) -> Routing | None:
-        """Drop the paths of another deployment's plan that the router would now refuse.
-
-        Return None if a policy would lose all of its paths.
-        """
-        network, policies, paths = self._config.network, routing.policies, routing.policies.paths
-        is_kept = np.diff(paths.path_offset) <= network.max_segment_depth
-        is_kept &= paths.rank_paths(-1.0 * policies.weight) < MAX_PATHS_PER_POLICY
-        is_kept[paths.hop_path[(paths.arc < 0) | (paths.arc >= network.topology.arc_count)]] = False
-        if not is_kept.all():
-            kept, weight = paths.select_paths(is_kept), policies.weight[is_kept]
-            if not np.diff(kept.demand_offset)[paths.path_demand].all():
-                return None
-            weight[(kept.sum_by_demand(1.0 * weight) == 0)[kept.path_demand]] = 1
-            routing = Routing(replace(policies, paths=kept, weight=weight), routing.allowance)
-        has_known_endpoints = policies.endpoint.max(initial=0) < network.topology.site_count
-        is_valid = has_known_endpoints and routing.policies.has_valid_paths(network.topology, site)
-        return routing if is_valid else None
-
     def _is_withheld(self, routing: Routing) -> bool:
         """Return whether an unfinished rollout has left much of the traffic without allowance."""
         share = routing.allowance.to_dense(len(self._config.share))
@@ -154,6 +135,26 @@ class LastRoutings:
         needed = load_gbps / np.where(capacity_gbps > 0, capacity_gbps, np.inf)
         needed = needed.clip(routing.allowance.to_dense(len(share)), share)
         return np.where(needed < MIN_ALLOWANCE_FRACTION, 0.0, needed)
+
+
+def fit_routing(network: Network, routing: Routing, site: int) -> Routing | None:
+    """Drop the paths of another deployment's plan that the router would now refuse.
+
+    Return None if a policy would lose all of its paths.
+    """
+    policies, paths = routing.policies, routing.policies.paths
+    is_kept = np.diff(paths.path_offset) <= network.max_segment_depth
+    is_kept &= paths.rank_paths(-1.0 * policies.weight) < MAX_PATHS_PER_POLICY
+    is_kept[paths.hop_path[(paths.arc < 0) | (paths.arc >= network.topology.arc_count)]] = False
+    if not is_kept.all():
+        kept, weight = paths.select_paths(is_kept), policies.weight[is_kept]
+        if not np.diff(kept.demand_offset)[paths.path_demand].all():
+            return None
+        weight[(kept.sum_by_demand(1.0 * weight) == 0)[kept.path_demand]] = 1
+        routing = Routing(replace(policies, paths=kept, weight=weight), routing.allowance)
+    has_known_endpoints = policies.endpoint.max(initial=0) < network.topology.site_count
+    is_valid = has_known_endpoints and routing.policies.has_valid_paths(network.topology, site)
+    return routing if is_valid else None
 
 
 def can_renew_policies(

@@ -506,3 +506,20 @@ def test_link_drain_needs_the_frozen_plan_of_a_stopped_router(cluster):
     cluster.check_change(cluster.build_migration(circuits.set_capacity(TOPOLOGY, "4", 400)))
     cluster.write_flag(IntentKind.LINK_DRAIN, 4)
     cluster.check_drain(4)
+
+
+def test_lower_segment_depth_removes_the_long_paths_of_a_frozen_plan(cluster, deployment):
+    topology = circuits.set_capacity(TOPOLOGY, "3", 50)
+    source = cluster.deployments["old"] = circuits.replace_topology(deployment, topology)
+    arcs = [
+        topology.find_arc(*ends)
+        for ends in (("s3", "s0"), ("s3", "s1"), ("s1", "s2"), ("s2", "s0"))
+    ]
+    paths = PathSet.from_lists([[arcs[:1], arcs[1:]]])
+    cluster.policies[3] = PolicyTable.from_flows(np.int32([0]), paths, np.full(2, 50.0))
+    network = replace(source.network, max_segment_depth=2)
+    change = Change(migration=(source, replace(source, deployment_id="new", network=network)))
+    cluster.check_change(change)
+    cluster.write_flag(IntentKind.FREEZE, 0)
+    with pytest.raises(InputError, match=r"^this would lose 2\d\."):
+        cluster.check_change(change)

@@ -13,7 +13,7 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import shortest_path
 
-from geltrun.controller.last_routings import can_renew_policies
+from geltrun.controller.last_routings import can_renew_policies, fit_routing
 from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.deployment import Deployment, Network
@@ -72,7 +72,7 @@ class ClusterModel:
     prepared_target: Deployment | None = None  # whose safe allowances limit every router too
     usable_share: FloatArray | None = None  # [slice, arc], if a migration limits the deployment's
     prepared_models: Mapping[int, "ClusterModel"] | None = None  # by site, if it has yet to commit
-    # By site, of the frozen slices' routers that do not respond. None if no controller has the plan.
+    # By site, of the frozen slices' routers that do not respond. None if the plan is unknown.
     frozen_headends: Mapping[int, Headend | None] = field(default_factory=dict)
 
     @property
@@ -230,23 +230,27 @@ class ClusterModel:
                 )
         return is_routed
 
-    def _uses_safe_routing(self, site: int) -> bool:
-        """It also stands for the candidate paths that replace an unusable, expired plan."""
-        headend, topology = self.headends[site], self.deployment.network.topology
-        if headend.reaction is Reaction.SAFE_PLAN or not headend.is_expired:
-            return headend.reaction is Reaction.SAFE_PLAN
-        policies = headend.routing.policies
-        return not (
-            policies.paths.arc.max(initial=-1) < topology.arc_count
-            and policies.endpoint.max(initial=-1) < topology.site_count
-            and can_renew_policies(policies, topology, site, self.link_state)
-        )
+    def _find_plan_routing(self, site: int) -> Routing | None:
+        """Return None for the safe plan, which also stands for a controller's candidate paths."""
+        headend, network = self.headends[site], self.deployment.network
+        if headend.reaction is Reaction.SAFE_PLAN:
+            return None
+        hop_count = np.diff(headend.routing.policies.paths.path_offset).max(initial=0)
+        if not headend.is_expired and hop_count <= network.max_segment_depth:
+            return headend.routing
+        routing = fit_routing(network, headend.routing, site)
+        if routing and headend.is_expired:
+            can_renew = can_renew_policies(
+                routing.policies, network.topology, site, self.link_state
+            )
+            return routing if can_renew else None
+        return routing
 
     def _select_routing(self, site: int, topology: Topology) -> tuple[Network, Routing, FloatArray]:
         """For a router without a new plan. The capacity in Gbps is that of the network's arcs."""
         headend, capacity_gbps = self.headends[site], topology.compute_arc_capacity()
-        network, routing = headend.network or self.deployment.network, headend.routing
-        if self._uses_safe_routing(site):
+        network, routing = headend.network or self.deployment.network, self._find_plan_routing(site)
+        if routing is None:
             network, routing = self.deployment.network, self.deployment.safe_routings[site]
             avoided_sites = list(self.link_state.drained_sites - {site})
             capacity_gbps[np.isin(topology.arc_tail, avoided_sites)] = 0.0
@@ -270,7 +274,7 @@ class ClusterModel:
         network, routing, capacity_gbps = self._select_routing(site, topology)
         index, routing_share = deployment.network.site_slice[site], np.ones(len(capacity_gbps))
         allowance, target = routing.allowance, self.prepared_target
-        if self._uses_safe_routing(site):
+        if routing is deployment.safe_routings[site]:
             routing_share = deployment.share[index]
             if target and site < target.network.topology.site_count:
                 config, other = (each.build_router_config(site) for each in (deployment, target))

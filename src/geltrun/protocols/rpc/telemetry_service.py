@@ -50,3 +50,5 @@ class TelemetryService:
         error = self.get_error()
         code = grpc.StatusCode.FAILED_PRECONDITION if error else grpc.StatusCode.UNIMPLEMENTED
         await call.abort(code, error or "a replayer has no freeze")
+
+    GetFrozenPlans = GetFreeze
