@@ -521,6 +521,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Small input faults](bug-small-input-faults.md)
 - [The solver needed a writable cache](bug-solver-import-needs-writable-cache.md)
 - [A sparse export gets a longer interval](bug-sparse-export-gets-longer-interval.md)
+- [Series of rare bursts hid a fall of their pair](bug-sporadic-series-hide-a-fall.md)
 - [Lists of shared-risk groups were misread](bug-srlg-cell-hides-shared-risk.md)
 - [Srlg list is garbled](bug-srlg-list-is-garbled.md)
 - [Logs copied 7 s apart showed an overload](bug-staggered-copy-false-overload.md)

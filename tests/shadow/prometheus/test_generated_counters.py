@@ -431,3 +431,36 @@ def test_two_routers_may_return_from_an_outage_one_scrape_apart():
     rates_gbps = poll_rates(all_series, range(200, 230))
     assert rates_gbps[~np.isnan(rates_gbps)] == pytest.approx(40)
     assert rates_gbps[6:] == pytest.approx(40)
+
+
+def build_burst_series(has_burst, get_gigabits=lambda _: 0, **labels):
+    """It sends 4 gigabits in each second that ``has_burst`` selects."""
+    gigabits = 4.0 * np.cumsum(has_burst)
+    return build_series(
+        lambda t: count_bytes(gigabits[t] + get_gigabits(t), 1), range(len(has_burst)), **labels
+    )
+
+
+@pytest.mark.parametrize(
+    "has_burst",
+    [
+        *([np.arange(240) % period_s == 3] for period_s in (20, 30, 60)),
+        *(np.random.default_rng(i).random((1 + i % 2 * 3, 240)) < 0.06 for i in range(6)),
+    ],
+)
+def test_rare_bursts_do_not_hide_a_fall_of_a_steady_series(has_burst):
+    steady = build_series(lambda t: count_bytes(40 * t - 30 * max(t - 120, 0), 1), range(240))
+    others = [build_burst_series(each, color=str(index)) for index, each in enumerate(has_burst)]
+    rates_gbps = poll_rates([steady, *others], range(50, 240, 2))
+    assert rates_gbps[:35] == pytest.approx(40, rel=0.2)
+    assert rates_gbps[50:] == pytest.approx(11, rel=0.3)
+
+
+@pytest.mark.parametrize("moved_gbps", [20, 40])
+def test_traffic_may_move_to_a_series_of_rare_bursts(moved_gbps):
+    def get_gigabits(time_s):
+        return moved_gbps * max(time_s - 120.5, 0)
+
+    steady = build_series(lambda t: count_bytes(40 * t - get_gigabits(t), 1), range(200))
+    other = build_burst_series(np.arange(200) % 20 == 3, get_gigabits, color="1")
+    assert poll_rates([steady, other], range(50, 200)) == pytest.approx(40, rel=0.12)

@@ -112,6 +112,11 @@ class Runs:
         has_decrease = any(later[1] < earlier[1] for earlier, later in pairwise(self.samples))
         return has_decrease or bool(self.gap_ends) or 1 < len(self.starts) < len(self.samples)
 
+    @property
+    def has_continuous_traffic(self) -> bool:
+        """Whether it has changed with most scrapes, beside another series that changes."""
+        return self.is_shared and 2 * len(self.starts) > len(self.samples) > MIN_POINT_COUNT
+
     def follows_gap(self, index: int) -> bool:
         elapsed_s = self.samples[index][0] - self.samples[index - 1][0]
         return elapsed_s > MAX_SCRAPE_JITTER * self.scrape_s
@@ -133,6 +138,20 @@ class Runs:
     def has_long_run(self, update_s: float) -> bool:
         counts = (end - start for start, end in pairwise([*self.starts, len(self.samples)]))
         return max(counts, default=0) * self.scrape_s >= LONG_RUN_UPDATES * update_s
+
+    def has_rare_bursts(self, max_update_s: float) -> bool:
+        """Return whether its changes are too rare or too irregular for a collector's updates."""
+        times_s = [self.samples[start][0] for start in self.starts[1:][-AVERAGED_SCRAPE_COUNT:]]
+        durations_s = [later_s - earlier_s for earlier_s, later_s in pairwise(times_s)]
+        if not durations_s:
+            return False
+        median_s, jitter_s = median_high(durations_s), MAX_SCRAPE_JITTER * self.scrape_s
+        if not jitter_s < median_s <= max_update_s:
+            return median_s > max(jitter_s, max_update_s)
+        if len(durations_s) <= MIN_REGULAR_RUN_COUNT:
+            is_overdue = self.samples[-1][0] - times_s[-1] >= LONG_RUN_UPDATES * median_s
+            return is_overdue or max(durations_s) - min(durations_s) > 2 * jitter_s
+        return 2 * sum(abs(each - median_s) <= jitter_s for each in durations_s) <= len(durations_s)
 
     def count_recent_interruptions(self, update_s: float) -> int:
         """Count the long runs that ended within twice the span of a mean."""
@@ -234,6 +253,29 @@ def parse_counter(runs: Runs, max_gbps: float, update_s: float, max_age_s: float
         AVERAGED_SCRAPE_COUNT * runs.scrape_s if is_cached or is_bursty else 0.0,
         max((step.rate_gbps for step in steps if step.rate_gbps <= max_gbps), default=0.0),
         runs.compute_burst_rate() if is_cached or is_bursty else math.inf,
+    )
+
+
+def parse_burst_counter(runs: Runs, max_gbps: float) -> ByteCounter:
+    """Take each repeated value for a pause, so that the counter never delays its pair."""
+    samples = runs.samples
+    steps = _list_steps(samples, math.inf)
+    is_possible = [0 <= step.rate_gbps <= max_gbps for step in steps]
+    increments = [
+        step for i, step in enumerate(steps[:-1]) if all(is_possible[max(i - 1, 0) : i + 2])
+    ]
+    peak_gbps = max((step.rate_gbps for step in increments), default=0.0)
+    return ByteCounter(
+        increments,
+        first_sample_s=samples[0][0],
+        last_sample_s=samples[-1][0],
+        scrape_s=runs.scrape_s,
+        last_change_s=samples[runs.starts[-1]][0],
+        last_bytes=runs.last_bytes,
+        update_s=runs.scrape_s,
+        min_span_s=AVERAGED_SCRAPE_COUNT * runs.scrape_s,
+        peak_gbps=peak_gbps,
+        burst_gbps=max(peak_gbps, steps[-1].rate_gbps),
     )
 
 

@@ -24,6 +24,7 @@ from geltrun.shadow.prometheus.counters import (
     MIN_REGULAR_RUN_COUNT,
     Increment,
     Runs,
+    parse_burst_counter,
     parse_counter,
 )
 from geltrun.shadow.prometheus.pair_rate import sum_rates
@@ -37,6 +38,7 @@ WINDOW_POLL_COUNT = 12
 RETAINED_POLL_COUNT = 144
 # The stalls and pauses of shared counters can overlap, and their common span precedes all of them.
 SHARED_RETAINED_UPDATES, MAX_RETAINED_POLL_COUNT = 36, 360
+MAX_UPDATE_WINDOWS = 1.4  # beside a continuous series, rarer changes are bursts of traffic
 
 
 @dataclass(frozen=True)
@@ -172,6 +174,7 @@ def _parse_pair(
     """
     default_update_s = max(regular_s) or max(runs.update_s for runs in all_runs)
     starts_s = [runs.samples[0][0] for runs in all_runs if runs.samples]
+    has_continuous_series = any(runs.has_continuous_traffic for runs in all_runs)
     counters = []
     for series, runs, known_s in zip(members, all_runs, regular_s, strict=True):
         if len(runs.samples) < 2:
@@ -185,6 +188,8 @@ def _parse_pair(
             if not is_removed:
                 errors.setdefault(str(error), f"cannot use series {series.metric}: {error}")
             continue
+        if has_continuous_series and runs.has_rare_bursts(MAX_UPDATE_WINDOWS * window.duration_s):
+            counter = parse_burst_counter(runs, max_gbps)
         if is_removed and counter.increments:
             # It counts in a span before its removal. Its rate is unknown until a successor starts.
             time_s = max(time_s, *(t for t in starts_s if t < time_s + window.duration_s))
