@@ -39,7 +39,9 @@ def run_test(is_control):
             owner = states[OWNER]
             is_bottleneck = owner.capacity_gbps == CAPACITY_GBPS
             load_gbps = float(owner.slice_load_gbps[..., is_bottleneck].sum())
-            max_load_gbps = max(max_load_gbps, load_gbps)
+            # All admitted traffic crosses the link, whose reading can lag on a busy machine.
+            admitted_gbps = sum(map(compute_admitted_gbps, states))
+            max_load_gbps = max(max_load_gbps, load_gbps, admitted_gbps)
             print(
                 f"{time.time() - safe_at_s:+5.1f} s: load {load_gbps:5.1f} Gbps, policer drops "
                 f"{owner.policer_drop_gbps.sum():4.1f};",
