@@ -19,10 +19,11 @@ Each is a case in `tests/cases/clients/`, and passes with `--control`.
 | `alternating-pollers-double-traffic` | Two pollers give 160 of 80 Gbps. | right |
 | `plan-selects-matrix-by-self-demand` | `plan` routes the quietest matrix. | the same |
 | `short-outage-fires-interactive-alert` | A critical alert fires 263 s after an outage of 30 s. | not run |
+| `simulate-hangs-on-closed-stderr` | `simulate` never exits once its standard error has no reader. | not run |
 
 ## What held
 
-- A separate replay of the traces of 40 simulations and 8 runs on random scenarios, and of the demo, matched the reports' throughput,
+- A separate replay of the traces of 39 simulations and 8 runs on random scenarios, and of the demo, matched the reports' throughput,
   utilization and stretch within 0.004. With a rogue controller, only the traces' structure was checked. `processes.json` listed no dead process.
 - Four loaded routers had 12 kills and pauses of nodes and GoBGP. In 3,986 gNMI reads and scrapes, no version or counter fell, no lease
   outlived its end, and no link was overloaded. The 322 states of the page had plausible totals. No node was cut off.
@@ -39,6 +40,7 @@ Each is a case in `tests/cases/clients/`, and passes with `--control`.
   61% of central on processes with cycles of 6 s.
 - In library calls, bins of 60 s in which all pairs are active for 3 of every 5 minutes are summed, to 2.3 times their peak. 0.4.0 had the right peak.
 - In library calls, a pair with two routers has half of its rate for one poll after Prometheus was down for 10 minutes.
+- A small simulation with cycles of 900 s, a rogue controller and a `share_rogue` took over 100 s in two runs; most took under 60 s.
 - A trace has `policy_class` if only the history has classes.
 - A call that its client cancels can log an `ExecuteBatchError` with a traceback.
 - Not run: TLS, partitions, BGP with standbys or `--identifiers`, drivers in several slices, and the rendered page.

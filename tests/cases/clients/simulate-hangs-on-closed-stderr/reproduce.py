@@ -1,0 +1,38 @@
+"""`simulate` exits if the reader of its standard error ends. With --control the reader stays."""
+
+import subprocess
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+import harness
+
+TIMEOUT_S = 70
+
+
+def check_promise(workspace):
+    process = subprocess.Popen(
+        [harness.GELTRUN, "simulate", "--cycles", "2"],
+        cwd=workspace.root,
+        stdout=subprocess.DEVNULL,
+        stderr=subprocess.PIPE,
+        start_new_session=True,
+    )
+    workspace.processes.append(process)
+    output = b""
+    while b"Simulating" not in output:
+        if not (chunk := process.stderr.read1()):
+            raise harness.HarnessError(f"the command printed no progress: {output[-300:]}")
+        output += chunk
+    try:
+        if harness.IS_CONTROL:
+            process.communicate(timeout=TIMEOUT_S)
+        else:
+            process.stderr.close()
+            process.wait(TIMEOUT_S)
+    except subprocess.TimeoutExpired:
+        return True, f"expected an exit; observed none within {TIMEOUT_S} s"
+    return False, f"it exited with status {process.returncode}"
+
+
+harness.run_reproduction(check_promise)
