@@ -175,6 +175,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A busy machine's controller was shown as cut off](bug-busy-machine-shows-controller-cut-off.md)
 - [A pause during timer work left no record](bug-busy-router-pause-missing-from-logs.md)
 - [Bytes read as bits](bug-bytes-read-as-bits.md)
+- [A driver's cached counters delayed plans for minutes](bug-cached-driver-counters-delay-plans.md)
 - [A cancelled deployment counted as going back](bug-cancelled-deployment-counts-as-return.md)
 - [A plan without allowance arrived after a migration was cancelled](bug-cancelled-migration-leaves-no-allowance.md)
 - [The central baseline ignored traffic classes](bug-central-baseline-ignores-classes.md)

@@ -9,6 +9,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray
 from geltrun.model.limits import MAX_RATE_GBPS
 from geltrun.model.messages import RouterState
+from geltrun.router.counter_refreshes import RefreshTracker
 
 
 class StateReader:
@@ -21,6 +22,7 @@ class StateReader:
         self._get_state = get_state
         self._get_control_state = get_control_state
         self._measures_deliveries = measures_deliveries
+        self._refreshes = RefreshTracker()
 
     def read_measurements(self) -> RouterState:
         """A link reading that is no rate is NaN. So is ``delivered_gbps`` until a driver reports
@@ -35,6 +37,7 @@ class StateReader:
             slice_load_gbps=_mask_invalid_rates(state.slice_load_gbps),
             policer_drop_gbps=_mask_invalid_rates(state.policer_drop_gbps),
             delivered_gbps=delivered_gbps if self._measures_deliveries else math.nan,
+            offered_counted_at_s=self._refreshes.update(state.offered_byte_count, state.time_s),
         )
 
     def read_state(self) -> RouterState:

@@ -12,6 +12,7 @@ from geltrun.controller.estimator import Estimator
 from geltrun.model.settings import ClusterSettings
 from geltrun.protocols.gnmi import reader
 from geltrun.protocols.gnmi.counter_samples import decode_sample
+from geltrun.router.counter_refreshes import RefreshTracker
 from tests.router.loopback_cluster import DEPLOYMENT, OFFERED_GBPS
 
 GIGABIT = 125_000_000
@@ -433,3 +434,53 @@ def test_a_rounded_timestamp_is_not_that_of_the_cache(estimate_rates, cache_s):
 
     rate_gbps = estimate_rates(get_response)[:, 1]
     assert np.allclose(rate_gbps[rate_gbps != OFFERED_GBPS], 20, 0.05)
+
+
+def build_driver_responder(get_counters):
+    """Respond like a router that polls its driver's ``get_counters(time_s)`` every 50 ms."""
+    refreshes, polls = RefreshTracker(), SimpleNamespace(next_index=-400)
+
+    def poll_driver(time_s):
+        return refreshes.update(np.array(list(get_counters(time_s).values())), time_s)
+
+    def get_response(time_s):
+        while (poll_s := 0.050137 * polls.next_index) < min(time_s, 700):
+            poll_driver(poll_s)
+            polls.next_index += 1
+        return build_response(poll_driver(time_s), get_counters(time_s)) if time_s < 700 else None
+
+    return get_response
+
+
+@pytest.mark.parametrize(("cache_s", "read_count"), [(0.1, 2), (0.5003, 2), (2, 3), (7, 4)])
+@pytest.mark.parametrize("factor", [0, 0.6, 1.7, 5])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_step_is_followed_behind_a_drivers_cache(estimate_rates, cache_s, read_count, factor):
+    def get_counters(time_s):
+        time_s = time_s // cache_s * cache_s
+        stepped = count_bytes(time_s + (factor - 1) * max(time_s - 343, 0))
+        return count_bytes(time_s) | {3: stepped[3]}
+
+    rate_gbps = estimate_rates(build_driver_responder(get_counters))[:, 1]
+    assert np.allclose(rate_gbps[3:35], 20, 0.05)
+    assert np.allclose(rate_gbps[35 + read_count : 70], 20 * factor, 0.15)
+
+
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_driver_may_refresh_its_counters_in_turn(estimate_rates):
+    def get_counters(time_s):
+        return {s: count_bytes(time_s - (time_s + 3 * s) % 7)[s] for s in RATES_GBPS}
+
+    rate_gbps = estimate_rates(build_driver_responder(get_counters))[:70, 1]
+    assert np.allclose(rate_gbps[rate_gbps != OFFERED_GBPS], 20, 0.05)
+    assert OFFERED_GBPS not in rate_gbps[22:]
+
+
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_all_counters_behind_a_drivers_cache_may_stop_and_resume(estimate_rates):
+    def get_counters(time_s):
+        return count_bytes((min(time_s, 343) + max(time_s - 503, 0)) // 0.5 * 0.5)
+
+    rate_gbps = estimate_rates(build_driver_responder(get_counters))[:, 1]
+    assert not rate_gbps[39:51].any()
+    assert np.allclose(rate_gbps[54:70], 20, 0.15)

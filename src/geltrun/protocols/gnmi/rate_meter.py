@@ -24,6 +24,7 @@ CACHED_WINDOW_S = 200.0
 IDLE_TIME_S, IDLE_CACHE_COUNT = 30.0, 2
 MAX_CACHE_S = 300.0  # also assumed after a first change, and while a router repeats a timestamp
 MAX_DATED_RATE_CHANGE = 0.05  # between successive rates by a cache's timestamps
+MAX_DATED_TIME_ERROR = 0.06  # of the time between two reads
 
 _POINT = np.dtype([("byte_count", np.float64), ("time_s", np.float64)])
 _COUNTER = np.dtype(
@@ -39,7 +40,7 @@ _COUNTER = np.dtype(
         ("is_live", np.bool_),
         ("live_bytes_per_s", np.float64),  # at last_live
         ("cached_change_count", np.int64),  # since it was live
-        ("first_dated", _POINT),  # the ends of its last steady span, by the cache's timestamps
+        ("first_dated", _POINT),  # the ends of its last step, by the cache's timestamps
         ("last_dated", _POINT),
     ]
 )
@@ -58,7 +59,7 @@ class RateMeter:
         self._counters = np.zeros(0, _COUNTER)
         self._last_start_s = self._last_time_s = np.nan  # of the previous samples
         self._has_old_timestamp = False  # in any of them
-        self._has_cache_timestamps = False  # the samples of the last burst had one cached_at_s
+        self.has_cache_timestamps = False  # the samples of the last burst had one cached_at_s
         self._reads_since_burst = 0
 
     def needs_burst(self, sample: CounterSample) -> bool:
@@ -89,11 +90,11 @@ class RateMeter:
             self._reads_since_burst = 0
             self._counters["is_live"] = _is_live(points["byte_count"], self._counters["is_live"])
             burst_rate = np.fmax(_compute_rates(points[:-1], points[1:], 0.0).min(axis=0), 0.0)
-            self._has_cache_timestamps = samples[0].cached_at_s - samples[-1].cached_at_s == 0
+            self.has_cache_timestamps = samples[0].cached_at_s - samples[-1].cached_at_s == 0
         median_index = np.argsort(points["byte_count"], axis=0, kind="stable")[len(samples) // 2]
         point = points[median_index, np.arange(len(self.key))]
         self._measure_rates(point, burst_rate, all(each.has_old_timestamp for each in samples))
-        if self._has_cache_timestamps:
+        if self.has_cache_timestamps and len(samples) == BURST_SAMPLE_COUNT:
             self._measure_dated_rates(point, samples[0].cached_at_s)
         self._has_old_timestamp = any(each.has_old_timestamp for each in samples)
         if (np.diff(points["byte_count"], axis=0) < 0).any():
@@ -146,16 +147,24 @@ class RateMeter:
         counters["cached_change_count"][counters["is_live"]] = 0
 
     def _measure_dated_rates(self, point: _Points, cached_at_s: float) -> None:
-        """Until a long window gives a positive rate, accept two successive steps that agree."""
+        """Accept two successive steps that agree, or one that the local clock confirms."""
         counters, point = self._counters, point.copy()
-        point["time_s"] = cached_at_s
+        elapsed_s, point["time_s"] = point["time_s"] - self._last_time_s, cached_at_s
         first, last = counters["first_dated"], counters["last_dated"]
         earlier_rate, step_rate = _compute_rates(first, last, 0.0), _compute_rates(last, point, 0.0)
         is_steady = np.abs(step_rate - earlier_rate) < MAX_DATED_RATE_CHANGE * earlier_rate
-        is_accepted = is_steady & (counters["bytes_per_s"] == 0) & ~counters["is_live"]
-        np.copyto(self.bytes_per_s, _compute_rates(first, point, 0.0), where=is_accepted)
+        error_s = np.abs(cached_at_s - last["time_s"] - elapsed_s)
+        is_timed = (error_s < MAX_DATED_TIME_ERROR * elapsed_s) & (counters["cache_s"] == 0)
+        is_accepted = is_steady | (is_timed & (step_rate <= MAX_RATE_GROWTH * earlier_rate))
+        is_accepted &= ~counters["is_live"] & self.is_listed
+        rate = np.where(is_steady, _compute_rates(first, point, 0.0), step_rate)
+        for rates in self.bytes_per_s, counters["bytes_per_s"]:
+            np.copyto(rates, rate, where=is_accepted)
+        # The long window restarts, so that its mean never replaces a later rate.
+        np.copyto(counters["trusted"], counters["last_change"], where=is_accepted & (rate > 0))
+        np.copyto(counters["suspect"], _NO_POINT, where=is_accepted)
         is_new = last["time_s"] != cached_at_s
-        np.copyto(first, last, where=is_new & ~is_steady)
+        np.copyto(first, last, where=is_new)
         np.copyto(last, point, where=is_new)
 
     def _compute_interim_rates(self, point: _Points, has_changed: BoolArray) -> FloatArray:
@@ -210,7 +219,7 @@ class RateMeter:
         rate[~is_due | np.isinf(error).all(axis=0)] = np.nan
         cache_s = MAX_CACHE_S if is_old else counters["cache_s"]
         idle_time_s = np.fmax(IDLE_CACHE_COUNT * cache_s, IDLE_TIME_S)
-        if np.isnan(counters["cache_s"]).all() and not self._has_cache_timestamps:
+        if np.isnan(counters["cache_s"]).all() and not self.has_cache_timestamps:
             # Until any counter of the router changes, its cache may have the longest lifetime.
             idle_time_s = np.fmax(idle_time_s, MAX_CACHE_S)
         rate[is_listed & (point["time_s"] - last_change["time_s"] > idle_time_s)] = 0.0

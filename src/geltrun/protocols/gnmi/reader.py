@@ -6,6 +6,7 @@ It needs two values for a rate, so a counter's first rate comes with a 0 from on
 
 import asyncio
 import logging
+import math
 import time
 from collections import defaultdict
 from collections.abc import Sequence
@@ -108,9 +109,10 @@ class _Router:
         if self._last_timestamp_s and abs(time_s - claimed_time_s) > MAX_TIMESTAMP_ERROR_S:
             self._has_stale_timestamps = True
         self._last_timestamp_s = sample.time_s
-        # A whole second may be the rounded time of the response.
-        is_exact = sample.time_s % 1 and abs(sample.time_s - node_clock.read_time()) < MAX_CACHE_S
-        if is_exact and self._has_stale_timestamps:
+        # The rounded time of the response can also repeat within a burst.
+        unit_s = 1.0 if self._has_stale_timestamps else 1e-3
+        is_rounded = abs(math.remainder(sample.time_s % 1, unit_s)) < 1e-6
+        if not is_rounded and abs(sample.time_s - node_clock.read_time()) < MAX_CACHE_S:
             sample = replace(sample, cached_at_s=sample.time_s)
         return replace(sample, time_s=time_s, has_old_timestamp=has_old_timestamp)
 
@@ -184,7 +186,8 @@ class GnmiReader:
     def _log_anomalies(self, routers: list[_Router]) -> None:
         sites_by_anomaly = defaultdict(list)
         for router in routers:
-            if router.clock_change_s > 2 * self._settings.clock_error_s:
+            has_clock_step = router.clock_change_s > 2 * self._settings.clock_error_s
+            if has_clock_step and not router.meter.has_cache_timestamps:
                 sites_by_anomaly["a timestamp disagrees with the local clock"].append(router.site)
             for anomaly in router.meter.anomalies:
                 sites_by_anomaly[anomaly].append(router.site)

@@ -16,6 +16,7 @@ from geltrun.model.node import NodeId, Role, strip_instance
 from geltrun.node.call_errors import RequestError
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.transport import OBSERVER, OPERATOR
+from geltrun.protocols.gnmi.counter_samples import DEMANDS_PATH
 from geltrun.protocols.gnmi.notifications import ENCODINGS, NotificationBuilder, check_encoding
 from geltrun.protocols.gnmi.selection import select_paths
 from geltrun.protocols.gnmi.subscription import Subscription
@@ -137,7 +138,9 @@ class GnmiService:
         state, response, leaf_count = self._get_state(), gnmi_pb2.GetResponse(), 0
         for index, selections in enumerate(select_paths(self._columns, request, paths)):
             notification = response.notification.add()
-            builder = NotificationBuilder(notification, request, state.time_s)
+            names = tuple(each.name for each in (*request.prefix.elem, *paths[index].elem))
+            counted_at_s = state.offered_counted_at_s if names == DEMANDS_PATH else None
+            builder = NotificationBuilder(notification, request, counted_at_s or state.time_s)
             # The whole tree is operational state.
             for selection in [] if request.type == gnmi_pb2.GetRequest.CONFIG else selections:
                 async for rows in selection.read_batches(state):
