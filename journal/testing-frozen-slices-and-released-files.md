@@ -33,7 +33,8 @@ In one further run each of six routers was upgraded with a new boot ID, while no
 This upgrade of 20 routers at peak load ran once, in 426 s on four cores, and **exited with 1**. Durability, overload (99.0%), drains and freezes held.
 These failures were not traced, and have no control:
 
-- A slice's allowances exceeded its share in 51 samples, for example by 1.6%. All were in cycles 1 and 2, when every node still ran 0.4.0.
+- A slice's allowances exceeded its share in 51 samples, for example by 1.6%, and a plan version's allowance changed in 406.
+  All were in cycles 1 and 2, when every node still ran 0.4.0.
 - One sample during the upgrade delivered 91% of an upper bound, with static shares and a frozen slice.
 - `verify` failed the throughput, since other slices carried 93.8% of central beside a controller's restart.
 
