@@ -575,3 +575,28 @@ def test_highest_value_that_one_router_accepts_locks_no_controller_out(field):
     run_seconds(cluster, 5)
     assert all(getattr(each.status, field) > limit for each in cluster.routers.values())
     assert list_kinds(cluster, [2, 3, 4]) == ["plan"] * 3
+
+
+def test_router_that_starts_beside_a_paused_one_gets_no_generation_from_it():
+    """Only the paused hub 1 remembers the generation, and router 4 has no live link to it."""
+    cluster = start_cluster()
+    cluster.stop_router(4)
+    run_seconds(cluster, 5)
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    cluster.link_layer.set_paused(1, True)
+    set_links_failed(cluster, [0, 1, get_link(4, 1)], True)
+    for site in 2, 3:
+        cluster.stop_router(site)
+    cluster.stop_router(0)
+    cluster.start_router(0)
+    cluster.start_router(4)
+    run_seconds(cluster, 5)
+    require_admission(cluster, [4])
+    cluster.log_external_fault(FaultKind.ROUTER_DISK_LOSS, 2, is_active=True)
+    cluster.machines[NodeId(Role.ROUTER, 2)].record = None
+    cluster.start_router(2)
+    run_seconds(cluster, 5)
+    cluster.link_layer.set_paused(1, False)
+    run_seconds(cluster, 5)
+    assert list_kinds(cluster, [4]) == ["plan"]
+    assert not cluster.routers[2].synchronizer.down_links

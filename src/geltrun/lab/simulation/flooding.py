@@ -156,8 +156,18 @@ class LinkLayer:
                 self._adjacencies.pop((sender, receiver), None)
             elif (sender, receiver) not in self._adjacencies:
                 self._adjacencies[sender, receiver] = object()
-                self._send_update(sender, receiver)
-                self.send_updates(sender, self.speakers[sender])
+                self._open_stream(sender, receiver, self._adjacencies[sender, receiver])
+
+    def _open_stream(self, sender: int, receiver: int, adjacency: object) -> None:
+        """Send the whole database. A paused ``sender`` does so when it resumes."""
+        if self._adjacencies.get((sender, receiver)) is not adjacency:
+            return
+        speaker = self.speakers[sender]
+        if sender in self.paused_at_s:
+            speaker.run_step(lambda _: self._open_stream(sender, receiver, adjacency))
+        else:
+            self._send_update(sender, receiver)
+            self.send_updates(sender, speaker)
 
     def _list_down_links(self, site: int, neighbour: int) -> list[int]:
         links = self._links[site][neighbour]
