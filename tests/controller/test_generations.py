@@ -425,11 +425,6 @@ def test_router_without_a_store_gets_a_plan_from_a_new_leader_beside_a_full_disk
     assert list_kinds(cluster, [2, 3, 4]) == ["plan"] * 3
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a revoked router that cannot save a plan admits nothing until its slice's leases end",
-)
 def test_revoked_router_that_returns_with_a_full_disk_admits_traffic():
     cluster = start_cluster()
     fill_disks(cluster, [4])

@@ -328,6 +328,9 @@ class Controller:
             self._scheduler.record_progress(now_s)
             self._log(events.PlanAcknowledged(now_s, site, request.election_id, request.version))
         else:
+            is_resumable = reply.status.resumable_bridge_at_s is not None
+            if is_resumable and site not in self._reservation_table.resumptions:
+                self._scheduler.record_reservation_change(now_s)
             self._reservation_table.record_fenced(reply, session.has_plan_in_flight, now_s)
             self._last_routings.record_fenced(reply, self._election.term)
             if not session.is_fenced:

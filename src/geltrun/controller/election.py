@@ -11,9 +11,9 @@ Invariants, among the instances of one generation (docs/design/elections.md has 
    reach are therefore within their safe allowances, even if a deposed instance still runs.
 4. A campaign *revokes* disconnected routers by starting a generation that all the others join. No
    link to a revoked router comes up without telling it, so it counts as fenced and empty.
-5. Routers that cannot write keep a fence in memory if no majority can vote without them. Such a
-   *volatile* fence counts only towards the quorum of all routers, and only on a minority. Every
-   other quorum thus has a router that has saved the fence, or has been revoked.
+5. Routers that cannot write keep a fence in memory if they are revoked, or if no majority can vote
+   without them. Such a *volatile* fence counts only towards the quorum of all routers, and only on
+   a minority. Every other quorum thus has a router that has saved the fence, or has been revoked.
 
 The states::
 
@@ -186,9 +186,20 @@ class Election:
             is_excluded = site in self._revoked_sites or (
                 site in self.disconnected_sites and self._lacks_generation(site)
             )
-            if needs_fence and session.is_idle(now_s) and not is_excluded:
+            if is_excluded or not session.is_idle(now_s):
+                continue
+            is_resumption = is_fenced and not needs_votes and self._reserve_resumption(site)
+            if needs_fence or is_resumption:
                 stamp = self.take_stamp(now_s)
-                session.open_request(self._build_fence(site, stamp.sequence), stamp)
+                session.open_request(self._build_fence(site, stamp.sequence, is_resumption), stamp)
+
+    def _reserve_resumption(self, site: int) -> bool:
+        """Return whether the router may resume its stored plan. That counts as sending the plan."""
+        return (
+            self.sessions[site].needs_resumption
+            and site not in self.disconnected_sites
+            and self._reservation_table.reserve_resumption(site, self.find_quorum_stamp().time_s)
+        )
 
     def _start_campaign(self, now_s: float) -> None:
         # With the time in it, a new instance's first ID usually exceeds its predecessors'.
@@ -212,8 +223,9 @@ class Election:
             for session in self.sessions.values():
                 session.generation_id = None
 
-    def _build_fence(self, site: int, request_id: int) -> Fence:
-        status = self.sessions[site].status
+    def _build_fence(self, site: int, request_id: int, is_resumption: bool) -> Fence:
+        session = self.sessions[site]
+        status = session.status
         is_member = self._revoking_sites and site not in self._revoking_sites
         reported_at_s = status.clock_s if status and self._lacks_generation(site) else -math.inf
         return Fence(
@@ -226,7 +238,9 @@ class Election:
             generation=self._generation if self._generation.generation_id else None,
             next_generation_id=self.election_id if is_member else 0,
             announce_until_s=reported_at_s + MAX_REPORT_AGE_S,
-            may_be_volatile=self.sessions[site].is_unwritable and self._needs_volatile_fences(),
+            may_be_volatile=session.needs_resumption
+            or (session.is_unwritable and self._needs_volatile_fences()),
+            resumed_boot_nonce=status.boot_nonce if status and is_resumption else None,
         )
 
     def _is_majority(self, is_counted: Callable[[int], bool]) -> bool:

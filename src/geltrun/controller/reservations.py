@@ -68,6 +68,8 @@ class ReservationTable:
         self._reservations: dict[int, Reservation] = {}  # by site
         self._reported_safe_share = dict(self._safe_share)  # a migration reduces it
         self._missing: _MissingReports | None = None
+        # By site: what a revoked router that cannot write would hold if it resumed its plan.
+        self.resumptions: dict[int, Reservation] = {}
         for site in self._config.safe_allowances:
             self._set_reservation(site)
 
@@ -119,10 +121,30 @@ class ReservationTable:
         safe_at_s = -math.inf if status.kind is ForwardingKind.SAFE else status.safe_at_s
         reserve_plan = self._add_plan if has_plan_in_flight else self._set_reservation
         reserve_plan(status.site, allowance, status.bridge_at_s, safe_at_s)
+        self.resumptions.pop(status.site, None)
+        if (bridge_at_s := status.resumable_bridge_at_s) is not None:
+            allowance = reply.routing.allowance if reply.routing else NO_ALLOWANCE
+            grant = Grant(allowance.to_dense(len(self._config.share)), bridge_at_s)
+            self.resumptions[status.site] = Reservation(grant, bridge_at_s)
         safe_allowance = reply.safe_allowance or self._config.safe_allowances[status.site]
         self._record_report(status.site, safe_allowance, now_s)
         self.version = max(self.version, status.version)
         self.extend_bridge(status.bridge_at_s)
+
+    def reserve_resumption(self, site: int, confirmed_at_s: float) -> bool:
+        """Reserve the stored plan of ``site`` if rules 1 and 2 permit. Return whether they do."""
+        resumption = self.resumptions.get(site)
+        if not resumption or self.is_bridge_behind:
+            return False
+        grant, others = resumption.grant, self._reservations.keys() - {site}
+        share = self._compute_max_share(site, resumption, self.bridge_at_s, confirmed_at_s)
+        reserved = self._sum_reservations(others, self.bridge_at_s, confirmed_at_s)
+        unreserved = np.maximum(self._compute_usable_share(confirmed_at_s) - reserved, 0.0)
+        if grant.loan_end_s <= self.bridge_at_s and np.all(share <= unreserved + ROUNDING_MARGIN):
+            allowance = Allowance.from_dense(grant.share)
+            self._add_plan(site, allowance, grant.loan_end_s, grant.loan_end_s + self._margin_s)
+            return True
+        return False
 
     def record_revoked(self, site: int, until_s: float, now_s: float) -> None:
         """The router holds nothing until ``until_s``, and then its safe allowance."""
@@ -139,7 +161,12 @@ class ReservationTable:
         reserved = self._sum_reservations(excluded_sites, math.inf, now_s)
         sites = sorted(self._reservations.keys() - excluded_sites)
         exempt = sum(map(self._compute_exempt_share, sites))
-        available = np.maximum(self._compute_usable_share(now_s) - reserved, exempt)
+        unreserved = self._compute_usable_share(now_s) - reserved
+        available = np.maximum(unreserved, exempt)
+        for site in sorted(self.resumptions.keys() & excluded_sites):
+            share = self._compute_max_share(site, self.resumptions[site], math.inf, now_s)
+            unreserved -= np.maximum(share - self._sum_reservations([site], math.inf, now_s), 0.0)
+            available = np.where(share > 0, unreserved, available)
         return np.maximum(available - ROUNDING_MARGIN, 0.0)
 
     def grant_allowances(
@@ -175,6 +202,7 @@ class ReservationTable:
         safe_at_s: float = -math.inf,
     ) -> None:
         """The default is a router on its safe plan."""
+        self.resumptions.pop(site, None)
         grant = Grant(allowance.to_dense(len(self._config.share)), bridge_at_s)
         self._reservations[site] = Reservation(grant, self.compute_bridge_time(safe_at_s))
 
@@ -222,7 +250,12 @@ class ReservationTable:
     ) -> FloatArray:
         """Return the most that ``sites`` can hold on each arc from now until ``bridge_at_s``."""
         total = np.zeros(len(self._config.share))
-        interval_s = now_s - self._margin_s, math.nextafter(bridge_at_s, -math.inf)
         for site in sorted(sites):
-            total += self._reservations[site].compute_max_share(self._safe_share[site], *interval_s)
+            total += self._compute_max_share(site, self._reservations[site], bridge_at_s, now_s)
         return total
+
+    def _compute_max_share(
+        self, site: int, reservation: Reservation, bridge_at_s: float, now_s: float
+    ) -> FloatArray:
+        interval_s = now_s - self._margin_s, math.nextafter(bridge_at_s, -math.inf)
+        return reservation.compute_max_share(self._safe_share[site], *interval_s)

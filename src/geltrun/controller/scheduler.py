@@ -121,6 +121,9 @@ class PlanningScheduler:
     def set_unresponsive_sites(self, sites: frozenset[int], now_s: float) -> None:
         self._set_inputs(replace(self._inputs, unresponsive_sites=sites), "router_state", now_s)
 
+    def record_reservation_change(self, now_s: float) -> None:
+        self._request_job("router_state", now_s)
+
     def set_frozen_routings(self, routings: Mapping[int, Routing] | None, now_s: float) -> None:
         self._set_inputs(replace(self._inputs, frozen_routings=routings), "router_state", now_s)
 

@@ -62,6 +62,12 @@ class RouterSession:
         return bool(self.is_refusing and self.status and self.status.has_failed_write)
 
     @property
+    def needs_resumption(self) -> bool:
+        """Whether the router is revoked and can save no plan, but can resume its stored one."""
+        is_resumable = self.status is not None and self.status.resumable_bridge_at_s is not None
+        return is_resumable and self.is_unwritable
+
+    @property
     def can_vote_in_campaign(self) -> bool:
         is_empty = self.status and self.status.kind is ForwardingKind.EMPTY
         return not (self.is_unresponsive or self.is_unwritable or is_empty)
@@ -77,7 +83,8 @@ class RouterSession:
 
     def open_request(self, request: RouterRequest, stamp: Stamp) -> None:
         self.request, self.sent, self._retry_count = request, stamp, 0
-        if isinstance(request, Plan):
+        is_resumption = isinstance(request, Fence) and request.resumed_boot_nonce is not None
+        if isinstance(request, Plan) or is_resumption:
             self.installed, self.has_plan_in_flight = None, True
         timeout_at_s = stamp.time_s + self._response_timeout_s
         self._timeout_at_s = min(self._timeout_at_s, max(timeout_at_s, self._exempt_until_s))
@@ -140,8 +147,10 @@ class RouterSession:
     def close_refused(self, now_s: float, is_counted: bool) -> None:
         """Start over with a fence: at once after one refusal, and with backoff after more."""
         self._refusal_count += is_counted
+        is_durable_fence = isinstance(self.request, Fence) and not self.request.may_be_volatile
+        can_retry = is_durable_fence and self.needs_resumption  # with a volatile fence
         self.request, self.generation_id, self._send_at_s = None, None, -math.inf
-        if is_counted and self._refusal_count > 1:
+        if is_counted and self._refusal_count > 1 and not can_retry:
             self._send_at_s = now_s + self._compute_backoff(self._refusal_count - 2, math.inf)
         self.is_unresponsive |= self.is_refusing
 

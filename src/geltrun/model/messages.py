@@ -134,6 +134,7 @@ class Fence:
     heartbeat_at_s: float = math.inf  # the heartbeat was sent by this time, on the router's clock
     announce_until_s: float = -math.inf  # router clock; until then it adopts ``generation``
     may_be_volatile: bool = False  # if the write fails, the router keeps it in memory and abstains
+    resumed_boot_nonce: int | None = None  # a revoked router with this nonce resumes its plan
 
 
 RouterRequest = Plan | Fence
@@ -171,6 +172,8 @@ class RouterStatus:
     abstains: bool = False  # it has no vote, like an empty router, as its fence is volatile
     heartbeat_age_s: float = math.inf  # since the last heartbeat of the active instance
     has_failed_write: bool = False  # the last one; the router retries it
+    # Set if it is revoked and cannot write, but can resume its stored plan: that one's bridge time.
+    resumable_bridge_at_s: float | None = None
     step_report: StepReport | None = None  # only in a pushed status
 
     def find_generation(self, slice_index: int) -> Generation:

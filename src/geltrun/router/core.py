@@ -2,6 +2,7 @@
 
 The record in force is durable: a request takes effect only in ``finish_request``, after its write.
 The exception is a volatile fence, with which the router has no vote (see ``controller.election``).
+It can end a revocation, which a restart then repeats.
 
 A router trusts nothing that it may have missed. It ``admits_traffic`` only while it is synchronized
 with its neighbours, has its deployments and its shares, and is not in quarantine.
@@ -174,7 +175,7 @@ class Router:
         """Call this after every write, and then ``finish_request`` if it has a request."""
         if is_durable:
             self._log(events.RecordSaved(now_s))
-        self._recovery.record_write_result(is_durable, now_s)
+        self._recovery.record_write_result(pending.next_record, is_durable, now_s)
         self._intent.finish_save(pending.next_record.intent, is_durable, now_s)
 
     def begin_request(self, request: RouterRequest, now_s: float) -> RouterReply | PendingWrite:
@@ -200,11 +201,17 @@ class Router:
             if isinstance(request, Fence) and request.election_id > self._record.election_id:
                 self._log(events.FenceAccepted(now_s, request.election_id))
             self._recovery.finish_write(pending.next_record)
-        elif isinstance(request, Fence) and request.may_be_volatile:
+        elif (
+            isinstance(request, Fence)
+            and request.may_be_volatile
+            and not self._recovery.has_volatile_quarantine(now_s)
+        ):
             self._recovery.record = self._record.apply_fence(request)
         else:
             return self._refuse_request(request, Refusal.STORE_FAILED, "the store write failed")
         self._has_volatile_fence = not is_durable
+        if self._is_resumption(request):
+            self._recovery.record = self._record.end_quarantine()
         if isinstance(request, Plan):
             if request.safe_at_s > self.settings.compute_lease_bound(now_s):
                 self._recovery.start_quarantine(now_s)
@@ -325,6 +332,9 @@ class Router:
     def get_status(self) -> RouterStatus:
         record, plan, kind = self._record, self._record.leased_plan, self.forwarding.kind
         safe_at_s = plan.safe_at_s if plan else record.empty_until_s or 0.0
+        resumable_bridge_at_s = None
+        if self._recovery.has_failed_write and self._recovery.is_resumable(self._now_s):
+            resumable_bridge_at_s = plan.bridge_at_s if plan else -math.inf
         if self._recovery.is_quarantined(self._now_s):
             plan, kind, safe_at_s = None, ForwardingKind.EMPTY, record.admits_at_s
         advertisements = self._database.advertisements.values()
@@ -343,6 +353,7 @@ class Router:
             heartbeat_age_s=self._now_s - self._heartbeat_at_s,
             granted_units=self.shares.granted_units,
             has_failed_write=self._recovery.has_failed_write,
+            resumable_bridge_at_s=resumable_bridge_at_s,
         )
 
     def find_expired_routing(self) -> Routing | None:
@@ -425,7 +436,8 @@ class Router:
                 detail = f"generation is {request.generation}; expected {self._generation}"
                 raise RefusalError(Refusal.FENCED, detail)
             self._drains.record_fence()
-            return self._record.apply_fence(request)
+            record = self._record.apply_fence(request)
+            return record.end_quarantine() if self._is_resumption(request) else record
         if self._generation and self._generation.generation_id != record.generation_ids[0]:
             raise RefusalError(Refusal.FENCED, f"no fence has named {self._generation}")
         if request.boot_nonce != self._boot_nonce:
@@ -442,6 +454,10 @@ class Router:
         topology = self.config.network.topology
         self._drains.accept_plan(request, topology, self.get_operational_state())
         return record
+
+    def _is_resumption(self, request: RouterRequest) -> bool:
+        is_requested = isinstance(request, Fence) and request.resumed_boot_nonce == self._boot_nonce
+        return is_requested and self._recovery.is_resumable(self._now_s)
 
     def _check_recipient(self, request: RouterRequest) -> None:
         recipient = request.deployment_id, request.slice_index, request.headend

@@ -127,17 +127,18 @@ class RouterRecord:
                 Refusal.OVER_LIMIT,
                 f"safe_at_s is {plan.safe_at_s}; expected at most {lease_bound_s}",
             )
-        # The other instances that proposed generations have no report of this plan.
-        kept_ids = self.generation_ids[0], plan.election_id
+        return replace(self.end_quarantine(), plan=plan, is_plan_copied=False)
+
+    def end_quarantine(self) -> "RouterRecord":
+        """The other instances that proposed generations have no report of the new allowance."""
+        kept_ids = self.generation_ids[0], self.election_id
         generation_ids = tuple(each for each in self.generation_ids if each in kept_ids)
         return replace(
             self,
-            plan=plan,
             generation_ids=generation_ids,
             empty_until_s=None,
             quarantined_until_s=-math.inf,
             deferred_until_s=-math.inf,
-            is_plan_copied=False,
         )
 
 

@@ -11,7 +11,7 @@ A store is *verified* if it holds the router's last acknowledged write. Three fa
 
 Without any, the router is in *quarantine*: it keeps its plan, but admits no traffic and has no
 vote until its next plan, or until every earlier lease has ended. So is a router whose plan a
-``Generation`` has revoked. The states of the store::
+``Generation`` has revoked; if it cannot write, a fence can end that. The states of the store::
 
     UNVERIFIED --fact 2 or 3--> VERIFIED
     UNVERIFIED --a request, whose reply says that the router holds nothing--> UNVERIFIABLE
@@ -82,11 +82,27 @@ class Recovery:
         self._next_tag = int(now_s * 1e6) & _TAG_MASK  # as good as random
         self._responded_neighbours: set[int] = set()
         self._written_sequence = 0  # of the last request that this process began to write
+        # The store may lack an acknowledged plan. A saved quarantine does not record its cause.
+        self._may_be_stale = self.record.admits_at_s > -math.inf
+        # A restart would admit nothing until then, whatever the witnesses say.
+        is_marked = record is not None and marker is not WriteMarker.INVALID
+        self._durable_admits_at_s = self.record.admits_at_s if is_marked else math.inf
         if record is None:
             self.discard_record(now_s)
 
     def is_quarantined(self, now_s: float) -> bool:
         return now_s < self.record.admits_at_s
+
+    def is_resumable(self, now_s: float) -> bool:
+        """Return whether a revocation is the only cause of a quarantine."""
+        is_intact = self.state is StoreState.VERIFIED and not self._may_be_stale
+        is_deferred = self.record.deferred_until_s > -math.inf
+        return is_intact and not is_deferred and self.is_quarantined(now_s)
+
+    def has_volatile_quarantine(self, now_s: float) -> bool:
+        """Return whether a restart could verify the store, and so end the quarantine early."""
+        is_unsaved = max(now_s, self._durable_admits_at_s) < self.record.admits_at_s
+        return is_unsaved and self.state is not StoreState.VERIFIED
 
     def is_rolled_back(self, witnessed_sequence: int) -> bool:
         sequence, max_lost_sequence = self.record.sequence, self.record.max_lost_sequence
@@ -98,9 +114,11 @@ class Recovery:
     def schedule_save(self, save_at_s: float = -math.inf) -> None:
         self.save_at_s = min(self.save_at_s, save_at_s)
 
-    def record_write_result(self, is_durable: bool, now_s: float) -> None:
+    def record_write_result(self, record: RouterRecord, is_durable: bool, now_s: float) -> None:
         self.has_failed_write = not is_durable
-        if not is_durable:
+        if is_durable:
+            self._durable_admits_at_s = record.admits_at_s
+        else:
             self.schedule_save(now_s + SAVE_RETRY_DELAY_S)
 
     def discard_record(self, now_s: float) -> None:
@@ -119,6 +137,7 @@ class Recovery:
         self._max_lost_sequence = self._compute_sequence_bound(latest_s) | _TAG_MASK
         if self.state is not StoreState.UNVERIFIED:
             self.schedule_save()  # Otherwise each restart would count a new lease.
+            self._may_be_stale = True
         if self.state is StoreState.LOST:
             # A witnessed sequence above a written one would make that write appear rolled back.
             sequence = (
@@ -214,7 +233,7 @@ class Recovery:
     def finish_write(self, record: RouterRecord) -> None:
         previous, self.record, self.saved_record = self.record, record, record
         if record.plan is not previous.plan:
-            self.state = StoreState.VERIFIED
+            self.state, self._may_be_stale = StoreState.VERIFIED, False
         elif _get_quarantine(record) != _get_quarantine(previous):  # It began during the write.
             self.record = replace(
                 record,

@@ -74,7 +74,8 @@ def decode_request(message: control_pb2.RouterRequest) -> RouterRequest:
     if message.HasField("fence"):
         has_generation = fence.HasField("generation")
         generation = decode_fields(fence.generation, Generation) if has_generation else None
-        return decode_fields(fence, Fence, generation=generation)
+        nonce = fence.resumed_boot_nonce if fence.HasField("resumed_boot_nonce") else None
+        return decode_fields(fence, Fence, generation=generation, resumed_boot_nonce=nonce)
     if not message.HasField("plan"):
         raise InputError("the request holds neither a plan nor a fence")
     check_count("the plan", "drained links", len(plan.drained_links), 0, MAX_LINK_COUNT)
@@ -124,6 +125,7 @@ def decode_status(message: control_pb2.RouterStatus) -> RouterStatus:
     if message.kind not in _KIND_BY_NUMBER:
         raise InputError(f"field kind holds the unknown value {message.kind}")
     has_heartbeat = message.HasField("heartbeat_age_s")
+    is_resumable = message.HasField("resumable_bridge_at_s")
     steps = message.step_report
     step_report = StepReport(steps.time_s, tuple(sorted(steps.rates_gbps.items())))
     return decode_fields(
@@ -133,6 +135,7 @@ def decode_status(message: control_pb2.RouterStatus) -> RouterStatus:
         advertisements=decode_advertisements(message),
         granted_units=unpack_array(message, "granted_units", np.dtype("<u2")).tobytes(),
         heartbeat_age_s=message.heartbeat_age_s if has_heartbeat else math.inf,
+        resumable_bridge_at_s=message.resumable_bridge_at_s if is_resumable else None,
         step_report=step_report if message.HasField("step_report") else None,
     )
 

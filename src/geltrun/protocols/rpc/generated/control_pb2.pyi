@@ -105,7 +105,7 @@ class Plan(_message.Message):
     def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., cycle: _Optional[int] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., boot_nonce: _Optional[int] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., drained_links: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Fence(_message.Message):
-    __slots__ = ("deployment_id", "slice_index", "headend", "election_id", "previous_election_id", "request_id", "generation", "next_generation_id", "active_election_id", "heartbeat_at_s", "announce_until_s", "may_be_volatile")
+    __slots__ = ("deployment_id", "slice_index", "headend", "election_id", "previous_election_id", "request_id", "generation", "next_generation_id", "active_election_id", "heartbeat_at_s", "announce_until_s", "may_be_volatile", "resumed_boot_nonce")
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     SLICE_INDEX_FIELD_NUMBER: _ClassVar[int]
     HEADEND_FIELD_NUMBER: _ClassVar[int]
@@ -118,6 +118,7 @@ class Fence(_message.Message):
     HEARTBEAT_AT_S_FIELD_NUMBER: _ClassVar[int]
     ANNOUNCE_UNTIL_S_FIELD_NUMBER: _ClassVar[int]
     MAY_BE_VOLATILE_FIELD_NUMBER: _ClassVar[int]
+    RESUMED_BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
     deployment_id: str
     slice_index: int
     headend: int
@@ -130,7 +131,8 @@ class Fence(_message.Message):
     heartbeat_at_s: float
     announce_until_s: float
     may_be_volatile: bool
-    def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., previous_election_id: _Optional[int] = ..., request_id: _Optional[int] = ..., generation: _Optional[_Union[Generation, _Mapping]] = ..., next_generation_id: _Optional[int] = ..., active_election_id: _Optional[int] = ..., heartbeat_at_s: _Optional[float] = ..., announce_until_s: _Optional[float] = ..., may_be_volatile: bool = ...) -> None: ...
+    resumed_boot_nonce: int
+    def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., previous_election_id: _Optional[int] = ..., request_id: _Optional[int] = ..., generation: _Optional[_Union[Generation, _Mapping]] = ..., next_generation_id: _Optional[int] = ..., active_election_id: _Optional[int] = ..., heartbeat_at_s: _Optional[float] = ..., announce_until_s: _Optional[float] = ..., may_be_volatile: bool = ..., resumed_boot_nonce: _Optional[int] = ...) -> None: ...
 
 class Generation(_message.Message):
     __slots__ = ("slice_index", "generation_id", "until_s")
@@ -264,7 +266,7 @@ class StepReport(_message.Message):
     def __init__(self, time_s: _Optional[float] = ..., rates_gbps: _Optional[_Mapping[int, float]] = ...) -> None: ...
 
 class RouterStatus(_message.Message):
-    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units", "abstains", "generations", "heartbeat_age_s", "step_report", "loan_revocations", "grant_resets", "frozen_shares", "has_failed_write")
+    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units", "abstains", "generations", "heartbeat_age_s", "step_report", "loan_revocations", "grant_resets", "frozen_shares", "has_failed_write", "resumable_bridge_at_s")
     SITE_FIELD_NUMBER: _ClassVar[int]
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
@@ -286,6 +288,7 @@ class RouterStatus(_message.Message):
     GRANT_RESETS_FIELD_NUMBER: _ClassVar[int]
     FROZEN_SHARES_FIELD_NUMBER: _ClassVar[int]
     HAS_FAILED_WRITE_FIELD_NUMBER: _ClassVar[int]
+    RESUMABLE_BRIDGE_AT_S_FIELD_NUMBER: _ClassVar[int]
     site: int
     deployment_id: str
     boot_nonce: int
@@ -307,7 +310,8 @@ class RouterStatus(_message.Message):
     grant_resets: _containers.RepeatedCompositeFieldContainer[GrantReset]
     frozen_shares: _containers.RepeatedCompositeFieldContainer[FrozenShares]
     has_failed_write: bool
-    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ..., abstains: bool = ..., generations: _Optional[_Iterable[_Union[Generation, _Mapping]]] = ..., heartbeat_age_s: _Optional[float] = ..., step_report: _Optional[_Union[StepReport, _Mapping]] = ..., loan_revocations: _Optional[_Iterable[_Union[LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[FrozenShares, _Mapping]]] = ..., has_failed_write: bool = ...) -> None: ...
+    resumable_bridge_at_s: float
+    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ..., abstains: bool = ..., generations: _Optional[_Iterable[_Union[Generation, _Mapping]]] = ..., heartbeat_age_s: _Optional[float] = ..., step_report: _Optional[_Union[StepReport, _Mapping]] = ..., loan_revocations: _Optional[_Iterable[_Union[LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[FrozenShares, _Mapping]]] = ..., has_failed_write: bool = ..., resumable_bridge_at_s: _Optional[float] = ...) -> None: ...
 
 class GetTimeRequest(_message.Message):
     __slots__ = ()
