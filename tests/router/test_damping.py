@@ -1,3 +1,4 @@
+from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.settings import ClusterSettings
 from geltrun.router.synchronization import Synchronizer
 from tests.topologies import build_topology
@@ -11,7 +12,6 @@ def list_advertised_changes(toggle_times_s):
         set(),
         [],
     )
-    synchronizer.probes.exempt_neighbours = frozenset({1})  # It sends nothing in this test.
     for now_s in range(1, 600):
         if now_s in toggle_times_s:
             failed_links ^= {0}
@@ -20,6 +20,7 @@ def list_advertised_changes(toggle_times_s):
             synchronizer.advance(now_s)
         if any(synchronizer.take_updates().values()):
             times_s.append(now_s)
+            synchronizer.record_update(1, LinkStateUpdate(clock_s=now_s), now_s)  # It floods too.
     return times_s
 
 
