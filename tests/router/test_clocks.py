@@ -419,3 +419,18 @@ def test_two_late_responses_in_a_row_do_not_set_the_clock_back():
         clocks.record_sample(0, LinkStateUpdate(clock_s=sent_at_s - 2), 0.6, sent_at_s + 0.6)
     clocks.select_time(2, is_starting=True)
     assert clocks.correction_s == pytest.approx(-2, abs=0.05)
+
+
+@pytest.mark.parametrize("error_s", [-2.0, 2.0, 1000.0])
+def test_a_later_update_corrects_the_step_of_late_responses(error_s):
+    def delay_response(neighbour, response, sent_at_s):
+        ring.scheduler.call_later(0.6, lambda: receive_response(neighbour, response, sent_at_s))
+
+    ring = Ring()
+    ring.stop_routers([1])
+    ring.step_wall_clocks([1], error_s)
+    ring.start_router(1)
+    router = ring.routers[1]
+    receive_response, router.receive_response = router.receive_response, delay_response
+    ring.run_for(5)
+    ring.assert_recovered()

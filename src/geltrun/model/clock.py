@@ -211,6 +211,10 @@ class ClockVoting(PeerClocks):
         # By peer: its last voters, and the offset of the time that they voted for.
         self._peer_voters: dict[int, tuple[frozenset[int], float]] = {}
         self._retried_peers: set[int] = set()  # their next response counts even if it is slow
+        # By source of the last step: how far behind it this clock is if the response was read late.
+        self._max_lags_s: dict[int, float] = {}
+        self._lag_s = 0.0  # the part of that which a later update has proven
+        self._lag_check_until_s = math.inf  # afterwards, a difference may have other causes
         self._wall_offset_s = 0.0
         self._wall_step = _WallStep(-math.inf, 0.0)  # the last one
         self._check_at_s = self._announce_at_s = -math.inf  # the earliest times of the next ones
@@ -257,11 +261,13 @@ class ClockVoting(PeerClocks):
         """The boot clock may have stopped or jumped."""
         self.state = self.state if self.is_provisional else ClockState.HOLDOVER
         self.voters, self._samples, self._peer_voters = frozenset(), {}, {}
+        self._max_lags_s, self._lag_s = {}, 0.0
 
     def discard_peer(self, peer: int) -> None:
         super().discard_peer(peer)
         self._peer_voters.pop(peer, None)
         self._retried_peers.discard(peer)
+        self._max_lags_s.pop(peer, None)
 
     def record_update(self, peer: int, update: LinkStateUpdate, now_s: float) -> bool:
         """Return whether ``update`` must be checked by a response, whose delay is known."""
@@ -269,6 +275,10 @@ class ClockVoting(PeerClocks):
         self._record_vote(peer, offset_s + update.clock_vote_s, self.latencies_s[peer])
         self._peer_voters[peer] = update.clock_voters, offset_s
         self._merge_voters(*self._peer_voters[peer])
+        self._lag_check_until_s = min(self._lag_check_until_s, now_s + CHECK_INTERVAL_S)
+        max_lag_s = self._max_lags_s.get(peer, 0.0) if now_s < self._lag_check_until_s else 0.0
+        if MIN_STEP_S < offset_s <= max_lag_s:
+            self._lag_s, self.correction_s = offset_s, self.correction_s or offset_s
         if offset_s < -self.tolerance_s and self.state is not ClockState.UNSET:
             if now_s < self._check_at_s:
                 return False
@@ -324,7 +334,7 @@ class ClockVoting(PeerClocks):
         elif VOTE_RESOLUTION_S < median_s <= self.tolerance_s < max(confirmed_s, default=0.0):
             self.correction_s = median_s  # towards a neighbour whose bundle would stay down
         else:
-            self.correction_s = stop_s if stop_s > MIN_STEP_S else 0.0
+            self.correction_s = stop_s if stop_s > MIN_STEP_S else self._lag_s
         if is_final and not self.correction_s:
             self.state, self.voters = ClockState.CONFIRMED, frozenset()
 
@@ -336,7 +346,10 @@ class ClockVoting(PeerClocks):
         for peer, (voters, offset_s) in self._peer_voters.items():
             self._peer_voters[peer] = voters, offset_s - step_s
             self._merge_voters(*self._peer_voters[peer])
+        self._max_lags_s, self._lag_s, self._lag_check_until_s = {}, 0.0, math.inf
         for peer, sample in self._samples.items():
+            if sample.estimate_offset() == step_s:
+                self._max_lags_s[peer] = min(sample.round_trip_s, self.tolerance_s)
             self._samples[peer] = sample._replace(min_offset_s=sample.min_offset_s - step_s)
         time_s, wall_offset_s = self._wall_step
         self._wall_step = _WallStep(time_s + step_s, wall_offset_s - step_s)
