@@ -379,3 +379,11 @@ def test_a_restore_in_place_shows_in_the_marker(path, tmp_path_factory, copy_fil
     shutil.copytree(backup, path.parent, copy_function=copy_file, dirs_exist_ok=True)
     with closing(SqliteStore(path)) as store:
         assert (store.load(), store.has_copied_marker()) == (RECORD, True)
+
+
+def test_write_succeeds_after_the_markers_of_an_open_store_are_deleted(path):
+    with closing(SqliteStore(path)) as store:
+        for marker_path in list(path.parent.glob("*marker*")):
+            marker_path.unlink()
+        store.save(b"later plan")
+    assert (load_record(path), read_marker(path)) == (b"later plan", WriteMarker.CURRENT_BOOT)

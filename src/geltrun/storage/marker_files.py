@@ -35,13 +35,16 @@ class MarkerFile:
     def __init__(self, store_path: Path, write_count: int) -> None:
         self._path = Path(f"{store_path}-marker-{write_count % 2}")
 
+    def exists(self) -> bool:
+        return self._path.exists()
+
     def read_time(self) -> int:
         """Return the birth time in ns, or the change time on a file system that keeps none."""
         return find_birth_time(self._path) or self._path.stat().st_ctime_ns
 
     def has_time(self, time_ns: int) -> bool:
         """Version 0.4.0 saved the change time, which no program can set either."""
-        if not self._path.exists():
+        if not self.exists():
             return False
         status = self._path.stat()
         return status.st_size == 0 and time_ns in (self.read_time(), status.st_ctime_ns)

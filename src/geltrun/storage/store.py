@@ -128,9 +128,9 @@ class SqliteStore:
 
     def _write_record(self, record: bytes, is_marked: bool = True) -> None:
         connection = self._connection or self._open_for_writing()
-        if not self._has_unused_marker:
-            self._renew_unused_marker()
         write_count = self._write_count + 1
+        if not (self._has_unused_marker and MarkerFile(self.path, write_count).exists()):
+            self._renew_unused_marker()
         marker_time_ns = MarkerFile(self.path, write_count).read_time() if is_marked else 0
         statement = "UPDATE state SET id = ?, checksum = ?, record = ?, marker_time_ns = ?"
         if self._record is None:
