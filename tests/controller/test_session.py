@@ -7,7 +7,7 @@ from geltrun.model.plan import ForwardingKind
 from geltrun.model.settings import ClusterSettings
 
 FENCE = SimpleNamespace(generation=None)
-STATUS = SimpleNamespace(kind=ForwardingKind.PLAN, abstains=False)
+STATUS = SimpleNamespace(kind=ForwardingKind.PLAN, abstains=False, clock_s=0.0)
 
 
 def test_each_outage_of_a_cycle_has_the_same_timeout():

@@ -336,11 +336,6 @@ def test_a_router_with_the_right_time_admits_traffic_beside_a_group_with_a_wrong
     assert ring.routers[2].core.admits_traffic
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a router whose confirmed time is over 2 s from most of its slice's gets no plans",
-)
 def test_a_controller_serves_a_router_whose_time_only_its_neighbours_tolerate():
     cluster = build_cluster(3)
     errors_s = dict.fromkeys([NodeId(Role.ROUTER, 2), NodeId(Role.ROUTER, 3), CONTROLLER], -1.0)
@@ -434,3 +429,17 @@ def test_a_later_update_corrects_the_step_of_late_responses(error_s):
     receive_response, router.receive_response = router.receive_response, delay_response
     ring.run_for(5)
     ring.assert_recovered()
+
+
+@pytest.mark.parametrize("errors_s", [(1.8, -1.8, 0.0), (-1.8, 1.8, 0.0), (-1.0, -1.0, 1.96)])
+def test_routers_with_distant_clocks_stay_within_their_share_at_a_fallback(errors_s):
+    cluster = build_cluster(3)
+    for site, error_s in zip((2, 3, 4), errors_s, strict=True):
+        cluster.environment.clock_offsets_s[NodeId(Role.ROUTER, site)] = error_s
+        cluster.clock_tolerances_s[site] = abs(error_s)  # for the time of its fallback
+    cluster.start_nodes()
+    run_cycles(cluster, 0.5)
+    assert [router.status.kind for router in cluster.routers.values()] == ["plan"] * 3
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    run_cycles(cluster, 4)
+    assert [router.status.kind for router in cluster.routers.values()] == ["safe"] * 3

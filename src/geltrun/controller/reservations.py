@@ -7,7 +7,7 @@ A router's reservation (see ``model.reservations``) includes its safe allowance 
 can end before the slice's bridge time. Three rules keep the invariant:
 
 1. A granted allowance plus the other routers' reservations fits the share.
-2. Each plan carries the slice's current bridge time, which never decreases.
+2. No plan's bridge time is after the slice's current one, which never decreases.
 3. Each plan's lease ends more than twice the clock error after that bridge time.
 
 Proof. For one arc and instant, take the most recently sent plan in force that uses the arc. If its

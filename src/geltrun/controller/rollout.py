@@ -46,6 +46,7 @@ class Rollout:
         self._safe_at_s = settings.get_cycle_start(self._cycle + LEASE_CYCLES)
         self.bridge_at_s = reservation_table.compute_bridge_time(self._safe_at_s)
         self._drained_links = tuple(sorted(result.inputs.link_state.drained_links))
+        self._bridge_leads_s: dict[int, float] = {}  # by site; see ``_compute_bridge_time``
 
     def find_unfinished_sites(self) -> list[int]:
         return [site for site in self.result.routings if not self._is_finished(site)]
@@ -118,12 +119,24 @@ class Rollout:
             election_id=self._election.election_id,
             version=self._reservation_table.version + 1,
             cycle=self._cycle,
-            bridge_at_s=self._reservation_table.bridge_at_s if is_budgeted else self._safe_at_s,
+            bridge_at_s=self._compute_bridge_time(site) if is_budgeted else self._safe_at_s,
             safe_at_s=self._safe_at_s,
             boot_nonce=status.boot_nonce,
             routing=Routing(self.result.routings[site].policies, allowance),
             drained_links=self._drained_links,
         )
+
+    def _compute_bridge_time(self, site: int) -> float:
+        """Return the slice's, or an earlier one if another router's lease would end before it.
+
+        The controller tolerates routers on both sides of its own clock, but the bridge's margin
+        covers only one such difference.
+        """
+        sessions, tolerance_s = self._election.sessions, 2 * self._settings.clock_error_s
+        leading_offset_s = max(each.min_clock_offset_s for each in sessions.values())
+        if leading_offset_s - sessions[site].max_clock_offset_s > tolerance_s + 1e-6:
+            self._bridge_leads_s[site] = tolerance_s
+        return self._reservation_table.bridge_at_s - self._bridge_leads_s.get(site, 0.0)
 
     def _get_installed(self, site: int) -> Plan | None:
         """Return the router's acknowledged plan, if it is one of this rollout."""
@@ -145,7 +158,8 @@ class Rollout:
 
     def _is_final(self, plan: Plan) -> bool:
         target = self.result.routings[plan.headend].allowance
-        return plan.bridge_at_s == self.bridge_at_s and plan.routing.allowance is target
+        bridge_at_s = self.bridge_at_s - self._bridge_leads_s.get(plan.headend, 0.0)
+        return plan.bridge_at_s == bridge_at_s and plan.routing.allowance is target
 
     def _is_finished(self, site: int) -> bool:
         installed = self._get_installed(site)

@@ -31,6 +31,8 @@ class RouterSession:
         self.status: RouterStatus | None = None  # of the last accepted reply
         self.installed: Plan | None = None  # acknowledged, with no plan sent since
         self.is_unresponsive = False
+        # Bounds of how far the router's clock was ahead, at its last acknowledgment.
+        self.min_clock_offset_s, self.max_clock_offset_s = -math.inf, math.inf
         self._timeout_at_s, self._exempt_until_s = math.inf, -math.inf
         self._response_timeout_s = min(RESPONSE_TIMEOUT_S, settings.cycle_s / 2)
         self._retry_count = self._refusal_count = self._late_reply_count = 0
@@ -125,6 +127,8 @@ class RouterSession:
 
     def close_acknowledged(self, status: RouterStatus, now_s: float) -> None:
         self.confirmed = self.sent
+        self.min_clock_offset_s = status.clock_s - now_s
+        self.max_clock_offset_s = status.clock_s - self.sent.time_s
         self.is_voter = status.kind is not ForwardingKind.EMPTY and not status.abstains
         self.is_volatile = status.abstains and status.has_failed_write
         if isinstance(self.request, Plan):

@@ -146,6 +146,8 @@ class PeerClocks:
     def compute_correction(self) -> float:
         """Return the step to the middle of the largest group of clocks, if that is a majority."""
         offsets_s = sorted(sample.estimate_offset() for sample in self._samples.values())
+        if offsets_s and offsets_s[-1] - offsets_s[0] <= 2 * self.tolerance_s - MIN_STEP_S:
+            return (offsets_s[0] + offsets_s[-1]) / 2
         # The second is the widest group with whose middle every clock still agrees.
         for width_s in self.tolerance_s + MIN_STEP_S, 2 * self.tolerance_s:
             groups = ([e for e in offsets_s if 0 <= e - low <= width_s] for low in offsets_s)
