@@ -443,3 +443,22 @@ def test_routers_with_distant_clocks_stay_within_their_share_at_a_fallback(error
     cluster.stop_controller(cluster.find_controller(CONTROLLER))
     run_cycles(cluster, 4)
     assert [router.status.kind for router in cluster.routers.values()] == ["safe"] * 3
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="routers with one clock error use it if they lose their time source within a round trip",
+)
+def test_routers_that_start_beside_a_time_source_admit_traffic_only_on_its_time():
+    """The invariant ``clock`` of version 0.4.0 required this, however brief the contact."""
+    ring = Ring()
+    ring.stop_routers(range(3))
+    ring.step_wall_clocks(range(2), 3600.0)
+    for site in range(2):
+        ring.start_router(site)
+    ring.run_for(0.002)
+    ring.stop_routers([9])
+    ring.run_for(5)
+    for router, error_s in zip(ring.routers.values(), ring.list_clock_errors(), strict=True):
+        assert abs(error_s) <= ring.settings.clock_error_s or not router.core.admits_traffic
