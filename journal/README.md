@@ -186,6 +186,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A circuit command reversed an open migration](bug-circuit-command-reverts-migration.md)
 - [A class's margin and an idle slice's floor added up](bug-class-margin-and-floor-idle-link.md)
 - [A network with classes carried under 95%](bug-classes-carry-under-95-percent.md)
+- [Two clock errors of 1.8 s overloaded a link at a fallback](bug-clock-errors-overload-link-at-fallback.md)
 - [A cluster without replayers cannot be configured](bug-cluster-without-replayers.md)
 - [Cycles under combined faults carry under 95% of central](bug-combined-faults-lose-throughput.md)
 - [`commit` took an expired lease as a new plan](bug-commit-succeeds-after-lease.md)
@@ -215,6 +216,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A damaged file of the first deployment stopped its node for good](bug-damaged-first-deployment-stops-node.md)
 - [A dead leader stayed leader in past states](bug-dead-leader-shown-as-leader.md)
 - [The declared minimum of numba failed](bug-declared-minimum-numba-fails.md)
+- [Deleting the write markers of a running router failed all of its writes](bug-deleted-marker-blocks-all-writes.md)
 - [Deployment id depends on cpu](bug-deployment-id-depends-on-cpu.md)
 - [Digit groups read as decimals](bug-digit-groups-read-as-decimals.md)
 - [Disconnected halves never lent](bug-disconnected-halves-never-lend.md)
@@ -392,6 +394,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [The limit of 16 paths lost throughput](bug-path-limit-loses-throughput.md)
 - [A pause that no neighbour could see was ignored](bug-pause-behind-paused-routers-unlogged.md)
 - [A pause during a drain failed the fallback check](bug-pause-during-drain-fails-fallback.md)
+- [A paused borrower used a revoked loan across a heal](bug-paused-borrower-outlasts-heal-delay.md)
 - [A node that was paused at its start outlived `run`](bug-paused-node-outlives-run.md)
 - [A paused router counts traffic](bug-paused-router-counts-traffic.md)
 - [A periodic burst loses to another slice's overload (open)](bug-periodic-burst-loses-to-flood.md)
@@ -484,6 +487,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A revoked router and a member used the same allowance after a heal](bug-revoked-router-shares-link-after-heal.md)
 - [A revoked router was on its plan in past states](bug-revoked-router-shown-on-its-plan.md)
 - [A revoked router admits nothing while no controller runs](bug-revoked-router-waits-without-controller.md)
+- [A revoked router with a full disk admitted nothing for a lease](bug-revoked-router-with-full-disk.md)
 - [A rise and an equal fall look like a corrupt read](bug-rise-and-equal-fall-is-retracted.md)
 - [A router's restart made `prepare` fail as refused](bug-router-restart-refuses-migration.md)
 - [A lender with repeated steps stayed at its minimum](bug-sawtooth-lender-stays-at-minimum.md)
@@ -583,6 +587,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [`verify` said "violated" after correct restarts](bug-verify-false-alarms-after-restarts.md)
 - [`verify` did not compare a router's weights with its plan](bug-verify-ignores-weights.md)
 - [`verify` crashed when retention deleted a segment](bug-verify-traceback-during-rotation.md)
+- [A volatile fence released an allowance that a restart resumed](bug-volatile-fence-releases-unsaved-quarantine.md)
 - [A volatile slice claimed too little under overload](bug-volatile-slice-claims-too-little.md)
 - [Two wrong clocks of five confirmed a wrong time](bug-vote-outlasts-clock-step.md)
 - [`web` exited if it was started just after `run`](bug-web-exits-before-run-starts.md)

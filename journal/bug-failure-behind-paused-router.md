@@ -15,7 +15,7 @@ A router that restarted after taking such links down blocked them, but logged an
 **Still open.**
 
 - Both ends of the member are paused. Nobody sees the failure, so only faster hellos would help, and they cause false timeouts at all times.
-- Routers that are short of CPU time, or share a machine in a network of over 500 arcs, are not probed. A failure makes all of them refit at once, so they would cut each other off.
+- Routers that are short of CPU time, or share a machine in a network of over 500 arcs, are not probed. A failure makes all of them refit at once, so they would cut each other off. In an attempt with probes and 0.5 s per hop, one failed member took 7 of 8 links down, and the last returned after 1.5 s. A timeout that tolerates such hops exceeds the second.
 - The headend is more than 1 s of latency away, or the traffic of its old limits is still on its way. No message can be faster. Only headroom for every member's failure would avoid that, and it conflicts with the promise on throughput.
 
 **Test.** `tests/router/test_member_failures.py`, with expected failures for two paused ends, a starved router and slow links. `tests/controller/test_generations.py` has one for a heal behind slow links.

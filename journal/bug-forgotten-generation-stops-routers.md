@@ -27,7 +27,12 @@ generations only with the response that brings the bundle up. If an ignored one 
 | Discard when no router of the slice is reachable | A neighbour with another view keeps its copy, and never floods it again. |
 
 A router keeps its own slice's generation, because a plan of it may be on its way, and a status stream cannot withdraw an advertisement. That case stays open, as do a group that was cut off
-together, and a wall clock that stays unset after a stop.
+together, and a wall clock that stays unset after a stop. An attempt let a revoked router discard its own slice's generation too. `test_router_that_alone_has_its_links_down_is_revoked` then failed,
+because only that router can echo the generation.
+
+**A paused sender** (seed 91000674). A restarted router got a forgotten generation from a neighbour that had been suspended for 160 s. No process can send then: the simulation opened each new stream
+without asking whether its sender was paused. It now waits for the resume, which also stops restarted routers from learning link state and sequences that way. The test is
+`test_router_that_starts_beside_a_paused_one_gets_no_generation_from_it`.
 
 **Cost.** The bundles of a resumed router can come up one round trip later. An ID may now be 2⁵² above a router's, so that a router without a store accepts a fence for as many cycles as before. A router of 0.4.0 refuses a jump of 2²⁴ rounds, which the first version made in a cluster of 1.12 million cycles (`upgraded-controller-exceeds-election-increment`, found by a model that tested the running cluster). So the round now leads the cycle by at most 2²³, and after 559,000 cycles grows by one per cycle, as before.
 

@@ -17,5 +17,7 @@ A volatile vote was rejected: every instance would then have to rebuild its tabl
 **Its cost.** The takeover waits about 6 s for three refusals. If that router restarts after joining a generation in memory, it is revoked. `Fence` has a new field, which 0.4.0 ignores.
 
 **Still open.** If most routers cannot write, the others get no plans from a new leader. No record of its election could outlast a restart of that majority.
+An attempt counted a volatile majority as a quorum. That majority then restarted and followed the old leader again, and the slice exceeded its share in two of three scripted timings.
+The gain was small too: the routers that cannot write release nothing, so the third got 100.3% of its safe allowance.
 
 **Test.** The tests with "full_disk" or "volatile" in their names, in `tests/controller/test_generations.py`.

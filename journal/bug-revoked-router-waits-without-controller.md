@@ -8,6 +8,8 @@
 
 **Options, by reasoning.** Reserving its safe allowance during every outage costs throughput in the common case, in which the controller runs. Members could shrink to their bridges when they hear of the return, but the router would have to wait until all of them have saved that, which is a second rollout protocol among the routers. A standby avoids the case.
 
-A revoked router with a full disk waits as long, since only a saved plan ends a revocation. Forwarding by an unsaved plan would break the promise that a router's plan survives its restart.
+**Attempt.** With the returning router put on its safe plan, the slice held 1.2 of an arc, against a share of 0.9.
 
-**Test.** `test_revoked_router_that_returns_without_a_controller_admits_traffic` in `tests/controller/test_generations.py` and the test of a revoked router with a full disk are expected failures.
+A revoked router with a full disk is [another bug](bug-revoked-router-with-full-disk.md).
+
+**Test.** `test_revoked_router_that_returns_without_a_controller_admits_traffic` in `tests/controller/test_generations.py` is an expected failure.

@@ -10,6 +10,7 @@
 
 **Cost.** A backward correction interrupts such a router for under a second, in more cases.
 
-**Still open.** A single router that is too far from a majority of its slice gets no plans until it has slewed back.
+**A second fix.** A single router that was too far from a majority of its slice got no plans until it had slewed back. The controller now prefers a time that all of its routers tolerate,
+which exists up to a range of 3.75 s. That is safe since [the slower router's bridge starts earlier](bug-clock-errors-overload-link-at-fallback.md). Beyond that range a router counts as having a clock fault.
 
-**Test.** `test_a_router_without_a_confirmed_time_takes_a_neighbours_within_the_tolerance` and `test_a_controller_serves_two_routers_whose_confirmed_times_differ` in `tests/router/test_clocks.py`, which also has an expected failure for the single router.
+**Test.** `test_a_router_without_a_confirmed_time_takes_a_neighbours_within_the_tolerance` and `test_a_controller_serves_two_routers_whose_confirmed_times_differ` in `tests/router/test_clocks.py`, and `test_a_controller_serves_a_router_whose_time_only_its_neighbours_tolerate`.

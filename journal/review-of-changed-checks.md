@@ -24,7 +24,7 @@ A model that wrote none of these changes read their diffs. It ran code only wher
 | `router/shares/test_reactions.py` | The test that short bursts borrow nothing was deleted | **Restored here**, with bursts of 1 s, since a loan now arrives within the original 10 s. With the rule for fluctuating pairs disabled it fails, and its replacement passes |
 | The same file | Lending had to wait for three readings, and a shortfall ended all of it | Reversed by design, and as exact. The original wait fails when run; the bursts that it protected are expected failures |
 | `checking/containment.py` | The end of a generation was ignored | Restored, and now also checked during migrations. Its new exemption needs an empty safe allowance, which only a migration gives |
-| `checking/clock_invariant.py` | A starting router was no time source | **Slightly weaker**: it becomes one after a round trip per connected router, and in 0.4.0 before any message could arrive |
+| `checking/clock_invariant.py` | A starting router was no time source | **Slightly weaker**: it becomes one after a round trip per connected router, and in 0.4.0 before any message could arrive. That assertion is now an expected failure in `router/test_clocks.py` |
 | `cases/audit/checker/check.py` | 64 paths, and any sent plan after a restart | Restored. A plan that was saved but not logged must have been sent under the current fence. The floor is 3% of a share, as in the routers |
 | `cases/audit/checker/check_history.py` | `status --time` did not run; either of two polled leaders was accepted, and so was a partition of a controller whose routers all had faults | Restored, **the last two here**: the leader has the highest election ID, and no partition is excused. Two earlier records pass |
 
