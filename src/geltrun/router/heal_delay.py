@@ -6,7 +6,7 @@ A paused router hears nothing, so its neighbours probe it (see ``probes``) befor
 """
 
 import math
-from collections.abc import Iterable
+from collections.abc import Mapping
 
 import numpy as np
 
@@ -14,16 +14,15 @@ from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import LoanRevocation
 from geltrun.router.shares.timing import FLOODING_BOUND_S
 
-_Progress = tuple[tuple[int, ...], float]  # a revocation's mode version and end
-
 
 class HealDelay:
     def __init__(self, site: int, database: LinkStateDatabase) -> None:
         self._site = site
         self._database = database
         self._end_times_s: dict[int, float] = {}  # by link
-        self._entries: object = None  # of the database, at the last ``advance``
-        self._latest = self._get_progress(site)
+        self._awaited_sites: set[int] = set()  # reachable at any time during the delays
+        self._entries = database.revocations  # at the last ``advance``
+        self._release: tuple[tuple[int, ...], float] = (), -math.inf  # mode version and end
 
     @property
     def delayed_links(self) -> frozenset[int]:
@@ -33,12 +32,12 @@ class HealDelay:
         return min(self._end_times_s.values(), default=math.inf)
 
     def advance(self, healed_links: list[int], now_s: float) -> bool:
-        """Return whether there is a new revocation. It restarts the delays."""
-        entries, previous = self._database.revocations, self._latest
+        """Return whether there is a new release. It restarts the delays."""
+        entries, previous = self._database.revocations, self._release
         if entries is not self._entries:
             self._entries = entries
-            self._latest = max(map(self._get_progress, entries), default=previous)
-        if is_new := self._latest > previous:
+            self._release = max((e.mode_version, e.released_until_s) for e in entries.values())
+        if is_new := self._release > previous:
             healed_links = [*healed_links, *self._end_times_s]
         max_end_s = now_s + FLOODING_BOUND_S
         # The minimum bounds the delay after a backward step of the clock.
@@ -47,21 +46,25 @@ class HealDelay:
             for link, end_s in self._end_times_s.items()
             if end_s > now_s
         } | dict.fromkeys(healed_links, max_end_s)
-        if self._end_times_s and not (entries and self._has_uninformed_site(now_s)):
+        if self._end_times_s and not (entries and self._has_uninformed_site(entries, now_s)):
             self._end_times_s = {}
+        if not self._end_times_s:
+            self._awaited_sites.clear()
         return is_new
 
-    def select_uninformed_sites(self, sites: Iterable[int], now_s: float) -> list[int]:
-        """Return the ``sites`` that have not advertised the latest revocation, if it still runs."""
-        return [site for site in sites if self._get_progress(site, now_s) < self._latest]
-
-    def _get_progress(self, site: int, min_until_s: float = -math.inf) -> _Progress:
+    def has_missed_release(self, site: int, now_s: float) -> bool:
+        """Return whether an owner has released a revocation that ``site`` has not advertised."""
         entry = self._database.revocations.get(site, LoanRevocation(site))
-        return entry.mode_version, max(entry.until_s, min_until_s)
+        return self._release[1] > now_s and (entry.mode_version, entry.until_s) < self._release
 
-    def _has_uninformed_site(self, now_s: float) -> bool:
-        topology = self._database.topology
+    def _has_uninformed_site(self, entries: Mapping[int, LoanRevocation], now_s: float) -> bool:
+        def get_progress(site: int) -> tuple[tuple[int, ...], float]:
+            entry = entries.get(site, LoanRevocation(site))
+            return entry.mode_version, max(entry.until_s, now_s)
+
+        topology, latest = self._database.topology, max(map(get_progress, entries))
         down_links = self._database.link_state.down_links - self.delayed_links
         is_live = topology.find_connecting_arcs(down_links)
         sites = np.flatnonzero(topology.find_reachable_sites([self._site], is_live)).tolist()
-        return bool(self.select_uninformed_sites(set(sites) - {self._site}, now_s))
+        self._awaited_sites.update(sites)
+        return any(get_progress(site) < latest for site in self._awaited_sites - {self._site})

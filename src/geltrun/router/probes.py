@@ -3,7 +3,7 @@
 A paused router neither repairs nor floods, while its data plane forwards. Its hold time can exceed
 the second for which a failure may overload a bundle. So after such a failure each neighbour must
 send an update. One that floods does so anyway, and the others are asked for a confirmation.
-A loan revocation starts the same wait (see ``heal_delay``).
+The release of a loan revocation that a neighbour has missed starts the same wait.
 """
 
 import math

@@ -277,7 +277,7 @@ class Synchronizer:
             if state is AdjacencyState.UP or (state is AdjacencyState.PENDING and not was_starting)
         }
         new_neighbours = self._adjacent_neighbours - previous_neighbours
-        has_new_revocation = self._heal_delay.advance(
+        has_new_release = self._heal_delay.advance(
             [link for n in new_neighbours for link in self.bundles.get(n, ())], now_s
         )
         delayed_links = self._settling_links | self._heal_delay.delayed_links
@@ -293,7 +293,7 @@ class Synchronizer:
             self.down_links |= self.blocked_links.intersection(entry.down_links)
         self.up_neighbours = [n for n, links in self.bundles.items() if links - self.down_links]
         self._advertise_links(unverified_links, was_starting, now_s)
-        self._start_probes(has_new_revocation, now_s)
+        self._start_probes(has_new_release, now_s)
 
     def list_awaited_neighbours(self) -> list[int]:
         awaits_all = not (self.is_synchronized or self._has_synchronized_response)
@@ -397,14 +397,14 @@ class Synchronizer:
         if entry != expected or was_starting:
             self.merge_advertisements([replace(expected, sequence=sequence)])
 
-    def _start_probes(self, has_new_revocation: bool, now_s: float) -> None:
+    def _start_probes(self, has_new_release: bool, now_s: float) -> None:
         previous, links = self._known_down_links, self.database.link_state.down_links
         self._known_down_links = links
         neighbours: Iterable[int] = ()
         if links - previous and find_partial_failures(self.database.topology, links) - previous:
             neighbours = self.bundles
-        elif has_new_revocation:
-            neighbours = self._heal_delay.select_uninformed_sites(self.bundles, now_s)
+        elif has_new_release:
+            neighbours = [n for n in self.bundles if self._heal_delay.has_missed_release(n, now_s)]
         for neighbour in neighbours:
             if self.bundles[neighbour] - self.blocked_links:
                 self.probes.start_wait(neighbour, now_s)

@@ -16,7 +16,7 @@ def test_a_healed_link_carries_no_revoked_loan_of_a_borrower_with_a_long_hold_ti
     restart_router(ring, 5)
     ring.cluster.scheduler.run_until(LOAN_AT_S + 6)
     link_layer.set_link_failure(0, False)
-    ring.cluster.scheduler.run_until(LOAN_AT_S + 7)
+    ring.cluster.scheduler.run_until(LOAN_AT_S + 7.5)
     assert ring.get_granted_share(2)[11] + ring.get_granted_share(5)[11] > 1
     assert ring.cluster.routers[1].synchronizer.blocked_links == {1}
     assert not ring.cluster.routers[0].synchronizer.blocked_links
@@ -25,11 +25,12 @@ def test_a_healed_link_carries_no_revoked_loan_of_a_borrower_with_a_long_hold_ti
     assert not ring.cluster.routers[1].synchronizer.blocked_links
 
 
-def test_a_revocation_during_the_delay_of_a_heal_gets_the_whole_flooding_bound():
+def test_a_release_during_the_delay_of_a_heal_gets_the_whole_flooding_bound():
     database = LinkStateDatabase(TOPOLOGY)
     delay = HealDelay(0, database)
     for sequence, (healed_links, now_s) in enumerate([([0], 10.0), ([], 10.9)], start=1):
-        database.merge_advertisements([LoanRevocation(0, sequence, until_s=50.0 + sequence)])
+        entry = LoanRevocation(0, sequence, until_s=52.0, released_until_s=50.0 + sequence)
+        database.merge_advertisements([entry])
         delay.advance(healed_links, now_s)
     for now_s, expected_links in (11.8, {0}), (11.9, set()):
         delay.advance([], now_s)
