@@ -363,7 +363,7 @@ class CheckedCluster(SimulatedCluster):
         is_accepted, topology = np.array(self.link_layer.find_adjacent_arcs()), self._topology
         for arc in np.flatnonzero(is_accepted):
             head = self.link_layer.speakers[topology.arc_head[arc]].synchronizer
-            is_accepted[arc] = not head.bundles[topology.arc_tail[arc]] <= head.down_links
+            is_accepted[arc] = not head.bundles[topology.arc_tail[arc]] <= head.blocked_links
             if topology.arc_tail[arc] == headend.node.index and self._is_paused(headend):
                 is_accepted[arc] &= not self._is_paused(self.routers.get(topology.arc_head[arc]))
         return is_accepted

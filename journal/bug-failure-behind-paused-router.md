@@ -9,6 +9,7 @@
 **Fix.** A short timeout is needed only when part of a bundle has just failed. Every router then expects an update from each neighbour. After 0.1 s it asks the silent ones for a confirmation, as it does of a witness, so 0.4.0 answers too. After 0.6 s and a round trip it takes their links down, until they have synchronized.
 
 A router that restarted after taking such links down blocked them, but logged and reported them as up for a second (mixed seed 81100084). It now keeps those of its previous advertisement down until the neighbour responds.
+One that restarts during its probe has no such advertisement, but blocks the bundle too (seed 93000967). That report was false: the invariant `limits` read the advertised links, whereas `share` and the data plane use the blocked ones. It now does too.
 
 **Cost.** Up to two more messages per arc after such a failure. A neighbour that stalls for 0.5 s just then loses its links until it runs again.
 

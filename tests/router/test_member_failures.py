@@ -10,7 +10,7 @@ from geltrun.lab.simulation import flooding
 from geltrun.model.events import LinkStatusChanged
 from geltrun.model.link_state import LinkState
 from tests.controller.scripted_cluster import list_events, run_seconds, start_cluster
-from tests.controller.test_revocation import set_links_failed
+from tests.controller.test_revocation import get_link, set_links_failed
 
 HUBS = (0, 1)
 
@@ -162,3 +162,17 @@ def test_member_failure_behind_a_starved_router_is_repaired_within_a_second(monk
         cluster.link_layer.speakers[hub].synchronizer.probes.exempt_neighbours = frozenset([3])
     pause_routers(cluster, monkeypatch, [3])
     fail_large_member(cluster)
+
+
+def test_router_that_restarts_during_its_probe_accepts_nothing_from_the_paused_one():
+    def check_blocked():
+        assert get_link(3, 0) in cluster.link_layer.speakers[0].synchronizer.blocked_links
+
+    cluster = start_cluster()
+    cluster.set_process_paused(cluster.routers[3], True, extra_hold_time_s=11.0)
+    set_links_failed(cluster, [1], True)
+    run_seconds(cluster, 0.5)
+    cluster.stop_router(0)
+    cluster.start_router(0)
+    cluster.extra_checks.append(check_blocked)
+    run_seconds(cluster, 5)
