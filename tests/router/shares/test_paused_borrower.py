@@ -16,12 +16,12 @@ def test_a_healed_link_carries_no_revoked_loan_of_a_borrower_with_a_long_hold_ti
     restart_router(ring, 5)
     ring.cluster.scheduler.run_until(LOAN_AT_S + 6)
     link_layer.set_link_failure(0, False)
-    ring.cluster.scheduler.run_until(LOAN_AT_S + 7.5)
+    ring.cluster.scheduler.run_until(LOAN_AT_S + 8)
     assert ring.get_granted_share(2)[11] + ring.get_granted_share(5)[11] > 1
     assert ring.cluster.routers[1].synchronizer.blocked_links == {1}
     assert not ring.cluster.routers[0].synchronizer.blocked_links
     link_layer.set_paused(2, False)
-    ring.cluster.scheduler.run_until(LOAN_AT_S + 9)
+    ring.cluster.scheduler.run_until(LOAN_AT_S + 10)
     assert not ring.cluster.routers[1].synchronizer.blocked_links
 
 

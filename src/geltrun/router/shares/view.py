@@ -38,6 +38,7 @@ class ShareConfig:
     deployment_hash: IntArray
     keeps_shares: bool = False  # it is in a migration that changes no provisioned share
     active_topology: Topology | None = None  # in a migration, that of this slice's new plans
+    is_committed: bool = False  # so the first ``deployment_share`` bounds all headends
 
     @classmethod
     def from_config(
@@ -72,6 +73,7 @@ class ShareConfig:
             hashes,
             keeps_shares,
             config.network.topology if config.other else None,
+            is_committed=config.other is not None and not config.is_prepared,
         )
 
 

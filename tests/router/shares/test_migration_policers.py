@@ -1,0 +1,48 @@
+"""The policers of a migration between two deployments whose shares are opposite."""
+
+from dataclasses import replace
+
+import pytest
+
+from checking.contended_network import build_contended_network
+from checking.operator import MigratingDeployment
+from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import ShareMode
+from geltrun.router.shares.agent import ShareAgent, ShareInputs
+
+DEPLOYMENTS = MigratingDeployment.from_deployment(build_contended_network(2, True)[1]).deployments
+OLD, NEW = (each.build_router_config(0) for each in DEPLOYMENTS.values())
+PREPARED = replace(OLD, other=NEW, is_prepared=True)
+
+
+def compute_policer_share(configs):
+    """Return it after a router with static shares has loaded each of ``configs``."""
+    settings = ClusterSettings(share_mode=ShareMode.STATIC)
+    database = LinkStateDatabase(OLD.network.topology)
+    first, *later = (ShareInputs.from_database(each, settings, database, True) for each in configs)
+    agent = ShareAgent(first, settings, 0.0, is_first_start=True)
+    for now_s, inputs in enumerate(later, start=100):
+        agent.update_inputs(inputs, now_s)
+    return agent.shares.policer_share
+
+
+def test_a_committed_router_polices_at_the_new_shares():
+    share = compute_policer_share([OLD, PREPARED, replace(NEW, other=OLD)])
+    assert share == pytest.approx(NEW.policer_share)
+
+
+def test_a_router_that_prepares_to_go_back_passes_both_shares():
+    committed = replace(NEW, other=OLD)
+    share = compute_policer_share([OLD, PREPARED, committed, replace(committed, is_prepared=True)])
+    assert (share >= OLD.policer_share).all()
+    assert (share >= NEW.policer_share).all()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a prepared router passes the larger of each slice's two shares",
+)
+def test_the_policers_of_a_prepared_router_fit_the_link():
+    assert compute_policer_share([OLD, PREPARED]).sum(axis=0).max() <= 1 + 1e-9
