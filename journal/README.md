@@ -262,6 +262,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A router that started on a fast clock kept later traffic and link signals](bug-fast-clock-applies-conditions-early.md)
 - [One fast clock reordered later commands](bug-fast-clock-reorders-later-commands.md)
 - [A fault or a freeze hid the loss of a drain](bug-fault-hides-loss-of-drain.md)
+- [A faulty controller hurt another slice during a migration](bug-faulty-controller-hurts-other-slice-in-migration.md)
 - [`finish` did not wait for an added router](bug-finish-omits-added-router.md)
 - [A floor's lease outlasted the bound of a share outage](bug-floor-lease-outlasts-outage.md)
 - [A router started with another node's certificate](bug-foreign-certificate-is-accepted.md)
@@ -380,6 +381,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [One node that could not start blocked its machine](bug-one-node-blocks-machine-start.md)
 - [One refusing router blocked every command](bug-one-refusing-router-blocks-commands.md)
 - [A router could lower the baseline by keeping a link down](bug-one-sided-timeout-lowers-baseline.md)
+- [A clock error of 1.8 s at a first start stopped loans](bug-one-wrong-clock-stops-loans.md)
 - [An open migration stopped the loans of links whose shares it changes](bug-open-migration-stops-loans.md)
 - [An overloaded slice with classes carried 87 to 95% of the maximum](bug-overloaded-classes-lose-throughput.md)
 - [A flood of one small site stopped rerouting everywhere](bug-overloaded-stub-stops-rerouting.md)

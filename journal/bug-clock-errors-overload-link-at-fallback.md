@@ -8,7 +8,7 @@
 
 **Fix.** If the acknowledgments prove that a router is over 2 s behind another, its plans have a bridge time that is 2 s earlier. An earlier bridge only holds less, so no reservation changes.
 
-Correcting the clocks at a first start would leave the same range after other histories. A wider margin for all would cost every fallback, and would stall a rollout beside the later bridge times of 0.4.0.
+[Correcting the clocks at a first start](bug-one-wrong-clock-stops-loans.md) alone would leave the same range after other histories. A wider margin for all would cost every fallback, and would stall a rollout beside the later bridge times of 0.4.0.
 
 **Cost.** That router's bridge lasts 2 s longer. An excess of less than a request's round trip cannot be proven.
 

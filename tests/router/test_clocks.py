@@ -34,12 +34,17 @@ def provision_ring():
 
 
 class Ring(SimulatedCluster):
-    def __init__(self, wall_clock_errors_s=()):
+    def __init__(self, wall_clock_errors_s=(), epoch_s=0.0):
         self.events = []
         scenario = Scenario(TOPOLOGY, TRAFFIC, TRAFFIC, 1)
         super().__init__(
-            scenario, provision_ring(), ClusterSettings(), [0], lambda _: self.events.append
+            scenario,
+            provision_ring(),
+            ClusterSettings(epoch_s=epoch_s),
+            [0],
+            lambda _: self.events.append,
         )
+        self.scheduler.now_s = 0.0
         for site, error_s in enumerate(wall_clock_errors_s):
             self.step_wall_clocks([site], error_s)
         self.start_nodes()
@@ -462,3 +467,18 @@ def test_routers_that_start_beside_a_time_source_admit_traffic_only_on_its_time(
     ring.run_for(5)
     for router, error_s in zip(ring.routers.values(), ring.list_clock_errors(), strict=True):
         assert abs(error_s) <= ring.settings.clock_error_s or not router.core.admits_traffic
+
+
+@pytest.mark.parametrize("errors_s", [[1.8, 0.0, -0.8], [-1.8, 0.0, 0.8], [1.8, -1.8], [1.8, 1.8]])
+def test_a_first_start_corrects_a_clock_that_only_its_neighbours_would_tolerate(errors_s):
+    ring = Ring(errors_s, epoch_s=20.0)
+    ring.run_for(20)
+    assert ring.list_clock_errors() == pytest.approx([0] * len(SITES), abs=1.0)
+    assert all(router.core.policies.rate_limit_gbps.any() for router in ring.routers.values())
+
+
+def test_a_first_start_confirms_tolerated_clocks_that_all_differ():
+    ring = Ring([0.9, -0.9] * 5, epoch_s=20.0)
+    ring.run_for(12)
+    assert ring.list_clock_errors() == pytest.approx([0] * len(SITES), abs=1.0)
+    assert not any(router.synchronizer.clocks.is_provisional for router in ring.routers.values())

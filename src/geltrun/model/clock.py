@@ -209,6 +209,8 @@ class ClockVoting(PeerClocks):
         self.state = ClockState.HOLDOVER if is_first_start else ClockState.UNSET
         self.voters: frozenset[int] = frozenset()  # for this clock, while it is provisional
         self.correction_s = 0.0  # to apply to the clock; then call ``record_correction``
+        # Before cycle 0 a step costs nothing, so a first start corrects half the tolerance.
+        self.is_before_epoch = False
         self._site = site
         # By peer: its last voters, and the offset of the time that they voted for.
         self._peer_voters: dict[int, tuple[frozenset[int], float]] = {}
@@ -289,7 +291,8 @@ class ClockVoting(PeerClocks):
         may_be_behind = self._wall_offset_s > MIN_STEP_S and offset_s > MIN_STEP_S
         needs_sample = may_be_behind and self._samples.get(peer, _Sample()).is_provisional
         can_confirm = (self.is_provisional or needs_sample) and not update.is_clock_provisional
-        return can_confirm or abs(offset_s) > self.tolerance_s
+        needs_vote = self.is_before_epoch and self.is_provisional and peer not in self._samples
+        return can_confirm or abs(offset_s) > self.tolerance_s / (2 if needs_vote else 1)
 
     def record_sample(
         self, peer: int, response: LinkStateUpdate, round_trip_s: float, now_s: float
@@ -373,11 +376,14 @@ class ClockVoting(PeerClocks):
             return VOTE_RESOLUTION_S
         if self.state is ClockState.UNSET and is_final:
             return min(self.tolerance_s / 2, MIN_STEP_S if has_source else math.inf)
+        if self.is_before_epoch and self.is_provisional and is_final:
+            return self.tolerance_s / 2
         return self.tolerance_s
 
     def _merge_voters(self, sites: Iterable[int], offset_s: float = 0.0) -> None:
         """Count the voters of the time at ``offset_s``, if that is close to this router's."""
-        max_offset_s = self.tolerance_s / 2 if self.state is ClockState.UNSET else self.tolerance_s
+        is_unset = self.state is ClockState.UNSET or self.is_before_epoch
+        max_offset_s = self.tolerance_s / 2 if is_unset else self.tolerance_s
         if self.is_provisional and abs(offset_s) <= max_offset_s:
             self.voters = self.voters.union(sites)
 

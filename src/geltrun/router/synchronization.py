@@ -84,6 +84,7 @@ class Synchronizer:
         self.written_at_s = -math.inf  # a lower bound of the time of the router's last write
         self.slice_index: int | None = None  # whose generation the router never discards
         self._site = site
+        self._settings, self._is_first_start = settings, is_first_start
         self._has_live_link = False  # up at both ends, at the last ``advance``
         self._discards_generations = False  # until the next response
         # By neighbour, then by slice: those ignored or discarded since its last response.
@@ -170,6 +171,7 @@ class Synchronizer:
         self._desynchronize(self.state if self.is_starting else SynchronizationState.RESUMING)
 
     def compare_wall_clock(self, wall_offset_s: float, now_s: float) -> None:
+        self.clocks.is_before_epoch = self._is_first_start and self._settings.is_before_epoch(now_s)
         if self.clocks.detect_wall_step(wall_offset_s, now_s):
             self._change_adjacencies(AdjacencyState.UP, AdjacencyState.PENDING)
 
