@@ -210,7 +210,7 @@ class ClockVoting(PeerClocks):
         self.voters: frozenset[int] = frozenset()  # for this clock, while it is provisional
         self.correction_s = 0.0  # to apply to the clock; then call ``record_correction``
         # Before cycle 0 a step costs nothing, so a first start corrects half the tolerance.
-        self.is_before_epoch = False
+        self._is_before_epoch = False
         self._site = site
         # By peer: its last voters, and the offset of the time that they voted for.
         self._peer_voters: dict[int, tuple[frozenset[int], float]] = {}
@@ -241,6 +241,11 @@ class ClockVoting(PeerClocks):
             int(topology.arc_head[arc]): float(topology.arc_latency_ms[arc]) / 1000
             for arc in topology.find_outgoing_arcs(self._site)
         }
+
+    def set_before_epoch(self, is_before_epoch: bool) -> None:
+        was_before_epoch, self._is_before_epoch = self._is_before_epoch, is_before_epoch
+        for entry in self._peer_voters.values() if was_before_epoch > is_before_epoch else ():
+            self._merge_voters(*entry)
 
     def get_announcement_time(self) -> float:
         """Return when the neighbours are due an update with this router's votes."""
@@ -291,7 +296,7 @@ class ClockVoting(PeerClocks):
         may_be_behind = self._wall_offset_s > MIN_STEP_S and offset_s > MIN_STEP_S
         needs_sample = may_be_behind and self._samples.get(peer, _Sample()).is_provisional
         can_confirm = (self.is_provisional or needs_sample) and not update.is_clock_provisional
-        needs_vote = self.is_before_epoch and self.is_provisional and peer not in self._samples
+        needs_vote = self._is_before_epoch and self.is_provisional and peer not in self._samples
         return can_confirm or abs(offset_s) > self.tolerance_s / (2 if needs_vote else 1)
 
     def record_sample(
@@ -376,13 +381,13 @@ class ClockVoting(PeerClocks):
             return VOTE_RESOLUTION_S
         if self.state is ClockState.UNSET and is_final:
             return min(self.tolerance_s / 2, MIN_STEP_S if has_source else math.inf)
-        if self.is_before_epoch and self.is_provisional and is_final:
+        if self._is_before_epoch and self.is_provisional and is_final:
             return self.tolerance_s / 2
         return self.tolerance_s
 
     def _merge_voters(self, sites: Iterable[int], offset_s: float = 0.0) -> None:
         """Count the voters of the time at ``offset_s``, if that is close to this router's."""
-        is_unset = self.state is ClockState.UNSET or self.is_before_epoch
+        is_unset = self.state is ClockState.UNSET or self._is_before_epoch
         max_offset_s = self.tolerance_s / 2 if is_unset else self.tolerance_s
         if self.is_provisional and abs(offset_s) <= max_offset_s:
             self.voters = self.voters.union(sites)

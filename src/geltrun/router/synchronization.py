@@ -171,7 +171,7 @@ class Synchronizer:
         self._desynchronize(self.state if self.is_starting else SynchronizationState.RESUMING)
 
     def compare_wall_clock(self, wall_offset_s: float, now_s: float) -> None:
-        self.clocks.is_before_epoch = self._is_first_start and self._settings.is_before_epoch(now_s)
+        self.clocks.set_before_epoch(self._is_first_start and self._settings.is_before_epoch(now_s))
         if self.clocks.detect_wall_step(wall_offset_s, now_s):
             self._change_adjacencies(AdjacencyState.UP, AdjacencyState.PENDING)
 
