@@ -94,10 +94,7 @@ def test_a_slice_lends_its_idle_shares(apply_fault):
     assert ratio >= 0.95, f"{ratio:.1%} of central"
 
 
-HEAL_BUG = expect_missed_cycle("after a heal, overloaded routers wait seconds for their grants")
-
-
-@pytest.mark.parametrize("is_overloaded", [False, pytest.param(True, marks=HEAL_BUG)])
+@pytest.mark.parametrize("is_overloaded", [False, True])
 def test_the_20_seconds_after_a_heal_keep_the_throughput_promise(is_overloaded):
     ring, admitted_gbps = Ring(traffic=build_traffic([[80, 80]] * 10)), []
     for time_s, has_failed in (10, True), (70, False):
@@ -113,10 +110,7 @@ def test_the_20_seconds_after_a_heal_keep_the_throughput_promise(is_overloaded):
     assert ratio >= 0.95, f"{ratio:.1%} of central"
 
 
-LATE_GRANT_BUG = expect_missed_cycle("one grant after GRANT_TIMEOUT_S revokes all loans")
-
-
-@pytest.mark.parametrize("overload_s", [2, pytest.param(3, marks=LATE_GRANT_BUG)])
+@pytest.mark.parametrize("overload_s", [2, 3, 10])
 def test_loans_are_in_force_from_6_seconds_after_a_restart_under_overload(overload_s):
     ring, admitted_gbps = start_loan(), []
     restart_router(ring, 4)

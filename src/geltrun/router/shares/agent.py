@@ -28,6 +28,7 @@ from geltrun.model.shares import (
     ShareMode,
 )
 from geltrun.router.liveness import MAX_HOLD_TIME_S
+from geltrun.router.shares.floor import FloorRelease
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.isolation import IsolationTimer
 from geltrun.router.shares.owner import ShareOwner
@@ -35,7 +36,7 @@ from geltrun.router.shares.relay import Relay
 from geltrun.router.shares.reporting import ReportSchedule
 from geltrun.router.shares.resets import ResetHistory
 from geltrun.router.shares.revocation import RevocationState
-from geltrun.router.shares.timing import ShareTiming
+from geltrun.router.shares.timing import FLOODING_BOUND_S, MIN_BATCH_DELAY_S, ShareTiming
 from geltrun.router.shares.view import ShareConfig, build_view
 
 # After a reset, a headend waits this long for its grants. Then it revokes all loans.
@@ -94,7 +95,10 @@ class ShareAgent:
         self._revocation = RevocationState(config.site, timing, inputs.mode_record, now_s)
         self._isolation = IsolationTimer(now_s)
         self._view = build_view(config, inputs.link_state)
-        self._revoke_at_s = math.inf
+        self._floor = FloorRelease(self._held, self._revocation, timing)
+        self._revoke_at_s = self._resume_loans_at_s = math.inf
+        self._stale_until_s = math.inf  # the revocation FLOODING_BOUND_S before ``_revoke_at_s``
+        self.grants_awaited_until_s = -math.inf  # after any reset, migration step or change of mode
         self.advertisements: list[Advertisement] = []  # its own that the database lacks
         self._shares_change_at_s = -math.inf
         self.shares = RouterShares(b"", np.zeros(0))  # replaced only when they change
@@ -166,6 +170,7 @@ class ShareAgent:
             if self._held.set_config(self._config):
                 # After a rollback, a grant from before the migration would be intact again.
                 self._resets.accepted_digests.clear()
+                self.grants_awaited_until_s = now_s + GRANT_TIMEOUT_S
             self._owner.set_config(self._config)
         resets = inputs.resets.items() if inputs.resets is not previous.resets else ()
         self._update_view({s: e for s, e in resets if e is not previous.resets.get(s)}, now_s)
@@ -184,11 +189,13 @@ class ShareAgent:
         if inputs.mode_record != previous.mode_record:
             self._revocation.set_mode(inputs.mode_record, now_s)
             self._relay, self._revoke_at_s = None, now_s  # A floor may remain.
+            self._stale_until_s, self.grants_awaited_until_s = math.inf, now_s + GRANT_TIMEOUT_S
+            self._floor.cancel_release()
         if inputs.is_synchronized > previous.is_synchronized:
             self._revoke_at_s = now_s + GRANT_TIMEOUT_S
         self._update_advertisements(now_s)
 
-    def _update_advertisements(self, now_s: float) -> None:
+    def _update_revocation(self, now_s: float) -> None:
         inputs, view, revocation = self._inputs, self._view, self._revocation
         if now_s >= self._revoke_at_s:
             # The floor's lease also binds later grants, and outlasts theirs if they soon stop.
@@ -196,9 +203,22 @@ class ShareAgent:
             self._revoke_at_s = recheck_at_s if recheck_at_s > now_s else math.inf
             is_ungranted = self._held.find_ungranted_owners(now_s) & view.is_reachable
             if self._is_active and is_ungranted.any() and self._held.floor_end_s > now_s:
-                revocation.revoke_loans(self._held.floor_end_s)
+                self._floor.start_release(self._stale_until_s, now_s)
         is_awaited = view.is_reachable | self._isolation.is_unaware
         revocation.merge_advertisements(inputs.revocations, is_awaited, now_s)
+        is_member = self._config.network.site_slice == self._config.slice_index
+        if self._floor.advance_release(is_member & view.is_connected, view.is_reachable, now_s):
+            revocation.merge_advertisements(inputs.revocations, is_awaited, now_s)
+        if now_s < self._revoke_at_s - FLOODING_BOUND_S:
+            self._stale_until_s = revocation.advertisement.until_s
+        # Loans resume with the first leases that outlast the revocation.
+        self._reports.is_urgent |= now_s >= self._resume_loans_at_s
+        resume_at_s = revocation.revoked_until_s - self._timing.lease_s + MIN_BATCH_DELAY_S
+        self._resume_loans_at_s = resume_at_s if resume_at_s > now_s else math.inf
+
+    def _update_advertisements(self, now_s: float) -> None:
+        inputs, view, revocation = self._inputs, self._view, self._revocation
+        self._update_revocation(now_s)
         # A link without capacity still floods, so an unconnected router would reset at each mark.
         isolated_sites = np.flatnonzero(view.is_isolated & view.is_connected).tolist()
         site = self._config.site
@@ -213,7 +233,7 @@ class ShareAgent:
             self.advertisements.append(frozen_shares)
 
     def _get_advertisement_deadline(self) -> float:
-        timeout_at_s = self._revocation.get_next_deadline()
+        timeout_at_s = min(self._revocation.get_next_deadline(), self._resume_loans_at_s)
         return min(self._revoke_at_s, timeout_at_s, self._isolation.next_deadline_s)
 
     def _update_view(self, new_resets: Mapping[int, GrantReset], now_s: float) -> None:
@@ -222,6 +242,7 @@ class ShareAgent:
         if origins := [site for site, each in new_resets.items() if not each.is_isolated]:
             has_reset = np.isin(range(topology.site_count), origins)
             self._held.end_loans(has_reset)  # A restarted owner polices at the provisioned shares.
+            self.grants_awaited_until_s = now_s + GRANT_TIMEOUT_S
             if (has_reset > view.is_reachable).any():
                 self._isolation.record_return()
         is_isolated = self._isolation.find_isolated_sites(topology, view, inputs.resets, now_s)
@@ -246,6 +267,7 @@ class ShareAgent:
     def _reset_grants(self, now_s: float, is_reset: BoolArray | bool = True) -> None:
         self._held.reset_grants(np.full_like(self._view.is_reachable, is_reset), now_s)
         self._resets.start_reset(now_s)
+        self._floor.cancel_release()
         self._revoke_at_s = now_s + GRANT_TIMEOUT_S
         self._reports.is_urgent = True
 

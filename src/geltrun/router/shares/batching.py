@@ -10,6 +10,7 @@ _HALF_LIFE_S = 2.0
 _BASE_DELAY_DRIFT = 0.005
 _SMOOTHING_GAIN = 0.1
 # A transfer takes four updates. With fewer arcs a refit is cheaper, so they follow more closely.
+# That does not apply to a repair, whose transfers continue for seconds.
 _LARGE_ARC_COUNT = 1000
 
 
@@ -94,7 +95,7 @@ class BatchTimer:
         interval_s = 6 * MIN_BATCH_DELAY_S
         if not self._is_repairing(now_s):
             interval_s = max(interval_s, self._timing.reading_interval_s / 20)
-        interval_s = max(self._refit_cost * interval_s, 2 * MIN_BATCH_DELAY_S)
+            interval_s = max(self._refit_cost * interval_s, 2 * MIN_BATCH_DELAY_S)
         return max(interval_s, 4 * self._get_queueing_delay(now_s))
 
     def _get_queueing_delay(self, now_s: float) -> float:

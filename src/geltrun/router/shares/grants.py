@@ -62,6 +62,11 @@ class HeldGrants:
         self._time_s[_LEASE_END, is_reset] = self.floor_end_s
         self._share_units = self._share_units * ~is_reset.take(self._arc_owner)
 
+    def limit_leases(self, is_limited: BoolArray, max_end_s: float) -> None:
+        """No acknowledgment in this router's name to those owners may exceed ``max_end_s``."""
+        lease_end_s = self._time_s[_LEASE_END]
+        np.minimum(lease_end_s, max_end_s, out=lease_end_s, where=is_limited)
+
     def merge_grants(
         self, grants: Records, digests: Collection[int], is_refused: BoolArray, now_s: float
     ) -> bool:

@@ -56,7 +56,10 @@ class Relay:
             self._tables, self._started_at_s = RelayTables(config), now_s
             self._read_at_s = np.full(config.network.topology.site_count, now_s)
         self._batches.record_link_state_change(now_s)
-        self._rates_at_s = now_s
+        if self._rounds and self._rounds.config is config:
+            self._rounds.request_advance()
+        else:
+            self._rates_at_s = now_s
 
     def receive_message(
         self, message: MemberReport | RelayReport | SliceClaims, now_s: float

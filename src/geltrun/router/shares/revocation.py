@@ -32,6 +32,7 @@ class RevocationState:
         self._timeout_at_s = now_s + FLOODING_BOUND_S
         self._unheard_until_s = self.policed_until_s = -math.inf
         self.released_until_s: FloatArray = np.zeros(0)  # [owner]
+        self.echoed_until_s: FloatArray = np.zeros(0)  # [site], the revocation that it advertises
 
     @property
     def revoked_until_s(self) -> float:
@@ -83,7 +84,7 @@ class RevocationState:
         self.advertisement = replace(own, sequence=own.sequence + (own != known))
         self.policed_until_s = max(self.policed_until_s, self.advertisement.released_until_s)
         known_s = resize_with_zeros(self.released_until_s, site_count)
-        self.released_until_s = np.maximum(known_s, released_s)
+        self.released_until_s, self.echoed_until_s = np.maximum(known_s, released_s), revoked_s
 
 
 def _build_advertisement(site: int, mode_record: IntentRecord | None) -> LoanRevocation:

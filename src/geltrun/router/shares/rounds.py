@@ -97,6 +97,10 @@ class PricingRounds:
             is_extended = self.lending.bidder.has_cheap_rounds and not self.is_running
             self._schedule_publications(EXTENDED_ROUNDS if is_extended else TRAFFIC_ROUNDS)
 
+    def request_advance(self) -> None:
+        """Make ``advance`` due, because its participants may have changed."""
+        self._has_input = True
+
     def receive_claims(self, slice_index: int, claims: SliceClaims, now_s: float) -> None:
         current = self._round
         is_valid = 0 <= claims.round_index <= MAX_ROUNDS_PER_S * (now_s + self._timing.lease_s)

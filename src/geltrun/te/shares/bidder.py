@@ -21,6 +21,7 @@ from geltrun.te.shares.claims import ClaimModel
 from geltrun.te.shares.prices import Prices
 from geltrun.te.shares.reading_margin import ReadingMargin
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
+from geltrun.te.traffic_change import has_traffic_changed
 
 _MIN_SHARE = 1e-9  # an arc without capacity would have no price
 _MAX_STATIC_RESIDUAL = 0.004
@@ -51,7 +52,7 @@ class SliceBidder:
         self._first_step_count = min(step_count, _MAX_FIRST_STEP_COUNT)
         work = network.topology.arc_count * network.topology.site_count
         self.has_cheap_rounds = work <= _MAX_CHEAP_ROUND_WORK
-        self._bid_rate_gbps: FloatArray | None = None
+        self._changed_rate_gbps: FloatArray | None = None  # the last that got extra steps
         self.drop_price = self._model.drop_price
         # These prices must also drop the least sensitive class.
         max_price = settings.max_price / min(settings.price_sensitivity)
@@ -72,13 +73,15 @@ class SliceBidder:
     def set_capacity(self, capacity_gbps: FloatArray, drained_sites: frozenset[int]) -> None:
         self._provisioned_gbps = (self._slice_share[self._slice_index] + _MIN_SHARE) * capacity_gbps
         self._capacity_gbps = capacity_gbps
-        self._settled_gbps = self._bid_rate_gbps = None
+        self._settled_gbps = None
         self._model.set_capacity(capacity_gbps, drained_sites)
 
     def update_static_routing(self, rate_gbps: FloatArray) -> None:
-        step_count = self._first_step_count * (rate_gbps is not self._bid_rate_gbps)
-        self._bid_rate_gbps = rate_gbps
-        for _ in range(max(step_count, _STATIC_STEPS_PER_ROUND)):
+        """A change of capacity needs no extra steps, because many rounds follow it."""
+        step_count = _STATIC_STEPS_PER_ROUND
+        if has_traffic_changed(self._changed_rate_gbps, rate_gbps):
+            self._changed_rate_gbps, step_count = rate_gbps, max(self._first_step_count, step_count)
+        for _ in range(step_count):
             if rate_gbps is not self._settled_gbps:
                 self._update_static_fraction(rate_gbps)
 

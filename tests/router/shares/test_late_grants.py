@@ -1,0 +1,112 @@
+"""What a late grant costs, and the work after a fault that would make grants late."""
+
+import numpy as np
+import pytest
+
+from geltrun.model.settings import ClusterSettings
+from geltrun.router.shares.batching import BatchTimer
+from geltrun.router.shares.lending import SliceLending
+from geltrun.router.shares.timing import ShareTiming
+from geltrun.te.shares.bidder import SliceBidder
+from tests.router.shares.test_reactions import (
+    LOAN_AT_S,
+    build_lending,
+    has_provisioned_shares,
+    restart_router,
+    start_loan,
+)
+from tests.router.test_overload import set_overloaded
+
+TIMING = ShareTiming.from_settings(ClusterSettings())
+
+
+def get_revoked_until(ring, site):
+    return ring.cluster.routers[site].synchronizer.database.revocations[site].until_s
+
+
+@pytest.mark.parametrize(
+    ("restarted_sites", "stopped_sites", "max_delay_s"),
+    [
+        pytest.param([4], [], 9, id="a borrower's router"),
+        pytest.param([5], [], 9, id="a lender's router"),
+        pytest.param([0, 3, 4], [], 9, id="three routers"),
+        pytest.param([4], [0], 18, id="beside a dead router of the slice"),
+        pytest.param([4], [5], 9, id="beside a dead router of another slice"),
+    ],
+)
+def test_loans_resume_soon_after_grants_that_are_4_seconds_late(
+    restarted_sites, stopped_sites, max_delay_s
+):
+    restart_at_s = LOAN_AT_S + 23
+    ring = start_loan(lambda _, each: 0 <= each.sent_at_s - restart_at_s < 4)
+    for site in stopped_sites:
+        ring.cluster.stop_router(site)
+    ring.run_until(restart_at_s)
+    for site in restarted_sites:
+        restart_router(ring, site)
+    ring.run_until(restart_at_s + 4)
+    assert ring.get_granted_share(2)[4] < 0.6
+    for delay_s in range(max_delay_s, 70):
+        ring.run_until(restart_at_s + delay_s)
+        assert ring.get_granted_share(2)[4] > 0.8, delay_s
+
+
+def test_a_revocation_covers_the_leases_that_a_relay_can_acknowledge_before_a_late_echo():
+    ring, echo_at_s = start_loan(lambda *_: True), LOAN_AT_S + 9
+    ring.cluster.routers[1].set_paused(True)  # Its neighbours do not notice.
+    restart_router(ring, 5)
+    ring.run_until(echo_at_s)
+    assert not ring.get_granted_share(5).any()
+    ring.cluster.routers[1].set_paused(False)
+    ring.run_until(echo_at_s + 1)
+    assert get_revoked_until(ring, 5) >= echo_at_s + TIMING.clock_margin_s + TIMING.lease_s
+    assert has_provisioned_shares(ring, 5)
+
+
+def test_the_floor_ends_on_the_arcs_of_an_owner_that_returns_after_the_revocation():
+    ring = start_loan(lambda *_: True)
+    for time_s, has_failed in (LOAN_AT_S + 8, True), (LOAN_AT_S + 10, False):
+        for link in 5, 0:
+            ring.cluster.link_layer.set_link_failure(link, has_failed)
+        if has_failed:
+            restart_router(ring, 3)
+        ring.run_until(time_s)
+    assert has_provisioned_shares(ring, 3)
+
+
+def test_a_restart_among_overloaded_routers_revokes_nothing():
+    ring = start_loan()
+    restart_router(ring, 4)
+    set_overloaded(ring, True)
+    ring.run_until(LOAN_AT_S + 10)
+    assert not ring.cluster.routers[1].synchronizer.database.revocations
+
+
+def test_only_changed_rates_get_extra_steps_of_the_static_routing(monkeypatch):
+    def count_steps(rate_gbps):
+        steps = []
+        monkeypatch.setattr(SliceBidder, "_update_static_fraction", steps.append)
+        lending.bidder.update_static_routing(rate_gbps)
+        return len(steps)
+
+    lending, rate_gbps = build_lending()
+    assert count_steps(rate_gbps) == 60
+    lending.bidder.set_capacity(np.full(12, 50.0), frozenset())
+    assert [count_steps(factor * rate_gbps) for factor in (1, 1.01, 2)] == [3, 3, 60]
+
+
+def test_a_change_of_link_state_does_not_make_a_relay_evaluate_its_rates_again(monkeypatch):
+    ring, calls = start_loan(), []
+    monkeypatch.setattr(SliceLending, "set_rates", lambda *arguments: calls.append(arguments))
+    ring.cluster.link_layer.set_link_failure(4, True)
+    ring.run_until(LOAN_AT_S + 0.4)
+    assert not calls
+
+
+@pytest.mark.parametrize("arc_count", [12, 100, 4800])
+def test_a_repair_causes_at_most_17_updates_per_second(arc_count):
+    timer, update_count = BatchTimer(TIMING, arc_count, 0.0), 0
+    for time_s in np.arange(0, 1, 0.001):
+        timer.schedule_updates(True, time_s)
+        update_count += timer.take_updates(time_s)
+    assert update_count <= 17
