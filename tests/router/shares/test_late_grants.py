@@ -12,6 +12,7 @@ from tests.router.shares.test_reactions import (
     LOAN_AT_S,
     build_lending,
     has_provisioned_shares,
+    provision_ring,
     restart_router,
     start_loan,
 )
@@ -45,7 +46,7 @@ def test_loans_resume_soon_after_grants_that_are_4_seconds_late(
     for site in restarted_sites:
         restart_router(ring, site)
     ring.run_until(restart_at_s + 4)
-    assert ring.get_granted_share(2)[4] < 0.6
+    assert ring.get_granted_share(2)[4] <= provision_ring().share[0, 4]
     for delay_s in range(max_delay_s, 70):
         ring.run_until(restart_at_s + delay_s)
         assert ring.get_granted_share(2)[4] > 0.8, delay_s
@@ -70,7 +71,8 @@ def test_the_floor_ends_on_the_arcs_of_an_owner_that_returns_after_the_revocatio
             ring.cluster.link_layer.set_link_failure(link, has_failed)
         if has_failed:
             restart_router(ring, 3)
-        ring.run_until(time_s)
+        ring.cluster.scheduler.run_until(time_s)  # Router 0 keeps its loans while it is cut off.
+    ring.run_until(LOAN_AT_S + 11)
     assert has_provisioned_shares(ring, 3)
 
 
