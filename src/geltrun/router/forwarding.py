@@ -24,7 +24,7 @@ from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, Plan, 
 from geltrun.model.settings import TIMER_LATENESS, ClusterSettings, Mode
 from geltrun.model.shares import RouterShares, decode_granted_share
 from geltrun.router import migration
-from geltrun.router.headend import fit_policies
+from geltrun.router.headend import fit_policies, raise_limits
 from geltrun.router.lease import RouterRecord
 from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 
@@ -163,6 +163,8 @@ class Forwarding:
         policies = fit_policies(
             routing.policies, budget_gbps, measured_gbps, network, unusable_links
         )
+        if policies is routing.policies and shares.granted_units:
+            policies = raise_limits(policies, budget_gbps)
         if kind is not ForwardingKind.REPAIR or not (
             np.array_equal(policies.weight, self.policies.weight)
             and np.array_equal(policies.rate_limit_gbps, self.policies.rate_limit_gbps)

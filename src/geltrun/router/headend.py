@@ -46,6 +46,7 @@ FILL_ROUNDS = 3
 GROWTH_ROUNDS = 2
 # A limit above its traffic needs a precision of only 0.2%. More bits would be noise in the log.
 HEADROOM_BIT_COUNT = 10
+MIN_LIMIT_GROWTH = 0.01  # of the sum of a plan's limits; less does not justify a change
 # A headend meters its traffic one second late, and drops what exceeds a rate limit until then. So
 # interactive limits exceed the traffic by a margin that bulk pays for (journal/traffic-classes.md).
 INTERACTIVE_MARGIN = 0.1
@@ -149,6 +150,23 @@ def fit_policies(
         policies.endpoint, policies.paths, flow_gbps, policies.traffic_class
     )
     return replace(fitted, rate_limit_gbps=_round_headroom(fitted.rate_limit_gbps, demand_gbps))
+
+
+def raise_limits(policies: PolicyTable, budget_gbps: FloatArray) -> PolicyTable:
+    """Raise the rate limits into a ``budget_gbps[arc]`` that has grown since they were planned.
+
+    A burst can end before the headend has metered it, so the limit must be high beforehand.
+    """
+    paths, limit_gbps = policies.paths, policies.rate_limit_gbps
+    if not 0 < limit_gbps.max(initial=0.0) <= budget_gbps.sum() < np.inf:
+        return policies
+    flow_gbps = limit_gbps[paths.path_demand] * policies.compute_splits()
+    spare_gbps = compute_spare(paths, flow_gbps, USABLE_FRACTION * budget_gbps)
+    growth = compute_growth(paths, flow_gbps, spare_gbps)
+    if growth @ limit_gbps <= MIN_LIMIT_GROWTH * limit_gbps.sum():
+        return policies
+    raised_gbps = round_down((1 + growth) * limit_gbps, HEADROOM_BIT_COUNT)
+    return replace(policies, rate_limit_gbps=np.maximum(limit_gbps, raised_gbps))
 
 
 def _compute_arc_latency(network: Network, unusable_links: frozenset[int]) -> FloatArray:

@@ -331,9 +331,7 @@ def test_a_lent_burst_loses_under_three_seconds(period, burst_gbps):
 
 
 @pytest.mark.usefixtures("exact_readings")
-@pytest.mark.parametrize(
-    "row_s", [pytest.param(1.0, marks=mark_conflict("an idle limit does not follow a grant")), 10.0]
-)
+@pytest.mark.parametrize("row_s", [1.0, 10.0])
 def test_short_bursts_of_a_borrower_cost_neither_slice_its_static_share(row_s, monkeypatch):
     def measure_pair(pair):
         cluster = start_cluster({FIRST_PAIR: ([5] * 5 + [150]) * 30, SECOND_PAIR: [40]})
