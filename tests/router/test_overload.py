@@ -72,6 +72,16 @@ def test_overloaded_routers_return_to_provisioned_shares_without_a_lapse_and_the
     assert ring.get_admitted_gbps(2) == pytest.approx(150)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an overloaded relay bids every 2 s for a lease"
+)
+def test_an_overloaded_relay_stops_pricing_at_once():
+    ring = start_loan()
+    set_overloaded(ring, True)
+    ring.run_until(189)
+    assert ring.messages[SliceClaims][1].sent_at_s <= LOAN_AT_S
+
+
 @pytest.mark.parametrize("sites", [(0, 2, 4), (1, 3, 5), range(6)], ids=str)
 @pytest.mark.parametrize("duration_s", [10, 25])
 def test_a_short_overload_ends_no_loan(sites, duration_s):

@@ -15,6 +15,16 @@ def test_loans_on_a_sparse_network_keep_every_invariant(seed):
     LoanSchedule(seed).run()
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(InvariantError, match="division|policer"),
+    reason="an owner reserves 3% of a provisioned share, and a router of 0.4.0 uses 10%",
+)
+def test_loans_leave_each_slice_a_tenth_of_its_provisioned_share(monkeypatch):
+    monkeypatch.setattr("checking.loan_invariants.FLOOR_FRACTION", 0.1)
+    LoanSchedule(0).run()
+
+
 @pytest.mark.parametrize(
     ("seed", "kinds"),
     [

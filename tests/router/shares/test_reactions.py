@@ -135,8 +135,15 @@ def test_a_loan_returns_within_three_seconds_and_no_older_reading_reverses_that(
         assert ring.get_admitted_gbps(1) == pytest.approx(80), delay_s
 
 
-def test_a_slice_borrows_nothing_for_bursts_that_end_before_a_loan_arrives():
-    ring = Ring(traffic=build_traffic(([[40, 5]] * 5 + [[40, 150]]) * 50, interval_s=1.0))
+BORROWED_BURST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a burst of 10 s moves shares"
+)
+
+
+@pytest.mark.parametrize("burst_s", [1, pytest.param(10, marks=BORROWED_BURST)])
+def test_a_slice_borrows_nothing_for_bursts_that_end_before_a_loan_arrives(burst_s):
+    rows = ([[40, 5]] * 5 + [[40, 150]]) * (50 // burst_s)
+    ring = Ring(traffic=build_traffic(rows, interval_s=float(burst_s)))
     for time_s in range(150, 300):
         ring.run_until(time_s)
         assert (ring.get_granted_share(2) <= provision_ring().share[0] + 1e-4).all(), time_s
