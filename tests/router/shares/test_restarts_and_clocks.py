@@ -7,7 +7,7 @@ import pytest
 
 from checking.share_exploration import CONFIGS, TIMING, VIEW
 from geltrun.model.events import ClockStepped
-from geltrun.model.intent import IntentKind
+from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, IntentWrite, Version
 from geltrun.model.messages import LoanRevocation
 from geltrun.model.node import NodeId, Role
 from geltrun.model.shares import RelayUpdate
@@ -56,6 +56,35 @@ def test_a_frozen_slice_lends_again_after_its_loans_have_ended(restarted_sites):
     ring.run_until(LOAN_AT_S + (3 if restarted_sites == [2] else 100))
     assert ring.get_admitted_gbps(2) == pytest.approx(150)
     assert (ring.get_granted_share(1) > frozen_share - 1e-4).all()
+
+
+def write_freeze(ring, is_set=True, age_s=0):
+    router, now_s = ring.cluster.routers[0], ring.cluster.scheduler.now_s
+    version = Version(round(1000 * now_s), step=age_s)
+    record = IntentRecord(IntentKey(IntentKind.FREEZE, 1), version, is_set)
+    router.run_step(partial(router.core.receive_intent, IntentWrite((record,))))
+    ring.run_until(now_s + 2)
+
+
+def test_a_freeze_that_is_repeated_while_an_owner_is_down_ends_no_loan():
+    ring = start_loan()
+    write_freeze(ring)
+    ring.cluster.stop_router(2)
+    write_freeze(ring, age_s=2)
+    ring.cluster.start_router(2)
+    ring.run_until(LOAN_AT_S + 30)
+    assert ring.get_admitted_gbps(2) == pytest.approx(150)
+
+
+def test_a_repeated_freeze_does_not_hold_the_shares_of_an_earlier_freeze():
+    ring = start_loan(lambda _, each: each.sent_at_s < LOAN_AT_S + 70)
+    write_freeze(ring)
+    write_freeze(ring, is_set=False)
+    ring.run_until(LOAN_AT_S + 60)
+    write_freeze(ring)
+    write_freeze(ring, age_s=2)
+    ring.run_until(LOAN_AT_S + 120)
+    assert (ring.get_granted_share(1) > provision_ring().share[1] - 1e-4).all()
 
 
 @pytest.mark.xfail(

@@ -27,6 +27,7 @@ from geltrun.router.shares.view import NetworkView, ShareConfig
 from geltrun.te.shares.division import divide_arcs
 
 _MAX_CLAIM = 100.0  # of an arc's capacity; it keeps the division's sums finite
+_SLICE_MASK = 0xFF  # of a freeze ID; its other bits are a checksum of the freeze's record
 
 
 class ShareOwner:
@@ -39,7 +40,7 @@ class ShareOwner:
         self._claim: FloatArray = np.zeros_like(self._min_share)[None]
         self._target = self._retained_share = self._min_share
         self._retained_at_s = np.full(config.network.slice_count, -math.inf)
-        self._frozen_share: dict[IntentRecord, FloatArray] = {}  # [arc], by the slice's freeze
+        self._frozen_share: dict[int, FloatArray] = {}  # [arc], by freeze ID
         self._is_settled = False  # every slice lends, and the grant is the target of the inputs
         self.issue_at_s = now_s if is_first_start else -math.inf  # when the grant can next change
 
@@ -61,16 +62,20 @@ class ShareOwner:
         flooded_units = dict(zip(flooded.freeze_ids, flooded.share_units, strict=True))
         previous, self._frozen_share, units = self._frozen_share, {}, {}
         for record in (e for e in records if e.key.kind is IntentKind.FREEZE and e.is_set):
-            index, freeze_id = record.key.target, zlib.crc32(repr(record).encode())
+            index, freeze_id = (
+                record.key.target,
+                _find_freeze_id(record, [*flooded_units, *previous]),
+            )
             if index >= len(self._target):
                 continue
-            share = previous.get(record, self._target[index])
+            share = previous.get(freeze_id, self._target[index])
+            has_entry = any(each & _SLICE_MASK == index for each in flooded_units)
             if freeze_id in flooded_units:
                 units[freeze_id] = flooded_units[freeze_id]
                 share = decode_granted_share(units[freeze_id], len(self._arcs))
-            elif not np.array_equal(share, self._min_share[index]):
+            elif has_entry or not np.array_equal(share, self._min_share[index]):
                 units[freeze_id] = quantize_shares(share).tobytes()
-            self._frozen_share[record] = share
+            self._frozen_share[freeze_id] = share
         if units.keys() <= flooded_units.keys():
             return flooded
         return FrozenShares(flooded.origin, flooded.sequence + 1, (*units,), (*units.values(),))
@@ -168,7 +173,14 @@ class ShareOwner:
         provisioned, is_lending = self._min_share, is_lending[:, None]
         retained = np.where(is_lending, self._retained_share, provisioned)
         held_share = np.zeros_like(provisioned)
-        for record, share in self._frozen_share.items():
-            held_share[record.key.target] = resize_with_zeros(share, len(self._arcs))
+        for freeze_id, share in self._frozen_share.items():
+            held_share[freeze_id & _SLICE_MASK] = resize_with_zeros(share, len(self._arcs))
         claim, drained_share = self._claim * is_lending, self._target * view.is_drained[self._arcs]
         return divide_arcs(claim, retained, provisioned, held_share, preferred_share=drained_share)
+
+
+def _find_freeze_id(record: IntentRecord, known_ids: Iterable[int]) -> int:
+    """A repeated freeze, whose version has a ``step``, keeps the known ID of its slice."""
+    index, is_repeat = record.key.target, record.version.step > 0
+    new_id = zlib.crc32(repr(record).encode()) & ~_SLICE_MASK | index
+    return next((each for each in known_ids if is_repeat and each & _SLICE_MASK == index), new_id)
