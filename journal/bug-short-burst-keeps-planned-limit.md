@@ -1,4 +1,4 @@
-# A burst of one second keeps a limit below its share
+# A burst of one second kept a limit below its share
 
 **Found by** a test that a model added for the shares of bursty traffic.
 
@@ -7,6 +7,10 @@
 **Cause.** Its plan was computed while the share was 46.7 Gbps. The share and the allowance then grow to 50, but the rate limit is still 46.7
 at every burst. The mean traffic fits, so no plan follows, and the router meters a burst only once it has ended.
 
-**State.** Open; no fix was attempted. The test passed until [brief steps were withdrawn](bug-two-short-bursts-idle-link.md), probably because their reports caused another plan.
+**Fix.** With dynamic shares, a router whose plan needs no refit raises its limits into the spare budget, if their sum gains over 1% (`raise_limits`). The weights stay.
 
-**Test.** `test_short_bursts_of_a_borrower_cost_neither_slice_its_static_share[1.0]` is an expected failure.
+**Cost.** A share that only grows can now change a router's policies, which is one more log record.
+
+The test passed until [brief steps were withdrawn](bug-two-short-bursts-idle-link.md), probably because their reports caused another plan.
+
+**Test.** `test_short_bursts_of_a_borrower_cost_neither_slice_its_static_share[1.0]` failed without it.
