@@ -325,6 +325,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A node was restarted before its predecessor had released the lock](bug-killed-node-still-holds-its-lock.md)
 - [Repeating a killed `prepare` left its proposals set](bug-killed-prepare-keeps-proposals.md)
 - [The last slice could not borrow](bug-last-slice-cannot-borrow.md)
+- [One late grant stopped all loans for 18 to 26 s](bug-late-grant-stops-loans.md)
 - [A short pause during a start set a router's clock back](bug-late-response-sets-clock-back.md)
 - [A router counted as up before its first start](bug-late-router-shown-as-up.md)
 - [Latency bound after a member's failure](bug-latency-bound-after-member-failure.md)
@@ -437,6 +438,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A removed series returns](bug-removed-series-returns.md)
 - [Going back left a removed site's policies in GoBGP](bug-removed-site-keeps-bgp-policies.md)
 - [`prepare` could not repair mirrors that lacked an address](bug-repair-omits-added-address.md)
+- [A repeated `freeze` ended a slice's loans](bug-repeated-freeze-ends-loans.md)
 - [A repeated `freeze` reset the plan's age in a live `status`](bug-repeated-freeze-resets-plan-age.md)
 - [A repeated `shares static` put a restarted router back on the floor](bug-repeated-static-command-restores-floor.md)
 - [A replaced machine's missing log caused violations](bug-replaced-machine-false-violations.md)
@@ -596,6 +598,6 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [An open page showed an added router as unreachable, and its panel failed](bug-web-ignores-added-nodes.md)
 - [A replayer without its disk made every counter jump](bug-wiped-replayer-corrupts-estimate.md)
 - [A clock that was behind cut a router off under TLS](bug-wrong-clock-with-certificates.md)
-- [A burst of one second keeps a limit below its share](bug-short-burst-keeps-planned-limit.md)
+- [A burst of one second kept a limit below its share](bug-short-burst-keeps-planned-limit.md)
 - [A `start` whose nodes all failed slowly never exited](bug-slow-second-start-never-exits.md)
 - [Routers with a wrong time stopped those with the right one](bug-wrong-time-revokes-routers.md)

@@ -24,8 +24,8 @@ The audit's network was simulated for 85 s with five restarts, without controlle
 
 | | 0.4.0 | Before | After |
 | --- | --- | --- | --- |
-| Steps of the static routing | 1,181 | 3,589 | STEPS |
-| Refits | 4,346 | 12,580 | REFITS |
+| Steps of the static routing | 1,181 | 3,589 | 1,867 |
+| Refits | 4,346 | 12,580 | 6,597 |
 
 Refits took over half of the time, and pricing a twentieth. The count of refits before the fix was taken with the other fixes in place.
 
