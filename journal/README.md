@@ -156,7 +156,9 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A new circuit ID swapped two members of a bundle](bug-added-id-swaps-bundle-members.md)
 - [An added router did not start on its own machine](bug-added-router-never-starts.md)
 - [An added router had no grants until `finish`](bug-added-router-refuses-grants.md)
+- [An added site made a harmless recabling fail its check](bug-added-site-refuses-harmless-recabling.md)
 - [A slice with an added site lent nothing](bug-added-site-stops-lending.md)
+- [A bundle between two added sites used one member](bug-added-sites-use-one-bundle-member.md)
 - [Adding a site crashed a relay](bug-adding-a-site-crashes-relay.md)
 - [Adjacent switched-off sites kept their BGP policies](bug-adjacent-offline-sites-keep-bgp-policies.md)
 - [Routers that resumed together showed a false overload](bug-adjacent-pauses-false-overload.md)
@@ -232,12 +234,14 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [`drain` skipped a drained site that still sent traffic](bug-drain-skips-live-drained-site.md)
 - [A partly drained bundle at 98% was shown at 49%](bug-drained-capacity-in-utilization.md)
 - [Drains that reached no common router did not see each other](bug-drains-without-a-common-router.md)
+- [A drifting poller inflated the peak](bug-drifting-polls-inflate-peak.md)
 - [A cluster with drivers was judged on the scenario's traffic](bug-driver-cluster-verified-on-scenario-traffic.md)
 - [One error of a driver stopped a router's writes for good](bug-driver-error-stops-plan-writes.md)
 - [A driver's repair of 0.4 s counted as an overload](bug-driver-first-second-counts-as-overload.md)
 - [Short link failures were missing from the history](bug-driver-link-failure-missing-from-history.md)
 - [Throughput was judged on a driver's mean traffic](bug-driver-mean-traffic-wrong-verdict.md)
 - [`verify` exempted two seconds of a driver's overload](bug-driver-overload-exempt-for-two-seconds.md)
+- [A driver's policer drops were not exported](bug-driver-policer-drops-not-exported.md)
 - [`status` showed no delivered traffic with drivers](bug-driver-status-shows-no-delivery.md)
 - [`--dry-run` missed a refusal](bug-dry-run-misses-refusal.md)
 - [Duplex rows read as directions](bug-duplex-rows-read-as-directions.md)
@@ -282,6 +286,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A frozen plan could not be renewed under a lower segment depth](bug-frozen-plan-exceeds-new-depth.md)
 - [A revoked router of a frozen slice got other paths](bug-frozen-router-gets-other-paths.md)
 - [A frozen router got paths over retired circuits](bug-frozen-router-gets-retired-paths.md)
+- [A frozen router returned to paths over a drained link](bug-frozen-router-returns-to-drained-link.md)
 - [A frozen slice renewed empty or reduced allowances](bug-frozen-slice-keeps-reduced-allowances.md)
 - [A frozen slice stayed on its safe plans](bug-frozen-slice-never-planned-again.md)
 - [A frozen slice sent nothing to a site that had returned](bug-frozen-slice-omits-returned-site.md)
@@ -511,6 +516,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A link of high latency was never lent](bug-shares-never-lend-long-link.md)
 - [One shift between slices cost a tenth of a cycle](bug-shift-between-slices-costs-a-tenth.md)
 - [A controller's pause of under a cycle was missing from the history](bug-short-controller-pause-fails-throughput.md)
+- [Interactive traffic was dropped after a short dip](bug-short-dip-drops-interactive.md)
 - [Short-lived series made their pair idle](bug-short-lived-series-idle-their-pair.md)
 - [A relay that was briefly short of CPU time ended its slice's loans](bug-short-overload-ends-loans.md)
 - [Short timeouts were missing from the history and the replay](bug-short-timeouts-missing-from-verdicts.md)
@@ -519,6 +525,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Single pairs got under 1% of their demand](bug-single-pairs-starve.md)
 - [The router of a site without circuits got no plan](bug-site-without-circuits-gets-no-plan.md)
 - [A site without circuits made all grants lapse](bug-site-without-circuits-lapses-all-grants.md)
+- [An added site without links or an address blocked all commands](bug-site-without-links-blocks-commands.md)
 - [Sites option permutes repetita demands](bug-sites-option-permutes-repetita-demands.md)
 - [A slice that lost half of its traffic with a paused router showed the lowest loss](bug-slice-with-stopped-router-looks-healthy.md)
 - [A slice without plans lends the share that its last plan needs (partly fixed)](bug-slice-without-controller-lends-needed-share.md)

@@ -13,3 +13,5 @@ going back with a drained added circuit; each deployment now has its own link st
 
 **Test.** `test_drain_is_predicted_while_routers_use_an_added_bundle` and
 `test_return_to_a_smaller_topology_is_checked_with_the_drains_in_force` in `tests/ops/operations/test_guard.py`.
+
+The same error kept an interrupted `circuit add` of a new bundle from finishing: the case `maintenance/interrupted-circuit-add-cannot-finish`.

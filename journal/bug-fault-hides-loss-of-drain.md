@@ -18,3 +18,6 @@ such a site now stays off.
 draining a dead site whose transit is needed. States in which only some faults have ended are not checked.
 
 **Test.** `test_last_link_of_a_restarting_router_is_not_drained` and the three tests after it in `tests/ops/operations/test_guard.py`.
+
+The three cases are `operations/drain-during-router-restart-cuts-site`, `operations/drain-during-controller-restart-loses-traffic` and
+`operations/frozen-site-drain-skips-loss-limit`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `test_new_store_opens_while_no_file_can_be_written` and `test_record_is_loaded_while_the_file_cannot_be_opened_for_writing` in `tests/storage/test_store.py`.
+
+The cases `plans/nodes-exit-on-full-xfs` and `plans/migration-ends-controller-with-failed-disk` show the nodes with intact stores.

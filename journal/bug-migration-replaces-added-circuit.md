@@ -13,3 +13,5 @@ refuses a target that differs in a circuit which has changed since that base.
 
 **Test.** `test_row_cannot_pass_to_another_circuit_between_the_same_sites` in `tests/ops/operations/test_migration.py`, and
 `test_deployment_that_predates_a_resize_is_refused` in `test_migration_guard.py`.
+
+The case `operations/migration-reverses-circuit-retirement` shows the reversed `resize` and `retire`.

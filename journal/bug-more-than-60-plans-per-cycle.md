@@ -37,3 +37,5 @@ every read need 60 plans for 95% of central before any other plan. Throughput ha
 `test_large_changes_of_demand_cause_at_most_60_plans` is an expected failure.
 
 **Test.** `tests/controller/test_plan_budget.py`.
+
+The rolling restart is the case `audit/over-60-plans-in-a-cycle`, and the regression is `core/healed-link-waits-for-plan-budget`.

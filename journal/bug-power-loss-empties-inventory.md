@@ -10,3 +10,5 @@
 Only the files about running processes stay volatile. **Cost:** two fsyncs per file.
 
 **Test.** `tests/storage/test_files.py`.
+
+The case for `configure` is `operations/power-loss-empties-configured-files`.

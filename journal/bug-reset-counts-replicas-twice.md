@@ -11,3 +11,4 @@ Found by a model that tested the running cluster.
 - **Test:** `tests/shadow/prometheus/test_generated_counters.py`.
 - **Failed attempt:** At first one agreement lifted the 0.01% for good, so two routers whose counters crossed counted once. A model that
   tested the fix found that (`crossing-counters-stay-replicas`).
+- **Failed attempt:** Without the 0.01%, the young replicas counted once, but so did the routers of `test_two_routers_count_again_after_their_counters_have_crossed`.

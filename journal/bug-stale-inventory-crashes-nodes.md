@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `tests/ops/operations/test_added_site.py`, also with `--gnmi-reads`, where a controller calls every router.
+
+With that option, the controller of another slice exited too: the case `operations/gnmi-controller-lacks-added-address`.

@@ -18,3 +18,5 @@ tell that it was moved. A short wait per event would keep events safe from SIGKI
 **Left.** Nodes still *read* deployments on the event loop at a migration step, and a controller opens its store there when its core restarts.
 
 **Test.** `tests/storage/test_background_log.py`.
+
+The case `plans/slow-disk-overloads-link` shows the overload.

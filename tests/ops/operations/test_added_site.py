@@ -274,3 +274,22 @@ def test_running_router_follows_its_site_to_another_slice(cluster):
     cluster.start_node(ADDED_ROUTER)
     assert [run_step(step, "moved") for step in ("prepare", "commit")] == [0, 0]
     cluster.wait_for_plans()
+
+
+def test_a_bundle_between_two_added_sites_uses_both_members(cluster):
+    def read_capacities():
+        events = list_events(cluster.root / "router-5", "router-5", LinkLoadChanged)
+        return [each.capacity_gbps.sum() for each in events[-1:]]
+
+    topology = build_topology([*RING_LINKS, (3, 4, 400, 1), (4, 5, 100, 1), (4, 5, 200, 1)])
+    scenario = replace(read_scenario(cluster.root / "new-scenario"), topology=topology)
+    write_scenario(scenario, cluster.root / "pair-scenario")
+    assert run_command("provision", "pair-scenario", "pair", "--from", "old") == 0
+    unused_row = (cluster.root / "mistyped.csv").read_text().splitlines()[-1]
+    rows = (cluster.root / "new.csv").read_text() + unused_row.replace(ADDED_ROUTER, "router-5")
+    (cluster.root / "pair.csv").write_text(rows)
+    assert run_step("prepare", "pair", "--inventory", "pair.csv") == 0
+    assert run_step("commit", "pair") == 0
+    for node in ADDED_ROUTER, "router-5":
+        cluster.start_node(node)
+    wait_until(lambda: read_capacities() == [300], 90)
