@@ -299,6 +299,21 @@ def test_an_overestimated_lender_idles_under_5_percent_of_a_full_link(borrower_g
 
 
 @pytest.mark.usefixtures("exact_readings")
+@pytest.mark.parametrize(
+    "lender_gbps", [40, pytest.param(70, marks=mark_conflict("bulk's price drops no higher class"))]
+)
+@pytest.mark.parametrize("traffic_class", [TrafficClass.INTERACTIVE, TrafficClass.DEFAULT])
+def test_an_overestimated_lender_of_a_higher_class_idles_under_5_percent(
+    traffic_class, lender_gbps
+):
+    borrower, lender = (*FIRST_PAIR, TrafficClass.BULK), (*SECOND_PAIR, traffic_class)
+    cluster = start_cluster({borrower: [120], lender: [lender_gbps]}, history={borrower: 2})
+    scale_readings(cluster, lambda _: 1.08)
+    assert measure_admitted_gbps(cluster, [SECOND_PAIR], 40, 60) == pytest.approx(lender_gbps)
+    assert measure_bottleneck_gbps(cluster, 60, 80) > 95
+
+
+@pytest.mark.usefixtures("exact_readings")
 def test_an_underestimated_lender_keeps_its_margin_if_the_network_can_afford_it():
     rates = {FIRST_PAIR: [120], SECOND_PAIR: [70], (0, 4): [300]}
     links = [*BOTTLENECK_LINKS, (0, 4, 800, 5)]

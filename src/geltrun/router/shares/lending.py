@@ -50,6 +50,7 @@ class SliceLending:
         self._bid_rate_gbps: FloatArray | None = None
         self._bid_reserve_gbps = self._reserve.reserve_gbps
         self._reserve_fraction: FloatArray | float = 1.0  # [arc], that the last bid retained
+        self._is_bottleneck = np.zeros(len(view.active_gbps), bool)  # since its reserve began
         self._short_since_s, self._suspended_until_s = math.inf, -math.inf
         self._load_gbps: FloatArray = np.zeros(len(view.active_gbps))  # of the last reading
         self._is_suspended = self._expects_shortfall = False
@@ -177,7 +178,11 @@ class SliceLending:
         rule, drop_price = DEFAULT_SHARE_RULE, self.bidder.drop_price
         is_lent = self._reserve.find_lendable_arcs(rule.max_idle_margin * self.view.capacity_gbps)
         prices = drop_price - rule.detour_margin * np.array([1.0, 0.5])
-        return np.where(is_lent | self.hears_of_steps, np.interp(price, prices, [1.0, 0.0]), 1.0)
+        # Arcs in series divide the drop price. Lending can end the overload, so this is latched.
+        self._is_bottleneck |= self.bidder.is_network_overloaded & (price >= rule.contended_price)
+        self._is_bottleneck &= self._reserve.reserve_gbps > 0
+        fraction = np.interp(price, prices, [1.0, 0.0]) * ~self._is_bottleneck
+        return np.where(is_lent | self.hears_of_steps, fraction, 1.0)
 
     def publish_bids(
         self, bid_gbps: FloatArray, capacity_gbps: FloatArray, is_repair: bool

@@ -91,6 +91,11 @@ class SliceBidder:
         load_gbps: FloatArray = self._static_load_gbps.sum(axis=0)
         return load_gbps
 
+    @property
+    def is_network_overloaded(self) -> bool:
+        """Whether the prices drop so much that other promises yield to promise 5."""
+        return self._may_exceed_bound
+
     def compute_guaranteed_load(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
         """Return the load by arc of the traffic that the provisioned shares would carry."""
         if self._static_fraction.shape == rate_gbps.shape:
@@ -189,6 +194,9 @@ class SliceBidder:
             ceded_gbps = np.minimum(lower_gbps, self._displacing_gbps)
             max_gbps = settings.tolerated_loss * static_gbps.sum()
             retained_gbps -= ceded_gbps * min(max_gbps / (ceded_gbps.sum() + EPSILON_GBPS), 1.0)
+        # A lender with a discount has no other margin, and would drop its higher classes.
+        if not has_faulty_peer and not margin.discount:
+            claim_gbps = self._limit_class_margin(claim_gbps, price)
         return np.vstack([claim_gbps, retained_gbps])
 
     def record_bids(self, bid_gbps: FloatArray, capacity_gbps: FloatArray) -> None:
@@ -215,6 +223,13 @@ class SliceBidder:
         self._max_waived_fraction = excess_gbps / (displaced_gbps + EPSILON_GBPS)
         self.margin.record_losses(losses, carried_gbps)
 
+    def _limit_class_margin(self, claim_gbps: FloatArray, price: FloatArray) -> FloatArray:
+        """A borrower keeps its classes on an arc whose price shows that higher classes compete."""
+        is_selected = price < self.drop_price + self._settings.detour_margin
+        is_selected |= claim_gbps.sum(axis=0) <= self._provisioned_gbps
+        is_selected &= price >= self._settings.contended_price
+        return self.margin.limit_class_margin(claim_gbps, is_selected, self._capacity_gbps)
+
     def _compute_static_rates(self, rate_gbps: FloatArray) -> FloatArray:
         return np.minimum(self._static_fraction, 1 - self.margin.discount) * rate_gbps
 
@@ -225,8 +240,15 @@ class SliceBidder:
             return 0.0
         arc_count = self._model.count_full_arcs(price, len(static_gbps))
         fraction = np.interp(arc_count, _FULL_ARC_COUNTS, [0.0, 1.0])
+        displaced_fraction = fraction * (arc_count - 1)
+        if self.has_cheap_rounds:  # A pair can fill its best route and overflow onto worse ones.
+            static_price = self._static_prices.price
+            mean_count = self._model.count_mean_full_arcs(price, static_price, len(static_gbps))
+            overflow_fraction = np.clip(mean_count - 1, 0.0, 1.0)
+            fraction = np.maximum(fraction, overflow_fraction)
+            displaced_fraction = np.maximum(displaced_fraction, overflow_fraction)
         self._waived_fraction = self._max_waived_fraction * fraction
-        return float(np.vdot(fraction * static_gbps, arc_count - 1))
+        return float(np.vdot(static_gbps, displaced_fraction))
 
     def _update_static_fraction(self, rate_gbps: FloatArray) -> None:
         prices = self._static_prices

@@ -28,6 +28,9 @@ _SERIES_TOLERANCE = 0.02  # of the last term, relative to each sum
 _MIN_WEIGHT = 1e-250  # a pair whose walks weigh less in total is unreachable
 _MIN_OVERFLOW = 1e-9  # of the interactive traffic; less is a rounding error
 _MIN_DETOUR_PRICE = 0.4  # of the drop price; interactive traffic stays on cheaper fast routes
+_BULK_EXCLUSION_PRICE = 15.0  # above the drop price; no bulk claim remains at it
+_MIN_BLOCKING_COUNT = 0.9
+_DIFFERENCE_STEP = 0.3
 _DETOUR_SAMPLE_COUNT = 16
 _DETOUR_COUNT = 3  # of each sampled arc
 _MAX_COST = 500.0  # below -log(_MIN_WEIGHT)
@@ -121,11 +124,28 @@ class ClaimModel:
         settings = self._settings
         count: FloatArray = np.zeros((class_count, *self._is_source.shape))
         for index in range(-max(class_count - 1, 1), 0):
-            excess = settings.price_sensitivity[index] * price - self.drop_price
-            arc_price = self.drop_price * np.clip(1 + excess / settings.detour_margin, 0.0, 1.0)
-            total, _ = self._sum_walks(self._idle_weight * np.exp(-arc_price))
-            count[index] = 1 + np.log(self._drop_weight / (total + _MIN_WEIGHT)) / self.drop_price
-        count *= self._is_routed
+            saturation = self._compute_saturation(settings.price_sensitivity[index] * price)
+            count[index] = self._count_unavoidable_arcs(saturation)
+        return count[:, self._site_row].swapaxes(1, 2)
+
+    def count_mean_full_arcs(
+        self, price: FloatArray, route_price: FloatArray, class_count: int
+    ) -> FloatArray:
+        """Like ``count_full_arcs``, but the mean over the routes that ``route_price`` selects.
+
+        For default traffic, an arc counts as 1 if its price excludes bulk, and as a part if it only
+        drops bulk. The count is 0 for a pair that can avoid all arcs of the first kind.
+        """
+        settings, bulk_saturation = self._settings, self._compute_saturation(price)
+        count: FloatArray = np.zeros((class_count, *self._is_source.shape))
+        for index in range(-max(class_count - 1, 1), 0):
+            saturation = self._compute_saturation(price - _BULK_EXCLUSION_PRICE * (index < -1))
+            is_blocked = self._count_unavoidable_arcs(saturation) > _MIN_BLOCKING_COUNT
+            weight = self._idle_weight * np.exp(-settings.price_sensitivity[index] * route_price)
+            # The mean of a sum along the walks is the derivative of -log(Z).
+            factor = np.exp(-_DIFFERENCE_STEP * np.maximum(saturation, bulk_saturation / 2))
+            old, new = (self._sum_walks(weight * each)[0] + _MIN_WEIGHT for each in (1.0, factor))
+            count[index] = is_blocked * np.log(old / new) / _DIFFERENCE_STEP
         return count[:, self._site_row].swapaxes(1, 2)
 
     def compute_loss(
@@ -141,6 +161,18 @@ class ClaimModel:
         if may_exceed_bound:
             lost_gbps += self._compute_detoured_rates(rate_gbps, price).sum()
         return TrafficLoss(offered_gbps, float(np.clip(lost_gbps, 0.0, offered_gbps)))
+
+    def _compute_saturation(self, price: FloatArray) -> FloatArray:
+        """Return, by arc, 1 from the drop price on, and 0 from ``detour_margin`` below it."""
+        excess: FloatArray = (price - self.drop_price) / self._settings.detour_margin
+        return (1 + excess).clip(0.0, 1.0)
+
+    def _count_unavoidable_arcs(self, saturation: FloatArray) -> FloatArray:
+        """Return, by [row, source], about the least sum of ``saturation[arc]`` along a route."""
+        total, _ = self._sum_walks(self._idle_weight * np.exp(-self.drop_price * saturation))
+        count: FloatArray = 1 + np.log(self._drop_weight / (total + _MIN_WEIGHT)) / self.drop_price
+        count *= self._is_routed
+        return count
 
     def _compute_detoured_rates(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
         """Return the interactive rates whose fast routes are full, and that have cheaper ones."""

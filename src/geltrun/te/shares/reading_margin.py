@@ -4,14 +4,15 @@ A reading that is too low costs the lender traffic, so it retains a margin. That
 reading that is too high leave capacity idle. An idle Gbps costs the network ``price / drop_price``
 Gbps, so arcs in series count once. Where the sum could break promise 5, the lenders give up their
 margins, in proportion to their errors' variances. A lender whose error could break the promise by
-itself also discounts its readings.
+itself also discounts its readings. The margins that owners add for higher classes yield first.
 """
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.shares import TrafficLoss
 from geltrun.te.shares.settings import ShareRuleSettings
@@ -29,6 +30,7 @@ class ReadingMargin:
         self._ceded_fraction = 0.0  # of the margin on contended arcs
         self.ceded_gbps: FloatArray | float = 0.0  # [arc], in the last bid
         self.discount = 0.0  # the fraction of each reading that a price can drop
+        self._max_class_margin_gbps = math.inf  # above the claims, on each contended arc
 
     def compute_margin(
         self,
@@ -61,12 +63,28 @@ class ReadingMargin:
         margin_gbps -= self.ceded_gbps
         return margin_gbps
 
+    def limit_class_margin(
+        self, claim_gbps: FloatArray, is_selected: BoolArray, capacity_gbps: FloatArray
+    ) -> FloatArray:
+        """Move a part of ``claim_gbps[class, arc]`` to bulk, so that owners add a smaller margin.
+
+        With its ``claim_margin``, each class still has priority for all of its original claim.
+        """
+        settings, margin_gbps = self._settings, self._max_class_margin_gbps
+        is_limited = is_selected & (margin_gbps < settings.max_idle_margin * capacity_gbps)
+        factor = np.array(settings.claim_margin[-len(claim_gbps) :])[:, None]
+        total_gbps = claim_gbps.cumsum(axis=0)
+        total_gbps = np.minimum(total_gbps, (total_gbps[-1] + margin_gbps) / factor)
+        return np.where(is_limited, np.diff(total_gbps, axis=0, prepend=0.0), claim_gbps)
+
     def record_losses(self, losses: Sequence[TrafficLoss], carried_gbps: float) -> None:
         """The lenders together cede at most what the network loses."""
         max_idle_gbps = self._settings.max_reading_loss * carried_gbps
         lost_gbps = sum(each.lost_gbps for each in losses)
         error_gbps = float(np.linalg.norm([each.error_gbps for each in losses])) + EPSILON_GBPS
         excess_gbps = sum(each.margin_gbps for each in losses) + error_gbps - max_idle_gbps
+        is_overloaded = lost_gbps > self._settings.min_bound_loss * carried_gbps
+        self._max_class_margin_gbps = max(-excess_gbps, 0.0) if is_overloaded else math.inf
         ceded_gbps = max(min(excess_gbps, lost_gbps), 0.0) * (self.error_gbps / error_gbps) ** 2
         self._ceded_fraction = min(ceded_gbps / (self.cost_gbps + EPSILON_GBPS), 1.0)
         discount_gbps = min(ceded_gbps - self.cost_gbps, self.error_gbps - max_idle_gbps)
