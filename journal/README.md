@@ -189,6 +189,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A class's margin and an idle slice's floor added up](bug-class-margin-and-floor-idle-link.md)
 - [A network with classes carried under 95%](bug-classes-carry-under-95-percent.md)
 - [Two clock errors of 1.8 s overloaded a link at a fallback](bug-clock-errors-overload-link-at-fallback.md)
+- [`simulate` hung once its standard error was closed](bug-closed-stderr-hangs-simulate.md)
 - [A cluster without replayers cannot be configured](bug-cluster-without-replayers.md)
 - [Cycles under combined faults carry under 95% of central](bug-combined-faults-lose-throughput.md)
 - [`commit` took an expired lease as a new plan](bug-commit-succeeds-after-lease.md)
@@ -417,6 +418,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A backup from before an upgrade resumed an old plan](bug-pre-upgrade-backup-resumes-old-plan.md)
 - [`prepare` skipped its check after a `circuit add`](bug-prepare-skips-loss-check.md)
 - [The check of a migration omitted the shares of a prepared slice](bug-prepared-shares-are-unchecked.md)
+- [`events` listed an outage of a site that was only prepared](bug-prepared-site-shown-as-down.md)
 - [Protecting long pairs lost a tenth of the throughput](bug-protected-fraction-loses-throughput.md)
 - [`provision --from` moved circuit IDs to other links](bug-provision-from-mismatches-circuits.md)
 - [`provision --from` reset the segment depth](bug-provision-from-resets-segment-depth.md)
@@ -498,6 +500,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A revoked router admits nothing while no controller runs](bug-revoked-router-waits-without-controller.md)
 - [A revoked router with a full disk admitted nothing for a lease](bug-revoked-router-with-full-disk.md)
 - [A rise and an equal fall look like a corrupt read](bug-rise-and-equal-fall-is-retracted.md)
+- [A router did not start if no node had a copy of its own file](bug-router-file-without-copy.md)
 - [A router's restart made `prepare` fail as refused](bug-router-restart-refuses-migration.md)
 - [A lender with repeated steps stayed at its minimum](bug-sawtooth-lender-stays-at-minimum.md)
 - [A gap in scrapes distorts a slow counter](bug-scrape-gap-distorts-slow-counter.md)

@@ -149,17 +149,25 @@ def test_damaged_files_of_the_first_deployment_are_fetched(cluster, node, start_
         assert paths[0].read_bytes() == paths[1].read_bytes()
 
 
-@pytest.mark.xfail(
+LOST_INPUT_BUG = pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(pytest.fail.Exception, match="router-0.msgpack.zst"),
-    reason="a node does not start without any intact copy of its file of the first deployment",
+    reason="a node does not start if its file can be neither copied nor recomputed",
 )
-def test_router_starts_without_any_copy_of_its_file_of_the_first_deployment(cluster):
+
+
+@pytest.mark.parametrize("model_copy_count", [2, 1, pytest.param(0, marks=LOST_INPUT_BUG)])
+def test_router_starts_without_any_copy_of_its_file_of_the_first_deployment(
+    cluster, model_copy_count
+):
     (cluster / "deployment/router-0.msgpack.zst").write_bytes(b"damaged")
+    machine = shutil.copytree(cluster, cluster.with_name("machine"))
+    for directory in [cluster, machine][model_copy_count:]:
+        (directory / "deployment/planning-model.msgpack.zst").unlink()
     with start_command("node", cluster, "router-1") as peer:
         wait_until_listening(cluster, "router-1", peer)
-        with start_command("node", cluster, ROUTER) as process:
-            wait_until(lambda: list_events(cluster, ROUTER, RouterStarted) or process.poll())
+        with start_command("node", machine, ROUTER) as process:
+            wait_until(lambda: list_events(machine, ROUTER, RouterStarted) or process.poll())
             if process.poll():
                 pytest.fail(process.stdout.readlines()[-1])
 

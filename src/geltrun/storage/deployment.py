@@ -133,16 +133,18 @@ def read_controller_config(directory: Path, slice_index: int) -> ControllerConfi
 
 
 def read_deployment(directory: Path) -> Deployment:
+    reader, inputs = _PartReader(directory), read_planning_inputs(directory)
+    sites = range(inputs[0].topology.site_count)
+    routings = tuple(reader.read_part(f"router-{site}", _RouterPart).safe_routing for site in sites)
+    return Deployment(reader.manifest.deployment_id, *inputs, routings)
+
+
+def read_planning_inputs(directory: Path) -> tuple[Network, FloatArray, PlanningModel]:
+    """Return the network, ``share[slice, arc]`` and the model, which determine the safe plans."""
     reader = _PartReader(directory)
     network = reader.read_part("network", Network)
-    slices, sites = range(network.slice_count), range(network.topology.site_count)
-    return Deployment(
-        reader.manifest.deployment_id,
-        network,
-        np.stack([reader.read_part(f"share-{index}", FloatArray) for index in slices]),
-        reader.read_part("planning-model", PlanningModel),
-        tuple(reader.read_part(f"router-{site}", _RouterPart).safe_routing for site in sites),
-    )
+    shares = [reader.read_part(f"share-{i}", FloatArray) for i in range(network.slice_count)]
+    return network, np.stack(shares), reader.read_part("planning-model", PlanningModel)
 
 
 def list_node_files(network: Network, node: NodeId) -> list[str]:
@@ -183,14 +185,26 @@ def _split_into_parts(deployment: Deployment) -> Iterator[tuple[str, object]]:
         yield f"share-{index}", share
         yield f"controller-{index}", deployment.build_controller_config(index).safe_allowances
     for site in range(deployment.network.topology.site_count):
-        config = deployment.build_router_config(site)
-        yield f"router-{site}", _RouterPart(config.policer_share, config.safe_routing)
+        yield f"router-{site}", _build_router_part(deployment, site)
+
+
+def _build_router_part(deployment: Deployment, site: int) -> _RouterPart:
+    config = deployment.build_router_config(site)
+    return _RouterPart(config.policer_share, config.safe_routing)
+
+
+def encode_router_file(deployment: Deployment, site: int) -> bytes:
+    return _encode_part(_build_router_part(deployment, site))
+
+
+def _encode_part(part: object) -> bytes:
+    return zstandard.compress(encode_value(part))
 
 
 def _write_files(deployment: Deployment, directory: Path, base_id: str) -> None:
     file_sha256 = {}
     for part_name, part in _split_into_parts(deployment):
-        content = zstandard.compress(encode_value(part))
+        content = _encode_part(part)
         (directory / (part_name + PART_SUFFIX)).write_bytes(content)
         file_sha256[part_name + PART_SUFFIX] = hashlib.sha256(content).hexdigest()
     network = deployment.network

@@ -158,6 +158,12 @@ class DeploymentCatalog:
         names = [] if self.is_added_router(node) else list_node_files(read_network(directory), node)
         return next((name for name in names if _is_missing(directory, name)), "")
 
+    def find_damaged_planning_input(self) -> str:
+        """Like ``find_damaged_first_file``, for the files that determine a router's own."""
+        shares = (f"share-{index}" for index in range(self._first_manifest.slice_count))
+        names = (part + PART_SUFFIX for part in (*shares, "planning-model"))
+        return next((name for name in names if _is_missing(self._first_directory, name)), "")
+
     def restore_first_file(self, name: str, content: bytes) -> None:
         """Raise ``InputError`` unless ``content`` is valid. Leave an intact file as it is."""
         directory = self._first_directory

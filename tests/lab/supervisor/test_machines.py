@@ -1,7 +1,6 @@
 """A cluster from an inventory, with two loopback addresses as its machines."""
 
 import asyncio
-import json
 import shutil
 import time
 
@@ -27,7 +26,14 @@ from geltrun.node.transport import Connector
 from geltrun.ops.formats.inventory_csv import read_inventory_csv
 from geltrun.storage.event_log import EventLogWriter, read_events
 from geltrun.storage.run_directory import RunDirectory
-from tests.commands import list_events, read_process_ids, run_command, start_command, wait_until
+from tests.commands import (
+    list_events,
+    read_checked_report,
+    read_process_ids,
+    run_command,
+    start_command,
+    wait_until,
+)
 
 NODES = [NodeId(role, index) for role in Role for index in range(6 if role is Role.ROUTER else 2)]
 STANDBY = NodeId(Role.CONTROLLER, 0, 1)
@@ -73,8 +79,7 @@ def test_logs_collected_from_two_machines_give_a_report(configure_cluster, tmp_p
             assert machine.wait() == 0, machine.stdout.read()
     for directory in (first, second):
         shutil.copytree(directory / "logs", cluster / "logs", dirs_exist_ok=True)
-    main(["report", str(cluster)])
-    report = json.loads((cluster / "report.json").read_text())
+    report = read_checked_report(cluster, main(["report", str(cluster)]))
     assert cycle_count <= report["cycle_count"] <= manifest.settings.get_cycle(time.time())
     for name in ("durability", "overload"):
         assert report["promises"][name]["status"] == "held"

@@ -2,14 +2,17 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
 from geltrun.lab.verification.operations import check_drains, check_freezes
 from geltrun.model import events
 from geltrun.model.plan import ForwardingKind
 from geltrun.ops.history.history import History
+from geltrun.ops.history.node_logs import NodeLog, NodeLogs
 from tests.commands import run_command
 from tests.recorded_runs import RecordedRun, build_history, build_table
+from tests.topologies import build_topology
 
 DIRECT_TABLE = build_table(20, (0, 3))
 
@@ -132,3 +135,21 @@ def test_a_drain_changes_revoked_frozen_paths_only_if_they_are_unusable(
     run.change_table(0, 150, build_table(0, (0, 2, 3)), ForwardingKind.REPAIR)
     roll_out(run, 151, 20, paths_digest="b")
     assert check_freezes(build_history(run)).status == expected_status
+
+
+@pytest.mark.parametrize("commit_times_s", [[], [150]])
+def test_an_added_router_is_down_only_from_its_commit(run, commit_times_s):
+    network, topology = run.deployment.network, run.deployment.network.topology
+    links = [*zip(topology.link_source, topology.link_target, strict=True), (0, 4)]
+    topology = build_topology([(*ends, 100, 1) for ends in links])
+    next_network = replace(network, topology=topology, site_slice=np.append(network.site_slice, 0))
+    run.log_router(0, events.MigrationStepApplied(50, "test", "next"))
+    run.log_router(0, events.LinkStatusChanged(50, len(links) - 1, is_up=False))
+    run.log_router(0, events.NeighbourLost(80, 4, 50))
+    for time_s in commit_times_s:
+        run.log_router(0, events.MigrationStepApplied(time_s, "next", "test"))
+    run.log_router(0, events.Heartbeat(200))
+    networks = {"test": network, "next": next_network}
+    logs = NodeLogs({writer: NodeLog(records) for writer, records in run.events.items()})
+    history = History.from_logs(networks, replace(run.manifest, is_simulated=False), logs)
+    assert [fault.start_s for fault in history.faults if fault.target == 4] == commit_times_s

@@ -18,7 +18,6 @@ from typing import NamedTuple, TypeVar
 import joblib
 import numpy as np
 import psutil
-from tqdm import tqdm
 
 from geltrun.lab.evaluation.changes import find_positions
 from geltrun.lab.evaluation.checks import Checks
@@ -61,6 +60,7 @@ from geltrun.solver.paths import compute_distances
 from geltrun.storage.deployment import read_deployment, read_manifest, read_network
 from geltrun.storage.run_directory import RunDirectory, read_json, write_json
 from geltrun.te.parallel import create_parallel
+from geltrun.te.progress import ProgressBar
 
 # The baselines start cold this often, so their warm starts do not depend on the number of workers.
 COLD_START_COUNT = 48
@@ -371,7 +371,7 @@ class _Evaluation:
     def _run_jobs(self, jobs: Sequence[Callable[[], Result]], description: str) -> Iterator[Result]:
         parallel = create_parallel(self.worker_count, return_as="generator")
         results = parallel(joblib.delayed(job)() for job in jobs)
-        yield from tqdm(results, description, len(jobs), leave=False, delay=3, mininterval=1)
+        yield from ProgressBar(results, description, len(jobs), leave=False, delay=3, mininterval=1)
 
 
 def _split_into_ranges(cycles: Sequence[int], max_length: int) -> list[range]:

@@ -8,7 +8,6 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 import joblib
-from tqdm import tqdm
 
 from geltrun.lab.emulator.readings import RouterReadings
 from geltrun.lab.simulation.cluster import SimulatedCluster
@@ -25,6 +24,7 @@ from geltrun.model.shares import ShareMode
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory, RunManifest
 from geltrun.te.parallel import create_parallel
+from geltrun.te.progress import ProgressBar
 
 
 @dataclass(frozen=True, eq=False)
@@ -138,7 +138,7 @@ def _track_progress(step_count: int, show_progress: bool) -> Iterator[Path]:
 
     def update_bar() -> None:
         bar_format = "Simulating {percentage:3.0f}% |{bar}| {elapsed}<{remaining}"
-        with tqdm(
+        with ProgressBar(
             total=step_count, bar_format=bar_format, delay=3, leave=False, disable=not show_progress
         ) as bar:
             while not is_finished.wait(1.0):

@@ -39,7 +39,12 @@ from geltrun.ops.history.interruptions import (
     find_interruptions,
     merge_gaps,
 )
-from geltrun.ops.history.migrations import CapacityChange, find_absences, find_capacity_changes
+from geltrun.ops.history.migrations import (
+    CapacityChange,
+    exclude_absences,
+    find_absences,
+    find_capacity_changes,
+)
 from geltrun.ops.history.node_logs import (
     NodeLog,
     NodeLogs,
@@ -98,6 +103,7 @@ class History:
         faults = find_faults(network, manifest, scheduled_faults, logs, interruptions, end_s)
         topologies = {name: each.topology for name, each in networks.items()}
         absences = list(find_absences(topologies, logs))
+        faults = exclude_absences(faults, absences, end_s)
         changes = find_capacity_changes(topologies, network.topology, logs)
         skew_s = 0.0 if has_one_clock else 2 * error_s
         states = AlignedStates(logs, corrected_s)

@@ -8,6 +8,7 @@ resized link has the higher of its two capacities from the prepare step until th
 import itertools
 import math
 from collections.abc import Iterator, Mapping
+from dataclasses import replace
 from functools import cache
 from typing import NamedTuple
 
@@ -20,7 +21,7 @@ from geltrun.model.link_state import select_own_links
 from geltrun.model.migration import get_topology_size, merge_topologies
 from geltrun.model.scenario import FaultKind
 from geltrun.model.topology import Topology
-from geltrun.ops.history.faults import FaultInterval
+from geltrun.ops.history.faults import ROUTER_FAULTS, FaultInterval
 from geltrun.ops.history.node_logs import NodeLogs
 
 
@@ -100,3 +101,22 @@ def find_absences(topologies: Mapping[str, Topology], logs: NodeLogs) -> Iterato
             times_s = [e.time_s for e in logs.get_router_log(site).events if e.time_s < end_s]
             stopped_at_s = min(start_s, max(times_s, default=start_s))
             yield FaultInterval(FaultKind.ROUTER_RESTART, site, stopped_at_s, end_s, "migration")
+
+
+def exclude_absences(
+    faults: list[FaultInterval], absences: list[FaultInterval], end_s: float
+) -> list[FaultInterval]:
+    """An inferred outage of an added router starts at its first commit, if that has happened."""
+    added_at_s = {
+        each.target: each.end_s
+        for each in absences
+        if each.kind in ROUTER_FAULTS and each.start_s == -math.inf
+    }
+    kept_faults = []
+    for fault in faults:
+        is_outage = fault.origin == "inferred" and fault.kind in ROUTER_FAULTS
+        if not is_outage or (start_s := added_at_s.get(fault.target, -math.inf)) <= fault.start_s:
+            kept_faults.append(fault)
+        elif start_s < min(fault.end_s, end_s):
+            kept_faults.append(replace(fault, start_s=start_s))
+    return sorted(kept_faults, key=lambda fault: fault.start_s)

@@ -1,14 +1,18 @@
 """Replaces a starting node's damaged files of the first deployment with other nodes' copies.
 
 That deployment has no mirrors, because each machine needs only its own parts. Any node may hold a
-copy, so all are asked.
+copy, so all are asked. A router's own file is recomputed if none has it.
 """
 
 import asyncio
 import logging
+import os
 import random
-from collections.abc import Iterator
+import subprocess
+import sys
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
+from functools import partial
 
 import grpc
 
@@ -17,7 +21,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.node.entry import NodeOptions
 from geltrun.node.transport import Connector
 from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
-from geltrun.storage.deployment import MANIFEST_NAME, read_manifest
+from geltrun.storage.deployment import MANIFEST_NAME, PART_SUFFIX, read_manifest
 from geltrun.storage.selection import DeploymentCatalog
 
 # The node may not need the file, if it runs a later deployment.
@@ -32,11 +36,14 @@ logger = logging.getLogger(__name__)
 def repair_first_deployment(options: NodeOptions) -> Iterator[None]:
     """If a file stays damaged, the block's ``InputError`` becomes a ``RunError``: retries help."""
     catalog = DeploymentCatalog(options.directory.deployment_directory)
-    if name := catalog.find_damaged_first_file(options.node):
+    find_name = partial(catalog.find_damaged_first_file, options.node)
+    if name := find_name():
         logger.warning("%s of the first deployment is missing or damaged; fetching it", name)
-        with suppress(TimeoutError):
-            asyncio.run(asyncio.wait_for(_fetch_files(options, catalog), REPAIR_TIMEOUT_S))
-        name = catalog.find_damaged_first_file(options.node)
+        asyncio.run(_fetch_files(options, catalog, find_name))
+        is_own_file = find_name() == f"{options.node}{PART_SUFFIX}"
+        if is_own_file and options.node.role is Role.ROUTER:
+            _rebuild_router_file(options, catalog)
+        name = find_name()
     try:
         yield
     except InputError as error:
@@ -45,12 +52,35 @@ def repair_first_deployment(options: NodeOptions) -> Iterator[None]:
         raise RunError(f"{error}; no responding node has a valid {name}") from error
 
 
-async def _fetch_files(options: NodeOptions, catalog: DeploymentCatalog) -> None:
+def _rebuild_router_file(options: NodeOptions, catalog: DeploymentCatalog) -> None:
+    """Another process computes it, since a router loads no solver. Its checksum must match."""
+    directory, name = options.directory.deployment_directory, f"{options.node}{PART_SUFFIX}"
+    if (
+        read_manifest(directory).deployment_id
+        not in catalog.read_selection(options.node).deployment_ids
+    ):
+        return
+    asyncio.run(_fetch_files(options, catalog, catalog.find_damaged_planning_input))
+    if catalog.find_damaged_planning_input():
+        return
+    logger.warning("no responding node has %s; recomputing it", name)
+    command = [sys.executable, "-P", "-m", "geltrun.te.provision.rebuild"]
+    command += map(str, (directory, options.node.index, os.getpid()))
+    try:
+        result = subprocess.run(command, capture_output=True, check=True)
+        catalog.restore_first_file(name, result.stdout)
+    except (subprocess.CalledProcessError, InputError, OSError) as error:
+        logger.warning("cannot recompute %s: %s", name, error)
+
+
+async def _fetch_files(
+    options: NodeOptions, catalog: DeploymentCatalog, find_name: Callable[[], str]
+) -> None:
     async def ask_peers() -> None:
-        while peers and catalog.find_damaged_first_file(options.node):
+        while peers and find_name():
             peer = peers.pop()
             try:
-                await _copy_files(options, connector, catalog, peer)
+                await _copy_files(options, connector, catalog, peer, find_name)
             except (grpc.aio.AioRpcError, InputError, OSError) as error:
                 logger.debug("cannot fetch the first deployment from %s: %s", peer, error)
 
@@ -59,15 +89,21 @@ async def _fetch_files(options: NodeOptions, catalog: DeploymentCatalog) -> None
     peers = [node for node in nodes if node != options.node and node.role is not Role.REPLAYER]
     random.shuffle(peers)  # Each start may have time for only some.
     peers.sort(key=lambda node: node.role is options.node.role)
-    await asyncio.gather(*(ask_peers() for _ in range(CONCURRENT_PEER_COUNT)))
+    with suppress(TimeoutError):
+        async with asyncio.timeout(REPAIR_TIMEOUT_S):
+            await asyncio.gather(*(ask_peers() for _ in range(CONCURRENT_PEER_COUNT)))
 
 
 async def _copy_files(
-    options: NodeOptions, connector: Connector, catalog: DeploymentCatalog, peer: NodeId
+    options: NodeOptions,
+    connector: Connector,
+    catalog: DeploymentCatalog,
+    peer: NodeId,
+    find_name: Callable[[], str],
 ) -> None:
     async with connector.open_channel(peer) as channel:
         stub = operations_pb2_grpc.DeploymentFilesStub(channel)
-        while name := catalog.find_damaged_first_file(options.node):
+        while name := find_name():
             request = operations_pb2.DeploymentFile(name=name)  # No ID names the first deployment.
             if name != MANIFEST_NAME:
                 manifest = read_manifest(options.directory.deployment_directory)

@@ -12,7 +12,6 @@ from pathlib import Path
 from typing import Literal
 
 import numpy as np
-from tqdm import tqdm
 
 from geltrun.model.errors import InputError, shorten_message
 from geltrun.model.traffic import TrafficSeries
@@ -28,6 +27,7 @@ from geltrun.shadow.prometheus.matrix import (
     measure_matrix,
 )
 from geltrun.shadow.prometheus.retention import RetainedSamples
+from geltrun.te.progress import ProgressBar
 
 # In poll intervals. With the default poll, the long window holds four updates of a five-minute
 # collector.
@@ -124,7 +124,7 @@ class TrafficSource:
         """Return evenly spaced matrices that end with ``latest``, without the times of no data."""
         now_s, step_s, rows = time.time(), duration_s / HISTORY_ROW_COUNT, []
         ages = range(HISTORY_ROW_COUNT - 1, 0, -1)
-        for age in tqdm(ages, "Reading the history", leave=False, disable=None):
+        for age in ProgressBar(ages, "Reading the history", leave=False, disable=None):
             with suppress(InputError):
                 measurement = await self.measure_traffic(now_s - age * step_s)
                 rows.append(build_demands(measurement.rate_gbps))

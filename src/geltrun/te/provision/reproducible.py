@@ -5,6 +5,8 @@ round differently. Training amplifies the difference, and a deployment's ID hash
 """
 
 import os
+from collections.abc import Callable
+from typing import TypeVar
 
 from joblib.externals.loky import ProcessPoolExecutor
 
@@ -13,6 +15,8 @@ from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
 from geltrun.te.parallel import exit_with_parent, hide_working_directory
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+
+Result = TypeVar("Result")
 
 # The baseline of x86-64. numpy ignores the names that its version or platform lacks.
 BASELINE_ENVIRONMENT = {
@@ -25,16 +29,20 @@ BASELINE_ENVIRONMENT = {
 }
 
 
-@hide_working_directory()
 def provision_reproducibly(
     topology: Topology, history: TrafficSeries, settings: ProvisionSettings
 ) -> Deployment:
+    return call_reproducibly(provision_deployment, topology, history, settings)
+
+
+@hide_working_directory()
+def call_reproducibly(function: Callable[..., Result], *arguments: object) -> Result:
     executor = ProcessPoolExecutor(
         1, initializer=exit_with_parent, initargs=(os.getpid(),), env=BASELINE_ENVIRONMENT
     )
-    future = executor.submit(provision_deployment, topology, history, settings)
+    future = executor.submit(function, *arguments)
     try:
-        deployment: Deployment = future.result()
-        return deployment
+        result: Result = future.result()
+        return result
     finally:
         executor.shutdown(kill_workers=not future.done())

@@ -8,9 +8,9 @@ from functools import partial
 from typing import Any, TypeVar
 
 from joblib.externals.loky import ProcessPoolExecutor
-from tqdm import tqdm
 
 from geltrun.te.parallel import exit_with_parent, hide_working_directory
+from geltrun.te.progress import ProgressBar
 
 Item = TypeVar("Item")
 
@@ -23,7 +23,7 @@ class Workers:
     def track_progress(self, items: Iterable[Item], label: str, item_count: int) -> Iterable[Item]:
         if not self.show_progress:
             return items
-        return tqdm(items, label, item_count, leave=False, delay=2, mininterval=1)
+        return ProgressBar(items, label, item_count, leave=False, delay=2, mininterval=1)
 
 
 @contextmanager
