@@ -260,6 +260,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A repeated drain that failed let a returning router use the link](bug-failed-drain-cancels-enforcement.md)
 - [A failed `fsync` replaced the acknowledged plan](bug-failed-fsync-causes-quarantine.md)
 - [A disk that failed each fsync stopped a router's start](bug-failing-fsync-stops-start.md)
+- [A failover to a counter with a slower collector read as idle](bug-failover-to-slow-collector-reads-as-idle.md)
 - [A member's failure overloaded its bundle behind a paused router](bug-failure-behind-paused-router.md)
 - [The failure of a 1 Mbps link was charged 7,007 Gb and 271 s](bug-failure-charged-with-traffic-changes.md)
 - [The fall of a fully served pair caused no replan](bug-fall-causes-no-replan.md)

@@ -464,3 +464,31 @@ def test_traffic_may_move_to_a_series_of_rare_bursts(moved_gbps):
     steady = build_series(lambda t: count_bytes(40 * t - get_gigabits(t), 1), range(200))
     other = build_burst_series(np.arange(200) % 20 == 3, get_gigabits, color="1")
     assert poll_rates([steady, other], range(50, 200)) == pytest.approx(40, rel=0.12)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("steady_gbps", [0, 10])
+def test_the_updates_of_an_irregular_collector_are_no_bursts(seed, steady_gbps):
+    times_s = np.cumsum([0, *np.random.default_rng(seed).integers(3, 13, 80)]).tolist()
+    slow = build_series(lambda t: count_bytes(times_s[bisect_right(times_s, t) - 1]), range(200))
+    steady = build_series(lambda t: count_bytes(t, steady_gbps), range(200), color="1")
+    rates_gbps = poll_rates([slow, steady], range(60, 200, 2))
+    assert rates_gbps == pytest.approx(40 + steady_gbps, rel=0.05)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_a_pair_of_only_rare_bursts_has_their_mean(seed):
+    has_burst = np.random.default_rng(seed).random((3, 500)) < 0.1
+    all_series = [build_burst_series(each, color=str(i)) for i, each in enumerate(has_burst)]
+    rates_gbps = poll_rates(all_series, range(100, 500, 4))[25:]
+    assert np.isnan(rates_gbps).mean() < 0.05
+    assert np.nanmean(rates_gbps) == pytest.approx(12 * has_burst[:, 190:490].mean(), rel=0.1)
+
+
+@pytest.mark.parametrize("update_s", [6, 7])
+def test_traffic_may_move_to_an_idle_counter_with_a_slower_collector(update_s):
+    primary = build_series(lambda t: count_bytes(min(t, 60.5)))
+    backup = build_series(lambda t: count_bytes(max(t - (t - 60) % update_s, 60.5)), path="backup")
+    rates_gbps = poll_rates([primary, backup], range(50, 110))
+    assert rates_gbps[~np.isnan(rates_gbps)] == pytest.approx(40, rel=0.12)
+    assert np.isnan(rates_gbps).sum() < 30

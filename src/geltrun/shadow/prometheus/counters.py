@@ -37,6 +37,7 @@ MAX_STALE_RISE = 0.1  # a larger relative rise may follow an old value, even if 
 VARIATION_STEP_COUNT = 6  # the steps that show which change of a rate is usual
 RATE_TOLERANCE = 1e-7  # a smaller relative change is a rounding error
 MIN_REGULAR_RUN_COUNT = 3  # of one duration; fewer may be stalls or pauses
+MIN_BURST_SPREAD = 0.7  # of the steps' rates to that of their durations; 1 for equal bursts
 MAX_STRAY_COUNT = 3  # successive samples of one wrong value
 MIN_POINT_COUNT = 4  # the ends of an increment and of its two neighbours
 CHECKED_STEP_COUNT = 24  # the newest steps, which decide whether a series is a byte counter
@@ -66,6 +67,7 @@ class ByteCounter(NamedTuple):
     min_span_s: float  # above 0 if it often repeats values
     peak_gbps: float  # of its possible steps, confirmed or not
     burst_gbps: float  # the most that it may have sent since ``end_s``; infinite if unknown
+    has_rare_bursts: bool = False  # its pauses are a part of its mean
 
     @property
     def end_s(self) -> float:
@@ -139,19 +141,30 @@ class Runs:
         counts = (end - start for start, end in pairwise([*self.starts, len(self.samples)]))
         return max(counts, default=0) * self.scrape_s >= LONG_RUN_UPDATES * update_s
 
-    def has_rare_bursts(self, max_update_s: float) -> bool:
+    def has_rare_bursts(self, max_update_s: float, min_step_count: int = 1) -> bool:
         """Return whether its changes are too rare or too irregular for a collector's updates."""
-        times_s = [self.samples[start][0] for start in self.starts[1:][-AVERAGED_SCRAPE_COUNT:]]
-        durations_s = [later_s - earlier_s for earlier_s, later_s in pairwise(times_s)]
-        if not durations_s:
+        if len(self.starts) == len(self.samples):
             return False
+        points = [self.samples[start] for start in self.starts[1:][-AVERAGED_SCRAPE_COUNT:]]
+        steps = [(b[0] - a[0], b[1] - a[1]) for a, b in pairwise(points)]
+        steps = [step for step in steps if min(step) > 0]
+        if len(steps) < min_step_count:
+            return False
+        durations_s = [duration_s for duration_s, _ in steps]
         median_s, jitter_s = median_high(durations_s), MAX_SCRAPE_JITTER * self.scrape_s
         if not jitter_s < median_s <= max_update_s:
             return median_s > max(jitter_s, max_update_s)
-        if len(durations_s) <= MIN_REGULAR_RUN_COUNT:
-            is_overdue = self.samples[-1][0] - times_s[-1] >= LONG_RUN_UPDATES * median_s
-            return is_overdue or max(durations_s) - min(durations_s) > 2 * jitter_s
-        return 2 * sum(abs(each - median_s) <= jitter_s for each in durations_s) <= len(durations_s)
+        if len(steps) <= MIN_REGULAR_RUN_COUNT:
+            if self.samples[-1][0] - points[-1][0] >= MIN_PAUSE_UPDATES * max(durations_s):
+                return True
+            is_regular = max(durations_s) - min(durations_s) <= 2 * jitter_s
+        else:
+            is_regular = 2 * sum(abs(d - median_s) <= jitter_s for d in durations_s) > len(steps)
+        # A collector's steps are in proportion to their durations.
+        rates = [byte_count / duration_s for duration_s, byte_count in steps]
+        return not is_regular and (
+            _compute_spread(rates) > MIN_BURST_SPREAD * _compute_spread(durations_s)
+        )
 
     def count_recent_interruptions(self, update_s: float) -> int:
         """Count the long runs that ended within twice the span of a mean."""
@@ -276,6 +289,7 @@ def parse_burst_counter(runs: Runs, max_gbps: float) -> ByteCounter:
         min_span_s=AVERAGED_SCRAPE_COUNT * runs.scrape_s,
         peak_gbps=peak_gbps,
         burst_gbps=max(peak_gbps, steps[-1].rate_gbps),
+        has_rare_bursts=True,
     )
 
 
@@ -287,6 +301,12 @@ def _add_steps(samples: Samples, sizes: dict[int, float]) -> list[tuple[float, f
 def _compute_variation(rates: Sequence[float]) -> float:
     """Return the change that is usual after these successive rates."""
     return 2 * (max(rates) - min(rates)) + RATE_TOLERANCE * max(rates) if rates else 0.0
+
+
+def _compute_spread(values: Sequence[float]) -> float:
+    """Return the mean absolute log ratio of the positive ``values`` to their median."""
+    median = median_high(values)
+    return fmean(abs(math.log(each / median)) for each in values)
 
 
 def _find_run_starts(samples: Samples) -> list[int]:

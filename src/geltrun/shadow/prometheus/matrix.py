@@ -38,6 +38,7 @@ WINDOW_POLL_COUNT = 12
 RETAINED_POLL_COUNT = 144
 # The stalls and pauses of shared counters can overlap, and their common span precedes all of them.
 SHARED_RETAINED_UPDATES, MAX_RETAINED_POLL_COUNT = 36, 360
+MIN_BURST_STEP_COUNT = 6  # in a pair without a continuous series; fewer may be a collector's faults
 MAX_UPDATE_WINDOWS = 1.4  # beside a continuous series, rarer changes are bursts of traffic
 
 
@@ -131,9 +132,13 @@ def measure_matrix(
         counts["used"] += used_count
         counts["no_rate"] += len(originals) - used_count
         if used_count:
-            total_gbps = sum_rates(select_replicas(counters, history.replica_pairs), span_s)
-            # An idle backup series does not make a pair idle while another has no rate.
-            is_unknown = not total_gbps and used_count < sum(map(window.has_samples, members))
+            selected = select_replicas(counters, history.replica_pairs)
+            total_gbps = sum_rates(selected, span_s)
+            # A pair is not idle while one of its series has no rate, or an unconfirmed change.
+            is_unknown = not total_gbps and (
+                used_count < sum(map(window.has_samples, members))
+                or (is_shared and any(each.last_change_s > each.end_s for each in selected))
+            )
             rate_gbps[pair] = np.nan if is_unknown else total_gbps
     site_gbps = np.nansum(rate_gbps.reshape(mapping.site_count, -1), axis=1)
     if (is_impossible := site_gbps > mapping.max_gbps).any():
@@ -174,7 +179,9 @@ def _parse_pair(
     """
     default_update_s = max(regular_s) or max(runs.update_s for runs in all_runs)
     starts_s = [runs.samples[0][0] for runs in all_runs if runs.samples]
-    has_continuous_series = any(runs.has_continuous_traffic for runs in all_runs)
+    max_update_s, min_step_count = math.inf, MIN_BURST_STEP_COUNT
+    if any(runs.has_continuous_traffic for runs in all_runs):
+        max_update_s, min_step_count = MAX_UPDATE_WINDOWS * window.duration_s, 1
     counters = []
     for series, runs, known_s in zip(members, all_runs, regular_s, strict=True):
         if len(runs.samples) < 2:
@@ -188,7 +195,7 @@ def _parse_pair(
             if not is_removed:
                 errors.setdefault(str(error), f"cannot use series {series.metric}: {error}")
             continue
-        if has_continuous_series and runs.has_rare_bursts(MAX_UPDATE_WINDOWS * window.duration_s):
+        if runs.is_shared and runs.has_rare_bursts(max_update_s, min_step_count):
             counter = parse_burst_counter(runs, max_gbps)
         if is_removed and counter.increments:
             # It counts in a span before its removal. Its rate is unknown until a successor starts.

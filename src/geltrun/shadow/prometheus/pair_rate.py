@@ -115,6 +115,10 @@ def _compute_common_rate(counters: Sequence[ByteCounter], span_s: float) -> floa
         return 0.0
     update_s = max(counter.update_s for counter in counters)
     mean_span_s = max(span_s, *(counter.min_span_s for counter in counters))
+    if all(counter.has_rare_bursts for counter in counters):
+        age_s = end_s - min(counter.first_sample_s for counter in counters)
+        if age_s > mean_span_s:
+            return _compute_filled_rate(counters, end_s, mean_span_s)
     blocks = _generate_blocks(counters, end_s, divides_all=False)
     newest = next(blocks, None)
     last_steps = filter(None, (counter.find_increment(end_s) for counter in counters))
