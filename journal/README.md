@@ -407,6 +407,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A paused borrower used a revoked loan across a heal](bug-paused-borrower-outlasts-heal-delay.md)
 - [A node that was paused at its start outlived `run`](bug-paused-node-outlives-run.md)
 - [A paused router counts traffic](bug-paused-router-counts-traffic.md)
+- [The bins of periodic traffic were summed](bug-periodic-bins-are-summed.md)
 - [A periodic burst loses to another slice's overload (open)](bug-periodic-burst-loses-to-flood.md)
 - [Plan below bound under overload](bug-plan-below-bound-under-overload.md)
 - [Plan leaves long backup link idle](bug-plan-leaves-long-backup-link-idle.md)
@@ -514,6 +515,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A shadow cluster took no sample after a site was added](bug-shadow-added-site-stops-samples.md)
 - [A migration to classes tripled the traffic of a shadow report](bug-shadow-classes-triple-traffic.md)
 - [The shadow report is wrong after a drain](bug-shadow-report-wrong-after-drain.md)
+- [`shadow` resumed without an added site](bug-shadow-resumes-without-added-site.md)
 - [Shadow with classes never plans](bug-shadow-with-classes-never-plans.md)
 - [The floors of idle slices left a link idle](bug-share-floors-idle-a-link.md)
 - [Provisioned shares ignored the latency bound](bug-shares-ignore-latency-bound.md)

@@ -237,7 +237,9 @@ def test_a_migration_to_other_classes_is_refused(tmp_path, command, directory, c
     assert "has no classes" in capsys.readouterr().err
 
 
-def test_a_restart_runs_and_measures_an_added_site(tmp_path, command, directory, exporter):
+def test_a_restart_runs_and_measures_an_added_site(
+    tmp_path, command, directory, exporter, monkeypatch, capsys
+):
     command = command[: command.index("--identifiers")]
     del exporter.rate_gbps["A", "192.0.2.2", "bulk"]
     with start_command(*command) as process:
@@ -260,3 +262,8 @@ def test_a_restart_runs_and_measures_an_added_site(tmp_path, command, directory,
     with start_command(*command) as process:
         wait_for_full_delivery(process, 109)
         assert run_command("migrate", "finish", *options) == 0
+    links = (tmp_path / "links.csv").read_text()
+    (tmp_path / "links.csv").write_text(links.removesuffix("retired,B,100,1\n"))
+    monkeypatch.setattr("geltrun.cli.shadow_command.run_cluster", lambda *_: pytest.fail("resumed"))
+    assert run_command(*command) == 2
+    assert "runs a deployment of 4 sites" in capsys.readouterr().err

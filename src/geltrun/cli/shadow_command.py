@@ -166,8 +166,14 @@ def _check_resumable(
     arguments: argparse.Namespace, directory: RunDirectory, topology: Topology
 ) -> None:
     """Refuse each option that the existing cluster would ignore."""
-    paths = DeploymentCatalog(directory.deployment_directory).list_directories()
+    catalog = DeploymentCatalog(directory.deployment_directory)
+    paths = catalog.list_directories()
     _check_networks(arguments, topology, list(map(read_network, paths)), directory.root)
+    if (site_count := catalog.read_active_network().topology.site_count) > topology.site_count:
+        raise InputError(
+            f"{directory.root} runs a deployment of {site_count} sites, but {arguments.topology}"
+            f" has {topology.site_count}; pass the topology with the added sites"
+        )
     cycle_s = directory.read_manifest().settings.cycle_s
     if arguments.cycle_seconds not in (None, cycle_s):
         raise InputError(f"{directory.root} has cycles of {cycle_s:g} s; choose another --output")

@@ -134,3 +134,33 @@ def test_a_long_overlap_of_constant_rates_is_not_summed():
     with pytest.raises(api.InputError, match="--repeated-rows once"):
         import_rates(rows)
     assert import_rates(rows, repeated_rows="once") == pytest.approx(40)
+
+
+@pytest.mark.parametrize("busy_polls", [[20], [20, 21, 22, 23]])
+@pytest.mark.parametrize(("header", "second_gbps"), [("router", 60), ("router", 80), ("x", 40)])
+def test_a_rarely_active_router_is_no_repeated_poll(busy_polls, header, second_gbps):
+    rows = [(300 * poll, 0, f"r0,{poll}", 80) for poll in range(POLL_COUNT)]
+    rows += [(300 * poll + 2, 0, f"r1,{poll}", second_gbps) for poll in busy_polls]
+    assert import_rates(rows, f"{header},packets")[busy_polls] == pytest.approx(80 + second_gbps)
+
+
+@pytest.mark.parametrize(
+    ("router", "active_count"),
+    [
+        ("", 3),
+        ("r0", 2),
+        ("r0", 3),
+        pytest.param(
+            "",
+            2,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="they look like two routers"
+            ),
+        ),
+    ],
+)
+def test_the_active_bins_of_periodic_traffic_are_not_summed(router, active_count):
+    rows = [(60 * index, 0, router, 10) for index in range(60) if index % 5 < active_count]
+    with pytest.raises(api.InputError, match="--traffic-interval 300 or --traffic-interval 60"):
+        import_rates(rows)
+    assert import_rates(rows, interval_s=60).max() == 10

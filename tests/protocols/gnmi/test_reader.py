@@ -484,3 +484,32 @@ def test_all_counters_behind_a_drivers_cache_may_stop_and_resume(estimate_rates)
     rate_gbps = estimate_rates(build_driver_responder(get_counters))[:, 1]
     assert not rate_gbps[39:51].any()
     assert np.allclose(rate_gbps[54:70], 20, 0.15)
+
+
+@pytest.mark.parametrize("cache_s", [3, 4, 7, 11])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_ramp_is_followed_behind_a_drivers_cache(estimate_rates, cache_s):
+    def get_counters(time_s):
+        time_s = time_s // cache_s * cache_s
+        return count_bytes(min(time_s, 100) + 100 * np.expm1(np.clip(time_s / 100 - 1, 0, 2)))
+
+    rate_gbps = estimate_rates(build_driver_responder(get_counters))[10:30, 1]
+    assert np.allclose(rate_gbps, 20 * np.exp(np.arange(20) / 10), 0.3)
+
+
+@pytest.mark.parametrize(("update_s", "tolerance"), [(3, 0.05), (4, 0.05), (7, 0.1)])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_driver_may_poll_a_device_that_caches(estimate_rates, update_s, tolerance):
+    get_response = build_driver_responder(lambda t: count_bytes(t // 5 * 5 // update_s * update_s))
+    assert np.allclose(estimate_rates(get_response)[22:70, 1], 20, tolerance)
+
+
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_steps_every_minute_are_followed_behind_a_drivers_cache(estimate_rates):
+    def get_counters(time_s):
+        period_count, offset_s = divmod(time_s // 0.5 * 0.5 - 3, 120)
+        return count_bytes(150 * period_count + offset_s + min(offset_s, 60) / 2)
+
+    rate_gbps = estimate_rates(build_driver_responder(get_counters))[12:60, 1].reshape(-1, 12)
+    assert np.allclose(rate_gbps[:, 3:7], 30, 0.1)
+    assert np.allclose(rate_gbps[:, 9:], 20, 0.1)

@@ -492,3 +492,33 @@ def test_traffic_may_move_to_an_idle_counter_with_a_slower_collector(update_s):
     rates_gbps = poll_rates([primary, backup], range(50, 110))
     assert rates_gbps[~np.isnan(rates_gbps)] == pytest.approx(40, rel=0.12)
     assert np.isnan(rates_gbps).sum() < 30
+
+
+@pytest.mark.parametrize("rate_gbps", [10, 40])
+def test_a_slow_counter_may_stall_soon_after_its_first_traffic(rate_gbps):
+    def get_value(time_s):
+        return count_bytes(max(72 if 72 < time_s < 104 else time_s // 8 * 8, 40), rate_gbps)
+
+    all_series = [build_series(lambda t: count_bytes(t, 10)), build_series(get_value, color="1")]
+    assert poll_rates(all_series, range(50, 130))[25:] == pytest.approx(10 + rate_gbps, rel=0.12)
+
+
+def test_steps_that_no_burst_can_send_are_a_collectors():
+    slow = build_series(lambda t: count_bytes(t // 20 * 20), range(200), color="1")
+    steady = build_series(lambda t: count_bytes(t, 10), range(200))
+    assert poll_rates([steady, slow], range(50, 200))[60:] == pytest.approx(50, rel=0.05)
+
+
+@pytest.mark.parametrize("period_s", [8, 10, 11, 15])
+def test_traffic_may_alternate_between_two_recreated_series(period_s):
+    all_series = [
+        build_series(
+            lambda time_s: count_bytes(time_s % period_s + 0.3) - count_bytes(0),
+            [time_s for time_s in range(200) if time_s // period_s % 2 == path],
+            path=str(path),
+        )
+        for path in range(2)
+    ]
+    rates_gbps = poll_rates(all_series, range(50, 200))
+    assert rates_gbps[~np.isnan(rates_gbps)] == pytest.approx(40, rel=0.05)
+    assert np.isnan(rates_gbps).sum() < 30

@@ -48,6 +48,8 @@ def infer_rows(
         cause = f"its hosts may be routers that are each polled every {other_s:g} s"
     elif other_s := _find_sparse_bin(time_s, pair, row, interval_s, default_interval_s):
         cause = f"its times also fit bins of {other_s:g} s that omit idle pairs"
+    elif other_s := _find_summed_bin(time_s, pair, router, row):
+        cause = f"its times also fit bins of {other_s:g} s with periodic traffic"
     elif other_s := _find_rate_period(pair, row, sample_gbps, interval_s, default_interval_s):
         cause = f"its rates alternate like those of several routers polled every {other_s:g} s"
     else:
@@ -129,12 +131,26 @@ def _index_series(pair: IntArray, router: IntArray) -> IntArray:
     return np.unique(pair * 2**31 + router, return_inverse=True)[1]
 
 
+def _compute_common_step(times_s: FloatArray) -> float:
+    return float(np.gcd.reduce(np.rint(1e3 * np.diff(times_s)).astype(np.int64)) / 1e3)
+
+
+def _find_summed_bin(time_s: FloatArray, pair: IntArray, router: IntArray, row: IntArray) -> float:
+    """Return a bin of which a row has several of one named router, or over two of a pair; or 0."""
+    bin_s = _compute_common_step(np.unique(time_s))
+    if bin_s % BIN_UNIT_S or len(np.unique(time_s)) == len(np.unique(row)):
+        return 0.0
+    cells = np.unique(np.column_stack([router, pair, row, time_s]), axis=0)[:, :3]
+    cells, time_count = np.unique(cells, axis=0, return_counts=True)
+    return bin_s if np.any(time_count > 1 + (cells[:, 0] == 0)) else 0.0
+
+
 def _find_sparse_bin(
     time_s: FloatArray, pair: IntArray, row: IntArray, interval_s: float, default_interval_s: float
 ) -> float:
     """Return a bin below ``interval_s`` that a short file's times fit exactly; or 0."""
     times_s = np.unique(time_s)
-    bin_s = np.gcd.reduce(np.rint(1e3 * np.diff(times_s)).astype(np.int64)) / 1e3
+    bin_s = _compute_common_step(times_s)
     if bin_s % BIN_UNIT_S or not 0 < bin_s < (1 - MAX_JITTER) * interval_s:
         return 0.0
     cells = np.unique(pair * len(times_s) + times_s.searchsorted(time_s))

@@ -88,10 +88,19 @@ def find_repeated_router_samples(
 
 
 def find_retried_samples(
-    time_s: FloatArray, row: IntArray, pair: IntArray, sample_gbps: FloatArray, tag: IntArray
+    time_s: FloatArray,
+    row: IntArray,
+    pair: IntArray,
+    sample_gbps: FloatArray,
+    tag: IntArray,
+    router: IntArray,
 ) -> BoolArray:
-    """Return the samples that a later, complete poll of a regular series in their row replaces."""
-    series, row_count = _index_series(pair, tag), row.max() + 1
+    """Return the samples that a later, complete poll of a regular series in their row replaces.
+
+    ``router`` hashes the name of each sample's router, and is 0 without one.
+    """
+    series = np.unique(_index_series(pair, tag) * 2**31 + router, return_inverse=True)[1]
+    row_count = row.max() + 1
     keys, cell = np.unique(series * row_count + row, return_inverse=True)
     cell_series, last_s = keys // row_count, np.full(len(keys), -np.inf)
     np.maximum.at(last_s, cell, time_s)
@@ -109,7 +118,10 @@ def find_retried_samples(
     )
     is_first = np.diff(cell_series, prepend=-1) > 0
     adjacent_gbps = np.where(is_first, np.roll(last_gbps, -1), np.roll(last_gbps, 1))
-    is_retry &= np.abs(last_gbps - adjacent_gbps) < np.abs(total_gbps - adjacent_gbps)
+    max_ratio = np.where(np.bincount(cell, router) > 0, 1.0, MAX_JUMP_RATIO)
+    is_retry &= np.abs(last_gbps - adjacent_gbps) < max_ratio * np.abs(total_gbps - adjacent_gbps)
+    is_run = has_two_times[1:] & has_two_times[:-1] & ~is_first[1:]
+    is_retry &= ~(np.append(is_run, False) | np.append(False, is_run))
     is_early &= is_retry[cell]
     return is_early
 

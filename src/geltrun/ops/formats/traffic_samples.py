@@ -193,7 +193,8 @@ class TrafficSamples:
         )
         kept = kept[~is_repeated]
         if not is_volume:
-            kept = kept[~repeated_polls.find_retried_samples(*get_columns())]
+            name = np.asarray(self._routers)[kept]
+            kept = kept[~repeated_polls.find_retried_samples(*get_columns(), name)]
         message = "rows repeat a whole poll, as where two exports overlap, and are left out"
         log_count(self._path, len(pair) - len(kept), message)
         return kept

@@ -24,9 +24,17 @@ CACHED_WINDOW_S = 200.0
 IDLE_TIME_S, IDLE_CACHE_COUNT = 30.0, 2
 MAX_CACHE_S = 300.0  # also assumed after a first change, and while a router repeats a timestamp
 MAX_DATED_RATE_CHANGE = 0.05  # between successive rates by a cache's timestamps
-MAX_DATED_TIME_ERROR = 0.06  # of the time between two reads
+NOISE_MARGIN = 1.1
+NOISE_DECAY = 0.95  # per step, of the amplitude with which such rates have alternated
 
 _POINT = np.dtype([("byte_count", np.float64), ("time_s", np.float64)])
+# In bytes per second, except for the span of the mean.
+_SMOOTHING = np.dtype(
+    [
+        *((name, float) for name in ("change", "reversal", "noise", "mean", "span_s")),
+        ("was_flat", bool),
+    ]
+)
 _COUNTER = np.dtype(
     [
         ("trusted", _POINT),
@@ -42,6 +50,7 @@ _COUNTER = np.dtype(
         ("cached_change_count", np.int64),  # since it was live
         ("first_dated", _POINT),  # the ends of its last step, by the cache's timestamps
         ("last_dated", _POINT),
+        ("smoothing", _SMOOTHING),
     ]
 )
 _NO_POINT = np.array((np.nan, np.nan), _POINT)
@@ -123,7 +132,7 @@ class RateMeter:
         position, zero = np.searchsorted(self.key, new_key), (0.0, self._last_time_s)
         absent = np.nan, np.nan
         fields = zero, absent, zero, absent, 0.0, 0.0, 0.0, np.nan, False, 0.0, 0, absent, absent
-        new_counter = np.array(fields, _COUNTER)
+        new_counter = np.array((*fields, np.zeros((), _SMOOTHING)), _COUNTER)
         self.key = np.insert(self.key, position, new_key)
         self.is_listed = np.insert(self.is_listed, position, False)
         self._counters = np.insert(self._counters, position, new_counter)
@@ -147,17 +156,18 @@ class RateMeter:
         counters["cached_change_count"][counters["is_live"]] = 0
 
     def _measure_dated_rates(self, point: _Points, cached_at_s: float) -> None:
-        """Accept two successive steps that agree, or one that the local clock confirms."""
+        """Accept two successive steps that agree, and from then on each plausible one."""
         counters, point = self._counters, point.copy()
         elapsed_s, point["time_s"] = point["time_s"] - self._last_time_s, cached_at_s
         first, last = counters["first_dated"], counters["last_dated"]
         earlier_rate, step_rate = _compute_rates(first, last, 0.0), _compute_rates(last, point, 0.0)
         is_steady = np.abs(step_rate - earlier_rate) < MAX_DATED_RATE_CHANGE * earlier_rate
-        error_s = np.abs(cached_at_s - last["time_s"] - elapsed_s)
-        is_timed = (error_s < MAX_DATED_TIME_ERROR * elapsed_s) & (counters["cache_s"] == 0)
-        is_accepted = is_steady | (is_timed & (step_rate <= MAX_RATE_GROWTH * earlier_rate))
-        is_accepted &= ~counters["is_live"] & self.is_listed
-        rate = np.where(is_steady, _compute_rates(first, point, 0.0), step_rate)
+        is_plausible = cached_at_s - last["time_s"] < 2 * elapsed_s
+        is_plausible &= (step_rate <= MAX_RATE_GROWTH * earlier_rate) & (
+            counters["bytes_per_s"] > 0
+        )
+        is_accepted = (is_steady | is_plausible) & ~counters["is_live"] & self.is_listed
+        rate = self._smooth_alternating_rates(earlier_rate, step_rate, cached_at_s - last["time_s"])
         for rates in self.bytes_per_s, counters["bytes_per_s"]:
             np.copyto(rates, rate, where=is_accepted)
         # The long window restarts, so that its mean never replaces a later rate.
@@ -166,6 +176,30 @@ class RateMeter:
         is_new = last["time_s"] != cached_at_s
         np.copyto(first, last, where=is_new)
         np.copyto(last, point, where=is_new)
+
+    def _smooth_alternating_rates(
+        self, earlier_rate: FloatArray, step_rate: FloatArray, step_s: FloatArray
+    ) -> FloatArray:
+        """A second cache behind the dated one makes steps alternate. Average those that do."""
+        is_new = ~np.isnan(step_rate)
+        state, rate, step_s = self._counters["smoothing"][is_new], step_rate[is_new], step_s[is_new]
+        change = np.nan_to_num(rate - earlier_rate[is_new])
+        is_flat = abs(change) <= MAX_DATED_RATE_CHANGE * rate
+        reversal = np.minimum(abs(change), abs(state["change"])) * (change * state["change"] < 0)
+        noise = np.maximum(NOISE_DECAY * state["noise"], np.minimum(reversal, state["reversal"]))
+        max_error = NOISE_MARGIN * np.min([noise, rate, state["mean"]], axis=0)
+        is_noise = abs(rate - state["mean"]) < max_error
+        state["span_s"] *= abs(rate - state["mean"]) <= 2 * np.minimum(rate, state["mean"])
+        state["span_s"] = np.minimum(state["span_s"], CACHED_WINDOW_S / 2) + step_s
+        state["mean"] += (rate - state["mean"]) * (step_s / state["span_s"])
+        # Two flat steps end an alternation, so changes that are 30 s apart are followed.
+        for name, value in ("change", change), ("reversal", reversal):
+            state[name] = np.where(is_flat, state[name] * ~state["was_flat"], value)
+        state["noise"], state["was_flat"] = noise, is_flat
+        self._counters["smoothing"][is_new] = state
+        smoothed_rate = step_rate.copy()
+        smoothed_rate[is_new] = np.where(is_noise, state["mean"], rate)
+        return smoothed_rate
 
     def _compute_interim_rates(self, point: _Points, has_changed: BoolArray) -> FloatArray:
         """Return the rates of the counters that were live within the long window; otherwise NaN.

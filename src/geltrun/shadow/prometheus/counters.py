@@ -61,6 +61,7 @@ class ByteCounter(NamedTuple):
     first_sample_s: float
     last_sample_s: float
     scrape_s: float
+    absences: list[tuple[float, float]]  # the samples' times around each gap with a reset
     last_change_s: float
     last_bytes: float
     update_s: float  # the interval of its collector
@@ -123,6 +124,10 @@ class Runs:
         elapsed_s = self.samples[index][0] - self.samples[index - 1][0]
         return elapsed_s > MAX_SCRAPE_JITTER * self.scrape_s
 
+    def list_absences(self) -> list[tuple[float, float]]:
+        gaps = (self.samples[index - 1 : index + 1] for index in self.gap_ends)
+        return [(before[0], after[0]) for before, after in gaps if after[1] < before[1]]
+
     def may_be_stale(self, index: int) -> bool:
         """An old value lowers the rate before its sample, and raises the rate after it."""
         if not 0 < index < len(self.samples) - 1:
@@ -154,7 +159,7 @@ class Runs:
         median_s, jitter_s = median_high(durations_s), MAX_SCRAPE_JITTER * self.scrape_s
         if not jitter_s < median_s <= max_update_s:
             return median_s > max(jitter_s, max_update_s)
-        if len(steps) <= MIN_REGULAR_RUN_COUNT:
+        if len(steps) < MIN_REGULAR_RUN_COUNT:
             if self.samples[-1][0] - points[-1][0] >= MIN_PAUSE_UPDATES * max(durations_s):
                 return True
             is_regular = max(durations_s) - min(durations_s) <= 2 * jitter_s
@@ -260,6 +265,7 @@ def parse_counter(runs: Runs, max_gbps: float, update_s: float, max_age_s: float
         runs.samples[0][0],
         runs.samples[-1][0],
         runs.scrape_s,
+        runs.list_absences(),
         runs.settled_s.get(last_change_s, last_change_s),
         runs.last_bytes,
         update_s,
@@ -269,10 +275,12 @@ def parse_counter(runs: Runs, max_gbps: float, update_s: float, max_age_s: float
     )
 
 
-def parse_burst_counter(runs: Runs, max_gbps: float) -> ByteCounter:
-    """Take each repeated value for a pause, so that the counter never delays its pair."""
+def parse_burst_counter(runs: Runs, max_gbps: float) -> ByteCounter | None:
+    """Take each repeated value for a pause. Return None if a step is too large for one scrape."""
     samples = runs.samples
     steps = _list_steps(samples, math.inf)
+    if any(step.rate_gbps > max_gbps for step in steps):
+        return None
     is_possible = [0 <= step.rate_gbps <= max_gbps for step in steps]
     increments = [
         step for i, step in enumerate(steps[:-1]) if all(is_possible[max(i - 1, 0) : i + 2])
@@ -283,6 +291,7 @@ def parse_burst_counter(runs: Runs, max_gbps: float) -> ByteCounter:
         first_sample_s=samples[0][0],
         last_sample_s=samples[-1][0],
         scrape_s=runs.scrape_s,
+        absences=runs.list_absences(),
         last_change_s=samples[runs.starts[-1]][0],
         last_bytes=runs.last_bytes,
         update_s=runs.scrape_s,

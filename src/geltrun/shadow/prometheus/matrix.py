@@ -196,7 +196,7 @@ def _parse_pair(
                 errors.setdefault(str(error), f"cannot use series {series.metric}: {error}")
             continue
         if runs.is_shared and runs.has_rare_bursts(max_update_s, min_step_count):
-            counter = parse_burst_counter(runs, max_gbps)
+            counter = parse_burst_counter(runs, max_gbps) or counter
         if is_removed and counter.increments:
             # It counts in a span before its removal. Its rate is unknown until a successor starts.
             time_s = max(time_s, *(t for t in starts_s if t < time_s + window.duration_s))

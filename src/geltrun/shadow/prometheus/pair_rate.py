@@ -149,13 +149,19 @@ def _compute_filled_rate(counters: Sequence[ByteCounter], end_s: float, span_s: 
         return math.nan
     for counter in counters:
         steps = [each for each in counter.increments if each.end_s < math.inf]
+        margin_s = counter.scrape_s / 2
         bounds_s = [
-            counter.first_sample_s - counter.scrape_s / 2,
+            counter.first_sample_s - margin_s,
             *((earlier.end_s + later.start_s) / 2 for earlier, later in pairwise(steps)),
-            counter.last_sample_s + counter.scrape_s / 2,
+            counter.last_sample_s + margin_s,
         ]
         for step, (first_s, last_s) in zip(steps, pairwise(bounds_s), strict=False):
-            gigabits += step.rate_gbps * max(min(last_s, end_s) - max(first_s, start_s), 0.0)
+            since_s, until_s = max(first_s, start_s), min(last_s, end_s)
+            absent_s = sum(
+                max(min(b - margin_s, until_s) - max(a + margin_s, since_s), 0.0)
+                for a, b in counter.absences
+            )
+            gigabits += step.rate_gbps * max(until_s - since_s - absent_s, 0.0)
     return gigabits / span_s
 
 
