@@ -99,6 +99,18 @@ def test_provisioning_again_keeps_the_segment_depth_and_names_restored_circuits(
     assert read_network(Path("new")).max_segment_depth == 4
 
 
+def test_provisioning_again_names_resized_circuits(tmp_path, monkeypatch, capsys):
+    monkeypatch.chdir(tmp_path)
+    resized = build_export("abc", ("ab", 0, "X"), ("ab", 20, "Y"), ("bc", 15, "Z"))
+    write_scenario(build_scenario(resized), Path("first"))
+    write_scenario(build_scenario(DEPLOYED), Path("export"))
+    assert run_command("provision", "first", "old") == 0
+    assert run_command("provision", "export", "new", "--from", "old") == 0
+    assert [line for line in capsys.readouterr().out.splitlines() if "Resized" in line] == [
+        "Resized circuit Z between 'b' and 'c' from 15 to 30 Gbps"
+    ]
+
+
 def test_a_deployment_from_a_fresh_export_can_be_tried_and_migrated_to(
     tmp_path, monkeypatch, capsys
 ):

@@ -18,7 +18,8 @@ async def run_command(arguments: argparse.Namespace) -> None:
     async with open_client(arguments) as client:
         states = await client.fetch_quorum()
         network = read_network(client.find_active_directory(states))
-        sites, mode = range(network.topology.site_count), ShareMode(arguments.mode)
+        # The router of a site whose circuits are all retired may be gone for good.
+        sites, mode = network.topology.linked_sites.union(states), ShareMode(arguments.mode)
         await client.run_command(
             change_share_mode(sites, mode, client.version, client.start_states)
         )

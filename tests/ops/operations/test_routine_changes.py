@@ -399,6 +399,17 @@ def test_shares_become_static_while_routers_do_not_respond(cluster, run_operatio
     wait_until(lambda: read_modes() == {"static": SITE_COUNT}, 60)
 
 
+def test_shares_become_dynamic_without_the_router_of_a_retired_site(tmp_path, capsys):
+    with start_cluster(tmp_path) as cluster:
+        assert run_command("shares", cluster.directory, "static") == 0
+        for link in build_topology(LINKS).find_site_links(4):
+            assert run_command("circuit", "retire", cluster.directory, link, "--force") == 0
+        cluster.stop_node("router-4")
+        assert run_command("shares", cluster.directory, "dynamic", "--timeout", 30) == 0
+        expected_modes, command = {"dynamic": SITE_COUNT - 1}, ("status", cluster.directory)
+        wait_until(lambda: read_view(capsys, *command)["share_modes"] == expected_modes, 25)
+
+
 def test_a_standby_on_another_machine_takes_over_after_a_circuit_change(tmp_path, capsys):
     def read_controller():
         [row] = read_view(capsys, "status", cluster.directory)["slices"]
