@@ -180,6 +180,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A driver's cached counters delayed plans for minutes](bug-cached-driver-counters-delay-plans.md)
 - [A cancelled deployment counted as going back](bug-cancelled-deployment-counts-as-return.md)
 - [A plan without allowance arrived after a migration was cancelled](bug-cancelled-migration-leaves-no-allowance.md)
+- [A cancelled migration made the logs unreadable](bug-cancelled-prepare-disables-history.md)
 - [The central baseline ignored traffic classes](bug-central-baseline-ignores-classes.md)
 - [The central baseline used paths that no router can encode](bug-central-baseline-ignores-segment-depth.md)
 - [A chain of detours was never claimed, or only after minutes](bug-chain-of-detours-is-never-claimed.md)

@@ -9,6 +9,7 @@ import pytest
 from geltrun.lab.evaluation import report as report_module
 from geltrun.lab.evaluation.report import EvaluationOptions, check_run
 from geltrun.model import events
+from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
@@ -355,6 +356,19 @@ def test_deployments_are_evaluated_together_after_a_circuit_moved(run):
         for name, link in [("first", 0), ("last", 4)]
     }
     assert find_largest_network(networks).topology.link_count == TOPOLOGY.link_count
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(InputError, match="cannot evaluate deployments"),
+    reason="the logs name links by index, which going back frees for another circuit",
+)
+def test_deployments_are_evaluated_together_after_a_committed_link_index_is_reused(run):
+    networks = {
+        name: replace(run.deployment.network, topology=build_topology([*LINKS, link]))
+        for name, link in [("removed", (1, 3, 10, 1)), ("added", (0, 1, 10, 1))]
+    }
+    assert find_largest_network(networks).topology.link_count > len(LINKS)
 
 
 def test_a_past_state_has_the_higher_capacity_of_an_open_migration(run):

@@ -5,6 +5,7 @@ import math
 import time
 from collections import deque
 from collections.abc import Collection, Iterable, Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -14,8 +15,9 @@ from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import read_inventory
 from geltrun.ops.history.clock_steps import CORRECTED_TYPES, ClockCorrections, correct_times
+from geltrun.ops.history.history import find_largest_network
 from geltrun.ops.history.node_logs import NodeLog, NodeLogs, PoliciesLogged
-from geltrun.storage.deployment import read_manifest
+from geltrun.storage.deployment import read_manifest, read_network
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S, read_events
 from geltrun.storage.log_checkpoint import Checkpoint
 from geltrun.storage.log_segments import get_segment_path, list_segment_indexes
@@ -165,16 +167,25 @@ def read_corrected_events(
 
 
 def list_used_deployments(directory: RunDirectory) -> list[Path]:
-    """Return the directories of the first deployment, and of each that some router has loaded."""
+    """Return the directories of the first deployment, and of each that some router has loaded.
+
+    One that was only prepared has carried no traffic, and is omitted if another reuses its indexes.
+    """
     first, *later = DeploymentCatalog(directory.deployment_directory).list_directories()
-    unused = {read_manifest(path).deployment_id: path for path in later}
+    paths = {read_manifest(path).deployment_id: path for path in later}
+    active_ids, other_ids = set[str](), set[str]()
     for path in directory.log_directory.glob(f"{Role.ROUTER}-*.events"):
         steps = read_corrected_events(path, [events.MigrationStepApplied], -math.inf, {})
-        for step in steps if unused else ():
+        for step in steps if paths.keys() - active_ids else ():
             if isinstance(step, events.MigrationStepApplied):
-                unused.pop(step.deployment_id, None)
-                unused.pop(step.other_id, None)
-    return [first, *(path for path in later if path not in unused.values())]
+                active_ids.add(step.deployment_id)
+                other_ids.add(step.other_id)
+    used = [first, *(paths[name] for name in paths if name in active_ids)]
+    for name in sorted(paths.keys() & other_ids - active_ids):
+        with suppress(InputError):
+            find_largest_network({str(e): read_network(e) for e in (*used, paths[name])})
+            used.append(paths[name])
+    return used
 
 
 def read_control_logs(
