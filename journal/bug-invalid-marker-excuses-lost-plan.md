@@ -14,4 +14,8 @@ drop records, so then it must have changed 10 s later.
 **Cost.** Files that are overwritten in place within 10 s of a power loss, and a restored disk image, still count as a
 violation.
 
+**A failed attempt.** Taking a count file that is over 10 s older than the router's last record as restored passes the expected failure,
+`test_a_restore_that_preserves_file_times_is_no_lost_write`. But a store that never syncs leaves the same files and log after a power loss, so that rule would
+excuse the very loss that the check exists for. No rule on these records can tell them apart.
+
 **Test.** `test_an_invalid_marker_excuses_a_lost_plan_only_in_restored_files`.
