@@ -295,6 +295,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A frozen slice stayed on its safe plans](bug-frozen-slice-never-planned-again.md)
 - [A frozen slice sent nothing to a site that had returned](bug-frozen-slice-omits-returned-site.md)
 - [A full disk and a stopped router left a slice without plans](bug-full-disk-loses-vote.md)
+- [An idle router that gets no plans keeps a link idle](bug-full-disk-on-idle-router-idles-link.md)
 - [A router with a full disk kept ever more share reserved](bug-full-disk-router-leaks-reservations.md)
 - [A node exited if it could not open its store for writing](bug-full-disk-without-store-exits.md)
 - [A controller's full disk blocked every migration](bug-full-standby-disk-blocks-migration.md)
@@ -330,6 +331,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A slice with far too much interactive traffic counted as faulty](bug-interactive-overload-counts-as-faulty.md)
 - [Interactive traffic took a link that another class needed](bug-interactive-takes-needed-link.md)
 - [An interim plan sent interactive traffic on a path of 80 ms](bug-interim-plan-ignores-latency-bound.md)
+- [An interim plan had the lease of the next cycle](bug-interim-plan-of-next-cycle.md)
 - [An invalid write marker decided the durability verdict](bug-invalid-marker-excuses-lost-plan.md)
 - [A node was restarted before its predecessor had released the lock](bug-killed-node-still-holds-its-lock.md)
 - [Repeating a killed `prepare` left its proposals set](bug-killed-prepare-keeps-proposals.md)
@@ -380,6 +382,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A frozen controller reported "not frozen" just after a start](bug-new-controller-reports-no-freeze.md)
 - [A new gNMI cache reads as repeated stops](bug-new-gnmi-cache-reads-as-stop.md)
 - [A shift of 11% lost 5.7% and caused no replan](bug-no-replan-below-12-percent.md)
+- [No standby took over during a telemetry outage](bug-no-takeover-without-telemetry.md)
 - [A node's crash was not logged as JSON](bug-node-crash-is-not-logged-as-json.md)
 - [An unreachable router's old plan got a newer LOCAL_PREF](bug-old-plan-gets-new-local-pref.md)
 - [Two short restarts appeared as one outage of 329 cycles](bug-old-restart-spans-retained-logs.md)

@@ -286,3 +286,21 @@ def test_standby_with_a_wrong_clock_polls_until_most_routers_agree():
     del router.core.get_status
     run_seconds(cluster, 3)
     assert standby.read_clock() == pytest.approx(cluster.scheduler.now_s, abs=0.5)
+
+
+@pytest.mark.parametrize("is_leader_killed", [False, True])
+def test_revoked_router_gets_a_plan_while_no_instance_has_telemetry(is_leader_killed):
+    cluster = start_cluster(len(SITES), instance_count=3)
+    for controller in cluster.controllers[0]:
+        controller.core.receive_telemetry = lambda *_: None
+    run_cycles(cluster, 2)
+    cluster.stop_router(4)
+    run_seconds(cluster, 5)
+    if is_leader_killed:
+        FAULTS["kill"](cluster)
+    cluster.start_router(4)
+    run_seconds(cluster, 10)
+    assert cluster.routers[4].core.allowance.fraction.any()
+    (leader,) = list_leaders(cluster)
+    run_cycles(cluster, 2)
+    assert (list_leaders(cluster), leader > 0) == ([leader], is_leader_killed)

@@ -15,7 +15,12 @@ from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import TrafficSeries
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
-from tests.controller.scripted_cluster import CONTROLLER, build_cluster, run_cycles
+from tests.controller.scripted_cluster import (
+    CONTROLLER,
+    build_cluster,
+    restart_router_without_store,
+    run_cycles,
+)
 from tests.topologies import build_topology
 
 SITES = range(10)
@@ -482,3 +487,16 @@ def test_a_first_start_confirms_tolerated_clocks_that_all_differ():
     ring.run_for(12)
     assert ring.list_clock_errors() == pytest.approx([0] * len(SITES), abs=1.0)
     assert not any(router.synchronizer.clocks.is_provisional for router in ring.routers.values())
+
+
+def test_a_controller_that_is_ahead_of_its_routers_sends_no_interim_plan_of_the_next_cycle():
+    cluster = build_cluster(1)
+    cluster.environment.clock_offsets_s = {CONTROLLER: 1.9}
+    cluster.start_nodes()
+    cluster.find_controller(CONTROLLER).core.receive_telemetry = lambda *_: None
+    cluster.run_until(1499.4)
+    controller = cluster.find_controller(CONTROLLER)
+    controller.clock.correct_offset(cluster.scheduler.now_s + 1.9 - controller.read_clock())
+    restart_router_without_store(cluster, 2)
+    cluster.run_until(1499.99)
+    assert (cluster.routers[2].status.kind, cluster.routers[2].status.safe_at_s) == ("plan", 2400.0)

@@ -357,7 +357,10 @@ class Controller:
         """Also return the cycle of their leases. Only a pending first solve justifies a renewal."""
         settings, table = self._settings, self._reservation_table
         routings = dict(self._last_routings.by_site)
-        cycle = max(settings.get_cycle(now_s - settings.clock_error_s), 0)
+        # The routers' clocks are within clock_error_s, but this one may be ahead of them all.
+        offset_s = max(each.min_clock_offset_s for each in self._sessions.values())
+        lead_s = min(max(-offset_s, 0.0), 2 * settings.clock_error_s)
+        cycle = max(settings.get_cycle(now_s - lead_s - settings.clock_error_s), 0)
         if self._has_telemetry(now_s) and not self._has_result:
             return cycle, routings
         statuses = [each.status for each in self._sessions.values() if each.status]

@@ -4,8 +4,8 @@ Every instance polls its routers. A leader's poll is also a *heartbeat*, if it r
 that router answered the previous poll. Each reply states the age of the last heartbeat.
 
 A standby takes over only if it reaches a quorum, and either none of these routers has heartbeats,
-or it reaches more routers than the leader can. So instances do not alternate. Safety does not
-depend on this module.
+or it reaches more routers than the leader can. So instances do not alternate. Without telemetry it
+takes over only for an empty router, at most once per cycle. Safety does not depend on this module.
 """
 
 import math
@@ -17,6 +17,7 @@ from geltrun.model.clock import PeerClocks
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.messages import Fence, RouterReply, RouterStatus
 from geltrun.model.node import Instance
+from geltrun.model.plan import ForwardingKind
 from geltrun.model.settings import ClusterSettings
 
 HEARTBEAT_INTERVAL_S = 2.0  # a third of a cycle in a slice without standbys
@@ -29,6 +30,8 @@ MIN_CORRECTION_FRACTION = 0.125  # of the tolerated difference of two clocks
 # By instance: each has time to see an earlier one's takeover. Further ones use the last value.
 TAKEOVER_DELAYS_S = (1.0, 1.75, 2.5, 3.25)
 RECONNECTION_DELAY_S = 1.5  # added while the leader runs, so that it can reach a restarted router
+# Added without telemetry. A leader then sends no heartbeats, but still serves an empty router.
+INTERIM_DELAY_S = 3.0
 # One flooding time. The routers behind a cut have then heard of it, and so has this instance of
 # every bundle that returned together with the one that changed its view.
 CUT_SETTLING_TIME_S = 1.0
@@ -43,6 +46,7 @@ class _Contact:
     timeout_at_s: float = math.inf  # of the oldest unanswered poll
     has_heartbeats: bool = True  # by the last reply
     may_have_heartbeats: bool = True  # also if they may only be as late as this instance's polls
+    needs_plan: bool = False  # it is empty and can write, by the last reply
     poll_times_s: deque[float] = field(default_factory=lambda: deque(maxlen=MAX_TIMED_POLL_COUNT))
     clock_offset_s: float = math.inf  # the most by which the router's clock is ahead
 
@@ -68,6 +72,7 @@ class RouterMonitor:
         self._retired_sites = self._contacts.keys() - config.network.topology.linked_sites
         self.takeover_at_s = math.inf
         self.revocable_at_s = -math.inf  # when the disconnected routers may be revoked
+        self._cycle_s, self._led_at_s = settings.cycle_s, -math.inf
         self._cut: object = None
         self.clocks = PeerClocks(settings.clock_error_s)
         self._is_live_arc = config.network.topology.find_connecting_arcs()
@@ -112,6 +117,8 @@ class RouterMonitor:
         contact.timeout_at_s, contact.has_heartbeats = math.inf, remaining_s > 0
         # The leader sends a heartbeat only after a reply, so a slow router delays it twice.
         contact.may_have_heartbeats = remaining_s + 2 * contact.compute_lateness(reply, now_s) > 0
+        is_empty = reply.status.kind is ForwardingKind.EMPTY
+        contact.needs_plan = is_empty and not reply.status.has_failed_write
         if (reply.election_id, reply.request_id) != (0, contact.request_id):
             return -math.inf
         offset_s, round_trip_s = reply.status.clock_s - now_s, now_s - contact.polled_at_s
@@ -140,8 +147,12 @@ class RouterMonitor:
             has_leader = any(self._contacts[site].has_heartbeats for site in self._reached_sites)
             delay_s = self._takeover_delay_s + RECONNECTION_DELAY_S * has_leader
             self.takeover_at_s = min(self.takeover_at_s, now_s + delay_s)
+        elif not election_id and self._needs_interim_leader(now_s):
+            delay_s = self._takeover_delay_s + INTERIM_DELAY_S
+            self.takeover_at_s = min(self.takeover_at_s, now_s + delay_s)
         else:
             self.takeover_at_s = math.inf
+        self._led_at_s = now_s if election_id else self._led_at_s
         is_new_role, self._is_standby = self._is_standby == bool(election_id), not election_id
         polls = []
         for site, contact in contacts:
@@ -190,6 +201,15 @@ class RouterMonitor:
         )
         if len(self._retired_sites) == len(self._contacts):
             self._reached_sites = running_sites
+
+    def _needs_interim_leader(self, now_s: float) -> bool:
+        contacts = [self._contacts[site] for site in self._reached_sites]
+        return (
+            now_s >= self._led_at_s + self._cycle_s
+            and any(each.needs_plan for each in contacts)
+            and not any(each.has_heartbeats for each in contacts)
+            and self.is_quorum(self._reached_sites)
+        )
 
     def _reaches_more_than_leader(self) -> bool:
         contacts = [self._contacts[site] for site in self._reached_sites]
