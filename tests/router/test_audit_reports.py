@@ -5,14 +5,17 @@ from functools import partial
 import pytest
 
 from experiments.promises.analysis import TOLERANCE, compute_excess_gbps
-from geltrun.model.intent import IntentKind
+from experiments.promises.checks import MAX_GRANT_PAUSE_S
+from geltrun.model.intent import SHARE_MODE_KEY, IntentKind, IntentRecord, IntentWrite, Version
 from geltrun.model.plan import Plan
+from geltrun.model.shares import ShareMode
 from tests.controller.scripted_cluster import (
     restart_router_without_store,
     run_seconds,
     start_cluster,
 )
 from tests.intent_writes import build_write
+from tests.router.shares.test_reactions import LOAN_AT_S, start_loan
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
@@ -48,3 +51,22 @@ def test_no_plan_exceeds_its_allowance_of_a_bundle_after_a_confirmed_drain(has_l
     run_seconds(cluster, 5)
     assert max(excess_gbps) <= TOLERANCE
     assert router.core.policies.rate_limit_gbps.any()
+
+
+def test_overloaded_routers_hold_every_grant_five_seconds_after_a_command():
+    """Router 5 runs the share protocol just before its relay, router 0, has sent the grants."""
+
+    def select_mode(mode, sequence):
+        record = IntentRecord(SHARE_MODE_KEY, Version(sequence), True, share_mode=mode)
+        routers[0].run_step(partial(routers[0].core.receive_intent, IntentWrite((record,))))
+
+    cluster, command_at_s = start_loan().cluster, LOAN_AT_S + 60
+    routers = cluster.routers
+    select_mode(ShareMode.STATIC, 1)
+    cluster.scheduler.run_until(command_at_s)
+    for site, age_s in (0, 0.0), (5, 0.2):
+        routers[site].sequencer.is_overloaded = True
+        routers[site].sequencer._shares_ran_at_s = command_at_s - age_s
+    select_mode(ShareMode.DYNAMIC, 2)
+    cluster.scheduler.run_until(command_at_s + MAX_GRANT_PAUSE_S)
+    assert [each.core.shares.ungranted_arc_count for each in routers.values()] == [0] * 6
