@@ -251,6 +251,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [An earlier `circuit` command overtook a later one](bug-earlier-circuit-command-overtakes.md)
 - [An earlier command reversed a later one](bug-earlier-command-reverses-later-one.md)
 - [A controller's log that was copied early shows a kill](bug-early-copy-shows-controller-kill.md)
+- [Two wrong clocks at a staggered first start split the network](bug-early-wrong-clocks-split-network.md)
 - [Concatenated, commented and rewritten exports are misread](bug-edited-exports-are-misread.md)
 - [An empty disk and an early clock looked like a first start](bug-empty-disk-with-early-clock-admits.md)
 - [A restored store brought an ended drain back into the logs](bug-ended-drain-returns-in-logs.md)

@@ -8,6 +8,6 @@
 
 **Fix.** Before cycle 0, a router counts only votes within half the tolerance, and steps to the confirmed time if it is further off. Smaller errors stay, because a backward step makes a router start over.
 
-**Cost.** Neighbours that are over 1.06 s apart may confirm their time only as cycle 0 begins. If a majority first connects later than 2 s before cycle 0, the errors still remain until they have slewed away.
+**Cost.** Neighbours that are over 1.06 s apart may confirm their time only as cycle 0 begins. If a majority first connects later than 2 s before cycle 0, the errors still remain until they have slewed away. So can one of a router that is adjacent to a majority, whose direct votes count within the whole tolerance.
 
 **Test.** The tests with "a_first_start" in their names, in `tests/router/test_clocks.py`, and the case of this name.
