@@ -148,6 +148,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Testing the verdict fixes](testing-the-verdict-fixes.md)
 - [Testing upgrades and restores](testing-upgrades-and-restores.md)
 - [A second reading of the checks that the fixes changed](review-of-changed-checks.md)
+- [The checks that were looser than in 0.4.0](restoring-looser-checks.md)
 - [Testing the fixes to readings and replans](testing-the-reading-and-replan-fixes.md)
 
 ## Bugs
