@@ -5,6 +5,7 @@ Of two records with the same key the later version wins everywhere, whatever the
 A record is never deleted: an undrain is a later record, which a restored copy cannot supersede.
 """
 
+import zlib
 from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from enum import StrEnum
@@ -59,6 +60,7 @@ class Version(NamedTuple):
     # The checksum is negated once the drain is complete, if the command has skipped a router.
     # A drain that is not set, but has a checksum, awaits the return of its removed link or site.
     # In a freeze, it is the seconds for which the slice had been frozen already.
+    # In a repeated selection of dynamic shares, it is ``compute_repeat_step`` of the previous one.
     step: int = 0
 
 
@@ -88,6 +90,12 @@ class IntentRecord:
             and 0 <= self.version.sequence <= MAX_SEQUENCE
             and bool(self.selections) == (self.key == DEPLOYMENT_KEY)
         )
+
+
+def compute_repeat_step(mode_record: IntentRecord | None) -> int:
+    """Return a positive checksum of a share mode's record, or of the absence of one."""
+    version = tuple(mode_record.version) if mode_record else ()
+    return 1 + zlib.crc32(repr(version).encode()) % MAX_STEP
 
 
 @dataclass(frozen=True)

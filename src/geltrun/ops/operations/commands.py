@@ -20,6 +20,7 @@ from geltrun.model.intent import (
     IntentWrite,
     OperationalState,
     Version,
+    compute_repeat_step,
     select_latest,
 )
 from geltrun.model.shares import ShareMode
@@ -103,6 +104,9 @@ def change_share_mode(
         if missing_sites := set(sites) - states.keys():  # They could return with version 0.3.0.
             raise RunError(f"no response from {format_routers(missing_sites)}; all must respond")
         _check_lending_versions(states)
+        previous = collect_records(states).get(SHARE_MODE_KEY)
+        if previous is None or previous.share_mode is mode:
+            version = version._replace(step=compute_repeat_step(previous))
     yield from _write_records(states, (IntentRecord(SHARE_MODE_KEY, version, share_mode=mode),))
 
 

@@ -14,7 +14,7 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
-from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord
+from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord, compute_repeat_step
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import Advertisement, FrozenShares, GrantReset, LoanRevocation
 from geltrun.model.migration import LoadedDeployments
@@ -187,13 +187,25 @@ class ShareAgent:
             self._relay = None
         self._reports.is_urgent |= previous_relay != self._relay_site
         if inputs.mode_record != previous.mode_record:
-            self._revocation.set_mode(inputs.mode_record, now_s)
-            self._relay, self._revoke_at_s = None, now_s  # A floor may remain.
-            self._stale_until_s, self.grants_awaited_until_s = math.inf, now_s + GRANT_TIMEOUT_S
-            self._floor.cancel_release()
+            self._apply_mode_record(previous, now_s)
         if inputs.is_synchronized > previous.is_synchronized:
             self._revoke_at_s = now_s + GRANT_TIMEOUT_S
         self._update_advertisements(now_s)
+
+    def _apply_mode_record(self, previous: ShareInputs, now_s: float) -> None:
+        record, revocation = self._inputs.mode_record, self._revocation
+        step = record.version.step if record else 0
+        expected_step = compute_repeat_step(previous.mode_record)
+        if record and step == expected_step and previous.mode is self._inputs.mode:
+            revocation.repeat_mode(record)
+            return
+        revocation.set_mode(record, now_s)
+        if step and step != expected_step:
+            # Routers that have missed a concurrent command take the record for a repeat.
+            revocation.revoke_loans(revocation.revoked_until_s)
+        self._relay, self._revoke_at_s = None, now_s  # A floor may remain.
+        self._stale_until_s, self.grants_awaited_until_s = math.inf, now_s + GRANT_TIMEOUT_S
+        self._floor.cancel_release()
 
     def _update_revocation(self, now_s: float) -> None:
         inputs, view, revocation = self._inputs, self._view, self._revocation

@@ -58,6 +58,10 @@ class RevocationState:
         if self.advertisement.until_s < math.inf:  # With static shares no new lease begins.
             self.released_until_s = self.released_until_s.clip(max=end_s)
 
+    def repeat_mode(self, mode_record: IntentRecord) -> None:
+        """Keep the loans and any revocation, because ``mode_record`` repeats the previous one."""
+        self.advertisement = replace(self.advertisement, mode_version=mode_record.version)
+
     def merge_advertisements(
         self, entries: Mapping[int, LoanRevocation], is_awaited: BoolArray, now_s: float
     ) -> None:
