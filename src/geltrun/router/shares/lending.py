@@ -84,7 +84,7 @@ class SliceLending:
         unmet_gbps = np.maximum(load_gbps - share_gbps, 0.0)
         lent_share = np.maximum(self._config.own_share - share, 0.0) * (share > 0)
         has_lent = lent_share @ capacity_gbps > MAX_SHORTFALL * total_gbps
-        is_short = has_lent and self._is_short(load_gbps, routing_price, share_gbps)
+        is_short = has_lent and self._is_short(load_gbps, routing_price, share_gbps, now_s)
         self._short_since_s = min(self._short_since_s, now_s) if is_short else math.inf
         if now_s > self._short_since_s + SHORTFALL_DURATION * timing.lease_s:
             self._suspended_until_s = now_s + SUSPENSION_DURATION * timing.lease_s
@@ -102,13 +102,18 @@ class SliceLending:
         )
         self._recalled_share = np.maximum(self._recalled_share, recalled_share)
 
-    def _is_short(self, load_gbps: FloatArray, price: FloatArray, share_gbps: FloatArray) -> bool:
+    def _is_short(
+        self, load_gbps: FloatArray, price: FloatArray, share_gbps: FloatArray, now_s: float
+    ) -> bool:
         """Whether no routing of the guaranteed traffic fits, since the controller can reroute.
 
         While ``awaits_prices`` retains the static load, a fit does not show that loans arrive.
+        The search blocks the relay, so it waits for half of ``SHORTFALL_DURATION``.
         """
+        search_at_s = self._short_since_s + SHORTFALL_DURATION / 2 * self._timing.lease_s
+        is_searching = now_s > search_at_s and not self.awaits_prices
         other_loads = self.bidder.iterate_guaranteed_loads(self._rate_gbps, price, share_gbps)
-        for each_gbps in chain([load_gbps], () if self.awaits_prices else other_loads):
+        for each_gbps in chain([load_gbps], other_loads if is_searching else ()):
             unmet_gbps = np.maximum(each_gbps - share_gbps, 0.0)
             if (
                 unmet_gbps.sum() <= MAX_SHORTFALL * load_gbps.sum()

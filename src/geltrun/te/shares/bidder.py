@@ -29,6 +29,7 @@ _STATIC_STEPS_PER_ROUND = 3  # until they converge, the common prices rise in va
 # Where steps are cheap, new rates get more of them: up to this many, and times arcs times sources.
 _MAX_FIRST_STEP_COUNT = 60
 _MAX_FIRST_STEP_WORK = 200_000
+_MAX_COSTLY_STEP_COUNT = 9  # without cheap rounds; the relay's router does nothing else meanwhile
 # From the first to the second count of full arcs on its routes, a pair's guarantee can end.
 _FULL_ARC_COUNTS = (1.2, 1.9)
 _MAX_CHEAP_ROUND_WORK = 1000  # arcs times sites
@@ -49,9 +50,11 @@ class SliceBidder:
         sites = network.find_slice_sites(slice_index)
         self._model = ClaimModel(network.topology, sites, settings, network.max_segment_depth)
         step_count = _MAX_FIRST_STEP_WORK // max(network.topology.arc_count * len(sites), 1)
-        self._first_step_count = min(step_count, _MAX_FIRST_STEP_COUNT)
+        self._fit_step_count = min(step_count, _MAX_FIRST_STEP_COUNT)
         work = network.topology.arc_count * network.topology.site_count
         self.has_cheap_rounds = work <= _MAX_CHEAP_ROUND_WORK
+        max_count = _MAX_FIRST_STEP_COUNT if self.has_cheap_rounds else _MAX_COSTLY_STEP_COUNT
+        self._first_step_count = min(step_count, max_count)
         self._changed_rate_gbps: FloatArray | None = None  # the last that got extra steps
         self.drop_price = self._model.drop_price
         # These prices must also drop the least sensitive class.
@@ -110,7 +113,7 @@ class SliceBidder:
         """Yield the loads of routings of that traffic which approach a fit to ``share_gbps``."""
         prices = Prices(len(price), self._settings)
         prices.price, share_gbps = price, share_gbps + _MIN_SHARE * self._provisioned_gbps
-        for _ in range(max(self._first_step_count, _STATIC_STEPS_PER_ROUND)):
+        for _ in range(max(self._fit_step_count, _STATIC_STEPS_PER_ROUND)):
             yield (load_gbps := self.compute_guaranteed_load(rate_gbps, prices.price))
             prices.update(np.array([load_gbps, 0 * load_gbps])[:, None], share_gbps)
 
