@@ -454,6 +454,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A removed series returns](bug-removed-series-returns.md)
 - [Going back left a removed site's policies in GoBGP](bug-removed-site-keeps-bgp-policies.md)
 - [`prepare` could not repair mirrors that lacked an address](bug-repair-omits-added-address.md)
+- [A repeated `shares dynamic` ended all loans for 4 to 6 s](bug-repeated-dynamic-command-ends-loans.md)
 - [A repeated `freeze` ended a slice's loans](bug-repeated-freeze-ends-loans.md)
 - [A repeated `freeze` reset the plan's age in a live `status`](bug-repeated-freeze-resets-plan-age.md)
 - [A repeated `shares static` put a restarted router back on the floor](bug-repeated-static-command-restores-floor.md)

@@ -63,16 +63,25 @@ and has neither shares nor freezes. In the first run's worst cycle the policies 
 | [An even partition ended all loans](bug-even-partition-stops-loans.md). | fixed, except in a side of under half |
 | No loan moves for 14 s after adjacent routers stop. This caused the simulated 90.6%. | open |
 | A router that restarts just after another has stopped is on the floor for 2 s. This caused the simulated 94.9%. | open |
-| On starved CPUs, a router that returns takes 5 to 25 s to get its grants and plan, and so does a heal. | open |
-| One grant that is over 3.5 s late revokes all loans until the floor's lease ends, 18 to 26 s later. | open |
+| On starved CPUs, a router that returns takes 5 to 25 s to get its grants and plan, and so does a heal. | open, except for [the waits of overloaded routers](bug-late-grant-stops-loans.md) |
+| [One late grant stopped all loans for 18 to 26 s](bug-late-grant-stops-loans.md). | now about 4 s, or 13 s beside a dead router of the slice |
 | A frozen slice keeps the paths and shares of the fault during which it was frozen. Two routers lost half of their traffic until `unfreeze`. | conflict with the freeze |
 | Static shares, a share outage or a relay's lasting overload leave shares idle. | [no static shares avoid that](static-share-limits.md) |
 | After [a late first start](late-first-start.md), a router admits nothing until its slice is fenced. | it cannot tell that from a lost disk |
 
 The waits of 14 s and 2 s protect promise 3. Routers that seem to have stopped may only be cut off, and may send by their old grants as soon as a link heals.
-[A wait of 2 s for a region](causal-resets.md) was tried before, and was unsafe. Holding a healed link down until the region has reset might make it safe, but routers of 0.4.0 would not hold it; we did not build that.
+[A wait of 2 s for a region](causal-resets.md) was tried before, and was unsafe.
+
+| Attempt, on a ring in cycles of 20 s | Adjacent routers stop | The 20 s after a partition of 5 s | Violations in 30 one-sided partitions |
+| --- | --- | --- | --- |
+| None | 88.5% | 99.0% | not run |
+| A wait of 2 s | over 95% | 99.0% | 2 |
+| Also holding a link down for 1 s if it reconnects a region | not run | 94.3% | 0 |
+
+The safe variant thus moves the miss to short partitions, and routers of 0.4.0 would not hold their links. It was not kept.
+A wait of 1 s for a single router raises the other case from 90.9% to over 95%. But the 2 s are one flooding bound in each direction, and the policers' safety depends on both, so that was not kept either.
 These waits do not shrink with the cycle: on a ring they cost 9 to 12% of 20 s, and keep the promise in 300 s. But `random` restarts about 20 routers in its first 300 s, and that cycle misses too.
 
 ## Tests
 
-`tests/test_combined_faults.py` has an expected failure for each open cause but the last, whose test is in `tests/controller/test_interim_routing.py`.
+`tests/test_combined_faults.py` has an expected failure for each open cause but starved CPUs and the last, whose test is in `tests/controller/test_interim_routing.py`.

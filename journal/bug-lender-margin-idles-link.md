@@ -38,5 +38,6 @@ The worst link rose from 89.5 to 94.4%. The last two columns are the cost. A bia
 | Also a deadband of 0.2% instead of 0.8% | 5 of 40, and 6 with the average. |
 | Count a shortfall from the share alone | Noise of 3% returned the lender to its static routing, and the link to 91%, for five minutes. The ceded margin now counts as share. The three rows above predate this. |
 | Give up the margin toward a flooded site too | On `shared-link`, a flood took 2.7% of the other slice's traffic. Not kept. |
+| The same, but only for a lender that discounts its readings | Beside a flood of 400 Gbps, in 12 seeds, the misses of 95% fell from 1 to 0. But a lender of 70 Gbps fell below the 98% of isolation in 9 seeds instead of 2, and to 89% at worst. Not kept. |
 
 **Tests.** `test_an_overestimated_lender_idles_under_5_percent_of_a_full_link` and the four tests around it.

@@ -21,7 +21,7 @@ A model that wrote none of these changes read their diffs. It ran code only wher
 | `te/test_planner.py` | Smaller long pairs | Both original rows are expected failures and known issues |
 | `test_random_networks.py`, the long pair | Only the short pairs were bounded | Restored: the long pair's own rate is asserted |
 | `router/test_service.py` | A replayer could watch status | Restored |
-| `router/shares/test_reactions.py` | The test that short bursts borrow nothing was deleted | **Restored here**, with bursts of 1 s, since a loan now arrives within the original 10 s. With the rule for fluctuating pairs disabled it fails, and its replacement passes |
+| `router/shares/test_reactions.py` | The test that short bursts borrow nothing was deleted | **Restored here**, with bursts of 1 s, since a loan now arrives within the original 10 s. With the rule for fluctuating pairs disabled it fails, and its replacement passes. The original row is an expected failure and a known issue |
 | The same file | Lending had to wait for three readings, and a shortfall ended all of it | Reversed by design, and as exact. The original wait fails when run; the bursts that it protected are expected failures |
 | `checking/containment.py` | The end of a generation was ignored | Restored, and now also checked during migrations. Its new exemption needs an empty safe allowance, which only a migration gives |
 | `checking/clock_invariant.py` | A starting router was no time source | **Slightly weaker**: it becomes one after a round trip per connected router, and in 0.4.0 before any message could arrive. That assertion is now an expected failure in `router/test_clocks.py` |
@@ -34,7 +34,8 @@ A model that wrote none of these changes read their diffs. It ran code only wher
 | --- | --- | --- |
 | `router/shares/test_lending.py` | Five passing assertions became expected failures, and three other marks are removed | Assertions unchanged. When run, they show that **the system regressed** by 3% for a large lender and by 8 to 9% for frequent bursts; both are known issues |
 | `ops/formats/test_exports.py` | The row with every other poll was replaced | Weaker: 0.4.0 read a file that is now refused. **Restored here** as an expected failure, with a known issue |
-| `router/test_overload.py` | A relay stops pricing within 50 s, not at once | Looser by design. It still requires the provisioned shares and no lapse, and a new test requires the opposite of the old bound |
+| `router/test_overload.py` | A relay stops pricing within 50 s, not at once | Looser by design. It still requires the provisioned shares and no lapse, and a new test requires the opposite of the old bound. That bound is an expected failure and a known issue: the rounds that break it follow changed rates, so omitting only the periodic ones would not meet it |
+| `checking/loan_invariants.py` | The floor is 3%, not a tenth | Looser [by design](bug-share-floors-idle-a-link.md). A schedule with a tenth is an expected failure and a known issue |
 | `experiments/promises/checks.py`, `analysis.py` | An allowance could be 0 for 1.5 s after any link advertisement | Weaker. **Narrowed here** to the arcs of sites that a link's heal can have reconnected. In two records, the exempt samples fell from 27 and 11% to 6 and 3%. The first now has 4 reports in 38,130 polls, all within 5 s of many link changes. They may be cuts that no poll saw, and were not traced |
 | `test_combined_faults.py` | The 40 s after a heal became 20 s | Stricter. The row with overloaded routers is an expected failure |
 | `ops/formats/test_poll_times.py` | Three expected failures and a warning became refusals with options | As exact. A refusal is less than the default reading that they demanded, so it is a known issue |
@@ -61,4 +62,4 @@ A model that wrote none of these changes read their diffs. It ran code only wher
 | `controller/test_step_reports.py` | A brief step's report is withdrawn | As exact. The withdrawal is a second message within 10 s, without rates |
 | `ops/inspection/test_view_agreement.py` | Waits for every router's plan | Same assertions |
 | `test_random_networks.py`, the seeds | Two marks are removed; two new seeds are expected failures | Stricter |
-| `router/shares/test_lending.py`, bursts of 1 s | A passing row became an expected failure | Assertion unchanged. **The system regressed** by 4% with the withdrawal of brief steps; it is a known issue |
+| `router/shares/test_lending.py`, bursts of 1 s | A passing row became an expected failure | Assertion unchanged. **The system regressed** by 4% with the withdrawal of brief steps. That was [fixed](bug-short-burst-keeps-planned-limit.md), and the row passes again |
