@@ -341,6 +341,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [One late grant stopped all loans for 18 to 26 s](bug-late-grant-stops-loans.md)
 - [A short pause during a start set a router's clock back](bug-late-response-sets-clock-back.md)
 - [A router counted as up before its first start](bug-late-router-shown-as-up.md)
+- [Late updates hid a new counter](bug-late-updates-hide-new-counter.md)
 - [Latency bound after a member's failure](bug-latency-bound-after-member-failure.md)
 - [The latency bound cost up to 17% of central](bug-latency-bound-costs-throughput.md)
 - [One empty router renewed every lease without telemetry](bug-leases-renewed-without-telemetry.md)

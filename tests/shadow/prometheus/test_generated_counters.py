@@ -522,3 +522,10 @@ def test_traffic_may_alternate_between_two_recreated_series(period_s):
     rates_gbps = poll_rates(all_series, range(50, 200))
     assert rates_gbps[~np.isnan(rates_gbps)] == pytest.approx(40, rel=0.05)
     assert np.isnan(rates_gbps).sum() < 30
+
+
+def test_a_new_counter_with_late_updates_has_a_rate_after_three():
+    times_s = [0, 3, 16, 20, 29, 39, 45, 54, 58, 71, 77, 84]
+    slow = build_series(lambda t: count_bytes(times_s[bisect_right(times_s, t) - 1]), range(85))
+    steady = build_series(lambda t: count_bytes(t, 10), color="1")
+    assert poll_rates([slow, steady], range(21, 85)) == pytest.approx(50, rel=0.05)

@@ -247,16 +247,11 @@ def parse_counter(runs: Runs, max_gbps: float, update_s: float, max_age_s: float
     points = _select_points(runs, update_s, is_cached, is_bursty)
     steps = _list_steps(points, update_s)
     _mark_rate_changes(steps, is_cached, is_slow=update_s > MAX_SCRAPE_JITTER * runs.scrape_s)
-    is_possible = [0 <= step.rate_gbps <= max_gbps for step in steps]
     _check_steps(steps[-CHECKED_STEP_COUNT:], max_gbps)
-    # An increment is valid if it and both neighbours are possible. So the first and the last are
-    # not: their outer sample could be an outlier. A pause consists of many equal samples.
-    increments = [
-        step
-        for index, step in enumerate(steps)
-        if not step.rate_gbps
-        or (0 < index < len(steps) - 1 and all(is_possible[index - 1 : index + 2]))
-    ]
+    increments = _select_valid_steps(steps, max_gbps)
+    if is_cached and not (increments or runs.gap_ends):  # Late updates are better than no rate.
+        steps = _list_steps([runs.samples[start] for start in runs.starts], update_s)
+        increments = _select_valid_steps(steps, max_gbps)
     if increments and not increments[-1].rate_gbps:
         increments[-1].rate_gbps = runs.compute_sporadic_rate()
     oldest_s = runs.samples[-1][0] - max(max_age_s, CHECKED_STEP_COUNT * update_s)
@@ -300,6 +295,18 @@ def parse_burst_counter(runs: Runs, max_gbps: float) -> ByteCounter | None:
         burst_gbps=max(peak_gbps, steps[-1].rate_gbps),
         has_rare_bursts=True,
     )
+
+
+def _select_valid_steps(steps: list[Increment], max_gbps: float) -> list[Increment]:
+    is_possible = [0 <= step.rate_gbps <= max_gbps for step in steps]
+    # An increment is valid if it and both neighbours are possible. So the first and the last are
+    # not: their outer sample could be an outlier. A pause consists of many equal samples.
+    return [
+        step
+        for index, step in enumerate(steps)
+        if not step.rate_gbps
+        or (0 < index < len(steps) - 1 and all(is_possible[index - 1 : index + 2]))
+    ]
 
 
 def _add_steps(samples: Samples, sizes: dict[int, float]) -> list[tuple[float, float]]:
