@@ -51,6 +51,13 @@ def test_a_stop_releases_its_allowance_before_two_reads_confirm_it():
     assert simulate_rows(HUB, rows)[0].throughput_vs_central >= 0.95
 
 
+def test_a_gradual_shift_between_two_routers_keeps_the_throughput_promise():
+    shift_gbps = 40 * np.sin(2 * np.pi * np.arange(120) / 30)
+    for cycle in simulate_rows(HUB, {(0, 3): 49 + shift_gbps, (1, 3): 49 - shift_gbps}):
+        assert cycle.throughput_vs_central >= 0.95
+        assert cycle.delivered_gbps >= 0.95 * 98
+
+
 SWAP_CONFLICT = pytest.mark.xfail(
     reason="One rate limit rises only after the other has fallen, so each swap loses about 2 s.",
     raises=AssertionError,

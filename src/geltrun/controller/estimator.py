@@ -25,6 +25,7 @@ from typing import Any
 
 import numpy as np
 
+from geltrun.controller.trend import TrendTracker
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.deployment import ControllerConfig
@@ -97,6 +98,7 @@ class Estimator:
             topology.site_count,
         )
         self._view: DemandView | None = None
+        self._trend = TrendTracker(topology.site_count)
         # By source: the time of its last step report, the pairs' keys and their earlier filters.
         self._last_steps: dict[int, tuple[float, IntArray, _RecordArray]] = {}
         # All of shape [pair], in ascending order of the key.
@@ -142,6 +144,7 @@ class Estimator:
         _update_filters(self._key, state, measured_gbps, innovation, inflation)
         state["step_time_s"][pairs], state["omission_count"][pairs] = step_time_s, 0
         self._earlier_read[pairs] = _NO_READ
+        self._trend.reset_groups(self._key[pairs])
         return len(pairs) > 0
 
     def _withdraw_steps(self, source: int, time_s: float) -> bool:
@@ -164,6 +167,7 @@ class Estimator:
             self._filter, self._trusted_read, float(cycle), float(self._interval_s),
             rate_gbps, log_deviation,
         )  # fmt: skip
+        rate_gbps *= self._trend.compute_factors(self._key)
         rate_gbps = np.minimum(rate_gbps, self._site_capacity_gbps.take(source))
         demands = Demands(
             source, target, rate_gbps, pair_class if self._has_classes else NO_CLASSES
@@ -208,6 +212,8 @@ class Estimator:
         count = np.maximum(score_sums[0], 1)
         inflation = np.maximum(score_sums[1] / count - np.sqrt(2 / count), 1.0)
         _update_filters(self._key, self._filter, measured_gbps, innovation, inflation)
+        level_gbps, time_s = self._filter["level_gbps"], self._trusted_read["time_s"]
+        self._trend.record_levels(self._key, level_gbps, ~np.isnan(measured_gbps), time_s)
 
     def _register_pairs(self, key: IntArray) -> IntArray:
         """Return the index of each key, after inserting the unknown ones."""

@@ -1,0 +1,63 @@
+"""Extrapolate a steady rise or fall of a router's traffic, which the reads show too late.
+
+A read is the mean of the last interval, and its plan serves the next one. Routers of one slice
+cannot use each other's allowances, so that lag loses traffic on a full link.
+"""
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
+from geltrun.model.classes import CLASS_COUNT
+from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.traffic import MIN_READ_INTERVAL_S, split_pair_keys
+
+_SAMPLE_COUNT = 4
+_LEAD_READ_COUNT = 1.5
+_MIN_CHANGE = 0.02  # of the level, per read; headroom covers a slower trend
+_MAX_CHANGE = 0.2
+_MAX_CHANGE_RATIO = 2.0  # over the smallest recent change, so that a step is no trend
+_MAX_MISSED_COUNT = 1  # of consecutive reads
+
+
+class TrendTracker:
+    """A *group* is one source's traffic of one class. ``key[pair]`` are the estimator's keys."""
+
+    def __init__(self, site_count: int) -> None:
+        group_count = site_count * CLASS_COUNT
+        # [sample, group], oldest first
+        self._level_gbps, self._time_s = np.full((2, _SAMPLE_COUNT, group_count), np.nan)
+        self._missed_count = np.zeros(group_count, int)
+
+    def record_levels(
+        self, key: IntArray, level_gbps: FloatArray, is_measured: BoolArray, time_s: FloatArray
+    ) -> None:
+        """Add a sample to each group with a measured pair. All arrays are by pair."""
+        group, group_count = _compute_groups(key), len(self._missed_count)
+        group_time_s = np.full(group_count, np.nan)
+        group_time_s[group[is_measured]] = time_s[is_measured]
+        has_sample = np.isfinite(group_time_s)
+        total_gbps = sum_by_index(group, level_gbps, group_count)
+        for samples, sample in (self._level_gbps, total_gbps), (self._time_s, group_time_s):
+            np.copyto(samples, np.vstack([samples[1:], sample]), where=has_sample)
+        self._missed_count = np.where(has_sample, 0, self._missed_count + 1)
+
+    def reset_groups(self, key: IntArray) -> None:
+        self._level_gbps[:, _compute_groups(key)] = np.nan
+
+    def compute_factors(self, key: IntArray) -> FloatArray:
+        """Return, by pair, the expected rate over the level; 1 without a trend."""
+        read_count = np.maximum(np.diff(self._time_s, axis=0) / MIN_READ_INTERVAL_S, 1.0)
+        changes = np.diff(self._level_gbps, axis=0) / (self._level_gbps[-1] + EPSILON_GBPS)
+        changes = np.nan_to_num(changes / read_count)
+        smallest, median, _ = np.sort(np.abs(changes), axis=0)
+        change = np.minimum(median, _MAX_CHANGE_RATIO * smallest).clip(max=_MAX_CHANGE)
+        has_trend = (changes * changes[-1] > 0).all(axis=0) & (change > _MIN_CHANGE)
+        has_trend &= self._missed_count <= _MAX_MISSED_COUNT
+        factor: FloatArray = 1 + has_trend * _LEAD_READ_COUNT * np.copysign(change, changes[-1])
+        return factor.take(_compute_groups(key))
+
+
+def _compute_groups(key: IntArray) -> IntArray:
+    source, _, pair_class = split_pair_keys(key)
+    group: IntArray = source * CLASS_COUNT + pair_class
+    return group
