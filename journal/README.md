@@ -189,6 +189,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [An upgraded router lacked a migration's share files](bug-circuit-change-during-upgrade-stops-routers.md)
 - [A circuit command reversed an open migration](bug-circuit-command-reverts-migration.md)
 - [A class's margin and an idle slice's floor added up](bug-class-margin-and-floor-idle-link.md)
+- [The margin of a higher class idled a full link](bug-class-margin-idles-link.md)
 - [A network with classes carried under 95%](bug-classes-carry-under-95-percent.md)
 - [Two clock errors of 1.8 s overloaded a link at a fallback](bug-clock-errors-overload-link-at-fallback.md)
 - [`simulate` hung once its standard error was closed](bug-closed-stderr-hangs-simulate.md)
@@ -258,6 +259,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A restored store brought an ended drain back into the logs](bug-ended-drain-returns-in-logs.md)
 - [Ended drains slowed every command](bug-ended-drains-slow-every-command.md)
 - [Equal readings stopped the price rounds](bug-equal-readings-stop-pricing.md)
+- [Estimates lagged behind a gradual shift](bug-estimate-lags-gradual-shift.md)
 - [A partition into halves ended all loans](bug-even-partition-stops-loans.md)
 - [A drain did not count the loss of an expired frozen plan](bug-expired-frozen-plan-is-unchecked.md)
 - [A failback counts traffic twice](bug-failback-counts-traffic-twice.md)
@@ -313,6 +315,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Going back ignored the limit on loss](bug-going-back-skips-loss-limit.md)
 - [Edges of undirected graphs lost their direction](bug-graph-edges-lose-direction.md)
 - [A group of routers that starts with one clock error uses it](bug-group-starts-with-wrong-clock.md)
+- [A guaranteed pair overflowed onto a route with two full links](bug-guarantee-overflows-onto-full-links.md)
 - [A heal stopped the routers on both sides of a cut](bug-heal-revokes-both-sides.md)
 - [A healthy relay counted as late](bug-healthy-relay-counts-as-late.md)
 - [A running router stopped counting its traffic](bug-healthy-router-stops-counting.md)
@@ -470,6 +473,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Parallel oversized requests stopped another slice](bug-request-flood-stops-other-slice.md)
 - [A rerun deleted the user's files](bug-rerun-deletes-user-files.md)
 - [A rerun overwrote an edited scenario in a run of 0.4.0](bug-rerun-overwrites-edited-scenario-of-release-4.md)
+- [A reserve for bursts idled links that another slice needed](bug-reserve-idles-links-in-series.md)
 - [Replicas counted twice after a reset](bug-reset-counts-replicas-twice.md)
 - [A reset of a slow counter idles its pair](bug-reset-of-slow-counter-idles-pair.md)
 - [A resize and a concurrent drain lost 30%](bug-resize-beside-drain-unchecked.md)

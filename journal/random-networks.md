@@ -56,7 +56,7 @@ Each sweep ran on new seeds, and no link exceeded 100%.
 | 8000 to 8299 | 4eff8c7b | 100.2% | [8205](bug-interactive-overload-counts-as-faulty.md) (90.6%), since fixed |
 | 9000 to 9299 | 7dfbefbd | 100.2% | 9021 (91.5%) and 9230 (94.2%) |
 
-Three seeds are expected failures:
+Three seeds were then expected failures:
 
 - **9021** had 90.9% before these fixes. A slice with bursts retains 55 Gbps of a detour on which it claims 1 and sends 18. Why it does is not established.
 - **9230** was not traced.
@@ -75,3 +75,9 @@ Three seeds are expected failures:
 
 On `demo`, seed 101, the worst slice keeps 97.3% of static shares toward a flooded site, against 98.2% before. Over all its traffic it keeps 99.8%.
 Small repeated bursts [now lose to a borrower](bug-periodic-burst-loses-to-flood.md). On `backbone`, only two cycles of `heavy-drift-1.3` were run, at 98.7 and 101.3% of central, with 29 refits per router and cycle.
+
+## After the last three misses
+
+Seeds [9021](bug-reserve-idles-links-in-series.md), [9230](bug-class-margin-idles-link.md) and [4108](bug-guarantee-overflows-onto-full-links.md) now pass.
+With a draft of those fixes, none of 83 other networks from seed 9000 on fell by over 0.3 points of central, and no link exceeded 100%.
+Seed 9026, which loses a third of its traffic, carries 93.3% of its `interactive` traffic where it carried 96.0%.
