@@ -8,7 +8,8 @@
 **Fix.** If a router's traffic of one class has moved one way in three consecutive reads, by over 2% per read, the estimate leads by 1.5 reads.
 The worst of four simulated cycles rises from 93.6% to 95.7%.
 
-**Open.** The rising `interactive` traffic still loses 5.7% in simulation, against 7.8%. A lead of two reads in a prototype left 4.8%, and a threshold of 1% gained nothing.
+**Open.** On processes, compressed cycles carry 94.8 and 95.8%, so `core/gradual-shift-inside-slice-loses-throughput` stays an expected failure.
+The rising `interactive` traffic still loses 5.7% in simulation, against 7.8%. A lead of two reads in a prototype left 4.8%, and a threshold of 1% gained nothing.
 The [readings' bias](bug-interactive-dropped-beside-own-bulk.md) adds to the lag. The case `core/slow-rise-drops-interactive` is an expected failure.
 
 **Cost.** When a trend ends, the estimate overshoots for a read or two.

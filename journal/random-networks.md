@@ -81,3 +81,4 @@ Small repeated bursts [now lose to a borrower](bug-periodic-burst-loses-to-flood
 Seeds [9021](bug-reserve-idles-links-in-series.md), [9230](bug-class-margin-idles-link.md) and [4108](bug-guarantee-overflows-onto-full-links.md) now pass.
 With a draft of those fixes, none of 83 other networks from seed 9000 on fell by over 0.3 points of central, and no link exceeded 100%.
 Seed 9026, which loses a third of its traffic, carries 93.3% of its `interactive` traffic where it carried 96.0%.
+The limit on class margins causes 2 of those points.
