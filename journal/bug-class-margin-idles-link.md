@@ -5,7 +5,7 @@ case `core/lender-of-higher-class-idles-link`, which stays open.
 
 **Cause.** A lender's 32 Gbps of `default` traffic were read as 35 to 38. The link's owner added its class margin of 10%, which was not part of the 5% that margins and reading errors may idle.
 
-**Fix.** While the network loses traffic, the class margin on a contended arc is at most what remains of those 5%. A slice obtains that by claiming a part as `bulk`,
+**Fix.** While the network loses traffic, the class margin on an arc that `bulk` contends for is at most what remains of those 5%. A slice obtains that by claiming a part as `bulk`,
 so no message changes. The seed carries 95.3%.
 
 **Cost.** An underestimated higher class has less margin against another slice's `bulk` in a small network.

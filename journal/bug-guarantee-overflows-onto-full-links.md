@@ -6,7 +6,7 @@
 counted only the full arcs of its best route, and only those whose own price drops `default` traffic.
 
 **Fix.** On a small network, relays also take the mean count over the pair's static routes. For `default` traffic an arc counts as 1 once its price excludes `bulk`, and as a half
-while it drops `bulk`. A pair that can avoid all arcs of the first kind is unaffected. The seed carries 95.5%.
+while it drops `bulk`. A pair that can avoid all arcs of the first kind is unaffected. The seed carries 95.3%.
 
 **Failed attempt.** Weighting each arc by its price gave 94.2%.
 

@@ -80,5 +80,5 @@ Small repeated bursts [now lose to a borrower](bug-periodic-burst-loses-to-flood
 
 Seeds [9021](bug-reserve-idles-links-in-series.md), [9230](bug-class-margin-idles-link.md) and [4108](bug-guarantee-overflows-onto-full-links.md) now pass.
 With a draft of those fixes, none of 83 other networks from seed 9000 on fell by over 0.3 points of central, and no link exceeded 100%.
-Seed 9026, which loses a third of its traffic, carries 93.3% of its `interactive` traffic where it carried 96.0%.
-The limit on class margins causes 2 of those points.
+Seed 9026, which loses a third of its traffic, carries 95.4% of its `interactive` traffic where it carried 96.0%, and its worst pair 2% where it had 10%.
+Limiting class margins also on arcs where higher classes compete left it 93.3%, and was undone.

@@ -227,9 +227,8 @@ class SliceBidder:
         self.margin.record_losses(losses, carried_gbps)
 
     def _limit_class_margin(self, claim_gbps: FloatArray, price: FloatArray) -> FloatArray:
-        """A borrower keeps its classes on an arc whose price shows that higher classes compete."""
+        """Claims keep their classes on an arc whose price shows that higher classes compete."""
         is_selected = price < self.drop_price + self._settings.detour_margin
-        is_selected |= claim_gbps.sum(axis=0) <= self._provisioned_gbps
         is_selected &= price >= self._settings.contended_price
         return self.margin.limit_class_margin(claim_gbps, is_selected, self._capacity_gbps)
 
