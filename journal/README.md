@@ -604,6 +604,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [An unreadable device silenced the lease's alerts](bug-unreadable-driver-silences-lease-alerts.md)
 - [An unreadable driver was verified on its last reading](bug-unreadable-driver-verified-as-held.md)
 - [An unreadable device without traffic passed the throughput check](bug-unreadable-idle-device-passes-throughput.md)
+- [A controller exited when its disk failed just after its start](bug-unreadable-manifest-ends-controller.md)
 - [Polls with unrecognized times were summed](bug-unrecognized-times-are-summed.md)
 - [Bursts on one link stopped a slice's rerouting on all](bug-unrelated-bursts-stop-rerouting.md)
 - [Unrelated commands kept a router without a plan](bug-unrelated-commands-repeat-refusals.md)

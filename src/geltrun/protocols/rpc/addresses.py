@@ -42,7 +42,12 @@ async def wait_for_new_address(context: NodeContext, get_network: Callable[[], N
         await asyncio.sleep(PROBE_INTERVAL_S)
         routers = (NodeId(Role.ROUTER, site) for site in range(get_network().topology.site_count))
         mirrors = list_mirrors(get_network())
-        for node in sorted(set(filter(catalog.is_added_router, routers)) - confirmed_nodes):
+        try:
+            added_routers = set(filter(catalog.is_added_router, routers))
+        except (InputError, OSError) as error:
+            logger.debug("cannot read the manifest of the first deployment: %s", error)
+            continue
+        for node in sorted(added_routers - confirmed_nodes):
             if await _probe_router(context, node):
                 confirmed_nodes.add(node)
                 continue
