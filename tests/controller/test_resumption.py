@@ -117,6 +117,19 @@ def test_router_without_its_store_does_not_resume():
     assert list_kinds(cluster, [2, 3, 4]) == ["plan", "plan", "empty"]
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a router that can neither verify its store nor write admits nothing for a lease",
+)
+def test_router_without_its_store_admits_traffic_on_a_full_disk():
+    cluster = start_cluster()
+    fill_disks(cluster, [4])
+    restart_router_without_store(cluster, 4)
+    run_seconds(cluster, 60)
+    assert cluster.routers[4].core.admits_traffic
+
+
 @pytest.mark.parametrize("cycle", range(3))
 def test_unsaved_quarantine_releases_no_allowance(cycle):
     """Router 4 cannot verify its store at the first start, but can at the second."""

@@ -346,6 +346,23 @@ def test_a_router_with_the_right_time_admits_traffic_beside_a_group_with_a_wrong
     assert ring.routers[2].core.admits_traffic
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a router whose clock is about 4 s from another's of its slice gets no plans",
+)
+def test_a_controller_serves_routers_whose_clocks_are_4_seconds_apart():
+    cluster = build_cluster(3)
+    for site, error_s in (2, 2.05), (3, -2.05):
+        cluster.environment.clock_offsets_s[NodeId(Role.ROUTER, site)] = error_s
+        cluster.clock_tolerances_s[site] = abs(error_s)
+    cluster.start_nodes()
+    run_cycles(cluster, 0.5)
+    if any(router.synchronizer.down_links for router in cluster.routers.values()):
+        pytest.fail("a neighbour does not tolerate the clock error")
+    assert [router.status.kind for router in cluster.routers.values()] == ["plan"] * 3
+
+
 def test_a_controller_serves_a_router_whose_time_only_its_neighbours_tolerate():
     cluster = build_cluster(3)
     errors_s = dict.fromkeys([NodeId(Role.ROUTER, 2), NodeId(Role.ROUTER, 3), CONTROLLER], -1.0)

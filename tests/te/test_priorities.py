@@ -173,6 +173,12 @@ def test_every_plan_of_an_overloaded_slice_with_classes_carries_95_percent(seed)
         assert sum(admitted.values()) >= 0.95 * central.throughput_gbps
 
 
+@expect_failure("A slice of over MAX_PAIR_COUNT pairs has no exact solve of all classes.")
+def test_an_overloaded_slice_of_many_pairs_with_classes_carries_95_percent(monkeypatch):
+    monkeypatch.setattr("geltrun.te.class_optimum.MAX_PAIR_COUNT", 1)
+    test_every_plan_of_an_overloaded_slice_with_classes_carries_95_percent(seed=2)
+
+
 @pytest.mark.parametrize(("idle_count", "active_gbps"), [(1, 150), (2, 150), (2, 100)])
 def test_pairs_that_may_resume_idle_under_five_percent_of_a_full_link(idle_count, active_gbps):
     history = {(site, 4): 200 for site in range(idle_count + 1)}

@@ -164,3 +164,11 @@ def test_the_active_bins_of_periodic_traffic_are_not_summed(router, active_count
     with pytest.raises(api.InputError, match="--traffic-interval 300 or --traffic-interval 60"):
         import_rates(rows)
     assert import_rates(rows, interval_s=60).max() == 10
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a few late polls with gaps fit a longer interval"
+)
+def test_a_short_file_with_late_and_missed_polls_keeps_its_interval():
+    path = write_rows([(time_s, 0, "r0", 10) for time_s in (15, 922, 1818, 2413, 3012)])
+    assert api.import_traffic(path, TOPOLOGY).interval_s == pytest.approx(300, rel=0.1)

@@ -363,6 +363,20 @@ def test_a_lender_without_short_readings_retains_the_capacity_of_frequent_bursts
     assert measure_admitted_gbps(cluster, [SECOND_PAIR], 101.5, 300) > 0.95 * 45 / 2
 
 
+@mark_conflict("without short readings, a rare burst loses its first 13 s")
+def test_a_rare_burst_without_short_readings_loses_under_three_seconds():
+    cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: [2] * 10 + [45, 45, 2]})
+    cluster.routers[1].receive_short_reading = lambda reading: None
+    assert measure_admitted_gbps(cluster, [SECOND_PAIR], 100, 120, FINE_STEP_S) > 17 / 20 * 45
+
+
+@mark_conflict("without short readings, frequent bursts keep their capacity idle")
+def test_a_lender_without_short_readings_lends_between_frequent_bursts():
+    cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: [2, 2, 2, 2, 45, 45] * 6})
+    cluster.routers[1].receive_short_reading = lambda reading: None
+    assert measure_bottleneck_gbps(cluster, 180, 300, FINE_STEP_S) > 95
+
+
 def test_an_overloaded_slice_with_bursts_borrows_idle_capacity():
     cluster = start_cluster({FIRST_PAIR: [150, 150, 150, 600] * 8, SECOND_PAIR: [10]})
     assert measure_bottleneck_gbps(cluster, 100, 300, FINE_STEP_S) > 95

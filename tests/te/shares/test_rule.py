@@ -180,6 +180,17 @@ def test_a_fall_is_retained_while_short_dips_or_bursts_repeat(load_gbps, expecte
     assert reserve.reserve_gbps[0] == pytest.approx(expected_gbps, abs=1)
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a constant load's first dip is lent at once, so its return loses 2 s",
+)
+def test_the_first_fall_of_a_constant_load_is_retained_for_one_reading():
+    reserve = LoadReserve(1)
+    reserve.record_change(np.array([-35.0]), np.array(5), 0)
+    assert reserve.reserve_gbps[0] == pytest.approx(35, abs=1)
+
+
 def test_a_slice_that_the_history_lacks_gets_the_arcs_that_it_needs():
     network = Network(TRIANGLE, 2, np.array([0, 1, 1]), 4, 16)
     predictor = SharePredictor(network, np.outer([0.02, 0.98], np.ones(6)))
