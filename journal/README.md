@@ -222,6 +222,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A damaged file of the first deployment stopped its node for good](bug-damaged-first-deployment-stops-node.md)
 - [A dead leader stayed leader in past states](bug-dead-leader-shown-as-leader.md)
 - [The declared minimum of numba failed](bug-declared-minimum-numba-fails.md)
+- [A delayed plan stopped a router that had fallen back](bug-delayed-plan-stops-safe-router.md)
 - [Deleting the write markers of a running router failed all of its writes](bug-deleted-marker-blocks-all-writes.md)
 - [Deployment id depends on cpu](bug-deployment-id-depends-on-cpu.md)
 - [Digit groups read as decimals](bug-digit-groups-read-as-decimals.md)
