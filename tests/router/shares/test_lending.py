@@ -302,7 +302,13 @@ def test_an_overestimated_lender_idles_under_5_percent_of_a_full_link(borrower_g
 @pytest.mark.parametrize(
     "lender_gbps", [40, pytest.param(70, marks=mark_conflict("bulk's price drops no higher class"))]
 )
-@pytest.mark.parametrize("traffic_class", [TrafficClass.INTERACTIVE, TrafficClass.DEFAULT])
+@pytest.mark.parametrize(
+    "traffic_class",
+    [
+        pytest.param(TrafficClass.INTERACTIVE, marks=mark_conflict("it keeps its class margin")),
+        TrafficClass.DEFAULT,
+    ],
+)
 def test_an_overestimated_lender_of_a_higher_class_idles_under_5_percent(
     traffic_class, lender_gbps
 ):
@@ -311,6 +317,22 @@ def test_an_overestimated_lender_of_a_higher_class_idles_under_5_percent(
     scale_readings(cluster, lambda _: 1.08)
     assert measure_admitted_gbps(cluster, [SECOND_PAIR], 40, 60) == pytest.approx(lender_gbps)
     assert measure_bottleneck_gbps(cluster, 60, 80) > 95
+
+
+@pytest.mark.usefixtures("exact_readings")
+def test_interactive_traffic_keeps_its_margin_beside_a_flood_of_bulk():
+    keys = (0, 3, TrafficClass.BULK), (1, 3, TrafficClass.INTERACTIVE), (4, 3, TrafficClass.DEFAULT)
+    rates = dict(zip(keys, ([150], [10, 10, 13, 13] * 6, [30]), strict=True))
+    cluster = start_cluster(rates, [*BOTTLENECK_LINKS, (4, 2, 400, 5)], (0, 1, 1, 1, 2))
+    assert measure_admitted_gbps(cluster, [SECOND_PAIR], 81, 201) > 0.99 * 11.5
+
+
+@pytest.mark.usefixtures("exact_readings")
+def test_an_unrelated_overload_does_not_lend_a_reserve():
+    links = [*BOTTLENECK_LINKS, (0, 4, 400, 25), (4, 3, 400, 25), (0, 5, 100, 5)]
+    rates = {FIRST_PAIR: [150], SECOND_PAIR: [2, 2, 2, 45] * 8, (0, 5): [200]}
+    cluster = start_cluster(rates, links, (0, 1, 1, 1, 0, 0))
+    assert measure_admitted_gbps(cluster, [SECOND_PAIR], 161, 281) > 0.95 * 12.75
 
 
 @pytest.mark.usefixtures("exact_readings")

@@ -12,7 +12,7 @@ from itertools import chain
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, sum_by_index
+from geltrun.model.arrays import BoolArray, FloatArray, sum_by_index
 from geltrun.model.topology import compute_utilization
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig
@@ -184,10 +184,19 @@ class SliceLending:
         is_lent = self._reserve.find_lendable_arcs(rule.max_idle_margin * self.view.capacity_gbps)
         prices = drop_price - rule.detour_margin * np.array([1.0, 0.5])
         # Arcs in series divide the drop price. Lending can end the overload, so this is latched.
-        self._is_bottleneck |= self.bidder.is_network_overloaded & (price >= rule.contended_price)
+        if self.bidder.is_network_overloaded and self.bidder.has_cheap_rounds:
+            self._is_bottleneck |= self._find_arcs_in_series(price, prices[1])
         self._is_bottleneck &= self._reserve.reserve_gbps > 0
         fraction = np.interp(price, prices, [1.0, 0.0]) * ~self._is_bottleneck
         return np.where(is_lent | self.hears_of_steps, fraction, 1.0)
+
+    def _find_arcs_in_series(self, price: FloatArray, min_price: float) -> BoolArray:
+        """Return the consecutive contended arcs whose prices reach ``min_price`` only together."""
+        topology = self._config.network.topology
+        arcs = np.flatnonzero((price >= DEFAULT_SHARE_RULE.contended_price) & (price < min_price))
+        is_next = topology.arc_head[arcs, None] == topology.arc_tail[arcs]
+        is_pair = is_next & ~is_next.T & (price[arcs, None] + price[arcs] >= min_price)
+        return np.isin(np.arange(len(price)), arcs[(is_pair | is_pair.T).any(axis=0)])
 
     def publish_bids(
         self, bid_gbps: FloatArray, capacity_gbps: FloatArray, is_repair: bool

@@ -4,7 +4,7 @@ A reading that is too low costs the lender traffic, so it retains a margin. That
 reading that is too high leave capacity idle. An idle Gbps costs the network ``price / drop_price``
 Gbps, so arcs in series count once. Where the sum could break promise 5, the lenders give up their
 margins, in proportion to their errors' variances. A lender whose error could break the promise by
-itself also discounts its readings. The margins that owners add for higher classes yield first.
+itself also discounts its readings. The margin that owners add for default traffic yields first.
 """
 
 import math
@@ -75,6 +75,7 @@ class ReadingMargin:
         factor = np.array(settings.claim_margin[-len(claim_gbps) :])[:, None]
         total_gbps = claim_gbps.cumsum(axis=0)
         total_gbps = np.minimum(total_gbps, (total_gbps[-1] + margin_gbps) / factor)
+        total_gbps = np.maximum(total_gbps, claim_gbps[0])  # Interactive traffic keeps its margin.
         return np.where(is_limited, np.diff(total_gbps, axis=0, prepend=0.0), claim_gbps)
 
     def record_losses(self, losses: Sequence[TrafficLoss], carried_gbps: float) -> None:
