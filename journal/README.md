@@ -150,6 +150,12 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A second reading of the checks that the fixes changed](review-of-changed-checks.md)
 - [The checks that were looser than in 0.4.0](restoring-looser-checks.md)
 - [Testing the fixes to readings and replans](testing-the-reading-and-replan-fixes.md)
+- [Testing the fixes to routers, clocks and stores](testing-router-and-clock-fixes.md)
+- [Testing the fixes to loans, headends and commands](testing-loan-and-command-fixes.md)
+- [Testing frozen slices and released files](testing-frozen-slices-and-released-files.md)
+- [Testing first starts and gradual traffic](testing-first-starts-and-gradual-traffic.md)
+- [Testing dated counters and filled gaps](testing-dated-counters-and-filled-gaps.md)
+- [Testing changing series, imports and clients' records](testing-changing-series-and-client-records.md)
 
 ## Bugs
 
@@ -179,6 +185,8 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A pause during timer work left no record](bug-busy-router-pause-missing-from-logs.md)
 - [Bytes read as bits](bug-bytes-read-as-bits.md)
 - [A driver's cached counters delayed plans for minutes](bug-cached-driver-counters-delay-plans.md)
+- [A device's own cache biased the estimate](bug-device-cache-biases-estimate.md)
+- [A ramp was not measured behind a driver's cache](bug-cached-counters-miss-a-ramp.md)
 - [A cancelled deployment counted as going back](bug-cancelled-deployment-counts-as-return.md)
 - [A plan without allowance arrived after a migration was cancelled](bug-cancelled-migration-leaves-no-allowance.md)
 - [A cancelled migration made the logs unreadable](bug-cancelled-prepare-disables-history.md)
@@ -190,6 +198,8 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A circuit command reversed an open migration](bug-circuit-command-reverts-migration.md)
 - [A class's margin and an idle slice's floor added up](bug-class-margin-and-floor-idle-link.md)
 - [The margin of a higher class idled a full link](bug-class-margin-idles-link.md)
+- [The margins of a borrower and a lender idle a link](bug-interactive-borrower-and-lender-idle-link.md)
+- [A flood took the margin of interactive traffic](bug-flood-takes-interactive-margin.md)
 - [A network with classes carried under 95%](bug-classes-carry-under-95-percent.md)
 - [Two clock errors of 1.8 s overloaded a link at a fallback](bug-clock-errors-overload-link-at-fallback.md)
 - [`simulate` hung once its standard error was closed](bug-closed-stderr-hangs-simulate.md)
@@ -263,6 +273,10 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Estimates lagged behind a gradual shift](bug-estimate-lags-gradual-shift.md)
 - [A partition into halves ended all loans](bug-even-partition-stops-loans.md)
 - [A drain did not count the loss of an expired frozen plan](bug-expired-frozen-plan-is-unchecked.md)
+- [One short outage fires the critical alert on interactive drops](bug-short-outage-fires-interactive-alert.md)
+- [A retired site keeps the shares static for good](bug-retired-site-blocks-dynamic-shares.md)
+- [`provision --from` changed a capacity without a message](bug-provision-resizes-circuit-silently.md)
+- [A killed command's proposal hides the loss of a freeze](bug-excessive-proposal-hides-freeze-loss.md)
 - [A failback counts traffic twice](bug-failback-counts-traffic-twice.md)
 - [A repeated drain that failed let a returning router use the link](bug-failed-drain-cancels-enforcement.md)
 - [A failed `fsync` replaced the acknowledged plan](bug-failed-fsync-causes-quarantine.md)
@@ -383,6 +397,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A surviving node with a moved data directory kept running](bug-moved-data-directory-leaves-node-running.md)
 - [A moved node that had outlived its supervisor kept running](bug-moved-orphan-keeps-running.md)
 - [One router was added to itself](bug-named-router-is-added-to-itself.md)
+- [A rarely active router replaced another](bug-second-router-is-read-as-retry.md)
 - [An added circuit could not be drained before the last commit](bug-new-circuit-cannot-be-drained.md)
 - [A new cluster took the commands of an old one](bug-new-cluster-inherits-old-commands.md)
 - [A new cluster ran the old cluster's deployment](bug-new-cluster-runs-old-clusters-deployment.md)
@@ -475,6 +490,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A rerun deleted the user's files](bug-rerun-deletes-user-files.md)
 - [A rerun overwrote an edited scenario in a run of 0.4.0](bug-rerun-overwrites-edited-scenario-of-release-4.md)
 - [A reserve for bursts idled links that another slice needed](bug-reserve-idles-links-in-series.md)
+- [An unrelated overload made a slice lend its reserve](bug-unrelated-overload-lends-reserve.md)
 - [Replicas counted twice after a reset](bug-reset-counts-replicas-twice.md)
 - [A reset of a slow counter idles its pair](bug-reset-of-slow-counter-idles-pair.md)
 - [A resize and a concurrent drain lost 30%](bug-resize-beside-drain-unchecked.md)
@@ -538,6 +554,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A controller's pause of under a cycle was missing from the history](bug-short-controller-pause-fails-throughput.md)
 - [Interactive traffic was dropped after a short dip](bug-short-dip-drops-interactive.md)
 - [Short-lived series made their pair idle](bug-short-lived-series-idle-their-pair.md)
+- [Traffic between recreated series counted twice](bug-recreated-series-count-twice.md)
 - [A relay that was briefly short of CPU time ended its slice's loans](bug-short-overload-ends-loans.md)
 - [Short timeouts were missing from the history and the replay](bug-short-timeouts-missing-from-verdicts.md)
 - [A live `show router` omitted drops beyond the first hop](bug-show-router-omits-transit-loss.md)
@@ -558,6 +575,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [The solver needed a writable cache](bug-solver-import-needs-writable-cache.md)
 - [A sparse export gets a longer interval](bug-sparse-export-gets-longer-interval.md)
 - [Series of rare bursts hid a fall of their pair](bug-sporadic-series-hide-a-fall.md)
+- [A series with an irregular collector read as idle](bug-irregular-collector-reads-as-idle.md)
 - [Lists of shared-risk groups were misread](bug-srlg-cell-hides-shared-risk.md)
 - [Srlg list is garbled](bug-srlg-list-is-garbled.md)
 - [Logs copied 7 s apart showed an overload](bug-staggered-copy-false-overload.md)

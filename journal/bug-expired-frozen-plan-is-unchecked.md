@@ -1,6 +1,6 @@
 # A drain did not count the loss of an expired frozen plan
 
-**Found by.** A model that read the code.
+**Found by.** A model that read the code, and one that tested the running cluster. In its case `operations/drain-in-fallback-ignores-frozen-plan`, 16% of all traffic was lost.
 
 **Symptom.** In a script, a frozen slice was on its safe plans. A drain predicted no loss, but left the plan that its controller would renew with only a narrow path.
 

@@ -104,3 +104,5 @@ Another model, which wrote none of them, read these.
 | `controller/test_session.py`, `ops/operations/test_guard.py`, `router/test_member_failures.py`, `router/shares/test_restarts_and_clocks.py`, `cases/operations/harness.py` | Fixtures and imports | Same assertions and defaults |
 | `cases/operations/rolling_upgrade.py` | The new version runs `shares static` | As the upgrade guide says |
 | The cases `clock-errors-overload-link-at-fallback` and `drain-misjudges-stopped-frozen-router` | The first also counts admitted traffic. The second loses a variant that never showed the bug | Stricter, and as strict |
+| `router/test_audit_reports.py` | Imports | Same assertions |
+| `router/shares/test_lending.py`, an overestimated `interactive` lender of 40 Gbps | A new row passed, and then became an expected failure | Assertion unchanged. That part of its fix [caused a worse bug](bug-flood-takes-interactive-margin.md) and was undone; it is a known issue |

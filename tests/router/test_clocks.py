@@ -517,3 +517,14 @@ def test_a_controller_that_is_ahead_of_its_routers_sends_no_interim_plan_of_the_
     restart_router_without_store(cluster, 2)
     cluster.run_until(1499.99)
     assert (cluster.routers[2].status.kind, cluster.routers[2].status.safe_at_s) == ("plan", 2400.0)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="routers that first connect as cycle 0 begins keep a clock error of up to 2 s",
+)
+def test_a_first_start_at_cycle_0_corrects_a_clock_that_only_its_neighbours_would_tolerate():
+    ring = Ring([1.8, 0.0, -0.8], epoch_s=1.9)
+    ring.run_for(20)
+    assert ring.list_clock_errors() == pytest.approx([0] * len(SITES), abs=1.0)
