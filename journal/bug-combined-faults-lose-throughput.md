@@ -49,6 +49,25 @@ The effects of the lower floor, the heal delay and the plan budget were not sepa
 **An attempt, not merged.** `SliceBidder` gave the extra steps only to rates that differ in value, and not after `set_capacity`. In one repeat of those 60 s the static routing took 2.0 times as long as on 0.4.0.
 There was 1 warning of CPU time, after 7 and 5 without the change and none on 0.4.0. The total stayed at 179 s. Neither the whole audit nor `benchmarks.share_guarantee` ran with it.
 
+### After the fixes of late grants
+
+The audit was repeated with [those fixes](bug-late-grant-stops-loans.md), one run after another on four cores of a shared machine. **The runs do not show that the regression has ended.**
+
+| Code | Machine's load | Worst judged cycle | Judged cycles below 95% | Slow restarts, of 30 | Warnings of CPU time |
+| --- | --- | --- | --- | --- | --- |
+| 0.4.0, judged by its own `verify` | 26 | 86.5% | 2 of 15 | 1 | 0 |
+| Before the fixes | 44 | 70.3% | 5 of 11 | 10 | 13 |
+| All but the limit of 9 steps | 39 | 82.3% | 3 of 9 | 11 | 26 |
+| The same, with other fixes | 32 | 85.6% | 6 of 11 | 11 | 9 |
+| All, while the test suite also used those cores | 91 | 84.7% | 3 of 10 | 13 | 96 |
+
+In the last run, no restart was slow before cycle 10. Later, routers stalled for up to 17 s, and `verify` also reported two other violations. A router kept a plan 2.4 s past its lease, which was not traced.
+And rate limits exceeded the shares by 7% of a link, although no link was above 100%. A controller had revoked a stalled router, and given its allowance to another of the slice.
+An overloaded router takes no stall under 20 s for a pause, so it kept its policies for 3 s after it resumed. That is open, without an attempt or a test.
+
+The third run had policer drops at a restarted owner, which is a known issue. The third and fourth had 2 and 6 reports of a changed allowance. Those 6 were all on the arcs of a router that had just returned,
+with an allowance of 0 in one of the two samples, as the delay after a reconnection gives.
+
 ## The baseline
 
 It carries no traffic of a router that is down or has not started, with [one exception](bug-merged-states-raise-baseline.md) that cost one cycle one point. It does reroute in no time,
