@@ -59,7 +59,7 @@ The audit was repeated with [those fixes](bug-late-grant-stops-loans.md), one ru
 | Before the fixes | 44 | 70.3% | 5 of 11 | 10 | 13 |
 | All but the limit of 9 steps | 39 | 82.3% | 3 of 9 | 11 | 26 |
 | The same, with other fixes | 32 | 85.6% | 6 of 11 | 11 | 9 |
-| All, while the test suite also used those cores | 91 | 84.7% | 3 of 10 | 13 | 96 |
+| All, while other tests also used those cores | 91 | 84.7% | 3 of 10 | 13 | 96 |
 
 In the last run, no restart was slow before cycle 10. Later, routers stalled for up to 17 s, and `verify` also reported two other violations. A router kept a plan 2.4 s past its lease, which was not traced.
 And rate limits exceeded the shares by 7% of a link, although no link was above 100%. A controller had revoked a stalled router, and given its allowance to another of the slice.
