@@ -55,7 +55,9 @@ EXACT_SETTINGS = PlannerSettings(
     slice_solver=SOLVER_SETTINGS,
 )
 CLASSLESS_SETTINGS = replace(
-    EXACT_SETTINGS, max_throughput_cost=DEFAULT_PLANNER_SETTINGS.max_throughput_cost
+    EXACT_SETTINGS,
+    max_throughput_cost=DEFAULT_PLANNER_SETTINGS.max_throughput_cost,
+    max_floor_cost=1.0,
 )
 MIN_CARRIED_FRACTION = 1 - CLASSLESS_SETTINGS.max_throughput_cost  # of the maximum flow
 JOINT_SETTINGS = replace(EXACT_SETTINGS, latency_cost=0.001, round_gain=1e-6, path_rounds=60)
@@ -153,7 +155,7 @@ def select_used_paths(paths: PathSet, flow_gbps: FloatArray) -> tuple[PathSet, F
 def _limit_priority_cost(
     problem: RefinementProblem, refined: Refinement, max_count: int
 ) -> Refinement:
-    """Return the optimum of ``problem`` among the flows that a controller's cost limits allow."""
+    """Return the optimum of ``problem`` with a controller's limit on the cost of protection."""
 
     def solve_from(start: Refinement, variant: RefinementProblem) -> Refinement:
         if not start.is_optimal:
@@ -166,9 +168,8 @@ def _limit_priority_cost(
         return refined
     floor_value = np.where(np.isin(problem.tier_value, FLOOR_VALUES), problem.tier_value, 1.0)
     floored_gbps = solve_from(maximum, replace(problem, tier_value=floor_value)).flow_gbps.sum()
-    min_fraction = 1 - CLASSLESS_SETTINGS.max_floor_cost
-    fraction = np.clip(floored_gbps / max_gbps, min_fraction, MIN_CARRIED_FRACTION)
-    return solve_from(maximum, replace(problem, min_carried_gbps=float(fraction * max_gbps)))
+    min_gbps = float(min(floored_gbps, MIN_CARRIED_FRACTION * max_gbps))
+    return solve_from(maximum, replace(problem, min_carried_gbps=min_gbps))
 
 
 def _sum_reachable_rates(demands: Demands, paths: PathSet) -> float:
