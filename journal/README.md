@@ -150,6 +150,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A second reading of the checks that the fixes changed](review-of-changed-checks.md)
 - [The checks that were looser than in 0.4.0](restoring-looser-checks.md)
 - [Testing the fixes to readings and replans](testing-the-reading-and-replan-fixes.md)
+- [Testing the fixes to frozen plans, takeovers and clocks](testing-frozen-plans-and-controller-clocks.md)
 - [Testing the fixes to routers, clocks and stores](testing-router-and-clock-fixes.md)
 - [Testing the fixes to loans, headends and commands](testing-loan-and-command-fixes.md)
 - [Testing frozen slices and released files](testing-frozen-slices-and-released-files.md)
@@ -273,6 +274,8 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Estimates lagged behind a gradual shift](bug-estimate-lags-gradual-shift.md)
 - [A partition into halves ended all loans](bug-even-partition-stops-loans.md)
 - [A drain did not count the loss of an expired frozen plan](bug-expired-frozen-plan-is-unchecked.md)
+- [One router's wrong clock shifts its controller's](bug-one-wrong-router-shifts-controller-clock.md)
+- [A drain ignores a frozen plan after two faults](bug-drain-misses-frozen-plan-after-two-faults.md)
 - [One short outage fires the critical alert on interactive drops](bug-short-outage-fires-interactive-alert.md)
 - [A retired site keeps the shares static for good](bug-retired-site-blocks-dynamic-shares.md)
 - [`provision --from` changed a capacity without a message](bug-provision-resizes-circuit-silently.md)

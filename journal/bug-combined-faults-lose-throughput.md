@@ -63,7 +63,7 @@ The audit was repeated with [those fixes](bug-late-grant-stops-loans.md), one ru
 
 In the last run, no restart was slow before cycle 10. Later, routers stalled for up to 17 s, and `verify` also reported two other violations. A router kept a plan 2.4 s past its lease, which was not traced.
 And rate limits exceeded the shares by 7% of a link, although no link was above 100%. A controller had revoked a stalled router, and given its allowance to another of the slice.
-An overloaded router takes no stall under 20 s for a pause, so it kept its policies for 3 s after it resumed. That is open, without an attempt or a test.
+An overloaded router takes no stall under 20 s for a pause, so it kept its policies for 3 s after it resumed. That is open, without an attempt; `tests/router/test_overloaded_stall.py` is an expected failure.
 
 The third run had policer drops at a restarted owner, which is a known issue. The third and fourth had 2 and 6 reports of a changed allowance. Those 6 were all on the arcs of a router that had just returned,
 with an allowance of 0 in one of the two samples, as the delay after a reconnection gives.

@@ -523,3 +523,32 @@ def test_lower_segment_depth_removes_the_long_paths_of_a_frozen_plan(cluster, de
     cluster.write_flag(IntentKind.FREEZE, 0)
     with pytest.raises(InputError, match=r"^this would lose 2\d\."):
         cluster.check_change(change)
+
+
+STOPPED_SLICE_BUG = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(pytest.fail.Exception, match="DID NOT RAISE"),
+    reason="a frozen slice whose routers are all down is predicted to get new plans",
+)
+
+
+@pytest.mark.parametrize("frozen_sites", [[2, 3], pytest.param([3], marks=STOPPED_SLICE_BUG)])
+def test_drain_is_checked_for_the_return_of_a_whole_frozen_slice(cluster, frozen_sites):
+    topology = circuits.set_capacity(TOPOLOGY, "4", 50)
+    topology = circuits.add_circuit(topology, "X-7", ["s3", "s2"], 1, 400)
+    deployment = circuits.replace_topology(cluster.deployments["old"], topology)
+    site_slice = np.int32(np.isin(range(5), frozen_sites))
+    network = replace(deployment.network, slice_count=2, site_slice=site_slice)
+    deployment = replace(deployment, network=network, share=np.full((2, topology.arc_count), 0.5))
+    cluster.deployments["old"], cluster.controlled_slices = deployment, [0, 1]
+    site_lists = ["s3", "s0"], ["s3", "s1", "s0"]
+    arcs = [[topology.find_arc(*hop) for hop in pairwise(sites)] for sites in site_lists]
+    policies = PolicyTable.from_flows(np.int32([0]), PathSet.from_lists([arcs]), np.full(2, 50.0))
+    routing = Routing(policies, Allowance.from_dense(deployment.share[1]))
+    cluster.frozen_headends[3] = estimate_frozen_headend(deployment, 3, routing, network)
+    del cluster.states[3]
+    cluster.fail_links(3, 4, 7)
+    cluster.check_drain(3)
+    cluster.write_flag(IntentKind.FREEZE, 1)
+    with pytest.raises(InputError, match="no new plans, this would lose"):
+        cluster.check_drain(3)
