@@ -106,3 +106,4 @@ Another model, which wrote none of them, read these.
 | The cases `clock-errors-overload-link-at-fallback` and `drain-misjudges-stopped-frozen-router` | The first also counts admitted traffic. The second loses a variant that never showed the bug | Stricter, and as strict |
 | `router/test_audit_reports.py` | Imports | Same assertions |
 | `router/shares/test_lending.py`, an overestimated `interactive` lender of 40 Gbps | A new row passed, and then became an expected failure | Assertion unchanged. That part of its fix [caused a worse bug](bug-flood-takes-interactive-margin.md) and was undone; it is a known issue |
+| `te/offline/test_plan_against_highs.py`, the cost of a floor | A new row passed, and then became an expected failure | Assertion unchanged. That part of its fix broke an older test and was undone; it is a known issue |
