@@ -104,13 +104,13 @@ def _print_changes(previous: Topology, topology: Topology) -> None:
         print(f"Retired {topology.describe_link(link)}")
     for link in sorted(previous.retired_links - topology.retired_links):
         print(f"Restored {topology.describe_link(link)}")
+    for link in range(previous.link_count, topology.link_count):
+        print(f"Added {topology.describe_link(link)}")
     old_gbps, new_gbps = previous.compute_link_capacity(), topology.compute_link_capacity()
     for link, (old, new) in enumerate(zip(old_gbps.tolist(), new_gbps.tolist(), strict=False)):
         if any(old) and any(new) and old != new:
             change = f"from {_format_capacity(old)} to {_format_capacity(new)} Gbps"
             print(f"Resized {topology.describe_link(link)} {change}")
-    for link in range(previous.link_count, topology.link_count):
-        print(f"Added {topology.describe_link(link)}")
 
 
 def _format_capacity(direction_gbps: list[float]) -> str:
