@@ -7,7 +7,7 @@
 **Cause.** A command writes its ballot only after its prediction. The earlier one could prepare meanwhile, so the later one's source was outdated.
 A ballot that was written just then also stopped the earlier command with its migration open.
 
-**Fix.** The later command completes such a migration, with the usual checks, and derives its change again. It never completes a confirmed `migrate prepare`.
+**Fix.** The later command completes such a migration, with the earlier command's checks even under its own `--force`, and derives its change again. It never completes a confirmed `migrate prepare`.
 Writing the ballot first was rejected: a refused command would then stop a valid one, and the race would only be shorter.
 
 **Cost.** Two migrations in that case. The earlier command fails, although its change takes effect first.

@@ -63,7 +63,7 @@ async def run_command(arguments: argparse.Namespace) -> None:
             with suppress(DeploymentChangedError):
                 await _change_circuit(client, arguments, states)
                 return
-            states = await _complete_earlier_command(client, arguments.force)
+            states = await _complete_earlier_command(client)
         await _change_circuit(client, arguments, states)
 
 
@@ -77,7 +77,7 @@ async def _change_circuit(
     await _run_migration(client, arguments, states, source, target)
 
 
-async def _complete_earlier_command(client: OperatorClient, is_forced: bool) -> States:
+async def _complete_earlier_command(client: OperatorClient) -> States:
     """This command's ballot may have stopped it in mid-migration. Return the states afterwards."""
     states = await client.fetch_quorum()
     if not can_take_over(states, client.start_states, client.version):
@@ -86,7 +86,7 @@ async def _complete_earlier_command(client: OperatorClient, is_forced: bool) -> 
         print("Completing the migration of an earlier command first.")
         active, other = _read_deployments(client, selection.deployment_ids)
         source, target = (active, other) if selection.is_prepared else (other, active)
-        options = argparse.Namespace(dry_run=False, force=is_forced or is_migration_forced(states))
+        options = argparse.Namespace(dry_run=False, force=is_migration_forced(states))
         await _run_migration(client, options, states, source, target)
     return await client.fetch_quorum()
 

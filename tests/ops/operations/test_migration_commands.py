@@ -2,6 +2,7 @@
 
 import asyncio
 from argparse import Namespace
+from contextlib import nullcontext
 from dataclasses import replace
 from unittest.mock import AsyncMock, patch
 
@@ -9,11 +10,13 @@ import numpy as np
 import pytest
 
 from checking.contended_network import build_contended_network
+from geltrun.cli import circuit_command
 from geltrun.cli.circuit_command import _select_deployments
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import Intent, OperationalState, Version, select_latest
 from geltrun.model.migration import LoadedDeployments, Step
 from geltrun.model.node import NodeId, Role
+from geltrun.ops.operations.ballot import DeploymentChangedError
 from geltrun.ops.operations.circuits import replace_topology, set_capacity
 from geltrun.ops.operations.commands import collect_intent
 from geltrun.ops.operations.drain import PendingChange, find_pending_change
@@ -194,3 +197,17 @@ def test_circuit_command_resumes_only_its_own_migration():
     for other in resize_link(resized, "1"), replace(resized, share=resized.share / 2):
         with pytest.raises(InputError, match="a migration is open"):
             _select_deployments(arguments, [OLD, other])
+
+
+def test_force_does_not_cover_the_migration_of_an_earlier_command(client):
+    asyncio.run(client.apply_steps(Step.PREPARE))
+    client.fetch_quorum, run_migration = AsyncMock(return_value=client.states), AsyncMock()
+    with patch.multiple(
+        circuit_command,
+        open_client=lambda _: nullcontext(client),
+        can_take_over=lambda *_: True,
+        _change_circuit=AsyncMock(side_effect=[DeploymentChangedError("changed"), None]),
+        _run_migration=run_migration,
+    ):
+        asyncio.run(circuit_command.run_command(Namespace(force=True)))
+    assert not run_migration.call_args.args[1].force
