@@ -493,6 +493,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A rerun deleted the user's files](bug-rerun-deletes-user-files.md)
 - [A rerun overwrote an edited scenario in a run of 0.4.0](bug-rerun-overwrites-edited-scenario-of-release-4.md)
 - [A reserve for bursts idled links that another slice needed](bug-reserve-idles-links-in-series.md)
+- [In short cycles, a slow rollout counted as a missed cycle](bug-slow-rollout-counts-as-missed-cycle.md)
 - [An unrelated overload made a slice lend its reserve](bug-unrelated-overload-lends-reserve.md)
 - [Replicas counted twice after a reset](bug-reset-counts-replicas-twice.md)
 - [A reset of a slow counter idles its pair](bug-reset-of-slow-counter-idles-pair.md)

@@ -413,5 +413,8 @@ def test_deployments_that_add_different_links_are_refused(tmp_path, capsys):
     run.write_directory()
     write_extended_deployment(run)
     write_extended_deployment(run, build_topology([*LINKS, (1, 4, 10, 1)]), "e" * 16)
+    for time_s, deployment_id in (10, LATER_ID), (20, "e" * 16):
+        commit = events.MigrationStepApplied(time_s, deployment_id)
+        EventLogWriter(run.directory.get_event_log_path("router-0")).append(commit)
     assert main(["report", str(tmp_path)]) == 2
     assert f"deployments {'e' * 16} and {LATER_ID} together" in capsys.readouterr().err

@@ -19,7 +19,7 @@ from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.operations import circuits
 from geltrun.ops.operations.commands import Proposal, collect_records, write_flags
 from geltrun.ops.operations.guard import Change, Guard
-from geltrun.ops.operations.impact import build_models, estimate_frozen_headend
+from geltrun.ops.operations.impact import Reaction, build_models, estimate_frozen_headend
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from tests.scripted_routers import ScriptedRouters
 from tests.topologies import build_topology
@@ -552,3 +552,14 @@ def test_drain_is_checked_for_the_return_of_a_whole_frozen_slice(cluster, frozen
     cluster.write_flag(IntentKind.FREEZE, 1)
     with pytest.raises(InputError, match="no new plans, this would lose"):
         cluster.check_drain(3)
+
+
+@pytest.mark.parametrize(
+    ("cycle_s", "age_s", "expected_reaction"),
+    [(1, 2, Reaction.NEW_PLAN), (2, 6, Reaction.SAFE_PLAN), (300, 451, Reaction.SAFE_PLAN)],
+)
+def test_a_rollout_of_one_second_is_no_missed_cycle(cluster, cycle_s, age_s, expected_reaction):
+    state = cluster.build_router_state(3)
+    state.status.safe_at_s = LEASE_CYCLES * cycle_s - age_s
+    models = build_models(cluster.deployments, replace(SETTINGS, cycle_s=cycle_s), [state], [0])
+    assert models["old"].headends[3].reaction is expected_reaction

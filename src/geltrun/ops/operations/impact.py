@@ -39,6 +39,7 @@ MAX_UNFORCED_LOSS_FRACTION = 0.01
 MIN_INTERACTIVE_LOSS_FRACTION = 1e-6
 # A controller has missed a cycle once its plan is this old. The half cycle is for the rollout.
 MAX_PLAN_AGE_CYCLES = 1.5
+MIN_ROLLOUT_TIMEOUT_S = 3.0  # A compressed cycle does not shorten a rollout.
 
 
 class Reaction(Enum):
@@ -424,7 +425,8 @@ def estimate_headends(
 
 def _has_current_plan(state: RouterState, settings: ClusterSettings) -> bool:
     age_cycles = LEASE_CYCLES - (state.status.safe_at_s - state.time_s) / settings.cycle_s
-    return state.status.kind is ForwardingKind.PLAN and age_cycles <= MAX_PLAN_AGE_CYCLES
+    max_age_cycles = max(MAX_PLAN_AGE_CYCLES, 1 + MIN_ROLLOUT_TIMEOUT_S / settings.cycle_s)
+    return state.status.kind is ForwardingKind.PLAN and age_cycles <= max_age_cycles
 
 
 def _read_offered_rates(state: RouterState, site_count: int) -> FloatArray:
