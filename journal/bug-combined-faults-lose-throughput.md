@@ -68,6 +68,8 @@ An overloaded router takes no stall under 20 s for a pause, so it kept its polic
 The third run had policer drops at a restarted owner, which is a known issue. The third and fourth had 2 and 6 reports of a changed allowance. Those 6 were all on the arcs of a router that had just returned,
 with an allowance of 0 in one of the two samples, as the delay after a reconnection gives.
 
+A further run with all fixes had four cores of its own, on a busy machine. Its worst cycle had 81.9%, and 6 of 11 were below 95%. The other four promises held. **The regression is open.**
+
 ## The baseline
 
 It carries no traffic of a router that is down or has not started, with [one exception](bug-merged-states-raise-baseline.md) that cost one cycle one point. It does reroute in no time,
