@@ -12,7 +12,7 @@ from geltrun.model.traffic import DemandEstimate
 from geltrun.te.planner_settings import PlannerSettings
 from geltrun.te.provision.forecast import add_unseen_pairs
 from geltrun.te.provision.workers import Workers
-from geltrun.te.shares.settled import SharePredictor
+from geltrun.te.shares.settled import compute_settled_shares
 from geltrun.te.slice_routing import route_slice
 
 # A headend pools its policies' rates, so each pair gets less headroom than its forecast error.
@@ -44,7 +44,7 @@ def compute_safe_routings(
     forecast = model.build_estimate().demands
     demands = replace(forecast, rate_gbps=DYNAMIC_LOAD * forecast.rate_gbps)
     capacity_gbps = network.topology.compute_arc_capacity()
-    dynamic_share = SharePredictor(network, share).compute_shares(demands, capacity_gbps)
+    dynamic_share = compute_settled_shares(network, share, demands, capacity_gbps)
     expected_share = share + DYNAMIC_WEIGHT * (dynamic_share - share)
     results = workers.map_tasks(
         partial(_route_forecast, network, model), range(len(share)), share, expected_share

@@ -56,3 +56,16 @@ class SharePredictor:
                 bidder.record_losses([each.loss for each in self.bidders])
         bid = compute_utilization(bid_gbps, capacity_gbps)
         return divide_arcs(bid[:-1], bid[-1], share, held_share, self._settings)
+
+
+def compute_settled_shares(
+    network: Network,
+    provisioned_share: FloatArray,
+    demands: Demands,
+    capacity_gbps: FloatArray,
+    drained_sites: frozenset[int] = frozenset(),
+    held_share: FloatArray | None = None,
+) -> FloatArray:
+    """Return ``share[slice, arc]``. A frozen slice keeps its row of ``held_share``."""
+    predictor = SharePredictor(network, provisioned_share)
+    return predictor.compute_shares(demands, capacity_gbps, drained_sites, held_share=held_share)
