@@ -18,10 +18,12 @@ from geltrun.model.messages import (
     GrantReset,
     LinkAdvertisement,
     LoanRevocation,
+    ShareRecord,
 )
 from geltrun.model.topology import Topology
 
 MAX_SEQUENCE = 2**62
+SHARE_RECORD_KIND_COUNT = 8
 
 
 @dataclass(frozen=True)
@@ -44,6 +46,7 @@ class LinkStateDatabase:
         self._unverified_links: dict[int, list[int]] = {}  # likewise
         self.resets: dict[int, GrantReset] = {}  # by origin; replaced when it changes
         self.revocations: dict[int, LoanRevocation] = {}  # likewise
+        self.share_records: dict[tuple[str, int, int], ShareRecord] = {}  # by key; likewise
 
     def set_topology(self, topology: Topology) -> None:
         self.topology = topology
@@ -62,6 +65,8 @@ class LinkStateDatabase:
             self.resets = self.resets | resets
         if revocations := {e.origin: e for e in merged if isinstance(e, LoanRevocation)}:
             self.revocations = self.revocations | revocations
+        if records := {each.key: each for each in merged if isinstance(each, ShareRecord)}:
+            self.share_records = self.share_records | records
         if any(isinstance(each, IntentRecord) for each in merged):
             entries = self.advertisements.values()
             self.intent_records = tuple(sorted(e for e in entries if isinstance(e, IntentRecord)))
@@ -95,6 +100,10 @@ class LinkStateDatabase:
         elif isinstance(advertisement, GrantReset):
             origin, time_s = advertisement.origin, advertisement.time_s
             is_valid = 0 <= origin < MAX_SITE_COUNT and time_s < MAX_TIME_S
+        elif isinstance(advertisement, ShareRecord):
+            is_valid = 0 <= advertisement.origin < MAX_SITE_COUNT
+            is_valid &= 0 <= advertisement.kind < SHARE_RECORD_KIND_COUNT
+            is_valid &= advertisement.sequence <= MAX_SEQUENCE
         elif isinstance(advertisement, FrozenShares):
             is_valid = (
                 0 <= advertisement.origin < MAX_SITE_COUNT

@@ -85,8 +85,28 @@ class FrozenShares:
         return "frozen_shares", self.origin
 
 
+@dataclass(frozen=True)
+class ShareRecord:
+    """A value that the share protocol floods. Only ``router.shares`` decodes it."""
+
+    origin: int
+    kind: int
+    sequence: int
+    payload: bytes
+
+    @property
+    def key(self) -> tuple[str, int, int]:
+        return "share_record", self.origin, self.kind
+
+
 Advertisement = (
-    LinkAdvertisement | IntentRecord | Generation | LoanRevocation | GrantReset | FrozenShares
+    LinkAdvertisement
+    | IntentRecord
+    | Generation
+    | LoanRevocation
+    | GrantReset
+    | FrozenShares
+    | ShareRecord
 )
 
 

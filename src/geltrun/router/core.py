@@ -38,6 +38,7 @@ from geltrun.model.messages import (
     RouterReply,
     RouterRequest,
     RouterStatus,
+    ShareRecord,
     is_status_poll,
 )
 from geltrun.model.plan import Allowance, ForwardingKind, Plan, PolicyTable, Routing
@@ -57,7 +58,8 @@ from geltrun.router.synchronization import Synchronizer
 from geltrun.router.validation import RefusalError, validate_fence, validate_plan
 from geltrun.router.witnesses import SAVE_DELAY_S
 
-_SHARE_TYPES = FrozenShares, GrantReset, LoanRevocation  # advertisements that no controller reads
+# The advertisements that no controller reads.
+_SHARE_TYPES = FrozenShares, GrantReset, LoanRevocation, ShareRecord
 
 logger = logging.getLogger(__name__)
 

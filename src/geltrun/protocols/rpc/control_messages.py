@@ -30,6 +30,7 @@ from geltrun.model.messages import (
     RouterRequest,
     RouterState,
     RouterStatus,
+    ShareRecord,
     StepReport,
 )
 from geltrun.model.paths import PathSet
@@ -149,6 +150,7 @@ def encode_advertisements(entries: Collection[Advertisement]) -> dict[str, Any]:
         "loan_revocations": [vars(each) for each in entries if isinstance(each, LoanRevocation)],
         "grant_resets": [vars(each) for each in entries if isinstance(each, GrantReset)],
         "frozen_shares": [vars(each) for each in entries if isinstance(each, FrozenShares)],
+        "share_records": [vars(each) for each in entries if isinstance(each, ShareRecord)],
     }
 
 
@@ -164,6 +166,7 @@ def decode_advertisements(
             for each in message.loan_revocations
         ),
         *(decode_fields(each, GrantReset) for each in message.grant_resets),
+        *(decode_fields(each, ShareRecord) for each in message.share_records),
         *(
             FrozenShares(e.origin, e.sequence, tuple(e.freeze_ids), tuple(e.share_units))
             for e in message.frozen_shares

@@ -246,6 +246,18 @@ class FrozenShares(_message.Message):
     share_units: _containers.RepeatedScalarFieldContainer[bytes]
     def __init__(self, origin: _Optional[int] = ..., sequence: _Optional[int] = ..., freeze_ids: _Optional[_Iterable[int]] = ..., share_units: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
+class ShareRecord(_message.Message):
+    __slots__ = ("origin", "kind", "sequence", "payload")
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    PAYLOAD_FIELD_NUMBER: _ClassVar[int]
+    origin: int
+    kind: int
+    sequence: int
+    payload: bytes
+    def __init__(self, origin: _Optional[int] = ..., kind: _Optional[int] = ..., sequence: _Optional[int] = ..., payload: _Optional[bytes] = ...) -> None: ...
+
 class WatchStatusRequest(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
@@ -266,7 +278,7 @@ class StepReport(_message.Message):
     def __init__(self, time_s: _Optional[float] = ..., rates_gbps: _Optional[_Mapping[int, float]] = ...) -> None: ...
 
 class RouterStatus(_message.Message):
-    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units", "abstains", "generations", "heartbeat_age_s", "step_report", "loan_revocations", "grant_resets", "frozen_shares", "has_failed_write", "resumable_bridge_at_s")
+    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units", "abstains", "generations", "heartbeat_age_s", "step_report", "loan_revocations", "grant_resets", "frozen_shares", "share_records", "has_failed_write", "resumable_bridge_at_s")
     SITE_FIELD_NUMBER: _ClassVar[int]
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
@@ -287,6 +299,7 @@ class RouterStatus(_message.Message):
     LOAN_REVOCATIONS_FIELD_NUMBER: _ClassVar[int]
     GRANT_RESETS_FIELD_NUMBER: _ClassVar[int]
     FROZEN_SHARES_FIELD_NUMBER: _ClassVar[int]
+    SHARE_RECORDS_FIELD_NUMBER: _ClassVar[int]
     HAS_FAILED_WRITE_FIELD_NUMBER: _ClassVar[int]
     RESUMABLE_BRIDGE_AT_S_FIELD_NUMBER: _ClassVar[int]
     site: int
@@ -309,9 +322,10 @@ class RouterStatus(_message.Message):
     loan_revocations: _containers.RepeatedCompositeFieldContainer[LoanRevocation]
     grant_resets: _containers.RepeatedCompositeFieldContainer[GrantReset]
     frozen_shares: _containers.RepeatedCompositeFieldContainer[FrozenShares]
+    share_records: _containers.RepeatedCompositeFieldContainer[ShareRecord]
     has_failed_write: bool
     resumable_bridge_at_s: float
-    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ..., abstains: bool = ..., generations: _Optional[_Iterable[_Union[Generation, _Mapping]]] = ..., heartbeat_age_s: _Optional[float] = ..., step_report: _Optional[_Union[StepReport, _Mapping]] = ..., loan_revocations: _Optional[_Iterable[_Union[LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[FrozenShares, _Mapping]]] = ..., has_failed_write: bool = ..., resumable_bridge_at_s: _Optional[float] = ...) -> None: ...
+    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ..., abstains: bool = ..., generations: _Optional[_Iterable[_Union[Generation, _Mapping]]] = ..., heartbeat_age_s: _Optional[float] = ..., step_report: _Optional[_Union[StepReport, _Mapping]] = ..., loan_revocations: _Optional[_Iterable[_Union[LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[FrozenShares, _Mapping]]] = ..., share_records: _Optional[_Iterable[_Union[ShareRecord, _Mapping]]] = ..., has_failed_write: bool = ..., resumable_bridge_at_s: _Optional[float] = ...) -> None: ...
 
 class GetTimeRequest(_message.Message):
     __slots__ = ()
