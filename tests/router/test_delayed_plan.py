@@ -8,11 +8,6 @@ from geltrun.model.plan import Allowance, Routing
 from tests.router.test_core import PLAN, send_request, start_planned_router
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a delayed plan without an allowance replaces the safe plan",
-)
 def test_delayed_plan_without_an_allowance_does_not_stop_a_router_on_its_safe_plan():
     router, allowance, now_s = start_planned_router(), PLAN.routing.allowance, PLAN.safe_at_s + 3
     routing = Routing(PLAN.routing.policies, Allowance(allowance.arc, 0 * allowance.fraction))
