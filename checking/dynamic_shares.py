@@ -4,7 +4,7 @@ These invariants add to those of ``checking.operator``, or replace them:
 
 division  Among the routers that can reach an arc, the slices' largest shares sum to at most 1.
 capacity  On each arc, the allowances of those routers sum to at most 1.
-policer   Outside a migration, the shares of an arc's policer sum to at most 1.
+policer   The shares of an arc's policer sum to at most 1.
 grants    Once the faults have ended, every router soon holds a grant of every arc.
 """
 
@@ -86,9 +86,8 @@ class DynamicShareCluster(OperatedCluster):
                     held[router.slice_index] = np.maximum(held[router.slice_index], share)
             for name, used in ("capacity", total[arcs]), ("division", held.sum(axis=0)[arcs]):
                 self._check_invariant(used.max() <= 1 + TOLERANCE, name, site, used)
-            if not owner.core.config.other:
-                policed = owner.core.shares.policer_share.sum(axis=0)
-                self._check_invariant(policed.max() <= 1 + TOLERANCE, "policer", site, policed)
+            policed = owner.core.shares.policer_share.sum(axis=0)
+            self._check_invariant(policed.max() <= 1 + TOLERANCE, "policer", site, policed)
 
     def _find_senders(self, site: int) -> list[int]:
         """Return the routers with a path to ``site`` over links that both ends have up."""

@@ -4,7 +4,8 @@ They run the shipped commands. Migrations are between two deployments whose shar
 The first two invariants replace the one on a slice's share:
 
 capacity   On each arc, the allowances of all routers sum to at most 1.
-policer    A slice's allowances on an arc never exceed what the arc's policer passes.
+policer    A slice's allowances on an arc never exceed what the arc's policer passes, and the
+           policers of an arc together pass at most its capacity.
 confirmed  In the end every node follows the last confirmed command on each subject, or a command
            that did not end before that one started.
 completion In the end, repeating the commands finishes a migration or a change of the share mode.
@@ -241,6 +242,8 @@ class OperatedCluster(CheckedCluster):
             arcs = self._topology.find_outgoing_arcs(router.node.index)
             excess = total[:, arcs] - router.core.shares.policer_share
             self._check_invariant(excess.max() <= TOLERANCE, "policer", router.node, excess)
+            policed = router.core.shares.policer_share.sum(axis=0)
+            self._check_invariant(policed.max() <= 1 + TOLERANCE, "policer", router.node, policed)
 
     def _check_state(self) -> None:
         super()._check_state()

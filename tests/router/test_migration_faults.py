@@ -9,7 +9,7 @@ from checking.contended_network import build_adversarial_controller, build_conte
 from checking.operator import MigratingDeployment, OperatedCluster
 from geltrun.model.codec import compute_digest
 from geltrun.model.events import PlanRefused
-from geltrun.model.intent import DEPLOYMENT_KEY, IntentRecord, Version
+from geltrun.model.intent import IntentRecord, Version
 from geltrun.model.messages import Fence
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
@@ -47,11 +47,18 @@ def cluster():
 
 
 def apply_steps(cluster, selections):
-    for selection in selections:
+    """As in a command, a step that switches the policers precedes the commit."""
+
+    def write_step(selection, policed_id):
         version = Version(int(cluster.scheduler.now_s * 1000))
-        record = IntentRecord(DEPLOYMENT_KEY, version, selections=(selection,) * 2)
+        record = IntentRecord.from_selections(version, (selection,) * 2, policed_id, False)
         cluster.routers[0].originate_advertisements([record])
         run_seconds(cluster, 0.5)
+
+    for selection in selections:
+        if selection == COMMITTED:
+            write_step(PREPARED, COMMITTED.active_id)
+        write_step(selection, selection.active_id)
 
 
 def lose_steps(cluster, selections, fault):

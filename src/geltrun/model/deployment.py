@@ -79,6 +79,7 @@ class RouterConfig:
     # During a migration: the second loaded deployment, and whether the router is prepared for it.
     other: "RouterConfig | None" = None
     is_prepared: bool = False
+    polices_other: bool = False  # the shares of ``other`` bound every headend, and not its own
     first_deployment_id: str = ""  # of the cluster; empty if it is deployment_id
     unloaded_id: str = ""  # instead of ``other``, if that deployment lacks this site
     # One that skipped steps have unloaded. Its plan stays in force, within the safe allowance.

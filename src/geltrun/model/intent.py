@@ -12,7 +12,7 @@ from enum import StrEnum
 from typing import NamedTuple
 
 from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_COUNT
-from geltrun.model.migration import LoadedDeployments
+from geltrun.model.migration import LoadedDeployments, find_bounding_id
 from geltrun.model.shares import ShareMode
 
 MAX_SEQUENCE = 2**62
@@ -71,7 +71,29 @@ class IntentRecord:
     # Of a drain, a freeze or a proposal. In kind DEPLOYMENT: the last ``prepare`` had ``--force``.
     is_set: bool = False
     selections: tuple[LoadedDeployments, ...] = ()  # of kind DEPLOYMENT, by slice
-    share_mode: ShareMode = ShareMode.STATIC  # of kind SHARE_MODE
+    share_mode: ShareMode = ShareMode.STATIC  # of kind SHARE_MODE; see also ``policed_id``
+
+    @classmethod
+    def from_selections(
+        cls,
+        version: Version,
+        selections: tuple[LoadedDeployments, ...],
+        policed_id: str,
+        is_forced: bool,
+    ) -> "IntentRecord":
+        mode = ShareMode.STATIC if policed_id == selections[0].active_id else ShareMode.DYNAMIC
+        return cls(DEPLOYMENT_KEY, version, is_forced, selections, mode)
+
+    @property
+    def policed_id(self) -> str:
+        """Of kind DEPLOYMENT: the deployment whose shares the policers pass.
+
+        Version 0.5.0 drops unknown fields when it floods a record. So the choice between the two
+        deployments of slice 0 is stored in ``share_mode``, which this kind does not use otherwise.
+        """
+        first = self.selections[0]
+        chosen_id = first.active_id if self.share_mode is ShareMode.STATIC else first.other_id
+        return find_bounding_id(self.selections) or chosen_id
 
     @property
     def frozen_at_s(self) -> float:
@@ -110,6 +132,7 @@ class Intent:
     # The drains that a router follows at once, even if its plan predates them.
     enforced_links: frozenset[int] = frozenset()
     enforced_sites: frozenset[int] = frozenset()
+    policed_id: str = ""  # empty before the first migration
 
     @classmethod
     def from_records(cls, records: Iterable[IntentRecord]) -> "Intent":
@@ -132,6 +155,7 @@ class Intent:
             latest[SHARE_MODE_KEY].share_mode if SHARE_MODE_KEY in latest else None,
             select_enforced(IntentKind.LINK_DRAIN),
             select_enforced(IntentKind.SITE_DRAIN),
+            latest[DEPLOYMENT_KEY].policed_id if DEPLOYMENT_KEY in latest else "",
         )
 
 

@@ -6,9 +6,13 @@ A prepared router uses the smaller of its slice's two shares of each arc; any ot
 share of its active deployment. A router commits only when every router is prepared or committed.
 So at any instant either all slices are within their old shares, or all are within their new ones.
 
+Every policer passes the shares of that deployment, so the policers always fit the link. While every
+slice is prepared, both deployments qualify. A step of its own then switches the policers.
+
 The way back is the same three steps with the old deployment as the target, from any state.
 """
 
+from collections.abc import Iterable
 from dataclasses import dataclass
 from enum import StrEnum
 
@@ -49,6 +53,11 @@ class LoadedDeployments:
         if step is Step.COMMIT and self.is_ready_for(target_id):
             return LoadedDeployments(target_id, self.active_id)
         raise InputError(f"cannot {step} deployment {target_id} from {self}")
+
+
+def find_bounding_id(selections: Iterable[LoadedDeployments]) -> str | None:
+    """Return the deployment whose shares bound every slice, or None if both do."""
+    return next((each.active_id for each in selections if not each.is_prepared), None)
 
 
 def check_compatible(current: Network, target: Network) -> None:

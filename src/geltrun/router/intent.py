@@ -71,6 +71,7 @@ class IntentReplica:
             config.first_deployment_id or config.deployment_id,
             config.network.slice_count,
         )
+        self._policed_id = first_id
         self._first_selections = (LoadedDeployments(first_id),) * slice_count
         saved_selections = Intent.from_records(record.intent).selections
         self._selections = saved_selections or self._first_selections  # by slice
@@ -83,6 +84,11 @@ class IntentReplica:
             database.merge_advertisements(
                 [IntentRecord(DEPLOYMENT_KEY, Version(), False, selections)]
             )
+
+    @property
+    def _switch_at_s(self) -> float:
+        """After skipped steps, the policers switch once every router is on the smaller shares."""
+        return self.settle_at_s - FLOODING_TIME_S / 2
 
     def is_current(self, now_s: float) -> bool:
         """Return whether the selected deployments are loaded, and no step was just skipped.
@@ -155,9 +161,15 @@ class IntentReplica:
         superseded = self._superseded
         if superseded and len(superseded.share) > len(config.share):  # Its paths may be gone.
             superseded = None
-        if is_prepared == config.is_prepared and superseded is config.superseded:
+        if now_s >= self._switch_at_s:
+            self._policed_id = self._database.intent.policed_id or self.loaded.active_id
+        polices_other = config.other is not None and config.other.deployment_id == self._policed_id
+        is_unchanged = (is_prepared, polices_other) == (config.is_prepared, config.polices_other)
+        if is_unchanged and superseded is config.superseded:
             return config
-        return replace(config, is_prepared=is_prepared, superseded=superseded)
+        return replace(
+            config, is_prepared=is_prepared, polices_other=polices_other, superseded=superseded
+        )
 
     def _start_settling(
         self, config: RouterConfig, selection: LoadedDeployments, is_starting: bool, now_s: float
@@ -194,7 +206,7 @@ class IntentReplica:
             self._save_at_s = now_s + RETRY_DELAY_S
 
     def get_next_deadline(self, now_s: float) -> float:
-        times_s = self._load_at_s, self._save_at_s, self.settle_at_s
+        times_s = self._load_at_s, self._save_at_s, self._switch_at_s, self.settle_at_s
         return min((each for each in times_s if each > now_s), default=math.inf)
 
 

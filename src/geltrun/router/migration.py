@@ -46,17 +46,29 @@ class SafeAllowanceReport:
 
 
 def build_forwarding_config(config: RouterConfig) -> RouterConfig:
-    """Return a topology and policers that pass the traffic of either deployment."""
+    """Return a topology that has the links of both deployments, and its policers."""
     if config.other is None:
         return config
     small, large = sorted(
         [config, config.other], key=lambda each: get_topology_size(each.network.topology)
     )
-    policer_share = resize_with_zeros(small.policer_share, large.policer_share.shape[1])
-    policer_share = np.maximum(policer_share, large.policer_share)
     topology = merge_topologies(small.network.topology, large.network.topology)
     network = replace(large.network, topology=topology)
+    policer_share = stack_deployment_shares(config)[0][:, topology.find_outgoing_arcs(config.site)]
     return replace(config, network=network, policer_share=policer_share)
+
+
+def stack_deployment_shares(config: RouterConfig) -> FloatArray:
+    """Return the provisioned ``share[deployment, slice, arc]``, the policed deployment first.
+
+    An arc that only one deployment has gets the shares of that one in both.
+    """
+    if config.other is None:
+        return config.slice_share[None]
+    arc_count = max(len(config.share), len(config.other.share))
+    configs = (config.other, config) if config.polices_other else (config, config.other)
+    share = np.array([resize_with_zeros(each.slice_share, arc_count) for each in configs])
+    return np.where(share.any(axis=1, keepdims=True), share, share[::-1])
 
 
 def find_share(config: RouterConfig, deployment_id: str) -> FloatArray | None:

@@ -59,6 +59,7 @@ def test_many_migration_steps_complete_safely_under_short_faults():
     ("module", "name", "replacement"),
     [
         (ballot, "check_step", lambda *_: None),
+        (ballot, "find_bounding_id", lambda _: None),
         (migration, "compute_usable_share", lambda config: config.share),
         (migration, "compute_safe_allowance", lambda config: config.safe_routing.allowance),
     ],

@@ -58,7 +58,7 @@ def test_a_rare_schedule_keeps_every_invariant(seed, kinds):
         (planted_bugs.release_leases_at_once, 2, PARTITIONS, "division"),
         (planted_bugs.release_leases_before_their_owners, 18, PARTITIONS, "policer"),
         (planted_bugs.police_a_revocation_at_once, 2, PARTITIONS, "policer"),
-        (planted_bugs.omit_deployment_hash, 0, ["migration"], "division"),
+        (planted_bugs.omit_deployment_hash, 0, ["migration"], "division|policer"),
         (planted_bugs.omit_revocations, 12, OUTAGE, "provisioned"),
         (planted_bugs.renew_leases_without_grants, 12, OUTAGE, "provisioned"),
     ],

@@ -9,6 +9,7 @@ from checking.operator import MigratingDeployment
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
+from geltrun.router.migration import build_forwarding_config
 from geltrun.router.shares.agent import ShareAgent, ShareInputs
 
 DEPLOYMENTS = MigratingDeployment.from_deployment(build_contended_network(2, True)[1]).deployments
@@ -32,17 +33,18 @@ def test_a_committed_router_polices_at_the_new_shares():
     assert share == pytest.approx(NEW.policer_share)
 
 
-def test_a_router_that_prepares_to_go_back_passes_both_shares():
+def test_a_router_that_prepares_to_go_back_polices_at_the_new_shares():
     committed = replace(NEW, other=OLD)
     share = compute_policer_share([OLD, PREPARED, committed, replace(committed, is_prepared=True)])
-    assert (share >= OLD.policer_share).all()
-    assert (share >= NEW.policer_share).all()
+    assert share == pytest.approx(NEW.policer_share)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a prepared router passes the larger of each slice's two shares",
-)
 def test_the_policers_of_a_prepared_router_fit_the_link():
     assert compute_policer_share([OLD, PREPARED]).sum(axis=0).max() <= 1 + 1e-9
+
+
+@pytest.mark.parametrize(("polices_other", "expected"), [(False, OLD), (True, NEW)])
+def test_a_prepared_router_polices_at_the_selected_shares(polices_other, expected):
+    config = replace(PREPARED, polices_other=polices_other)
+    assert compute_policer_share([OLD, PREPARED, config]) == pytest.approx(expected.policer_share)
+    assert build_forwarding_config(config).policer_share == pytest.approx(expected.policer_share)

@@ -22,7 +22,7 @@ from geltrun.model.intent import (
     OperationalState,
     Version,
 )
-from geltrun.model.migration import LoadedDeployments, Step
+from geltrun.model.migration import LoadedDeployments, Step, find_bounding_id
 from geltrun.ops.operations.commands import (
     Command,
     Round,
@@ -54,6 +54,7 @@ class Ballot:
         self._version: Version | None = None
         self.states: States = {}  # at the last barrier
         self.selections: tuple[LoadedDeployments, ...] = ()  # by slice
+        self._policed_id = ""
         self.is_forced = False  # the last ``prepare`` had ``--force``
 
     def announce_version(
@@ -97,9 +98,16 @@ class Ballot:
             yield from withdraw_proposals(self.states, [IntentRecord(BALLOT_KEY, self._version)])
 
     def write_step(self, selections: tuple[LoadedDeployments, ...]) -> Command[None]:
+        """If ``selections`` need the other deployment's policers, switch those first."""
+        if (policed_id := find_bounding_id(selections) or self._policed_id) != self._policed_id:
+            self._policed_id = policed_id
+            yield from self._write_record(self.selections)
+        yield from self._write_record(selections)
+
+    def _write_record(self, selections: tuple[LoadedDeployments, ...]) -> Command[None]:
         assert self._version is not None, "the ballot has been acquired"
-        self._version = self._version._replace(step=self._version.step + 1)
-        record = IntentRecord(DEPLOYMENT_KEY, self._version, self.is_forced, selections)
+        version = self._version = self._version._replace(step=self._version.step + 1)
+        record = IntentRecord.from_selections(version, selections, self._policed_id, self.is_forced)
 
         def is_in_force(site: int, state: OperationalState) -> bool:
             is_loaded = state.selection == selections[self._site_slice[site]]
@@ -125,6 +133,7 @@ class Ballot:
         default, slices = next(iter(by_slice.values())), range(max(self._site_slice) + 1)
         in_force = tuple(by_slice.get(index, default).selection for index in slices)
         self.selections = intent.selections or in_force
+        self._policed_id = intent.policed_id or self.selections[0].active_id
         self.is_forced = is_migration_forced(self.states)
 
     def _run_barrier(

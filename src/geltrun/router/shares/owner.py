@@ -132,15 +132,12 @@ class ShareOwner:
 
     def compute_policer_share(self, time_s: float) -> tuple[FloatArray, bool]:
         """Return the reservations at ``time_s``, and whether they are unknown."""
-        reserved = self.reservations.compute_reservations(time_s)
+        reserved = self.reservations.compute_reservations(time_s, self._policer_share)
         if np.isinf(total := reserved.sum(axis=0)).any():
             return self._policer_share.compress(self._has_policer, axis=1), True
         if (is_overbooked := total > 1 + SUM_TOLERANCE).any():
-            is_provisioned = (reserved == self._max_share).all(axis=0)
-            np.copyto(reserved, self._policer_share, where=is_provisioned)
-            # After a migration, the excess is loans that its last step has ended.
-            is_overbooked &= (self._min_share == self._max_share).all(axis=0)
-            np.minimum(reserved, self._max_share, out=reserved, where=is_overbooked)
+            # The excess is loans from before a migration, which its steps have ended.
+            np.minimum(reserved, self._policer_share, out=reserved, where=is_overbooked)
         return reserved.compress(self._has_policer, axis=1), False
 
     def _load_config(self, config: ShareConfig) -> None:
@@ -152,7 +149,7 @@ class ShareOwner:
         self._deployment_share = config.deployment_share.take(owners.arcs, axis=2)
         self._min_share: FloatArray = config.min_share.take(owners.arcs, axis=1)
         self._max_share: FloatArray = config.max_share.take(owners.arcs, axis=1)
-        self._policer_share = self._deployment_share[0] if config.is_committed else self._max_share
+        self._policer_share = self._deployment_share[0]
         self._grant_checksum = RecordChecksum(owners, slices, config.deployment_hash[owners.sites])
         self._acknowledgment_checksum = RecordChecksum(owners, slices)
 

@@ -33,12 +33,11 @@ class ShareConfig:
     own_share: FloatArray  # [arc], what this headend uses without a grant
     min_share: FloatArray  # [slice, arc], the least that any headend uses without a grant
     max_share: FloatArray  # likewise, the most
-    deployment_share: FloatArray  # [deployment, slice, arc], one of which bounds all headends
+    deployment_share: FloatArray  # [deployment, slice, arc]; the first bounds all headends now
     # [site], a positive hash of the deployments whose shares that owner must assume.
     deployment_hash: IntArray
     keeps_shares: bool = False  # it is in a migration that changes no provisioned share
     active_topology: Topology | None = None  # in a migration, that of this slice's new plans
-    is_committed: bool = False  # so the first ``deployment_share`` bounds all headends
 
     @classmethod
     def from_config(
@@ -47,14 +46,10 @@ class ShareConfig:
         network = migration.build_forwarding_config(config).network
         arc_count = network.topology.arc_count
         own_share = resize_with_zeros(migration.compute_usable_share(config), arc_count)
+        deployment_share = migration.stack_deployment_shares(config)
         min_share = max_share = config.slice_share
-        deployment_share = config.slice_share[None]
         if config.other:
-            shares = [resize_with_zeros(c.slice_share, arc_count) for c in (config, config.other)]
-            max_share = np.maximum(*shares)
-            is_common = shares[0].any(axis=0) & shares[1].any(axis=0)
-            min_share = np.where(is_common, np.minimum(*shares), max_share)
-            deployment_share = np.maximum(shares, min_share)
+            min_share, max_share = deployment_share.min(axis=0), deployment_share.max(axis=0)
         ids = {index: {each.active_id, each.other_id} for index, each in enumerate(selections)}
         # An added router's arcs have shares only in the deployment that it has loaded.
         other_id = config.other.deployment_id if config.other else config.unloaded_id
@@ -73,7 +68,6 @@ class ShareConfig:
             hashes,
             keeps_shares,
             config.network.topology if config.other else None,
-            is_committed=config.other is not None and not config.is_prepared,
         )
 
 
