@@ -1,6 +1,6 @@
 """The public Python API: plans and what-if questions for one matrix. See docs/reference/api.md."""
 
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
 from pathlib import Path
 from typing import TypedDict, TypeVar, Unpack
@@ -109,6 +109,7 @@ class PlanOptions(WhatIfOptions, total=False):
     deployment: Deployment | None  # route inside its slices' shares; default: one central solve
     share_mode: ShareMode  # of the deployment; default DYNAMIC
     latency_bound: LatencyBound  # of interactive traffic; default: the deployment's, if any
+    earlier_demands: Sequence[Demands]  # that the deployment has carried since its start, in order
 
 
 def read_deployment(directory: Path | str) -> Deployment:
@@ -136,8 +137,9 @@ def sweep_failures(
     kinds = _list_items(kinds)
     if unknown_kinds := set(kinds) - set(FailureKind):
         raise InputError(f"kinds has {min(unknown_kinds)!r}; expected {', '.join(FailureKind)}")
-    predictor, _, damaged = _build_predictor(topology, demands, options)
-    analysis = WhatIfAnalysis(predictor, damaged, worker_count, show_progress)
+    analysis = WhatIfAnalysis(
+        *_build_predictor(topology, demands, options), worker_count, show_progress
+    )
     return analysis.rank_failures(set(map(FailureKind, kinds)))
 
 
@@ -146,6 +148,7 @@ def rank_upgrades(
     demands: Demands,
     added_gbps: float | None = None,
     *,
+    failures: Collection[FailureImpact] = (),
     worker_count: int = 1,
     show_progress: bool = False,
     **options: Unpack[PlanOptions],
@@ -153,12 +156,15 @@ def rank_upgrades(
     """Return the bundles on which one more circuit carries more traffic, the best first.
 
     The circuit has ``added_gbps``, by default the capacity of the bundle's largest member.
+    ``failures`` are results of ``sweep_failures`` for the same arguments. A gain during one of them
+    counts too.
     """
     if added_gbps is not None and not 0 < added_gbps <= MAX_RATE_GBPS:
         raise InputError(f"added_gbps is {added_gbps}; expected above 0 to {MAX_RATE_GBPS:g}")
-    predictor, intact, damaged = _build_predictor(topology, demands, options)
-    analysis = WhatIfAnalysis(predictor, damaged, worker_count, show_progress)
-    return analysis.rank_upgrades(added_gbps, intact)
+    analysis = WhatIfAnalysis(
+        *_build_predictor(topology, demands, options), worker_count, show_progress
+    )
+    return analysis.rank_upgrades(added_gbps, failures)
 
 
 def find_lowest_peak_utilization(
@@ -207,10 +213,15 @@ def _build_predictor(
     if share_mode not in list(ShareMode):
         raise InputError(f"share_mode is {share_mode!r}; expected {', '.join(ShareMode)}")
     damaged, demands = _apply_what_if(topology, demands, options, PlanOptions.__optional_keys__)
+    earlier = [
+        _apply_what_if(topology, matrix, {"load": options.get("load", 1.0)})[1]
+        for matrix in options.get("earlier_demands", ())
+    ]
     if deployment and not topology.has_same_arcs(deployment.network.topology):
         alignment = Alignment.from_topologies(deployment.network.topology, topology)
         down_links = _find_down_links(topology, options)
         topology, demands = alignment.topology, alignment.renumber_traffic(demands)
+        earlier = list(map(alignment.renumber_traffic, earlier))
         if not topology.has_same_arcs(deployment.network.topology):
             raise InputError(
                 f"deployment {deployment.deployment_id} is for another topology; "
@@ -218,5 +229,7 @@ def _build_predictor(
             )
         damaged = topology.fail_links(alignment.link_index[down_links].tolist())
     bound = options.get("latency_bound")
-    predictor = Predictor(demands, deployment, max_utilization, ShareMode(share_mode), bound)
+    predictor = Predictor(
+        demands, deployment, max_utilization, ShareMode(share_mode), bound, earlier_demands=earlier
+    )
     return predictor, topology, damaged

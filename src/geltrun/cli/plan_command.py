@@ -23,6 +23,9 @@ from geltrun.ops.formats.scenario import read_latency_bound, read_settings
 from geltrun.ops.formats.topology_csv import read_topology
 from geltrun.te.offline.what_if import FailureKind
 
+# With --deployment, each costs one plan of every controller.
+MAX_MATRIX_COUNT = 12
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = Options(parser).add
@@ -53,7 +56,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "--upgrades GBPS",
         parse_positive_number,
-        "rank bundles by the gain of one more circuit (default: like their largest)",
+        "rank bundles by the gain of one more circuit (default: like their largest), "
+        "also during the failures of --sweep",
         nargs="?",
         default=argparse.SUPPRESS,
     )
@@ -63,7 +67,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> None:
-    topology, demands, bound = _read_inputs(arguments)
+    topology, (*earlier_demands, demands), bound = _read_inputs(arguments)
     down_links = list(arguments.fail_link)
     for sites in arguments.fail_bundle + arguments.fail_site:
         down_links += api.find_links(topology, *sites)
@@ -80,6 +84,7 @@ def run_command(arguments: argparse.Namespace) -> None:
             getattr(arguments, "latency_slack_ms", bound.slack_ms),
         ),
         share_mode=arguments.shares,
+        earlier_demands=earlier_demands,
     )
     options: api.PlanOptions = {**baseline_options, **what_if}
     plan = api.plan_traffic(topology, demands, **options)
@@ -94,7 +99,10 @@ def run_command(arguments: argparse.Namespace) -> None:
         kinds = arguments.sweep or list(FailureKind)
         results["failures"] = api.sweep_failures(topology, demands, kinds, **execution, **options)
     if "upgrades" in arguments:
-        upgrades = api.rank_upgrades(topology, demands, arguments.upgrades, **execution, **options)
+        failures = results.get("failures", ())
+        upgrades = api.rank_upgrades(
+            topology, demands, arguments.upgrades, failures=failures, **execution, **options
+        )
         failed_sites = {name for [name] in arguments.fail_site}
         results["upgrades"] = [
             each for each in upgrades if failed_sites.isdisjoint((each.source, each.target))
@@ -124,6 +132,8 @@ def _format_sections(
             yield plan_text.format_failures(results["failures"], kind, arguments.top)
     if "upgrades" in results:
         yield plan_text.format_upgrades(results["upgrades"], arguments.top)
+        if any(impact.unreachable_gbps for impact in results.get("failures", ())):
+            yield "A failure that disconnects traffic needs a new route, which is not tried."
     if results.keys().isdisjoint({"failures", "upgrades"}):
         yield plan_text.format_links(plan, arguments.top)
         yield plan_text.format_demands(plan, arguments.top)
@@ -131,7 +141,8 @@ def _format_sections(
 
 def _read_inputs(
     arguments: argparse.Namespace,
-) -> tuple[api.Topology, api.Demands, api.LatencyBound]:
+) -> tuple[api.Topology, list[api.Demands], api.LatencyBound]:
+    """The last matrix is the one to plan. The others are evenly spaced earlier rows."""
     if arguments.network.is_dir():
         topology = read_topology(arguments.network)
         traffic_path = arguments.traffic or arguments.network / "traffic.npz"
@@ -153,8 +164,9 @@ def _read_inputs(
         if cycle > int(row_cycle[-1]):
             raise api.InputError(f"--cycle is {cycle}; {traffic_path} has 0 to {row_cycle[-1]}")
         total_gbps[row_cycle != cycle] = -1
+    rows = np.unique(np.linspace(0, total_gbps.argmax(), MAX_MATRIX_COUNT).round().astype(int))
     return (
         topology,
-        traffic.get_demands(int(total_gbps.argmax())),
+        [traffic.get_demands(row) for row in rows],
         settings.get("latency_bound", api.LatencyBound()),
     )

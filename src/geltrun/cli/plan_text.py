@@ -10,6 +10,7 @@ from geltrun.ops.inspection.tables import format_name
 
 # Of the fields of a summary that are not in Gbps.
 RATIO_FORMATS = {"max_utilization": "{:.1%}".format, "latency_stretch": "{:.3f}".format}
+TEXT_HEADERS = "paths", "during the failure of"
 
 
 def format_summaries(summaries: dict[str, api.PlanSummary]) -> str:
@@ -75,16 +76,27 @@ def format_failures(impacts: list[api.FailureImpact], kind: str, row_count: int)
 
 
 def format_upgrades(upgrades: list[api.Upgrade], row_count: int) -> str:
-    rows = [
-        {
-            "upgrade": " + ".join(map(" - ".join, [(each.source, each.target), *each.series])),
-            "added Gbps": format_number(each.added_gbps),
-            "gained Gbps": format_number(each.gained_gbps),
-            "gain per Gbps": f"{each.gained_gbps / each.added_gbps:.2f}",
-        }
-        for each in upgrades[:row_count]
-    ]
-    return _format_table(rows) or "No upgrade carries more traffic."
+    """The gains in the baseline and those during failures have a table each."""
+    tables = []
+    for has_failures in False, True:
+        selected = [upgrade for upgrade in upgrades if bool(upgrade.failures) == has_failures]
+        tables.append(_format_table(list(map(_format_upgrade, selected[:row_count]))))
+    return "\n\n".join(filter(None, tables)) or "No upgrade carries more traffic."
+
+
+def _format_upgrade(upgrade: api.Upgrade) -> dict[str, str]:
+    bundles = (upgrade.source, upgrade.target), *upgrade.series
+    row = {
+        "upgrade": " + ".join(map(" - ".join, bundles)),
+        "added Gbps": format_number(upgrade.added_gbps),
+        "gained Gbps": format_number(upgrade.gained_gbps),
+        "gain per Gbps": f"{upgrade.gained_gbps / upgrade.added_gbps:.2f}",
+    }
+    if upgrade.failures:
+        first, *others = upgrade.failures
+        suffix = f", and {len(others):,} more" if others else ""
+        row["during the failure of"] = f"{first.kind} {first.name}{suffix}"
+    return row
 
 
 def _format_fields(summary: api.PlanSummary | api.ClassSummary) -> dict[str, str]:
@@ -95,8 +107,8 @@ def _format_fields(summary: api.PlanSummary | api.ClassSummary) -> dict[str, str
 
 
 def _format_table(rows: list[dict[str, str]]) -> str:
-    """The keys are the headers. Every column but the first and ``paths`` holds numbers."""
+    """The keys are the headers. The first column and ``TEXT_HEADERS`` hold text."""
     if not rows:
         return ""
-    alignment = ["left" if header == "paths" else "right" for header in rows[0]]
+    alignment = ["left" if header in TEXT_HEADERS else "right" for header in rows[0]]
     return tabulate(rows, "keys", colalign=["left", *alignment[1:]], disable_numparse=True)

@@ -4,13 +4,13 @@ With a deployment, each slice's demands are routed inside its shares and its seg
 one, the whole network is a single slice.
 """
 
-import copy
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, build_offsets
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets
 from geltrun.model.classes import LatencyBound
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.packing import EPSILON_GBPS
@@ -20,6 +20,7 @@ from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
 from geltrun.solver.compiled_paths import merge_paths
 from geltrun.te.allocation import Allocation
+from geltrun.te.offline.controller_splits import PlanningStep, apply_splits, replay_controller
 from geltrun.te.offline.routing import (
     refine_routing,
     reroute_classes,
@@ -28,12 +29,7 @@ from geltrun.te.offline.routing import (
     select_used_paths,
 )
 from geltrun.te.path_finder import PathFinder
-from geltrun.te.shares.prices import Prices
-from geltrun.te.shares.settled import SharePredictor
-
-# Rounds of claims and prices until the shares have settled.
-COLD_ROUND_COUNT = 100
-WARM_ROUND_COUNT = 24
+from geltrun.te.shares.settled import compute_settled_shares
 
 
 @dataclass(frozen=True, eq=False)
@@ -44,7 +40,6 @@ class NetworkRouting:
     flow_gbps: FloatArray  # [path], positive and within capacity
     allocations: list[Allocation]  # [slice]
     share: FloatArray  # [slice, arc]
-    prices: Prices | None  # of the dynamic shares
     is_optimal: bool  # exactly, and not only within the solver's tolerance
     unrefined_gbps: FloatArray  # [demand], carried before the exact program
 
@@ -69,20 +64,24 @@ class Predictor:
     latency_bound: LatencyBound | None = None  # replaces the deployment's
     drained_sites: frozenset[int] = frozenset()
     held_share: FloatArray | None = None  # [slice, arc], the dynamic shares that frozen slices keep
+    earlier_demands: Sequence[Demands] = ()  # for which the controllers have planned, oldest first
 
-    def predict_baseline(self, topology: Topology) -> NetworkRouting:
+    def predict_baseline(
+        self, topology: Topology, previous: NetworkRouting | None = None
+    ) -> NetworkRouting:
         """Solve twice, so that a warm start from the result gains nothing by itself."""
-        return self.predict_routing(topology, self.predict_routing(topology, is_refined=False))
+        return self.predict_routing(topology, self.predict_routing(topology, previous, False))
 
     def predict_routing(
         self, topology: Topology, previous: NetworkRouting | None = None, is_refined: bool = True
     ) -> NetworkRouting:
-        """``topology`` has the live capacity. ``previous``, any earlier result, is a warm start."""
+        """``topology`` has the live capacity. ``previous``, its own result, is a warm start."""
         capacity_gbps = topology.compute_arc_capacity()
         network = self._build_network(topology)
-        if self.latency_bound and self.demands.has_classes:
-            network = replace(network, latency_bound=self.latency_bound)
-        share, prices = self._settle_shares(capacity_gbps, previous)
+        if previous and previous.topology is topology:
+            share = previous.share
+        else:
+            share = self._settle_shares(capacity_gbps)
         demand_slice = network.site_slice[self.demands.source]
         allocations, rounded = [], []
         is_optimal, unrefined_gbps = is_refined, np.zeros(len(demand_slice))
@@ -106,56 +105,78 @@ class Predictor:
                 paths, flow_gbps, _, is_slice_optimal = refined
                 is_optimal &= is_slice_optimal
             rounded.append(select_used_paths(paths, flow_gbps))
-        slice_paths, slice_flow_gbps = zip(*rounded, strict=True)
-        paths = merge_paths(
-            *(
-                _expand_demands(each, demand_slice == index)
-                for index, each in enumerate(slice_paths)
-            ),
-        ).paths
-        flow_gbps = np.empty(paths.path_count)
-        order = np.argsort(demand_slice[paths.path_demand], kind="stable")
-        flow_gbps[order] = np.concatenate(slice_flow_gbps)
+        paths, flow_gbps = _join_slices(rounded, demand_slice)
         return NetworkRouting(
-            topology,
-            self.demands,
-            paths,
-            flow_gbps,
-            allocations,
-            share,
-            prices,
-            is_optimal,
-            unrefined_gbps,
+            topology, self.demands, paths, flow_gbps, allocations, share, is_optimal, unrefined_gbps
         )
+
+    def predict_splits(self, routing: NetworkRouting, intact: Topology) -> NetworkRouting:
+        """Return ``routing`` on the paths that the controllers choose, with equal carried rates.
+
+        The controllers start on ``intact``, before the failures of ``routing.topology``.
+        """
+        if (deployment := self.deployment) is None:
+            return routing
+        network, share = self._build_network(intact), self.max_utilization * routing.share
+        first, *others = self.earlier_demands or [self.demands]
+        steps = [PlanningStep(network, first, self.max_utilization * deployment.share)]
+        intact_gbps, intact_share = intact.compute_arc_capacity(), share
+        if others and not np.array_equal(intact_gbps, routing.topology.compute_arc_capacity()):
+            intact_share = self.max_utilization * self._settle_shares(intact_gbps)
+        steps += [PlanningStep(network, demands, intact_share) for demands in others]
+        steps.append(PlanningStep(self._build_network(routing.topology), self.demands, share))
+        demand_slice, results = network.site_slice[self.demands.source], []
+        for index, allocation in enumerate(routing.allocations):
+            is_own = demand_slice == index
+            paths = routing.paths.select_demands(np.flatnonzero(is_own))
+            feasible = paths, routing.flow_gbps[is_own[routing.paths.path_demand]]
+            splits = replay_controller(steps, index, deployment.planning_model, self.drained_sites)
+            flows = apply_splits(feasible, splits, allocation.budget_gbps)
+            results.append(select_used_paths(*flows))
+        paths, flow_gbps = _join_slices(results, demand_slice)
+        return replace(routing, paths=paths, flow_gbps=flow_gbps)
 
     def _build_network(self, topology: Topology) -> Network:
-        if self.deployment is not None:
-            return replace(self.deployment.network, topology=topology)
         site_count = topology.site_count
-        return Network(topology, 1, np.zeros(site_count, np.int32), site_count, site_count)
+        network = Network(topology, 1, np.zeros(site_count, np.int32), site_count, site_count)
+        if self.deployment is not None:
+            network = replace(self.deployment.network, topology=topology)
+        if self.latency_bound and self.demands.has_classes:
+            network = replace(network, latency_bound=self.latency_bound)
+        return network
 
-    def _settle_shares(
-        self, capacity_gbps: FloatArray, previous: NetworkRouting | None
-    ) -> tuple[FloatArray, Prices | None]:
-        """Return ``share[slice, arc]``, and the routers' prices if the shares are dynamic."""
+    def _settle_shares(self, capacity_gbps: FloatArray) -> FloatArray:
+        """Return ``share[slice, arc]``."""
         if self.deployment is None:
-            return np.ones((1, len(capacity_gbps))), None
+            return np.ones((1, len(capacity_gbps)))
+        network, share = self.deployment.network, self.deployment.share
         if self.share_mode is not ShareMode.DYNAMIC:
-            return self.deployment.share, None
-        predictor = SharePredictor(self.deployment.network, self.deployment.share)
-        round_count = COLD_ROUND_COUNT
-        if previous and previous.prices:
-            predictor.prices, round_count = copy.deepcopy(previous.prices), WARM_ROUND_COUNT
-        share = predictor.compute_shares(
-            self.demands, capacity_gbps, self.drained_sites, round_count, self.held_share
+            return share
+        return compute_settled_shares(
+            network, share, self.demands, capacity_gbps, self.drained_sites, self.held_share
         )
-        return share, predictor.prices
 
 
 def find_routed_demands(demands: Demands) -> BoolArray:
     """Return which demands use a link."""
     is_routed: BoolArray = (demands.rate_gbps > 0) & (demands.source != demands.target)
     return is_routed
+
+
+def _join_slices(
+    slice_flows: Sequence[tuple[PathSet, FloatArray]], demand_slice: IntArray
+) -> tuple[PathSet, FloatArray]:
+    """Return the paths and the flows of all demands, given those of each slice's demands."""
+    paths = merge_paths(
+        *(
+            _expand_demands(slice_paths, demand_slice == index)
+            for index, (slice_paths, _) in enumerate(slice_flows)
+        )
+    ).paths
+    flow_gbps = np.empty(paths.path_count)
+    order = np.argsort(demand_slice[paths.path_demand], kind="stable")
+    flow_gbps[order] = np.concatenate([slice_gbps for _, slice_gbps in slice_flows])
+    return paths, flow_gbps
 
 
 def _expand_demands(paths: PathSet, is_selected: BoolArray) -> PathSet:

@@ -85,7 +85,8 @@ class TrafficPlan:
 
 def build_traffic_plan(predictor: Predictor, intact: Topology, topology: Topology) -> TrafficPlan:
     """``topology`` is ``intact`` after the failures."""
-    demands, routing = predictor.demands, predictor.predict_baseline(topology)
+    demands = predictor.demands
+    routing = predictor.predict_splits(predictor.predict_baseline(topology), intact)
     capacity_gbps = topology.compute_arc_capacity()
     links = _build_link_loads(routing)
     distance_ms = compute_lowest_latency(topology, demands)
