@@ -15,11 +15,11 @@ from geltrun.model.limits import MAX_RATE_GBPS, check_load
 from geltrun.model.shares import ShareMode
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, TrafficSeries
+from geltrun.ops.formats.poll_matrix import PollOptions
 from geltrun.ops.formats.scenario import read_scenario
 from geltrun.ops.formats.topology_import import TopologyOptions, import_topology
 from geltrun.ops.formats.traffic_import import import_traffic
 from geltrun.ops.formats.traffic_npz import normalize_traffic
-from geltrun.ops.formats.traffic_samples import PollOptions
 from geltrun.solver.peak_utilization import compute_least_peak_utilization
 from geltrun.storage import deployment as deployment_files
 from geltrun.te.offline.prediction import Predictor, find_routed_demands

@@ -10,11 +10,11 @@ from geltrun.model.errors import InputError
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats import sndlib
-from geltrun.ops.formats.polls import MAX_JITTER
+from geltrun.ops.formats.poll_intervals import MAX_JITTER
+from geltrun.ops.formats.poll_matrix import ABSENT_RATE_MODES, REPEATED_ROW_MODES, PollOptions
 from geltrun.ops.formats.table import read_text
 from geltrun.ops.formats.topology_import import TopologyOptions
 from geltrun.ops.formats.traffic_import import DEFAULT_INTERVAL_S, import_traffic
-from geltrun.ops.formats.traffic_samples import ABSENT_RATE_MODES, REPEATED_ROW_MODES, PollOptions
 from geltrun.ops.formats.units import GBPS_PER_UNIT, MS_PER_UNIT, TRAFFIC_UNITS
 
 _POLL_OPTION = re.compile(r"--(?:traffic-(?=interval)|(?=repeated-rows|absent-rates))")
@@ -29,18 +29,18 @@ def add_file_options(parser: argparse.ArgumentParser) -> None:
     add(
         "--traffic-interval S",
         parse_positive_number,
-        "between each router's polls; a pair's rows within it are summed (default: inferred)",
+        "between each router's polls (default: the usual step between a pair's times)",
     )
     add(
         "--repeated-rows MODE",
         str,
-        "sum the rows that repeat a poll, or count them once (default: inferred)",
+        "for a pair's several rows in one poll: sum them, or keep the last once",
         choices=REPEATED_ROW_MODES,
     )
     add(
         "--absent-rates MODE",
         str,
-        "for a pair without a row in a poll: %(choices)s (default: inferred)",
+        "for a pair without a row in a poll: %(choices)s (default: by the gap's length)",
         choices=ABSENT_RATE_MODES,
     )
     add("--capacity-unit UNIT", str, _UNIT_HELP, choices=GBPS_PER_UNIT)

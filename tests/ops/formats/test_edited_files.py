@@ -15,20 +15,34 @@ def list_samples(polls, cells):
     return [(1767600000 + 300 * int(poll), cell) for poll, cell in zip(polls, cells, strict=True)]
 
 
+def import_repeats(import_rates, samples, mode):
+    with pytest.raises(api.InputError, match=r"rows repeat a pair .* from A to B at 2026-01-05"):
+        import_rates("rate_gbps", samples)
+    return import_rates("rate_gbps", samples, polls=api.PollOptions(repeated_rows=mode))
+
+
 @pytest.mark.parametrize(
-    ("polls", "rates", "expected_gbps"),
+    ("polls", "rates", "mode", "expected_gbps"),
     [
-        ("012234", "123345", [1, 2, 3, 4, 5]),
-        ("01231234", "12342345", [1, 2, 3, 4, 5]),
-        ("00111122", "12333345", [3, 6, 9]),
-        ("001122", "123345", [3, 6, 9]),  # two routers, equal in one poll
-        ("012012", "123123", [2, 4, 6]),  # two routers, always equal
-        ("01122334", "12233441", [1, 4, 6, 8, 1]),  # the second is absent at both ends
-        ("0112", "1234", [1, 5, 4]),
+        ("012234", "123345", "once", [1, 2, 3, 4, 5]),
+        ("01231234", "12342345", "once", [1, 2, 3, 4, 5]),
+        ("012012", "123123", "sum", [2, 4, 6]),  # two routers, always equal
+        ("012012", "123123", "once", [1, 2, 3]),  # one export, appended twice
+        ("01122334", "12233441", "sum", [1, 4, 6, 8, 1]),  # the second is absent at both ends
+        ("0112", "1234", "sum", [1, 5, 4]),
     ],
 )
-def test_only_overlapping_exports_count_once(import_rates, polls, rates, expected_gbps):
-    assert import_rates("rate_gbps", list_samples(polls, rates)) == expected_gbps
+def test_repeated_rows_count_as_the_option_says(import_rates, polls, rates, mode, expected_gbps):
+    assert import_repeats(import_rates, list_samples(polls, rates), mode) == expected_gbps
+
+
+def test_unnamed_routers_may_be_equal_in_one_poll(import_rates):
+    assert import_rates("rate_gbps", list_samples("001122", "123345")) == [3, 6, 9]
+
+
+def test_an_overlap_of_unnamed_routers_is_refused(import_rates):
+    with pytest.raises(api.InputError, match="once may drop a router"):
+        import_repeats(import_rates, list_samples("00111122", "12333345"), "once")
 
 
 def list_export(polls):
@@ -43,7 +57,7 @@ def test_an_export_may_contain_another(import_rates, first_polls):
 
 def test_equal_routers_are_summed_if_one_takes_over_the_traffic(import_rates):
     samples = list_samples(range(8), "84444448") + list_samples(range(1, 7), "444444")
-    assert import_rates("rate_gbps", samples) == [8] * 8
+    assert import_repeats(import_rates, samples, "sum") == [8] * 8
 
 
 @pytest.mark.parametrize("order", [list, lambda rows: sorted(rows, key=lambda row: row[0])])
@@ -99,7 +113,7 @@ def test_a_mark_that_may_belong_to_an_ignored_cell_is_refused(tmp_path, import_l
 
 def test_a_shared_poll_counts_once_if_one_export_rounds_it(import_rates):
     samples = list_samples("012234", [3, 3, 3.001, 3, 3, 3])
-    assert max(import_rates("rate_gbps", samples)) < 4
+    assert max(import_repeats(import_rates, samples, "once")) < 4
 
 
 @pytest.mark.parametrize("header", ["Rate (100 Mbps)", "Rate [x10 kbit/s]", "Out 10^6 bps"])

@@ -72,7 +72,8 @@ def test_only_circuits_in_service_are_capacity(import_links, caplog):
     assert topology.circuit_ids == {0: "C-1", 1: "C-4"}
     assert topology.link_capacity_gbps.tolist() == [100, 10]
     assert "1 circuits with status 'decommissioned'" in caplog.text
-    assert "ignoring the columns 'Provider'" in caplog.text
+    import_links(CIRCUITS.replace("Provider", "Tenant"), capacity_unit="kbps")
+    assert "ignoring the columns 'Tenant'" in caplog.text
 
 
 def test_commands_accept_mapped_columns_statuses_and_circuit_ids(write_file, capsys):
@@ -268,15 +269,7 @@ def test_a_sparse_file_allocates_its_series_once(write_file, monkeypatch):
         ([5, 5, 5, None, None, None, 5, 5, 5], [5, 5, 5, 0, 0, 0, 5, 5, 5]),
         ([5, None, 5, None, None, 5], [5, 0, 5, 0, 0, 5]),
         ([5, 0, 5], [5, 0, 5]),
-        pytest.param(
-            [5, None, 5, None, 5],
-            [5, 0, 5, 0, 5],
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.RaisesExc(api.InputError, match="--absent-rates"),
-                reason="periodic traffic looks like a pair that is polled less often",
-            ),
-        ),
+        ([5, None, 5, None, 5], [5, 0, 5, 0, 5]),
     ],
 )
 def test_only_a_short_gap_of_a_regular_pair_is_interpolated(import_rates, rates_gbps, expected):
@@ -287,9 +280,61 @@ def test_only_a_short_gap_of_a_regular_pair_is_interpolated(import_rates, rates_
     assert series.rate_gbps[:, 0].tolist() == pytest.approx(expected)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the rows' times give an export's interval"
-)
 def test_an_export_without_odd_bins_keeps_its_interval(import_rates):
+    """Its rows equal those of a poll every 600 s, so only the option can state its bins."""
+    header = "time,source,target,rate_gbps"
     rows = [f"{START_S + 300 * index},A,B,10" for index in range(0, 10, 2)]
-    assert import_rates("time,source,target,rate_gbps", rows).interval_s == 300
+    series = import_rates(header, rows)
+    assert (series.interval_s, series.rate_gbps[:, 0].tolist()) == (600, [10] * 5)
+    with pytest.raises(api.InputError, match="--absent-rates"):
+        import_rates(header, rows, polls=api.PollOptions(300))
+    series = import_rates(header, rows, polls=api.PollOptions(300, absent_rates="zero"))
+    assert (series.interval_s, series.rate_gbps[:, 0].tolist()) == (300, [10, 0] * 4 + [10])
+
+
+@pytest.mark.parametrize("spike", ["446000", "4.9e8", "1e12", "-3500"])
+@pytest.mark.parametrize("spike_polls", [[0], [7], [7, 23]])
+def test_impossible_rates_are_reported_and_skipped(import_rates, caplog, spike, spike_polls):
+    rows = [f"{START_S + 300 * i},A,B,{spike if i in spike_polls else 40}" for i in range(24)]
+    assert import_rates("time,source,target,rate_gbps", rows).rate_gbps.tolist() == [[40]] * 24
+    assert f"{len(spike_polls)} rates are impossible" in caplog.text
+    assert f"{float(spike):,g} Gbps from A to B at 2026-01-05" in caplog.text
+
+
+def test_lasting_demand_above_the_capacity_is_kept(import_rates, caplog):
+    rates_gbps = [40] * 20 + [900] * 4
+    rows = [f"{START_S + 300 * i},A,B,{rate}" for i, rate in enumerate(rates_gbps)]
+    assert import_rates("time,source,target,rate_gbps", rows).rate_gbps[:, 0].tolist() == rates_gbps
+    assert "4 rates exceed the links of their site" in caplog.text
+
+
+def test_many_negative_rates_are_refused(import_rates):
+    rows = [f"{START_S + 300 * i},A,B,{-1 if i % 2 else 1}" for i in range(24)]
+    with pytest.raises(api.InputError, match="row 3: rate_gbps is '-1'"):
+        import_rates("time,source,target,rate_gbps", rows)
+
+
+@pytest.mark.parametrize("header", ["Provider", "Carrier"])
+@pytest.mark.parametrize("ends", ["B,A", "B,C"])
+def test_a_circuit_id_is_unique_only_for_its_provider(import_links, header, ends):
+    text = f"cid,{header},source,target,capacity_gbps\n1,P1,A,B,10\n1,P2,{ends},10\n2,P1,A,C,10"
+    assert import_links(text).circuit_ids == {0: "P1/1", 1: "P2/1", 2: "2"}
+
+
+def test_both_ends_of_one_providers_circuit_are_one_link(import_links):
+    text = "cid,provider,source,target,capacity_gbps\n1,P1,A,B,10\n1,p1,B,A,10"
+    assert import_links(text).circuit_ids == {0: "1"}
+
+
+@pytest.mark.parametrize(
+    "cell", ["200", "200.00 km", "200000 m", "124.274 mi", "656168 Feet", "200 Kilometers"]
+)
+def test_a_length_may_state_its_unit(import_links, cell):
+    text = f"source,target,capacity_gbps,Distance\nA,B,10,{cell}"
+    topology = import_links(text, columns={"length_km": "Distance"})
+    assert topology.link_latency_ms == pytest.approx([1], rel=1e-4)
+
+
+def test_an_absent_object_is_no_shared_risk_group(import_links):
+    text = "cid,source,target,capacity_gbps,srlg\nNoObject,A,B,1,NoObject\nNoObject,B,C,1,x"
+    assert import_links(text).risk_groups == {"x": (1,)}

@@ -106,10 +106,13 @@ def test_the_repeated_hour_of_autumn_is_not_summed(import_rates, start, step_min
     times = [f"{time}+02:00" for time in summer] + [f"{time}+01:00" for time in winter]
     assert import_rates("rate_gbps", order((time, 60) for time in times)) == [60] * len(times)
     # Two routers of one site repeat every time.
-    assert import_rates("rate_gbps", order((time, 30) for time in summer * 2)) == [60] * len(summer)
+    samples, options = order((time, 30) for time in summer * 2), api.PollOptions(None, "sum")
+    assert import_rates("rate_gbps", samples, polls=options) == [60] * len(summer)
 
 
-@pytest.mark.parametrize("name", ["-", "\N{EM DASH}", "n/a", "NULL", "TBD", "?"])
+@pytest.mark.parametrize(
+    "name", ["-", "\N{EM DASH}", "n/a", "NULL", "TBD", "?", "NoObject", "\\N", "<NA>", "#REF!"]
+)
 def test_a_placeholder_joins_no_circuits(import_links, name, caplog):
     topology = import_links(f"{LINKS}A,{name},10,1\n{name},C,10,1\n")
     assert (topology.site_names, topology.link_count) == (("A", "B", "C"), 2)

@@ -82,10 +82,15 @@ def test_routers_of_one_site_are_summed(import_polls, poll_count, offset_s):
         (300 * poll + router * offset_s, site, 5)
         for poll, site, router in product(range(poll_count), range(SITE_COUNT), range(2))
     ]
-    assert_constant(import_polls(polls), poll_count)
+    if offset_s < 60:
+        assert_constant(import_polls(polls), poll_count)
+    else:  # The times also fit bins of one minute, or of offset_s.
+        with pytest.raises(api.InputError, match="--traffic-interval"):
+            import_polls(polls)
+    assert_constant(import_polls(polls, interval_s=300), poll_count)
 
 
-@pytest.mark.parametrize(("interval_s", "poll_count"), [*product([1, 10, 60, 100], [12, 40])])
+@pytest.mark.parametrize(("interval_s", "poll_count"), [*product([1, 10, 60, 90, 120], [12, 40])])
 def test_frequent_polls_are_not_summed(import_polls, interval_s, poll_count):
     polls = product(range(0, interval_s * poll_count, interval_s), range(SITE_COUNT), [10])
     assert_constant(import_polls(polls), poll_count, interval_s)
@@ -99,7 +104,7 @@ def test_a_late_poll_may_precede_an_early_one(import_polls):
 def test_sites_with_different_intervals_are_refused(import_polls):
     polls = [*product(range(0, 7200, 300), range(1, SITE_COUNT), [10])]
     polls += product(range(0, 1200, 60), [0], [10])
-    with pytest.raises(api.InputError, match="expected a matrix every"):
+    with pytest.raises(api.InputError, match="rows repeat a pair in one poll"):
         import_polls(polls)
 
 
@@ -107,7 +112,7 @@ def test_sites_with_different_intervals_are_refused(import_polls):
 def test_a_missed_rate_of_one_router_is_interpolated(import_polls, is_blank):
     polls = [*product(range(0, 2400, 300), range(SITE_COUNT), [5, 5])]
     polls[31:32] = [(*polls[31][:2], "")] * is_blank
-    assert_constant(import_polls(polls), 8)
+    assert_constant(import_polls(polls, repeated_rows="sum"), 8)
 
 
 def test_bins_of_two_lengths_are_refused(import_polls):
@@ -126,16 +131,13 @@ def test_snmp_counters_are_not_read_as_bins(import_polls):
 
 @pytest.mark.parametrize("blank_polls", [range(3, 48), range(3, 40), range(9, 11), range(30)])
 @pytest.mark.parametrize("standby_gbps", [0, 5])
-@pytest.mark.parametrize(("has_names", "is_shuffled"), [(True, True), (False, False)])
-def test_a_blank_rate_is_interpolated_from_its_own_router(
-    tmp_path, blank_polls, standby_gbps, has_names, is_shuffled
-):
+def test_a_blank_rate_is_interpolated_from_its_own_router(tmp_path, blank_polls, standby_gbps):
     rng, ends = np.random.default_rng(0), ",".join(TOPOLOGY.site_names[:2])
     active_gbps, lines = np.where(np.arange(48) < 9, 90, 10), []
     for poll, rate_gbps in enumerate(active_gbps):
         cells = rate_gbps, "" if poll in blank_polls else standby_gbps
-        for router in rng.permutation(2) if is_shuffled else range(2):
-            lines.append(f"{START_S + 300 * poll},{ends},{cells[router]},r{router * has_names}")
+        for router in rng.permutation(2):
+            lines.append(f"{START_S + 300 * poll},{ends},{cells[router]},r{router}")
     (tmp_path / "a.csv").write_text("\n".join(["time,source,target,rate_gbps,router", *lines]))
     series = api.import_traffic(tmp_path / "a.csv", TOPOLOGY)
     assert series.rate_gbps[:, 0] == pytest.approx(active_gbps + standby_gbps)
@@ -186,11 +188,14 @@ def test_routers_of_one_site_may_be_polled_half_an_interval_apart(import_polls):
     assert import_polls(polls, interval_s=150).rate_gbps[:, 0].tolist() == [3, 7] * 24
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="equal, unnamed routers look like more polls"
-)
-def test_evenly_spaced_routers_may_have_equal_rates(import_polls):
-    assert_constant(import_polls(product(range(0, 7200, 150), range(SITE_COUNT), [5])), 24)
+@pytest.mark.parametrize("router_count", [2, 3, 4])
+def test_evenly_spaced_routers_may_have_equal_rates(import_polls, router_count):
+    step_s = 300 // router_count
+    polls = [*product(range(0, 7200, step_s), range(SITE_COUNT), [10 / router_count])]
+    with pytest.raises(api.InputError, match=f"interval {step_s} or --traffic-interval 300"):
+        import_polls(polls)
+    assert_constant(import_polls(polls, interval_s=300), 24)
+    assert import_polls(polls, interval_s=step_s).row_count == 24 * router_count
 
 
 @pytest.mark.parametrize("interval_s", [60, 300, 900])

@@ -62,13 +62,15 @@ def test_a_restarted_poller_may_repeat_a_poll(routers, repeated_sites):
     times_s = [300 * poll + 8 * (poll > 19) for poll in range(POLL_COUNT)]
     rows = [*product(times_s, [0, 1], routers, [40])]
     rows += product([times_s[19] + 8], repeated_sites, routers[:1], [40.1])
-    assert import_rates(sorted(rows)) == pytest.approx(40 * len(routers), rel=0.01)
+    with pytest.raises(api.InputError, match="--repeated-rows once"):
+        import_rates(sorted(rows))
+    assert import_rates(rows, repeated_rows="once") == pytest.approx(40 * len(routers), rel=0.01)
     assert import_rates(rows, repeated_rows="sum").max() == pytest.approx(40 * len(routers) + 40.1)
 
 
 def test_unnamed_routers_may_rarely_differ_in_time():
     rows = [(300 * poll + i * (poll == 19), 0, "", 40) for poll in range(48) for i in (0, 1)]
-    assert import_rates(rows) == pytest.approx(80)
+    assert import_rates(rows, repeated_rows="sum") == pytest.approx(80)
 
 
 def test_an_export_of_one_site_may_overlap_that_of_all():
@@ -80,16 +82,28 @@ def test_an_export_of_one_site_may_overlap_that_of_all():
     assert import_rates(rows + rows[:48], repeated_rows="once") == pytest.approx(expected_gbps)
 
 
-@pytest.mark.parametrize("mode", [None, "once"])
-def test_one_site_may_have_two_equal_rows_in_every_poll(mode):
+@pytest.mark.parametrize(("mode", "ratio"), [("sum", 2), ("once", 1)])
+def test_one_site_may_have_two_equal_rows_in_every_poll(mode, ratio):
     rows = [(300 * i, site, "", 40 + i) for i in range(POLL_COUNT) for site in (0, 0, 1)]
+    with pytest.raises(api.InputError, match="48 rows repeat a pair"):
+        import_rates(rows)
     rate_gbps = import_rates(rows, repeated_rows=mode)
-    assert rate_gbps[:, 0] == pytest.approx(2 * rate_gbps[:, 1])
+    assert rate_gbps[:, 0] == pytest.approx(ratio * rate_gbps[:, 1])
+
+
+@pytest.mark.parametrize("header", ["poller", "collector", "host", "PE"])
+def test_only_a_declared_column_adds_rows(header):
+    rows = [*product(range(0, 3600, 300), [0, 1], ["a", "b"], [40])]
+    with pytest.raises(api.InputError, match=r"router=HEADER .* --repeated-rows once"):
+        import_rates(rows, header)
+    assert import_rates(rows, header, repeated_rows="once") == pytest.approx(40)
+    series = api.import_traffic("traffic.csv", TOPOLOGY, columns={"router": header})
+    assert series.rate_gbps == pytest.approx(80)
 
 
 def test_hosts_that_take_turns_may_be_pollers_or_routers():
     rows = [(300 * i, site, f"h{i % 2}", 80) for i in range(POLL_COUNT) for site in (0, 1)]
-    with pytest.raises(api.InputError, match="--traffic-interval 300 or --traffic-interval 600"):
+    with pytest.raises(api.InputError, match="a pair has several hosts"):
         import_rates(rows, "host")
     assert import_rates(rows, "host", interval_s=300).tolist() == [[80, 80]] * 48
     assert import_rates(rows, "host", interval_s=600).tolist() == [[160, 160]] * 24
@@ -128,7 +142,6 @@ def test_the_busiest_matrix_of_a_plan_ignores_self_demands(capsys):
     assert json.loads(capsys.readouterr().out)["summary"]["offered_gbps"] == 160
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it looks like two routers")
 def test_a_long_overlap_of_constant_rates_is_not_summed():
     rows = [(300 * poll, 0, "r0", 40) for poll in sorted([*range(11), *range(2, 12)])]
     with pytest.raises(api.InputError, match="--repeated-rows once"):
@@ -141,34 +154,23 @@ def test_a_long_overlap_of_constant_rates_is_not_summed():
 def test_a_rarely_active_router_is_no_repeated_poll(busy_polls, header, second_gbps):
     rows = [(300 * poll, 0, f"r0,{poll}", 80) for poll in range(POLL_COUNT)]
     rows += [(300 * poll + 2, 0, f"r1,{poll}", second_gbps) for poll in busy_polls]
-    assert import_rates(rows, f"{header},packets")[busy_polls] == pytest.approx(80 + second_gbps)
+    mode = None if header == "router" else "sum"
+    rate_gbps = import_rates(rows, f"{header},packets", repeated_rows=mode)
+    assert rate_gbps[busy_polls] == pytest.approx(80 + second_gbps)
 
 
-@pytest.mark.parametrize(
-    ("router", "active_count"),
-    [
-        ("", 3),
-        ("r0", 2),
-        ("r0", 3),
-        pytest.param(
-            "",
-            2,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="they look like two routers"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("router", ["", "r0"])
+@pytest.mark.parametrize("active_count", [2, 3, 4])
 def test_the_active_bins_of_periodic_traffic_are_not_summed(router, active_count):
     rows = [(60 * index, 0, router, 10) for index in range(60) if index % 5 < active_count]
-    with pytest.raises(api.InputError, match="--traffic-interval 300 or --traffic-interval 60"):
+    with pytest.raises(api.InputError, match="--traffic-interval"):
         import_rates(rows)
-    assert import_rates(rows, interval_s=60).max() == 10
+    rate_gbps = import_rates(rows, interval_s=60, absent_rates="zero")
+    assert (rate_gbps.max(), rate_gbps.sum()) == (10, 10 * len(rows))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a few late polls with gaps fit a longer interval"
-)
 def test_a_short_file_with_late_and_missed_polls_keeps_its_interval():
-    path = write_rows([(time_s, 0, "r0", 10) for time_s in (15, 922, 1818, 2413, 3012)])
-    assert api.import_traffic(path, TOPOLOGY).interval_s == pytest.approx(300, rel=0.1)
+    rows = [(time_s, 0, "r0", 10) for time_s in (15, 922, 1818, 2413, 3012)]
+    with pytest.raises(api.InputError, match="--traffic-interval 300"):
+        import_rates(rows)
+    assert import_rates(rows, interval_s=300).tolist() == [[10]] * 11

@@ -52,6 +52,7 @@ LINK_FIELDS = (
     Field("length_km", "distance_km"),
     Field("reverse_capacity", "", GBPS_PER_UNIT),
     Field("circuit_id", "cid circuit link_id"),
+    Field("provider", "carrier vendor supplier provider_name"),
     Field("srlg", "srlgs risk_group risk_groups shared_risk_group shared_risk_groups"),
     Field("status", "circuit_status state lifecycle"),
 )
@@ -61,6 +62,7 @@ TRAFFIC_FIELDS = (
     Field("rate", "traffic demand throughput value", TRAFFIC_UNITS),
     Field("time", "timestamp datetime date_time epoch ts", (*MS_PER_UNIT, "ns", "utc")),
     Field("class", "traffic_class"),
+    Field("router"),
 )
 
 
@@ -82,6 +84,7 @@ class Schema:
     fields: Sequence[Field]
     mapping: Mapping[str, str] = field(default_factory=dict)  # column to header; "" for none
     option: str = ""  # the command-line option that sets ``mapping``, if there is one
+    other_header: re.Pattern[str] | None = None  # normalized headers that are read, though no field
 
     def find_columns(self, headers: Sequence[str]) -> list[str]:
         """Return each header's column, or "" if it is ignored.
@@ -124,7 +127,10 @@ class Schema:
                     f"{origin}: column {each.name!r} is repeated, as {matches[0]!r} and "
                     f"{matches[1]!r}; expected one{advice}"
                 )
-        if ignored := [header for header, column in header_columns if header and not column]:
+        ignored = [header for header, column in header_columns if header and not column]
+        if pattern := self.other_header:
+            ignored = [name for name in ignored if not pattern.fullmatch(normalize_header(name))]
+        if ignored:
             logger.warning("%s: ignoring the columns %s", origin, format_names(ignored))
 
 

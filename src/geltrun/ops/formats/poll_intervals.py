@@ -1,195 +1,175 @@
-"""Choose the interval of a traffic file whose times alone allow several.
+"""Find the interval of a traffic file, and the poll of each sample, from the times alone.
 
-All arrays are ``[sample]``. ``router`` hashes a sample's router column, if the file has one.
+A *series* holds the samples of one pair and class from one router. A *step* is the time between two
+consecutive times of a series. Unless their names say otherwise, arrays are ``[sample]``.
 """
 
-import logging
-from contextlib import suppress
+import math
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.errors import InputError
-from geltrun.ops.formats.polls import MAX_JITTER, MIN_REPORTED_FRACTION, assign_rows
+from geltrun.ops.formats.poll_times import format_time
 
+MAX_JITTER = 0.25  # of the interval
+MAX_BIN_JITTER = 0.1  # of the interval, for times that show it only as their shortest step
+MIN_JITTER_STEP_COUNT = 12  # fewer steps do not show jitter, so each must be within MAX_JITTER
+MAX_SIMULTANEOUS_S = 10.0  # a file whose times span less has one poll
 BIN_UNIT_S = 60  # the bins of a flow export are a multiple of this
-MIN_CERTAIN_STEP_COUNT = 24  # so many steps are not regular by chance
-MIN_ROUTER_STEP_COUNT = 10  # of named routers that are absent from many polls
-MAX_UNNAMED_ROUTER_COUNT = 4
-MIN_PERIOD_COUNT = 4
-MAX_PERIOD_S = 1000  # a longer period may be that of the traffic
-MAX_PERIODIC_CHANGE = 0.5  # of the change between rows one period apart to that of adjacent rows
-MIN_BOUNDARY_GAP = 0.6  # of a pair's longest gap between the phases of its times
-
-logger = logging.getLogger(__name__)
+MAX_MISSED_POLLS = 12  # more polls may be missed only if at least as many are present
+UNNAMED_ROUTER_COUNTS = (2, 3, 4)  # polled in turn, they give an unusual interval
 
 
-def infer_rows(
-    origin: object,
-    time_s: FloatArray,
-    pair: IntArray,
-    router: IntArray,
-    sample_gbps: FloatArray,
-    default_interval_s: float,
-    may_be_poller: bool,
-) -> tuple[IntArray, float]:
-    """Return each sample's row and the interval, or raise ``InputError`` if that is ambiguous."""
-    result = _assign_router_rows(time_s, pair, router, default_interval_s)
-    if result and not may_be_poller:
-        return result
-    try:
-        row, interval_s = assign_rows(origin, time_s, pair, default_interval_s)
-    except InputError:
-        if result:
-            return result
-        raise
-    if result:
-        other_s = result[1]
-        cause = f"its hosts may be routers that are each polled every {other_s:g} s"
-    elif other_s := _find_sparse_bin(time_s, pair, row, interval_s, default_interval_s):
-        cause = f"its times also fit bins of {other_s:g} s that omit idle pairs"
-    elif other_s := _find_summed_bin(time_s, pair, router, row):
-        cause = f"its times also fit bins of {other_s:g} s with periodic traffic"
-    elif other_s := _find_rate_period(pair, row, sample_gbps, interval_s, default_interval_s):
-        cause = f"its rates alternate like those of several routers polled every {other_s:g} s"
-    else:
-        if row.max() and np.ptp(time_s) < MAX_JITTER * default_interval_s:
-            message = "%s: reading %d polls %g s apart; if they are one poll, give it one time"
-            logger.warning(message, origin, len(np.unique(row)), interval_s)
-        return row, interval_s
-    raise InputError(
-        f"{origin} may have a poll every {interval_s:g} s, but {cause}; "
-        f"pass --traffic-interval {interval_s:g} or --traffic-interval {other_s:g}"
-    )
+def infer_interval(origin: object, time_s: FloatArray, series: IntArray, default_s: float) -> float:
+    """Return the interval of regular polls, or of bins that omit idle pairs.
 
-
-def assign_fixed_rows(
-    time_s: FloatArray, pair: IntArray, router: IntArray, interval_s: float
-) -> IntArray:
-    """Return each sample's row for a stated interval.
-
-    Counting steps suits regular times, and a grid any times without drift. If an interval has
-    several steps, the one wins whose number of samples per row varies less.
+    Raise ``InputError`` if the times fit neither, or both with different intervals.
     """
-    candidates = [_assign_grid_rows(time_s, pair, interval_s)]
-    for series in _index_series(pair, router), pair:
-        with suppress(InputError):
-            row, step_s = assign_rows("", time_s, series, interval_s)
-            step_count = round(interval_s / step_s)
-            if abs(step_count * step_s / interval_s - 1) < 0.1:
-                if step_count == 1:
-                    return row
-                candidates.append(row // step_count)
-
-    def compute_irregularity(row: IntArray) -> float:
-        cells, count = np.unique(row * (pair.max() + 1) + pair, return_counts=True)
-        cell_pair = cells % (pair.max() + 1)
-        mean_count = np.bincount(cell_pair, count) / np.bincount(cell_pair)
-        return float(np.sum((count - mean_count[cell_pair]) ** 2))
-
-    return min(candidates, key=compute_irregularity)
-
-
-def _assign_grid_rows(time_s: FloatArray, pair: IntArray, interval_s: float) -> IntArray:
-    """Return each sample's row. A pair's polls are divided in a long gap between its times."""
-    order, row = np.lexsort((time_s, pair)), np.empty(len(pair), np.int64)
-    position = (time_s - time_s.min()) / interval_s
-    for samples in np.split(order, np.flatnonzero(np.diff(pair[order])) + 1):
-        offset = position[samples[0]]
-        phase = np.sort((position[samples] - offset) % 1)
-        gap = np.diff(phase, append=1)
-        index = np.flatnonzero(gap >= MIN_BOUNDARY_GAP * gap.max())[-1]
-        first_row = np.floor(offset + MAX_JITTER) * (offset >= 1)
-        row[samples] = first_row + np.ceil(
-            position[samples] - offset - phase[index] - gap[index] / 2
-        )
-    return row
-
-
-def _assign_router_rows(
-    time_s: FloatArray, pair: IntArray, router: IntArray, default_interval_s: float
-) -> tuple[IntArray, float] | None:
-    """Return the rows and the interval of the named routers, unless their pairs have it too."""
-    series = _index_series(pair, router)
-    if series.max() == pair.max() or len(pair) < 2 * (series.max() + 1):
-        return None
-    result = None
-    with suppress(InputError):
-        result = row, interval_s = assign_rows("", time_s, series, default_interval_s)
-        order = np.lexsort((row, series))
-        is_single_step = np.diff(row[order])[np.diff(series[order]) == 0] <= 1
-        is_dense = len(row) >= MIN_REPORTED_FRACTION * row.max() * (series.max() + 1)
-        is_regular = len(is_single_step) >= MIN_ROUTER_STEP_COUNT and is_single_step.mean() > 0.9
-        if not (is_dense or is_regular):  # A sparse export's routers show no interval.
-            return None
-        if assign_rows("", time_s, pair, default_interval_s)[1] > (1 - MAX_JITTER) * interval_s:
-            return None
-    return result
-
-
-def _index_series(pair: IntArray, router: IntArray) -> IntArray:
-    return np.unique(pair * 2**31 + router, return_inverse=True)[1]
-
-
-def _compute_common_step(times_s: FloatArray) -> float:
-    return float(np.gcd.reduce(np.rint(1e3 * np.diff(times_s)).astype(np.int64)) / 1e3)
-
-
-def _find_summed_bin(time_s: FloatArray, pair: IntArray, router: IntArray, row: IntArray) -> float:
-    """Return a bin of which a row has several of one named router, or over two of a pair; or 0."""
-    bin_s = _compute_common_step(np.unique(time_s))
-    if bin_s % BIN_UNIT_S or len(np.unique(time_s)) == len(np.unique(row)):
-        return 0.0
-    cells = np.unique(np.column_stack([router, pair, row, time_s]), axis=0)[:, :3]
-    cells, time_count = np.unique(cells, axis=0, return_counts=True)
-    return bin_s if np.any(time_count > 1 + (cells[:, 0] == 0)) else 0.0
-
-
-def _find_sparse_bin(
-    time_s: FloatArray, pair: IntArray, row: IntArray, interval_s: float, default_interval_s: float
-) -> float:
-    """Return a bin below ``interval_s`` that a short file's times fit exactly; or 0."""
+    step_s = _compute_steps(time_s, series)
+    if np.ptp(time_s) < (MAX_SIMULTANEOUS_S if len(step_s) else default_s):
+        return default_s
     times_s = np.unique(time_s)
-    bin_s = _compute_common_step(times_s)
-    if bin_s % BIN_UNIT_S or not 0 < bin_s < (1 - MAX_JITTER) * interval_s:
-        return 0.0
-    cells = np.unique(pair * len(times_s) + times_s.searchsorted(time_s))
-    time_count = np.bincount(cells // len(times_s))
-    step_s = np.diff(times_s[cells % len(times_s)])[np.diff(cells // len(times_s)) == 0]
-    is_usual = abs(interval_s / default_interval_s - 1) < 0.1 and (
-        np.ptp(time_count) == 0 or not np.any(step_s % interval_s)
+    step_s = step_s if len(step_s) else np.diff(times_s)
+    poll_s, bin_s = _find_poll_interval(step_s), _find_bin_length(step_s, times_s)
+    is_short = len(step_s) < MIN_JITTER_STEP_COUNT
+    if is_short and np.diff(times_s).min() == default_s < (1 - MAX_JITTER) * poll_s:
+        raise build_interval_error(origin, poll_s, default_s, f"bins of {default_s:g} s")
+    # Sites that are polled at offsets of whole minutes fit bins too, but their steps do not vary.
+    is_varying = np.mean(step_s % _get_lower_median(step_s) > 0) > MAX_BIN_JITTER
+    if is_varying and 0 < bin_s < (1 - MAX_JITTER) * poll_s:
+        raise build_interval_error(origin, poll_s, bin_s, f"bins of {bin_s:g} s")
+    if interval_s := poll_s or bin_s:
+        return interval_s
+    usual_s = _get_lower_median(step_s)
+    raise InputError(
+        f"{origin}: a pair's times are usually {usual_s:,g} s apart, but also "
+        f"{step_s[np.abs(np.log(step_s / usual_s)).argmax()]:,g} s; expected a matrix every "
+        f"interval, with at most half of them missing, or an option such as --traffic-interval "
+        f"{default_s:g}"
     )
-    is_simultaneous = len(time_count) > 2 and time_count.mean() >= MIN_REPORTED_FRACTION * len(
-        times_s
+
+
+def check_unnamed_routers(origin: object, interval_s: float, default_s: float) -> None:
+    """Refuse an interval such as 150 s, which routers that are polled in turn also give."""
+    if interval_s < BIN_UNIT_S or _is_near_multiple(interval_s, BIN_UNIT_S):
+        return
+    for router_count in UNNAMED_ROUTER_COUNTS:
+        if _is_near_multiple(period_s := router_count * interval_s, default_s):
+            period_s = default_s * round(period_s / default_s)
+            alternative = f"{router_count} routers that are each polled every {period_s:g} s"
+            raise build_interval_error(origin, interval_s, period_s, alternative)
+
+
+def _is_near_multiple(time_s: float, unit_s: float) -> bool:
+    return abs(time_s - unit_s * round(time_s / unit_s)) < 0.05 * time_s
+
+
+def build_interval_error(
+    origin: object, interval_s: float, other_s: float, alternative: str
+) -> InputError:
+    return InputError(
+        f"{origin} may have a poll every {interval_s:.4g} s, or {alternative}; "
+        f"pass --traffic-interval {interval_s:.4g} or --traffic-interval {other_s:.4g}"
     )
-    is_long = len(step_s) >= MIN_CERTAIN_STEP_COUNT
-    return 0.0 if is_usual or is_simultaneous or is_long else float(bin_s)
 
 
-def _find_rate_period(
-    pair: IntArray,
-    row: IntArray,
-    sample_gbps: FloatArray,
-    interval_s: float,
-    default_interval_s: float,
-) -> float:
-    """Return the seconds after which the rates recur, as those of evenly spaced routers do; or 0.
+def assign_polls(time_s: FloatArray, series: IntArray, interval_s: float) -> IntArray:
+    """Return each sample's poll index. It counts steps, so a poller's drift does not accumulate."""
+    times_s, time_index = np.unique(time_s, return_inverse=True)
+    if np.all(np.diff(times_s) > interval_s / 2):  # All series are polled together.
+        return np.asarray(_count_polls(times_s, interval_s))[time_index]
+    order, poll = np.lexsort((time_s, series)), np.empty(len(series), np.int64)
+    for samples in np.split(order, np.flatnonzero(np.diff(series[order])) + 1):
+        offset = (time_s[samples[0]] - times_s[0]) / interval_s
+        first_poll = math.floor(offset + MAX_JITTER) if offset >= 1 else 0
+        poll[samples] = np.add(first_poll, _count_polls(time_s[samples], interval_s))
+    return poll
 
-    A period other than ``default_interval_s`` needs more rows, and the noise of a measurement.
-    """
-    cells, sample_cell = np.unique(pair * (row.max() + 2) + row, return_inverse=True)
-    cell_gbps = np.bincount(sample_cell, sample_gbps)
-    for period in range(2, min(MAX_UNNAMED_ROUTER_COUNT, int(MAX_PERIOD_S / interval_s)) + 1):
-        first = np.flatnonzero(cells[period:] - cells[:-period] == period)
-        adjacent_gbps, periodic_gbps = (
-            np.nansum(np.abs(cell_gbps[first + lag] - cell_gbps[first])) for lag in (1, period)
+
+def assign_measured_polls(
+    time_s: FloatArray, series: IntArray, estimate_s: float
+) -> tuple[IntArray, float]:
+    """Return each sample's poll index, and the median step between consecutive polls."""
+    order = np.lexsort((time_s, series))
+    for _ in range(2):  # The polls' first times give a better estimate than all times.
+        poll = assign_polls(time_s, series, estimate_s)
+        first = order[(np.diff(series[order], prepend=-1) | np.diff(poll[order], prepend=-1)) != 0]
+        is_single_step = (np.diff(series[first]) == 0) & (np.diff(poll[first]) == 1)
+        step_s = np.diff(time_s[first])[is_single_step] if is_single_step.any() else [estimate_s]
+        estimate_s = float(np.mean(step_s))
+    return poll, round(_get_lower_median(np.asarray(step_s)), 3) or 1e-3
+
+
+def check_poll_count(origin: object, time_s: FloatArray, poll: IntArray, interval_s: float) -> None:
+    """Refuse a file in which most polls are missing, as after one mistyped year."""
+    if _lacks_most_polls(len(np.unique(poll)), int(poll.max()) + 1):
+        times_s = np.unique(time_s)
+        index = np.diff(times_s).argmax()
+        raise InputError(
+            f"{origin}: the time after {format_time(times_s[index])} is "
+            f"{times_s[index + 1] - times_s[index]:,g} s later; expected a matrix every "
+            f"{interval_s:g} s, with at most half of them missing, or --traffic-interval S"
         )
-        is_default = abs(period * interval_s / default_interval_s - 1) < 0.1
-        if (
-            periodic_gbps < MAX_PERIODIC_CHANGE * adjacent_gbps
-            and (is_default or (periodic_gbps > 0 and len(first) > 2 * MIN_CERTAIN_STEP_COUNT))
-            and row.max() + 1
-            >= (MIN_PERIOD_COUNT * period if is_default else MIN_CERTAIN_STEP_COUNT)
-        ):
-            return period * interval_s
-    return 0.0
+
+
+def _lacks_most_polls(present_count: int, total_count: float) -> bool:
+    return total_count - present_count > max(present_count - 1, MAX_MISSED_POLLS)
+
+
+def _compute_steps(time_s: FloatArray, series: IntArray) -> FloatArray:
+    order = np.lexsort((time_s, series))
+    is_step = (np.diff(series[order]) == 0) & (np.diff(time_s[order]) > 0)
+    step_s: FloatArray = np.diff(time_s[order])[is_step]
+    return step_s
+
+
+def _get_lower_median(values: FloatArray) -> float:
+    return float(np.quantile(values, 0.5, method="lower"))
+
+
+def _find_poll_interval(step_s: FloatArray) -> float:
+    """Return the interval that most steps have, within the jitter; or 0."""
+    # Far shorter steps lie inside one poll.
+    step_s = step_s[step_s >= MAX_JITTER * np.quantile(step_s, 0.75, method="lower")]
+    interval_s = _get_lower_median(step_s)
+    for _ in range(3):  # Jitter cancels in the mean.
+        interval_s = float(step_s[np.abs(step_s / interval_s - 1) < 2 * MAX_JITTER].mean())
+    if len(step_s) < MIN_JITTER_STEP_COUNT:
+        interval_s = _get_lower_median(step_s)
+        if _compute_deviation(step_s, interval_s).max() > MAX_JITTER:
+            return 0.0
+    return interval_s if np.mean(np.abs(step_s / interval_s - 1) <= MAX_JITTER) > 0.5 else 0.0
+
+
+def _find_bin_length(step_s: FloatArray, times_s: FloatArray) -> float:
+    """Return the length of which all steps are multiples, if most such bins have rows; or 0."""
+    bin_s = float(np.gcd.reduce(np.rint(1e3 * step_s).astype(np.int64)) / 1e3)
+    if bin_s % BIN_UNIT_S or bin_s < max(np.diff(times_s).min(), BIN_UNIT_S):
+        bin_s = _get_lower_median(step_s[step_s < (1 + 2 * MAX_JITTER) * step_s.min()])
+        is_usual = np.mean(step_s < (1 + 2 * MAX_JITTER) * bin_s) > MAX_BIN_JITTER
+        if not is_usual or _compute_deviation(step_s, bin_s).max() > MAX_BIN_JITTER:
+            return 0.0
+    return 0.0 if _lacks_most_polls(len(times_s), float(np.ptp(times_s)) / bin_s + 1) else bin_s
+
+
+def _compute_deviation(step_s: FloatArray, interval_s: float) -> FloatArray:
+    """Return each step's distance from a positive multiple of ``interval_s``, in intervals."""
+    deviation: FloatArray = np.abs(step_s / interval_s - np.rint(step_s / interval_s).clip(1))
+    return deviation
+
+
+def _count_polls(sorted_time_s: FloatArray, interval_s: float) -> list[int]:
+    """Return the poll index of each time of one series, from 0.
+
+    A poll starts one interval after the one before, less half of the usual pause between polls.
+    """
+    step_s = np.sort(np.diff(sorted_time_s, prepend=sorted_time_s[0])).clip(max=interval_s)
+    pause_s = step_s[np.cumsum(step_s).searchsorted(step_s.sum() / 2)]
+    margin_s = (interval_s if pause_s > (1 - MAX_JITTER) * interval_s else float(pause_s)) / 2
+    polls, poll, start_s = [], 0, float(sorted_time_s[0])
+    for time_s in sorted_time_s.tolist():
+        if step_count := int((time_s - start_s + margin_s) / interval_s):
+            poll, start_s = poll + step_count, time_s
+        polls.append(poll)
+    return polls

@@ -22,6 +22,7 @@ from geltrun.storage.files import read_file
 DELIMITERS = ",;\t|"
 MISSING_VALUES = frozenset(
     {"", "-", "--", "\N{EN DASH}", "\N{EM DASH}", "n/a", "#n/a", "nan", "-nan", "none", "null"}
+    | {"<na>", "<null>", "(null)", "(none)", "(blank)", "\\n", "noobject", "undefined"}
 )
 LIST_COLUMN = "srlg"  # each line of its cells is an item
 MAX_HEADER_LINE = 20  # titles and comments may precede the header
@@ -29,7 +30,7 @@ MAX_LINE_COUNT = 16_000_000
 MAX_ROW_LENGTH = 2**20
 DECIMAL_COMMA = re.compile(r"[-+\N{MINUS SIGN}]?\d[\d. \xa0\u202f]*,\d+(?:[eE][-+]?\d+)?\s*[^\d,]*")
 # A comma in these columns says nothing about the file's numbers.
-TEXT_COLUMN = re.compile(r"source|target|site|circuit_id|srlg|status|class|time.*")
+TEXT_COLUMN = re.compile(r"source|target|site|circuit_id|srlg|status|class|provider|router|time.*")
 # "1,2" in such a column may be a list or a number, so it affects only a DOT_GROUPED_NUMBER.
 IGNORED_COLUMN = re.compile(r"column \d+|")
 DOT_GROUPED_NUMBER = re.compile(r"[1-9]\d{0,2}(?:\.\d{3})+")
@@ -77,7 +78,11 @@ class Row:
         return int(value)
 
     def parse_quantity(
-        self, quantity: Quantity, column: str = "", default: float = math.nan
+        self,
+        quantity: Quantity,
+        column: str = "",
+        default: float = math.nan,
+        checks_range: bool = True,
     ) -> float:
         """Return the cell in the unit whose factor is 1, or ``default`` if it has no value."""
         column = column or quantity.find_column(self.cells)
@@ -87,7 +92,8 @@ class Row:
         text, factor = quantity.split_cell(text, quantity.column_units.get(column))
         value = self._convert_number(column, text)
         factor = factor or quantity.get_factor(quantity.column_units.get(column))
-        self._check_range(column, value, 0, quantity.maximum / factor)
+        if checks_range or not math.isfinite(value):
+            self._check_range(column, value, 0, quantity.maximum / factor)
         return value if factor == 1 else round(factor * value, 12) or factor * value
 
     def get_site_name(self, column: str) -> str:

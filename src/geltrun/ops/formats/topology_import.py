@@ -25,15 +25,15 @@ from geltrun.ops.formats.topology_csv import (
     parse_sites,
     read_sites,
 )
-from geltrun.ops.formats.units import GBPS_PER_UNIT, MS_PER_UNIT, Quantity
+from geltrun.ops.formats.units import GBPS_PER_UNIT, KM_PER_UNIT, MS_PER_UNIT, Quantity
 
 ACTIVE_STATUSES = "active up in_service in_use live online operational production connected enabled"
 INACTIVE_STATUSES = (
     "decommissioned decommissioning deprovisioning retired cancelled canceled terminated planned "
     "disconnected disabled inactive offline down out_of_service ordered pending provisioning"
 )
-# What an inventory has for the far end of a one-ended circuit. NAN and NA are names of places.
-NO_SITE = re.compile(r"[-?\u2010-\u2015]+|nan|NaN|(?i:#?n/a|none|null|tbd|unknown)")
+# An inventory has one of these, or a missing value, for the far end of a one-ended circuit.
+NO_SITE = re.compile(r"[-?\u2010-\u2015]+|#[A-Z/]+[!?]|(?i:tb[acd]|unknown|unassigned|not set|nil)")
 # SNMP's ifSpeed reports this for every faster port (RFC 2863).
 MAX_IF_SPEED_GBPS = (2**32 - 1) / 1e9
 # Of a table's rows. With so many opposite rows, it has one row per interface.
@@ -69,6 +69,7 @@ def import_topology(path: Path | str, options: TopologyOptions | None = None) ->
     edges = _select_active_edges(path, graph.edges, options.active_statuses)
     if graph.nodes is None:
         edges = _select_two_ended_edges(edges, listed_names)
+    edges = _qualify_circuit_ids(path, edges)
     limits.check_count(path, "edges", len(edges), 1, MAX_EDGE_COUNT)
     sites, node_index = _convert_nodes(graph.nodes or _collect_nodes(edges), listed_sites)
     if graph.has_indexed_nodes and list(node_index.values()) != list(range(len(node_index))):
@@ -161,13 +162,36 @@ def _select_two_ended_edges(edges: list[Row], site_names: set[str]) -> list[Row]
     selected = []
     for edge in edges:
         names = {edge.get_text("source"), edge.get_text("target")} - site_names
-        if name := next(filter(NO_SITE.fullmatch, names), None):
+        if name := next(filter(_is_placeholder, names), None):
             logger.warning(
                 "%s: leaving out the circuit, whose end %r is no site", edge.location, name
             )
         else:
             selected.append(edge)
     return selected
+
+
+def _is_placeholder(name: str) -> bool:
+    is_missing = name.lower() in MISSING_VALUES and name not in ("", "NAN")  # NAN is an airport
+    return is_missing or NO_SITE.fullmatch(name) is not None
+
+
+def _qualify_circuit_ids(path: Path, edges: list[Row]) -> list[Row]:
+    """Prefix the provider to each circuit ID that several providers use."""
+    providers = defaultdict(set)
+    for edge in edges:
+        circuit_id, provider = edge.get_text("circuit_id"), edge.get_text("provider")
+        if MISSING_VALUES.isdisjoint({circuit_id.lower(), provider.lower()}):
+            providers[circuit_id].add(fold_spelling(provider))
+    if shared_ids := {circuit_id for circuit_id, names in providers.items() if len(names) > 1}:
+        message = "%s: several providers use the circuit IDs %s, which become PROVIDER/ID"
+        logger.warning(message, path, format_names(sorted(shared_ids)))
+    return [
+        replace(edge, cells={**edge.cells, "circuit_id": f"{edge.get_text('provider')}/{name}"})
+        if (name := edge.get_text("circuit_id")) in shared_ids
+        else edge
+        for edge in edges
+    ]
 
 
 def _collect_nodes(edges: list[Row]) -> dict[str, Row]:
@@ -219,6 +243,7 @@ def _convert_edges(
     latency = Quantity(
         "latency", MS_PER_UNIT, limits.MAX_LATENCY_MS, path, "--latency-unit", options.latency_unit
     )
+    length = Quantity("length", KM_PER_UNIT, MAX_LENGTH_KM, path, "--column", None)
     default_gbps = options.default_capacity_gbps
     links, module_count, default_count, length_count = [], 0, 0, 0
     for edge in edges:
@@ -232,7 +257,7 @@ def _convert_edges(
                 capacity.find_column(edge.cells),
                 "a link speed; pass --default-capacity-gbps or --column capacity=HEADER",
             )
-        length_km = edge.parse_number("length_km", 0, MAX_LENGTH_KM, math.nan)
+        length_km = edge.parse_quantity(length, "length_km")
         length_count += math.isnan(edge.parse_quantity(latency)) and not math.isnan(length_km)
         links.append(
             Link(

@@ -18,10 +18,11 @@ from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats import sndlib, table
 from geltrun.ops.formats.columns import TRAFFIC_FIELDS, Schema, log_count, normalize_header
-from geltrun.ops.formats.polls import parse_time
+from geltrun.ops.formats.poll_matrix import FileLayout, PollOptions
+from geltrun.ops.formats.poll_times import parse_time
 from geltrun.ops.formats.repetita import parse_section
 from geltrun.ops.formats.traffic_npz import normalize_traffic, read_traffic
-from geltrun.ops.formats.traffic_samples import PollOptions, TrafficSamples
+from geltrun.ops.formats.traffic_samples import TrafficSamples
 from geltrun.ops.formats.units import GIGABITS_PER_UNIT, TRAFFIC_GBPS_PER_UNIT, Quantity
 
 DEFAULT_INTERVAL_S = 300.0
@@ -41,11 +42,17 @@ TIME_LIKE = re.compile(
 )
 # YYYYMMDDHH or YYMMDDHHMM. Both have ten digits, like a Unix time in seconds.
 COMPACT_TIME = re.compile(rf"20\d\d{_MONTH_AND_DAY}{_HOUR}|[23]\d{_MONTH_AND_DAY}{_HOUR}[0-5]\d")
-# Normalized headers of ignored columns.
+# Normalized headers of the columns that divide a pair into series, whose rates add up.
 ROUTER_HEADER = re.compile(
-    r"(?:(?:src|source|ingress)_)?(?:router|device|host|node|headend|exporter)_?(?:name|id|ip|address)?"
+    r"(?:(?:src|source|ingress|in|input)_)?(?:router|device|headend|interface|if|port|tunnel|lsp"
+    r"|policy|service|application|protocol|customer|vrf|vlan)_?(?:name|id|index|ip|address)?"
 )
-POLLER_PREFIXES = ("host", "node", "exporter")  # of those that may also name a poller
+# Such a column may name a router or a poller.
+HOST_HEADER = re.compile(
+    r"(?:(?:src|source|ingress)_)?(?:host|node|exporter)_?(?:name|id|ip|address)?"
+)
+SERIES_HEADER = re.compile(f"{ROUTER_HEADER.pattern}|{HOST_HEADER.pattern}")
+MAX_INVALID_FRACTION = 0.1  # of the rows; more negative or huge rates show a wrong column
 NO_TIME_HEADER = re.compile(
     r"(?:.*_)?(?:uptime|duration|age|version|serial|flows)|.*(?:bytes|octets|packets|pkts|bps)"
 )
@@ -75,10 +82,14 @@ def import_traffic(
         rate.get_factor("gbps")
         return read_traffic(path, topology)
     text = table.read_text(path)
-    samples = TrafficSamples(path, topology.site_names, classes or {}, polls)
-    schema = Schema(TRAFFIC_FIELDS, columns or {}, "--traffic-column")
+    samples = TrafficSamples(path, topology, classes or {}, polls)
+    has_router_option = "router" in (columns or {})
+    series_header = None if has_router_option else SERIES_HEADER
+    schema = Schema(TRAFFIC_FIELDS, columns or {}, "--traffic-column", series_header)
     if text.startswith("DEMANDS "):
-        samples = TrafficSamples(path, list(map(str, range(topology.site_count))), {}, polls)
+        samples = TrafficSamples(
+            path, topology, {}, polls, list(map(str, range(topology.site_count)))
+        )
         names = ["label", "source", "target", "rate_kbps"]
         demands = parse_section(path, text, "DEMANDS", names, MAX_PAIR_COUNT)
         return _read_long_form(samples, iter(demands), rate, interval_s)
@@ -94,15 +105,18 @@ def import_traffic(
                 samples,
             )
         headers = _find_ignored_headers(text, schema)
-        routers = [column for column, name in headers.items() if ROUTER_HEADER.fullmatch(name)]
-        samples.may_name_pollers = any(headers[c].startswith(POLLER_PREFIXES) for c in routers)
-        rows = rows if "time" in schema.mapping else _check_times(rows, headers, routers)
+        routers, hosts = (
+            [c for c, name in headers.items() if pattern.fullmatch(name) and not has_router_option]
+            for pattern in (ROUTER_HEADER, HOST_HEADER)
+        )
+        routers.append("router")
+        rows = rows if "time" in schema.mapping else _check_times(rows, headers, routers + hosts)
         capacity_gbps = float(topology.compute_link_capacity().sum())
-        return _read_long_form(samples, rows, rate, interval_s, capacity_gbps, routers)
+        return _read_long_form(samples, rows, rate, interval_s, capacity_gbps, routers, hosts)
     if rows := _find_matrix_rows(path, text, samples):
         rows = _remove_comments(path, rows, _find_matrix_rows(path, text, samples) or (), samples)
         _add_matrix_form(samples, rows, rate)
-        return samples.build_series(interval_s)
+        return samples.build_series(interval_s, FileLayout())
     text, comment_count = re.subn(r"(?m)^ *#.*", "", text)
     log_count(path, comment_count, COMMENT_MESSAGE)
     if not text.lstrip()[:1].isdecimal():
@@ -124,6 +138,7 @@ def _read_long_form(
     interval_s: float,
     capacity_gbps: float = math.inf,
     router_columns: Sequence[str] = (),
+    host_columns: Sequence[str] = (),
 ) -> TrafficSeries:
     if (first_row := next(rows, None)) is None:
         raise InputError(f"{rate.path} has no rows of traffic")
@@ -134,6 +149,7 @@ def _read_long_form(
         expected = "rate_bytes" if is_volume else "rate_gbps"
         raise InputError(f"{rate.path}: expected {expected}, or --traffic-column rate=HEADER")
     ignored_columns = list(filter(table.IGNORED_COLUMN.fullmatch, first_row.cells))
+    first_invalid_row, invalid_count, row_count, has_router_names = first_row, 0, 0, False
     compact_times: set[str] | None = set()  # None once a time has another form
     for row in chain([first_row], rows):
         if compact_times is not None and COMPACT_TIME.fullmatch(row.get_text(time_column)):
@@ -144,14 +160,21 @@ def _read_long_form(
         if time_s is None:
             raise row.build_error(time_column, EXPECTED_TIME)
         source, target = row.get_site_name("source"), row.get_site_name("target")
-        rate_gbps = row.parse_quantity(rate, rate_column)
-        ignored_text = "\n".join(map(row.get_text, ignored_columns))
-        texts = row.get_text("class"), ignored_text, "\n".join(map(row.get_text, router_columns))
-        samples.add_rate(source, target, rate_gbps, time_s, *texts)
+        rate_gbps = row.parse_quantity(rate, rate_column, checks_range=not time_column)
+        if rate_gbps < 0 or rate_gbps > rate.maximum:  # as after the reset of a counter
+            first_invalid_row = first_invalid_row if invalid_count else row
+            invalid_count += 1
+        router, host = (tuple(map(row.get_text, c)) for c in (router_columns, host_columns))
+        names = row.get_text("class"), router, host, "\n".join(map(row.get_text, ignored_columns))
+        samples.add_rate(source, target, rate_gbps, time_s, *names)
+        row_count, has_router_names = row_count + 1, has_router_names or any(router)
+    if invalid_count > MAX_INVALID_FRACTION * row_count:
+        first_invalid_row.parse_quantity(rate, rate_column)  # raises
     if len(compact_times or ()) > 1:
         raise first_row.build_error(time_column, EXPECTED_TIME)
     has_local_times = LOCAL_TIME.search(first_row.get_text(time_column)) is not None
-    series = samples.build_series(interval_s, has_local_times, is_volume)
+    layout = FileLayout(has_router_names, has_local_times, is_volume)
+    series = samples.build_series(interval_s, layout)
     return _convert_volumes(series, rate, capacity_gbps) if is_volume else series
 
 
@@ -190,7 +213,7 @@ def _remove_comments(
         if not is_marked(text) or (column in ("source", "target") and samples.find_site(text) >= 0):
             yield row
         elif (
-            not table.IGNORED_COLUMN.fullmatch(column)
+            not (column == "router" or table.IGNORED_COLUMN.fullmatch(column))
             or text[:2] in ("#", "# ")
             or (samples.find_site(row.get_text("source")) < 0)
         ):

@@ -19,6 +19,12 @@ TRAFFIC_GBPS_PER_UNIT = GBPS_PER_UNIT | {
 GIGABITS_PER_UNIT = {"bytes": 8e-9}  # the volume of one time bin
 TRAFFIC_UNITS = (*TRAFFIC_GBPS_PER_UNIT, *GIGABITS_PER_UNIT)
 MS_PER_UNIT = {"us": 1e-3, "ms": 1.0, "s": 1e3}
+KM_PER_UNIT = {
+    **dict.fromkeys(("km", "kilometers", "kilometres"), 1.0),
+    **dict.fromkeys(("m", "meters", "metres"), 1e-3),
+    **dict.fromkeys(("mi", "miles"), 1.609344),
+    **dict.fromkeys(("ft", "feet"), 3.048e-4),
+}
 # A number and its unit, as in "10 Gbps", "400G", "100GbE" or "2.5 ms".
 _NUMBER_WITH_UNIT = re.compile(r"([\d.,]+)\s*([^\W\d][^\d\s]*)")
 _PER_SECOND = r"(?:p|/|[ _]per[ _])s(?:ec|econd)?\b"
@@ -70,6 +76,8 @@ class Quantity:
             stated_unit = file_unit or self.option_unit or ""
             if unit in _GIGA_PER_PREFIX and stated_unit.endswith("bytes_per_s"):
                 unit += "bytes_per_s"
-            if factor := self.factors.get(_UNIT_ABBREVIATIONS.get(unit, unit)):
+            if factor := self.factors.get(unit) or self.factors.get(
+                _UNIT_ABBREVIATIONS.get(unit, "")
+            ):
                 return match[1], factor
         return text, None
