@@ -4,6 +4,7 @@ The supervisor and the node's process share two files in the node's data directo
 """
 
 import os
+import threading
 import time
 from pathlib import Path
 
@@ -32,16 +33,20 @@ class HostFaults:
 
     def intercept_system_calls(self) -> None:
         """Call this in the node's process, before it starts."""
-        sync_file = os.fsync
+        sync_file, log_lock = os.fsync, threading.Lock()
 
         def read_wall_clock() -> float:
             return _read_number(self._clock_offset_path) + time.time()
 
         def sync_and_record_size(descriptor: int) -> None:
-            status = os.fstat(descriptor)
-            sync_file(descriptor)
-            if self._log_path.exists() and os.path.samestat(status, self._log_path.stat()):
-                write_volatile_json(status.st_size, self._synced_size_path)
+            log_path = self._log_path
+            if not (log_path.exists() and os.path.samestat(os.fstat(descriptor), log_path.stat())):
+                sync_file(descriptor)
+                return
+            with log_lock:  # Several threads sync the log, and the recorded size must not shrink.
+                size = os.fstat(descriptor).st_size
+                sync_file(descriptor)
+                write_volatile_json(size, self._synced_size_path)
 
         # time.time stays, because gRPC derives deadlines from it for its C library's real clock.
         node_clock.read_wall_clock = read_wall_clock
