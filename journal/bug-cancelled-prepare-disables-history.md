@@ -8,7 +8,6 @@
 
 **Fix.** They omit such a deployment if no router has committed it, since its links have carried no traffic.
 
-**Still open.** The same error follows if the first migration was committed before going back. Omitting that deployment would replay its plans on the wrong links.
-Every record's link and arc indexes would have to be translated, which was not attempted.
+That fix did not cover a migration that was committed before going back. [A numbering for the whole run](run-numbering.md) has replaced it.
 
-**Test.** `tests/ops/operations/test_cancelled_migration.py`. The expected failure is `test_deployments_are_evaluated_together_after_a_committed_link_index_is_reused`.
+**Test.** `tests/ops/operations/test_cancelled_migration.py`.

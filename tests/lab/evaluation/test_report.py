@@ -408,7 +408,7 @@ def test_old_and_new_shares_may_not_be_used_together(tmp_path):
     assert "shares by 20.000%" in evaluate_run(run.directory, False).promises["overload"].detail
 
 
-def test_deployments_that_add_different_links_are_refused(tmp_path, capsys):
+def test_deployments_that_add_different_links_are_evaluated_together(tmp_path):
     run = RecordedRun(tmp_path, [[1, 1]])
     run.write_directory()
     write_extended_deployment(run)
@@ -416,5 +416,4 @@ def test_deployments_that_add_different_links_are_refused(tmp_path, capsys):
     for time_s, deployment_id in (10, LATER_ID), (20, "e" * 16):
         commit = events.MigrationStepApplied(time_s, deployment_id)
         EventLogWriter(run.directory.get_event_log_path("router-0")).append(commit)
-    assert main(["report", str(tmp_path)]) == 2
-    assert f"deployments {'e' * 16} and {LATER_ID} together" in capsys.readouterr().err
+    assert evaluate_run(run.directory, False).promises["overload"].status == "held"

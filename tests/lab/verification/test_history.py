@@ -9,12 +9,11 @@ import pytest
 from geltrun.lab.evaluation import report as report_module
 from geltrun.lab.evaluation.report import EvaluationOptions, check_run
 from geltrun.model import events
-from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.node.inventory import Inventory, InventoryEntry
-from geltrun.ops.history.history import find_largest_network
+from geltrun.ops.history.numbering import find_largest_network
 from geltrun.ops.history.reading import has_stopped
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster
@@ -358,11 +357,6 @@ def test_deployments_are_evaluated_together_after_a_circuit_moved(run):
     assert find_largest_network(networks).topology.link_count == TOPOLOGY.link_count
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(InputError, match="cannot evaluate deployments"),
-    reason="the logs name links by index, which going back frees for another circuit",
-)
 def test_deployments_are_evaluated_together_after_a_committed_link_index_is_reused(run):
     networks = {
         name: replace(run.deployment.network, topology=build_topology([*LINKS, link]))

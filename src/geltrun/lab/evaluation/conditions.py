@@ -16,7 +16,6 @@ from geltrun.model.events import (
     LogGap,
     PlanSent,
 )
-from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import ROUTER_CRASHES, FaultKind
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.ops.history.applied_conditions import list_conditions_periods, list_driver_periods
@@ -34,7 +33,8 @@ from geltrun.ops.history.intent import LoggedIntent, find_intent
 from geltrun.ops.history.interruptions import is_in_gaps, merge_gaps
 from geltrun.ops.history.migrations import CapacityChange, apply_capacity_changes
 from geltrun.ops.history.node_logs import SelectedEvent
-from geltrun.ops.history.reading import read_corrected_events
+from geltrun.ops.history.numbering import IDENTITY_NUMBERING, Numbering
+from geltrun.ops.history.reading import read_router_events
 from geltrun.ops.history.stale_traffic import MIN_STALE_S
 from geltrun.storage.run_directory import RunDirectory
 
@@ -80,6 +80,7 @@ class RunContext:
     unmeasured_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
     # By link, when it carried nothing because one end had briefly timed it out.
     refused_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
+    numbering: Numbering = IDENTITY_NUMBERING
 
     @classmethod
     def from_history(cls, history: History, share: FloatArray) -> "RunContext":
@@ -114,6 +115,7 @@ class RunContext:
             isolated_periods,
             {site: _list_unmeasured_periods(history, site) for site in history.states},
             refused_periods,
+            history.numbering,
         )
 
     @property
@@ -127,8 +129,8 @@ class RunContext:
     def read_router_events(
         self, directory: RunDirectory, site: int, event_type: type[SelectedEvent], since_s: float
     ) -> Iterator[SelectedEvent]:
-        path = directory.get_event_log_path(NodeId(Role.ROUTER, site))
-        events = read_corrected_events(path, [event_type], since_s, self.clock_corrections[site])
+        corrections, types = self.clock_corrections[site], [event_type]
+        events = read_router_events(directory, site, types, since_s, corrections, self.numbering)
         return (event for event in events if isinstance(event, event_type))
 
     def list_link_failure_times(self, start_s: float, end_s: float) -> list[float]:

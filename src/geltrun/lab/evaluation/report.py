@@ -40,13 +40,14 @@ from geltrun.ops.formats.scenario import read_scenario
 from geltrun.ops.formats.table import write_table
 from geltrun.ops.history.driver_traffic import add_unmeasured_periods, apply_driver_traffic
 from geltrun.ops.history.faults import CONTROLLER_FAULTS
-from geltrun.ops.history.history import History, find_largest_network
+from geltrun.ops.history.history import History
 from geltrun.ops.history.node_logs import (
     DrainUse,
     NodeLog,
     NodeLogs,
     summarize_router_log,
 )
+from geltrun.ops.history.numbering import Numbering, find_largest_network, renumber_networks
 from geltrun.ops.history.pinned_logs import pin_log_segments
 from geltrun.ops.history.reading import (
     get_read_time,
@@ -218,18 +219,21 @@ class _Deployments(NamedTuple):
     networks: dict[str, Network]  # by ID
     share: FloatArray  # [slice, arc], the largest
     safe_digests: dict[int, set[str]]  # by site, of its safe plans' paths
+    numbering: Numbering  # of ``share``; ``networks`` have their own indexes
 
     @classmethod
     def from_directory(cls, directory: RunDirectory) -> "_Deployments":
-        networks, shares, safe_digests = {}, [], defaultdict(set)
+        networks, shares, safe_digests = {}, {}, defaultdict(set)
         for each in map(read_deployment, list_used_deployments(directory)):
             networks[each.deployment_id] = each.network
-            shares.append(each.share)
+            shares[each.deployment_id] = each.share
             for site, routing in enumerate(each.safe_routings):
                 safe_digests[site].add(compute_digest(routing.policies.paths))
-        arc_count = max(share.shape[1] for share in shares)
-        max_share = np.max([resize_with_zeros(share, arc_count) for share in shares], axis=0)
-        return cls(*next(iter(networks.items())), networks, max_share, safe_digests)
+        _, numbering = renumber_networks(networks)
+        run_shares = [numbering.renumber_arcs(name, share) for name, share in shares.items()]
+        arc_count = max(share.shape[1] for share in run_shares)
+        max_share = np.max([resize_with_zeros(share, arc_count) for share in run_shares], axis=0)
+        return cls(*next(iter(networks.items())), networks, max_share, safe_digests, numbering)
 
 
 @dataclass(frozen=True, eq=False)
@@ -261,7 +265,8 @@ class _Evaluation:
             job = functools.partial(_read_log, path, spill_directory)
             if (site := sites.get(path.stem)) is not None:
                 safe_digests = self.deployments.safe_digests[site]
-                arguments = topology, site, safe_digests, self.options.reference is not None
+                has_digests = self.options.reference is not None
+                arguments = topology, site, safe_digests, has_digests, self.deployments.numbering
                 job = functools.partial(_read_router_log, path, spill_directory, *arguments)
             jobs.append(job)
         logs = self._run_jobs(jobs, "Reading logs")
@@ -395,10 +400,11 @@ def _read_router_log(
     site: int,
     safe_digests: set[str],
     has_digests: bool,
+    numbering: Numbering,
 ) -> NodeLog:
     def summarize_log(has_refit_arrays: bool) -> NodeLog:
         events = read_history_events(path, has_refit_arrays=has_refit_arrays)
-        return summarize_router_log(events, topology, site, safe_digests, has_digests)
+        return summarize_router_log(events, topology, site, safe_digests, has_digests, numbering)
 
     try:
         log = summarize_log(has_refit_arrays=has_digests)

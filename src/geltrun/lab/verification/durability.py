@@ -55,8 +55,11 @@ def check_durability(history: History) -> Verdict:
             *_check_acknowledgments(log, acknowledgments),
             *_check_recoveries(history, site, acknowledgments),
         ]
+        replaced_periods = history.replaced_periods.get(site, [])
         violations += [
-            f"{history.describe_router(site, time_s)} {text}" for time_s, text in sorted(findings)
+            f"{history.describe_router(site, time_s)} {text}"
+            for time_s, text in sorted(findings)
+            if not any(gap.since_s <= time_s <= gap.time_s for gap in replaced_periods)
         ]
     disk_loss_count = sum(fault.kind is FaultKind.ROUTER_DISK_LOSS for fault in history.faults)
     evidence = (

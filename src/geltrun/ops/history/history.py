@@ -5,10 +5,9 @@ import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
-from functools import cached_property, reduce
+from functools import cached_property
 
 from geltrun.model.deployment import Network
-from geltrun.model.errors import InputError
 from geltrun.model.events import (
     ControllerIdle,
     Heartbeat,
@@ -19,7 +18,6 @@ from geltrun.model.events import (
     PlanAcknowledged,
     RouterStarted,
 )
-from geltrun.model.migration import check_compatible, get_topology_size, merge_topologies
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import LEASE_CYCLES, TIME_TOLERANCE_S
 from geltrun.ops.history.clocks import AlignedStates, align_forwarding_states
@@ -44,10 +42,17 @@ from geltrun.ops.history.migrations import (
     exclude_absences,
     find_absences,
     find_capacity_changes,
+    find_replaced_periods,
 )
 from geltrun.ops.history.node_logs import (
     NodeLog,
     NodeLogs,
+)
+from geltrun.ops.history.numbering import (
+    IDENTITY_NUMBERING,
+    Numbering,
+    find_largest_network,
+    renumber_networks,
 )
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunManifest
@@ -69,6 +74,9 @@ class History:
     has_segment_depth_change: bool = False  # between any two of the run's deployments
     # By site, when it had a driver whose traffic it could not read, or in release 0.4 did not log.
     unmeasured_periods: Mapping[int, list[LogGap]] = field(default_factory=dict)
+    numbering: Numbering = IDENTITY_NUMBERING  # of ``network``, ``logs`` and the faults
+    # By site, when its index belonged to a site of another slice, which going back removed.
+    replaced_periods: Mapping[int, list[LogGap]] = field(default_factory=dict)
 
     @classmethod
     def from_logs(
@@ -79,7 +87,10 @@ class History:
         scheduled_faults: Sequence[Fault] = (),
         read_at_s: float = math.inf,
     ) -> "History":
-        """``networks`` is by deployment ID, and starts with the run's first deployment."""
+        """``networks`` is by deployment ID, and starts with the run's first deployment.
+
+        ``logs`` have the numbering that ``renumber_networks`` returns for them.
+        """
         network, error_s = find_largest_network(networks), manifest.settings.clock_error_s
         end_s = _find_end(manifest, logs, read_at_s)
         gap_starts_s = [
@@ -101,8 +112,10 @@ class History:
         )
         interruptions = list(find_interruptions(network.topology, logs, due_at_s))
         faults = find_faults(network, manifest, scheduled_faults, logs, interruptions, end_s)
-        topologies = {name: each.topology for name, each in networks.items()}
-        absences = list(find_absences(topologies, logs))
+        renumbered, numbering = renumber_networks(networks)
+        topologies = {name: each.topology for name, each in renumbered.items()}
+        sizes = {n: (topologies[n].link_count, networks[n].topology.site_count) for n in networks}
+        absences = list(find_absences(sizes, logs))
         faults = exclude_absences(faults, absences, end_s)
         changes = find_capacity_changes(topologies, network.topology, logs)
         skew_s = 0.0 if has_one_clock else 2 * error_s
@@ -110,6 +123,9 @@ class History:
         unknown = _find_unknown_periods(
             manifest, logs, interruptions, faults + absences, end_s, read_at_s == math.inf
         )
+        replaced = find_replaced_periods(networks, network, logs)
+        for site, gaps in replaced.items():
+            unknown[site] = merge_gaps(unknown[site] + gaps, manifest.settings.epoch_s, end_s)
         return cls(
             network,
             manifest,
@@ -123,6 +139,8 @@ class History:
             unknown,
             read_at_s,
             len({each.max_segment_depth for each in networks.values()}) > 1,
+            numbering=numbering,
+            replaced_periods=replaced,
         )
 
     @property
@@ -223,25 +241,6 @@ class History:
     def describe_router(self, site: int, time_s: float) -> str:
         site_name = self.network.topology.site_names[site]
         return f"router {site_name!r} in cycle {self.manifest.settings.get_cycle(time_s)}"
-
-
-def find_largest_network(networks: Mapping[str, Network]) -> Network:
-    """Each link has its highest capacity. Raise ``InputError`` unless it extends every other."""
-    largest_id = max(networks, key=lambda name: get_topology_size(networks[name].topology))
-    for name, network in networks.items():
-        try:
-            check_compatible(*map(_remove_circuit_ids, (network, networks[largest_id])))
-        except InputError as error:
-            names = f"{name} and {largest_id}"
-            raise InputError(f"cannot evaluate deployments {names} together: {error}") from error
-    topology = reduce(merge_topologies, (network.topology for network in networks.values()))
-    depth = max(network.max_segment_depth for network in networks.values())
-    return replace(networks[largest_id], topology=topology, max_segment_depth=depth)
-
-
-def _remove_circuit_ids(network: Network) -> Network:
-    """An ID may move to another link through a deployment in which its first link is retired."""
-    return replace(network, topology=replace(network.topology, circuit_ids={}))
 
 
 def _find_end(manifest: RunManifest, logs: NodeLogs, read_at_s: float) -> float:

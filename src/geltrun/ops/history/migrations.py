@@ -1,12 +1,13 @@
 """A run across migrations is evaluated on its largest topology.
 
-Migrations only append links and sites, so indexes mean the same in every deployment. A link or
-site is absent, which has the effect of a fault, while no router's active deployment has it. A
+Indexes are those of ``numbering``, and so mean the same in every deployment. A link or site is
+absent, which has the effect of a fault, while no router's active deployment has it. A
 resized link has the higher of its two capacities from the prepare step until the finish step.
 """
 
 import itertools
 import math
+from collections import defaultdict
 from collections.abc import Iterator, Mapping
 from dataclasses import replace
 from functools import cache
@@ -15,10 +16,11 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
+from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.events import LogGap, MigrationStepApplied
 from geltrun.model.link_state import select_own_links
-from geltrun.model.migration import get_topology_size, merge_topologies
+from geltrun.model.migration import merge_topologies
 from geltrun.model.scenario import FaultKind
 from geltrun.model.topology import Topology
 from geltrun.ops.history.faults import ROUTER_FAULTS, FaultInterval
@@ -34,7 +36,10 @@ class CapacityChange(NamedTuple):
 def find_capacity_changes(
     topologies: Mapping[str, Topology], merged: Topology, logs: NodeLogs
 ) -> list[CapacityChange]:
-    """Return how the links differ from ``merged`` over time. ``topologies`` is as below."""
+    """Return how the links differ from ``merged`` over time.
+
+    ``topologies`` is by deployment ID, and starts with the run's first deployment.
+    """
 
     @cache
     def compute_capacity(active_id: str, other_id: str) -> FloatArray:
@@ -74,13 +79,12 @@ def apply_capacity_changes(
     return merged.replace_capacity(capacity_gbps)
 
 
-def find_absences(topologies: Mapping[str, Topology], logs: NodeLogs) -> Iterator[FaultInterval]:
-    """``topologies`` is by deployment ID, and starts with the run's first deployment."""
-    sizes = {name: get_topology_size(topology) for name, topology in topologies.items()}
-    max_link_count, max_site_count = max(sizes.values())
+def find_absences(sizes: Mapping[str, tuple[int, int]], logs: NodeLogs) -> Iterator[FaultInterval]:
+    """``sizes`` has each deployment's link and site count by its ID, and starts with the first."""
+    max_link_count, max_site_count = map(max, zip(*sizes.values(), strict=True))
     first_size = next(iter(sizes.values()))
     # An added router is stopped before the commit that removes it, and so never logs that step.
-    active_sizes = dict.fromkeys(range(min(sizes.values())[1]), first_size)
+    active_sizes = dict.fromkeys(range(min(count for _, count in sizes.values())), first_size)
     steps = sorted(
         (step.time_s, site, step.deployment_id)
         for site in active_sizes
@@ -101,6 +105,22 @@ def find_absences(topologies: Mapping[str, Topology], logs: NodeLogs) -> Iterato
             times_s = [e.time_s for e in logs.get_router_log(site).events if e.time_s < end_s]
             stopped_at_s = min(start_s, max(times_s, default=start_s))
             yield FaultInterval(FaultKind.ROUTER_RESTART, site, stopped_at_s, end_s, "migration")
+
+
+def find_replaced_periods(
+    networks: Mapping[str, Network], merged: Network, logs: NodeLogs
+) -> dict[int, list[LogGap]]:
+    """Return, by site index, when its router was in another slice than it is in ``merged``."""
+    periods = defaultdict(list)
+    for name, network in networks.items():
+        is_replaced = network.site_slice != merged.site_slice[: len(network.site_slice)]
+        for site in np.flatnonzero(is_replaced).tolist():
+            log = logs.get_router_log(site)
+            steps = [e for e in log.select_events(MigrationStepApplied) if e.deployment_id == name]
+            for start, last in log.list_processes():
+                if any(start.time_s <= step.time_s <= last.time_s for step in steps):
+                    periods[site].append(LogGap(last.time_s, start.time_s))
+    return dict(periods)
 
 
 def exclude_absences(

@@ -30,6 +30,7 @@ from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.topology import Topology
 from geltrun.ops.history.clock_steps import ClockCorrections, correct_times, find_clock_corrections
+from geltrun.ops.history.numbering import IDENTITY_NUMBERING, EventRenumberer, Numbering
 from geltrun.storage.event_log import RefitSummary
 
 
@@ -180,18 +181,22 @@ def summarize_router_log(
     site: int,
     safe_digests: Collection[str],
     has_digests: bool = True,
+    numbering: Numbering = IDENTITY_NUMBERING,
 ) -> NodeLog:
     """Replace each ``ForwardingChanged`` by a ``ForwardingState``, and add the derived events.
 
     ``safe_digests`` are those of the router's safe paths in each deployment of the run. Only a
     comparison with a reference run needs the states' digests. With digests or drains, ``events``
-    must hold no ``RefitSummary``.
+    must hold no ``RefitSummary``. ``topology`` and the result have the indexes of ``numbering``,
+    but each digest of paths is that of the logged indexes.
     """
     summary: list[Event] = []
     policies, intent, kind = NO_POLICIES, _NO_INTENT, ForwardingKind.EMPTY
     state = ForwardingState(-math.inf, kind, kind, 0, "", compute_digest(policies.paths))
     plan_paths, plan_digest, summarized_digest = policies.paths, "", ""
-    for event in events:
+    renumberer = EventRenumberer(numbering, site)
+    for logged in events:
+        event = renumberer.renumber_event(logged)
         had_drains = intent.drained_links or intent.drained_sites
         if isinstance(event, IntentChanged | RouterStarted):
             intent = event if isinstance(event, IntentChanged) else _NO_INTENT
@@ -203,10 +208,10 @@ def summarize_router_log(
                 lease_state=get_lease_state(event, state.lease_state),
                 **msgspec.structs.asdict(event),
             )
-        elif isinstance(event, ForwardingChanged):
+        elif isinstance(event, ForwardingChanged) and isinstance(logged, ForwardingChanged):
             paths_digest, has_valid_paths = state.paths_digest, state.has_valid_paths
             if event.policies.paths is not policies.paths:  # A refit shares its paths.
-                paths_digest = compute_digest(event.policies.paths)
+                paths_digest = compute_digest(logged.policies.paths)
                 has_valid_paths = event.policies.has_valid_paths(topology, site)
             policies = event.policies
             event = state = ForwardingState(

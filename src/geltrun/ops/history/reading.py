@@ -5,7 +5,6 @@ import math
 import time
 from collections import deque
 from collections.abc import Collection, Iterable, Iterator
-from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -15,9 +14,9 @@ from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import read_inventory
 from geltrun.ops.history.clock_steps import CORRECTED_TYPES, ClockCorrections, correct_times
-from geltrun.ops.history.history import find_largest_network
 from geltrun.ops.history.node_logs import NodeLog, NodeLogs, PoliciesLogged
-from geltrun.storage.deployment import read_manifest, read_network
+from geltrun.ops.history.numbering import IDENTITY_NUMBERING, Numbering
+from geltrun.storage.deployment import read_manifest
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S, read_events
 from geltrun.storage.log_checkpoint import Checkpoint
 from geltrun.storage.log_segments import get_segment_path, list_segment_indexes
@@ -166,41 +165,57 @@ def read_corrected_events(
     return correct_times(selected, corrections) if corrections else selected
 
 
-def list_used_deployments(directory: RunDirectory) -> list[Path]:
-    """Return the directories of the first deployment, and of each that some router has loaded.
+def read_router_events(
+    directory: RunDirectory,
+    site: int,
+    event_types: Collection[type[events.Event]],
+    since_s: float,
+    corrections: ClockCorrections,
+    numbering: Numbering,
+) -> Iterator[events.Event]:
+    """Like ``read_corrected_events``, with the indexes of ``numbering``."""
+    path = directory.get_event_log_path(NodeId(Role.ROUTER, site))
+    if numbering.indexes:  # The meaning of an index depends on every earlier step.
+        event_types, since_s = {*event_types, events.MigrationStepApplied}, -math.inf
+    records = read_corrected_events(path, event_types, since_s, corrections)
+    return numbering.renumber_events(site, records)
 
-    One that was only prepared has carried no traffic, and is omitted if another reuses its indexes.
+
+def list_used_deployments(directory: RunDirectory) -> list[Path]:
+    """Return the directory of the first deployment, then each that a router loaded, latest first.
+
+    In that order, the run's numbering keeps the indexes of the deployment in force.
     """
     first, *later = DeploymentCatalog(directory.deployment_directory).list_directories()
     paths = {read_manifest(path).deployment_id: path for path in later}
-    active_ids, other_ids = set[str](), set[str]()
-    for path in directory.log_directory.glob(f"{Role.ROUTER}-*.events"):
+    loaded_at_s: dict[str, float] = {}
+    for path in sorted(directory.log_directory.glob(f"{Role.ROUTER}-*.events")):
         steps = read_corrected_events(path, [events.MigrationStepApplied], -math.inf, {})
-        for step in steps if paths.keys() - active_ids else ():
+        for step in steps if paths.keys() - loaded_at_s.keys() else ():
             if isinstance(step, events.MigrationStepApplied):
-                active_ids.add(step.deployment_id)
-                other_ids.add(step.other_id)
-    used = [first, *(paths[name] for name in paths if name in active_ids)]
-    for name in sorted(paths.keys() & other_ids - active_ids):
-        with suppress(InputError):
-            find_largest_network({str(e): read_network(e) for e in (*used, paths[name])})
-            used.append(paths[name])
-    return used
+                for name in paths.keys() & {step.deployment_id, step.other_id}:
+                    loaded_at_s[name] = max(loaded_at_s.get(name, -math.inf), step.time_s)
+    return [first, *(paths[n] for n in sorted(loaded_at_s, key=lambda n: (-loaded_at_s[n], n)))]
 
 
 def read_control_logs(
-    directory: RunDirectory, first_network: Network, is_simulated: bool
+    directory: RunDirectory,
+    first_network: Network,
+    is_simulated: bool,
+    numbering: Numbering = IDENTITY_NUMBERING,
 ) -> NodeLogs:
     """Return the logs without their policies, which suffices for faults, intent and leases."""
     omitted_types: list[type[events.Event]] = [events.ForwardingChanged, events.RecordSaved]
     if is_simulated:  # It logs every fault, so none is inferred from these.
         omitted_types += [events.PlanSent, events.PlanAcknowledged]
-    return NodeLogs(
-        {
-            path.stem: NodeLog.from_records(list(_read_control_events(path, omitted_types)))
-            for path in list_log_paths(directory, first_network)
-        }
-    )
+    logs = {}
+    for path in list_log_paths(directory, first_network):
+        records = _read_control_events(path, omitted_types)
+        role, _, site = path.stem.partition("-")
+        if role == Role.ROUTER and site.isdecimal():
+            records = numbering.renumber_events(int(site), records)
+        logs[path.stem] = NodeLog.from_records(list(records))
+    return NodeLogs(logs)
 
 
 def _read_control_events(

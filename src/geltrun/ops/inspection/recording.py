@@ -28,11 +28,12 @@ from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import find_intent
 from geltrun.ops.history.migrations import apply_capacity_changes
 from geltrun.ops.history.node_logs import get_lease_state
+from geltrun.ops.history.numbering import renumber_networks
 from geltrun.ops.history.reading import (
     get_read_time,
     list_used_deployments,
     read_control_logs,
-    read_corrected_events,
+    read_router_events,
 )
 from geltrun.ops.history.stale_traffic import StaleTraffic, list_stale_traffic
 from geltrun.ops.inspection.offered_traffic import OfferedTraffic
@@ -41,6 +42,7 @@ from geltrun.ops.inspection.times import Calendar
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 
 NO_RECORDS = "log_gap"  # the error of a router whose log lacks that time
+NOT_DEPLOYED = "not deployed"
 _SAMPLED_TYPES = (
     events.ForwardingChanged,
     events.SharesChanged,
@@ -75,12 +77,21 @@ class Recording:
         self.calendar = Calendar(start_time_s * cluster.manifest.is_simulated)
         later_directories = list_used_deployments(directory)[1:]
         clusters = [cluster, *map(partial(Cluster.from_directory, directory), later_directories)]
-        self._clusters = {each.deployment_id: each for each in clusters}
+        networks = {each.deployment_id: each.network for each in clusters}
+        renumbered, numbering = renumber_networks(networks)
+        self._clusters = {
+            each.deployment_id: replace(
+                each, network=renumbered[each.deployment_id], numbering=numbering
+            )
+            for each in clusters
+        }
+        self._site_counts = {name: each.topology.site_count for name, each in networks.items()}
+        is_simulated = cluster.manifest.is_simulated
         history = History.from_logs(
-            {name: each.network for name, each in self._clusters.items()},
+            networks,
             cluster.manifest,
             read_at_s=get_read_time(directory),
-            logs=read_control_logs(directory, cluster.network, cluster.manifest.is_simulated),
+            logs=read_control_logs(directory, cluster.network, is_simulated, numbering),
             scheduled_faults=self.scenario.faults if self.scenario else (),
         )
         self.history: History = add_unmeasured_periods(history, directory)
@@ -138,7 +149,8 @@ class Recording:
     def _start_snapshot(self, time_s: float) -> Snapshot:
         """Return the faults and the intent at ``time_s``, with no load yet."""
         history = self.history
-        sites = range(history.network.topology.site_count)
+        # An added router is stopped before the commit that removes it, and never logs that step.
+        sites = range(min(self._site_counts.values()))
         deployment_ids = [self._find_deployment_id(site, time_s) for site in sites]
         cluster = max(
             (self._clusters[name] for name in sorted(set(deployment_ids))),
@@ -152,6 +164,9 @@ class Recording:
             for node in self._list_stopped_nodes(fault)
             if node.role is not Role.ROUTER or node.index < topology.site_count
         }
+        # A renumbered deployment can list the sites of another one.
+        for site in range(self._site_counts[cluster.deployment_id], topology.site_count):
+            node_errors[NodeId(Role.ROUTER, site)] = NOT_DEPLOYED
         down_sites = [node.index for node in node_errors if node.role is Role.ROUTER]
         is_down = np.isin([topology.link_source, topology.link_target], down_sites).any(axis=0)
         failed_links = [fault.target for fault in faults if fault.kind is FaultKind.LINK_DOWN]
@@ -245,13 +260,13 @@ class Recording:
         return names[-1] if names else self.cluster.deployment_id
 
     def _sample_router(self, site: int, times_s: Sequence[float]) -> Iterator[_RouterSample]:
-        path = self.cluster.directory.get_event_log_path(NodeId(Role.ROUTER, site))
         log = self.history.logs.get_router_log(site)
         # Only a plan or a start leaves the safe plan, and a repair does not name its lease state.
         causes = [*log.select_events(events.PlanAccepted), *log.select_events(events.RouterStarted)]
         since_s = max((e.time_s for e in causes if e.time_s <= times_s[0]), default=-np.inf)
         sample, index = _RouterSample(), 0
-        for event in read_corrected_events(path, _SAMPLED_TYPES, since_s, log.clock_corrections):
+        arguments = _SAMPLED_TYPES, since_s, log.clock_corrections, self.history.numbering
+        for event in read_router_events(self.cluster.directory, site, *arguments):
             while event.time_s > times_s[index]:
                 yield sample
                 if (index := index + 1) == len(times_s):

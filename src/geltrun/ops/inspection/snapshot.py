@@ -18,6 +18,7 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.model.topology import Topology, compute_utilization
 from geltrun.model.traffic import Demands
+from geltrun.ops.history.numbering import IDENTITY_NUMBERING, Numbering
 from geltrun.ops.inspection.times import Calendar
 from geltrun.storage.deployment import read_manifest, read_network, read_router_config
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory, RunManifest
@@ -32,6 +33,7 @@ class Cluster:
     deployment_directory: Path
     deployment_id: str
     network: Network
+    numbering: Numbering = IDENTITY_NUMBERING  # of ``network`` and ``share``
 
     @classmethod
     def from_directory(
@@ -56,7 +58,8 @@ class Cluster:
     @cached_property
     def share(self) -> FloatArray:
         """[slice, arc], as provisioned."""
-        return read_router_config(self.deployment_directory, 0).slice_share
+        share = read_router_config(self.deployment_directory, 0).slice_share
+        return self.numbering.renumber_arcs(self.deployment_id, share)
 
 
 @dataclass(frozen=True, eq=False)
