@@ -6,7 +6,7 @@
 
 **Cause.** A witness saved a sequence only with its own next write, which could be minutes later or never.
 
-**Fix.** It saves the sequence 1 s after confirming it. Saving it first would let another slice's slow disk delay acknowledgments. The rest cannot be fixed. If the router and all neighbours that heard a write return to images from before it, every disk and message equals that of a power loss just before the write, after which the plan must resume. The same holds if the only witness stays silent, since a router must resume with one neighbour down.
+**Fix.** It saves the sequence 1 s after confirming it. Saving it first would let another slice's slow disk delay acknowledgments. A router that is restored together with its witnesses needs [another mechanism](restored-regions.md). If the only witness stays silent, the restore cannot be detected, since a router must resume with one neighbour down.
 
 **Cost.** At most one more write per second on a witness, during its neighbours' rollouts.
 

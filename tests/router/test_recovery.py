@@ -9,12 +9,13 @@ from checking.fuzzing import SETTINGS
 from checking.invariants import CheckedCluster
 from geltrun.lab.simulation.environment import Environment
 from geltrun.model.clock import PeerClocks
-from geltrun.model.messages import LinkStateUpdate
+from geltrun.model.messages import Fence, LinkStateUpdate
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES
 from geltrun.model.write_marker import WriteMarker
 from geltrun.router.core import Router, build_initial_record
+from geltrun.router.lease import RouterRecord
 from geltrun.router.recovery import Recovery
 
 SITE, HUBS = 2, (0, 1)
@@ -287,13 +288,7 @@ def test_a_rebooted_router_does_not_wait_for_the_neighbours_of_retired_bundles()
     assert router.admits_traffic
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a router resumes an old plan if its disk image is restored with those of its witnesses",
-)
 def test_a_disk_image_that_is_restored_with_its_witnesses_admits_nothing(cluster):
-    cluster._check_state = lambda: None
     for site in SITE, *HUBS:
         machine = cluster.routers[site].machine
         machine.marked_record = cluster.backups[machine]
@@ -369,3 +364,16 @@ def test_a_router_that_reboots_beside_a_neighbour_with_an_empty_disk_resumes_its
         cluster.start_router(site)
     run_for(cluster, 10)
     assert cluster.routers[0].core.admits_traffic
+
+
+def test_a_late_response_does_not_undo_a_volatile_fence():
+    settled = RouterRecord(SITE, sequence=1 << 40)
+    recovery = Recovery(SITE, SETTINGS, settled, WriteMarker.EARLIER_BOOT, 100.0)
+    recovery.start_quarantine(100.0)
+    fence = Fence("", 0, SITE, election_id=7)
+    recovery.begin_write(recovery.record.apply_fence(fence), 0, 100.0)
+    recovery.record = recovery.record.apply_fence(fence)
+    topology = build_contended_network(3, is_saturated=False)[0].topology
+    for hub in HUBS:
+        recovery.record_response(hub, settled.sequence, topology)
+    assert recovery.record.election_id == 7

@@ -131,6 +131,7 @@ class LinkStateUpdate:
     clock_voters: frozenset[int] = frozenset()  # of a provisional clock_s
     is_signal_unknown: bool = False  # the sender's data plane has yet to report its links' signal
     settle_duration_s: float = 0.0  # how long the sender still waits after a skipped migration step
+    lost_sequence: int = 0  # of a write that a restored image lacks; see ``router.recovery``
 
     @property
     def is_synchronized(self) -> bool:

@@ -144,6 +144,10 @@ class Router:
         return is_unconfirmed and self.settings.is_before_epoch(self._now_s)
 
     @property
+    def _may_be_restored(self) -> bool:
+        return self._recovery.is_older_than(self._witnesses.heard_lost_sequence)
+
+    @property
     def _record(self) -> RouterRecord:
         return self._recovery.record
 
@@ -281,6 +285,7 @@ class Router:
             self._intent.record_neighbour_settling(response, now_s)
         self.synchronizer.record_response(neighbour, response, round_trip_s, now_s)
         if self._recovery.is_rolled_back(response.witnessed_sequence):
+            self._recovery.record_rollback(response.witnessed_sequence)
             self._erase_store(f"router-{neighbour} has witnessed a later write")
         self._recovery.record_response(
             neighbour, response.witnessed_sequence, self._database.topology
@@ -323,6 +328,7 @@ class Router:
         settings, save_at_s = self.settings, self._recovery.save_at_s
         return min(
             save_at_s if save_at_s > self._now_s else math.inf,
+            -math.inf if self._may_be_restored else math.inf,
             settings.epoch_s - 2 * settings.clock_error_s if self._may_be_late_start else math.inf,
             self.forwarding.next_deadline_s,
             self.synchronizer.get_next_deadline(),
@@ -531,6 +537,10 @@ class Router:
         self.forwarding.expire_policies(now_s)
         self._now_s, synchronizer = now_s, self.synchronizer
         was_starting, down_links = synchronizer.is_starting, synchronizer.down_links
+        if self._may_be_restored:
+            logger.error("the store is no later than a neighbour's restored disk image")
+            self._recovery.distrust_image(self._witnesses.heard_lost_sequence, was_starting, now_s)
+        self._witnesses.announce_lost_sequence(self._recovery.lost_sequence, synchronizer.bundles)
         self._follow_intent()
         synchronizer.advance(now_s)
         for link in sorted(synchronizer.down_links ^ down_links):

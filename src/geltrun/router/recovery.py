@@ -9,17 +9,23 @@ A store is *verified* if it holds the router's last acknowledged write. Three fa
    had time to save before. All neighbours are told of each write, so only one that was cut off can
    have missed a later one.
 
-Without any, the router is in *quarantine*: it keeps its plan, but admits no traffic and has no
+Facts 2 and 3 fail if the neighbours were restored too. Some router at the boundary of the restored
+region then learns of a write that its image lacks, and announces that *lost sequence*. Sequences
+follow the clock. A rebooted neighbour whose store has no sequence as late may be from the same
+snapshot, so it relies on neither fact, and passes the announcement on.
+
+Without any fact, the router is in *quarantine*: it keeps its plan, but admits no traffic and has no
 vote until its next plan, or until every earlier lease has ended. So is a router whose plan a
 ``Generation`` has revoked; if it cannot write, a fence can end that. The states of the store::
 
     UNVERIFIED --fact 2 or 3--> VERIFIED
     UNVERIFIED --a request, whose reply says that the router holds nothing--> UNVERIFIABLE
     any state --a start with a lease that is longer than any can be--> UNVERIFIABLE
+    any state --after a reboot, a lost sequence that is later than the store--> UNVERIFIABLE
     any state --a neighbour has heard a later sequence--> LOST
     any state --a new plan--> VERIFIED
 
-Only LOST discards the plan. See docs/design/recovery.md.
+Only LOST discards the plan. See docs/design/store-verification.md.
 """
 
 import math
@@ -80,12 +86,18 @@ class Recovery:
         self._joined_until_s = math.inf  # of the last generation that the router was a member of
         self._max_lost_sequence = 0
         self._next_tag = int(now_s * 1e6) & _TAG_MASK  # as good as random
+        self.lost_sequence = 0  # to announce, if this store is or may be a restored image
+        self._has_valid_marker = marker is not WriteMarker.INVALID
+        # The latest sequence in a store that only witnesses can verify, until the next plan.
+        self._image_sequence = math.inf
+        if record and marker is WriteMarker.EARLIER_BOOT:
+            self._image_sequence = max([record.sequence, *record.witnessed_sequences.values()])
         self._responded_neighbours: set[int] = set()
         self._written_sequence = 0  # of the last request that this process began to write
         # The store may lack an acknowledged plan. A saved quarantine does not record its cause.
         self._may_be_stale = self.record.admits_at_s > -math.inf
         # A restart would admit nothing until then, whatever the witnesses say.
-        is_marked = record is not None and marker is not WriteMarker.INVALID
+        is_marked = record is not None and self._has_valid_marker
         self._durable_admits_at_s = self.record.admits_at_s if is_marked else math.inf
         if record is None:
             self.discard_record(now_s)
@@ -105,11 +117,32 @@ class Recovery:
         return is_unsaved and self.state is not StoreState.VERIFIED
 
     def is_rolled_back(self, witnessed_sequence: int) -> bool:
-        sequence, max_lost_sequence = self.record.sequence, self.record.max_lost_sequence
+        """A process that has written is rolled back only by a snapshot of its memory."""
+        sequence = max(self.record.sequence, self._written_sequence)
         has_other_tag = (witnessed_sequence ^ sequence) & _TAG_MASK
-        is_earlier = has_other_tag and witnessed_sequence <= max_lost_sequence
-        is_behind = witnessed_sequence > sequence and not is_earlier
-        return is_behind and not self._written_sequence and self.state is not StoreState.LOST
+        may_be_earlier = (
+            self._written_sequence or witnessed_sequence <= self.record.max_lost_sequence
+        )
+        is_behind = witnessed_sequence > sequence and not (has_other_tag and may_be_earlier)
+        return is_behind and self.state is not StoreState.LOST
+
+    def record_rollback(self, witnessed_sequence: int) -> None:
+        """Call this if ``is_rolled_back``. Only a restored image keeps its marker valid."""
+        if self._has_valid_marker:
+            self.lost_sequence = max(self.lost_sequence, witnessed_sequence)
+
+    def is_older_than(self, lost_sequence: int) -> bool:
+        """Return whether the store may be from the snapshot that lacks ``lost_sequence``."""
+        return lost_sequence > self._image_sequence
+
+    def distrust_image(self, lost_sequence: int, is_starting: bool, now_s: float) -> None:
+        """Call this if ``is_older_than``. The end of a start begins the quarantine itself."""
+        self.lost_sequence, self._image_sequence = max(self.lost_sequence, lost_sequence), math.inf
+        if self.state is not StoreState.LOST:
+            self.state = StoreState.UNVERIFIABLE
+            self.record = replace(self.record, is_plan_copied=True)
+            if not is_starting:
+                self.start_quarantine(now_s)
 
     def schedule_save(self, save_at_s: float = -math.inf) -> None:
         self.save_at_s = min(self.save_at_s, save_at_s)
@@ -234,12 +267,14 @@ class Recovery:
         previous, self.record, self.saved_record = self.record, record, record
         if record.plan is not previous.plan:
             self.state, self._may_be_stale = StoreState.VERIFIED, False
+            self._image_sequence = math.inf
         elif _get_quarantine(record) != _get_quarantine(previous):  # It began during the write.
             self.record = replace(
                 record,
                 empty_until_s=previous.empty_until_s,
                 quarantined_until_s=previous.quarantined_until_s,
                 deferred_until_s=previous.deferred_until_s,
+                is_plan_copied=previous.is_plan_copied,
             )
 
     def _compute_sequence_bound(self, now_s: float) -> int:

@@ -334,6 +334,7 @@ class Synchronizer:
             clock_voters=self.clocks.voters,
             is_signal_unknown=self.is_signal_unknown,
             settle_duration_s=max(self.settle_at_s - now_s, 0.0),
+            lost_sequence=self.witnesses.lost_sequence,
         )
 
     def _desynchronize(self, state: SynchronizationState) -> None:

@@ -7,7 +7,7 @@ neighbours have confirmed its sequence in that way. ``router.recovery`` relies o
 
 import math
 from collections import deque
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
 from geltrun.model.messages import INITIAL_SEQUENCE, LinkStateUpdate
 
@@ -30,6 +30,8 @@ class Witnesses:
         self.confirmed_sequences: dict[int, int] = {}  # of this router's record
         self._announced_sequences: dict[int, int] = {}
         self.has_unsaved_sequence = False  # of a neighbour
+        # Of a write that a restored image lacks (see ``router.recovery``): sent, and highest heard.
+        self.lost_sequence = self.heard_lost_sequence = 0
         self._overdue_sequence = 0  # announced to all neighbours
         self._notified_sequence = 0  # sent to all neighbours, without asking for a confirmation
         self.receivers: set[int] = set()  # the neighbours that are due an update
@@ -51,6 +53,11 @@ class Witnesses:
                 self._notified_sequence = self.sequence
                 self.receivers.update(neighbours[WITNESS_COUNT:])
 
+    def announce_lost_sequence(self, sequence: int, neighbours: Iterable[int]) -> None:
+        if sequence > self.lost_sequence:
+            self.lost_sequence = sequence
+            self.receivers.update(neighbours)
+
     def needs_confirmation(self, neighbour: int) -> bool:
         announced_sequence = self._announced_sequences.get(neighbour, 0)
         return announced_sequence > self.confirmed_sequences.get(neighbour, 0)
@@ -63,6 +70,7 @@ class Witnesses:
             (self.confirmed_sequences, update.witnessed_sequence),
         ):
             sequences[neighbour] = max(sequences.get(neighbour, 0), sequence)
+        self.heard_lost_sequence = max(self.heard_lost_sequence, update.lost_sequence)
         if update.needs_confirmation:
             self.receivers.add(neighbour)
 

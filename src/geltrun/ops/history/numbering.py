@@ -35,9 +35,7 @@ class _Indexes(NamedTuple):
 
     link: IntArray  # [link]
     arc: IntArray  # [arc]
-    outgoing_arc: Sequence[
-        IntArray
-    ]  # [site][outgoing arc], into the run's outgoing arcs
+    outgoing_arc: Sequence[IntArray]  # [site][outgoing arc], into the run's outgoing arcs
 
 
 @dataclass(frozen=True, eq=False)

@@ -1,0 +1,94 @@
+"""Disk images that are restored together, on a ring in which most routers have no other witness."""
+
+import copy
+
+import pytest
+
+from geltrun.model.node import NodeId, Role
+from geltrun.model.settings import LEASE_CYCLES
+from tests.router.test_clocks import SITES, Ring
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
+
+
+@pytest.fixture
+def ring():
+    """Each router has acknowledged a plan after its image was taken. The controller is down."""
+    ring = Ring()
+    ring.images = {site: router.machine.record for site, router in ring.routers.items()}
+    ring.memories = {
+        site: copy.deepcopy(router.core._recovery) for site, router in ring.routers.items()
+    }
+    version = ring.routers[0].status.version
+    ring.crash_process(ring.controllers[0][0])
+    ring.run_for(20)
+    assert all(router.status.version > version for router in ring.routers.values())
+    ring.controller = ring.controllers[0][0]
+    ring.stop_controller(ring.controller)
+    return ring
+
+
+def power_off(ring, sites, restored_sites=()):
+    ring.stop_routers(sites)
+    for site in sites:
+        ring.erase_memory(NodeId(Role.ROUTER, site))
+    for site in restored_sites:
+        machine = ring.machines[NodeId(Role.ROUTER, site)]
+        machine.record = machine.marked_record = ring.images[site]
+
+
+def list_admitting_sites(ring):
+    return sorted(s for s, each in ring.routers.items() if each.core.policies.rate_limit_gbps.any())
+
+
+@pytest.mark.parametrize("site_count", [3, 6, 9])
+@pytest.mark.parametrize("others_reboot", [False, True])
+def test_no_router_of_a_restored_region_resumes_its_old_plan(ring, site_count, others_reboot):
+    sites = SITES if others_reboot else range(site_count)
+    power_off(ring, sites, range(site_count))
+    for site in sites:
+        ring.start_router(site)
+    for _ in range(300):
+        ring.run_for(0.01)
+        down_links = ring.routers[9].synchronizer.database.link_state.down_links
+        is_connected = ring.routers[9].core.admits_traffic and not down_links
+        assert not (is_connected and min(list_admitting_sites(ring), default=9) < site_count)
+    assert list_admitting_sites(ring) == list(SITES[site_count:])
+
+
+def test_restored_routers_that_verified_each_other_stop_when_their_region_connects(ring):
+    power_off(ring, range(6), range(6))
+    ring.start_routers(range(1, 5))
+    assert list_admitting_sites(ring) == [1, 2, 3, 4, 6, 7, 8, 9]
+    ring.start_routers([0])
+    assert list_admitting_sites(ring) == [6, 7, 8, 9]
+    power_off(ring, [2])
+    ring.start_routers([2])
+    assert list_admitting_sites(ring) == [6, 7, 8, 9]
+
+
+@pytest.mark.parametrize("has_controller", [False, True])
+def test_a_restored_region_admits_traffic_after_a_plan_or_a_lease(ring, has_controller):
+    power_off(ring, range(6), range(6))
+    ring.start_routers(range(6))
+    if has_controller:
+        ring.start_controller(ring.controller.machine)
+    ring.run_for(5 if has_controller else LEASE_CYCLES * ring.settings.cycle_s)
+    assert list_admitting_sites(ring) == list(SITES)
+
+
+@pytest.mark.parametrize("restored_sites", [[], [4]])
+def test_a_power_loss_of_all_routers_resumes_the_plans_of_the_intact_stores(ring, restored_sites):
+    power_off(ring, SITES, restored_sites)
+    ring.start_routers(SITES)
+    assert list_admitting_sites(ring) == [site for site in SITES if site not in restored_sites]
+
+
+def test_a_process_that_is_restored_with_its_memory_discards_its_plan(ring):
+    ring.link_layer.set_paused(4, True)
+    ring.run_for(5)
+    ring.routers[4].core._recovery = ring.memories[4]
+    ring.routers[4].synchronizer.witnesses.sequence = ring.memories[4].record.sequence
+    ring.link_layer.set_paused(4, False)
+    ring.run_for(3)
+    assert list_admitting_sites(ring) == [site for site in SITES if site != 4]
