@@ -6,7 +6,7 @@
 
 **Cause.** A rollout's first phase can grant such a router nothing. That plan's lease outlasts the previous one, so it replaced the safe plan if it arrived after the fallback.
 
-**Fix.** A router refuses a plan whose bridge has begun, unless it is empty. Such a plan holds the minimum of its own and the safe allowance, so it can only
+**Fix.** A router refuses a plan of an earlier cycle whose bridge has begun, unless it is empty. Such a plan holds the minimum of its own and the safe allowance, so it can only
 be worse than the safe plan. A first-phase plan keeps the slice's old bridge time, which precedes every router's fallback. A plan with a later bridge time is no danger:
 the controller then reserves the router's safe allowance, and grants as much of it as the plan uses. A refusal releases no reservation, so it is always safe.
 

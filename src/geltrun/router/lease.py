@@ -121,7 +121,10 @@ class RouterRecord:
             raise RefusalError(
                 Refusal.EXPIRED, f"safe_at_s is {plan.safe_at_s}; the router's clock is {now_s}"
             )
-        if plan.bridge_at_s <= now_s and self.admits_at_s <= now_s:
+        if (
+            plan.cycle < settings.get_cycle(now_s)
+            and max(plan.bridge_at_s, self.admits_at_s) <= now_s
+        ):
             # It would hold at most the safe allowance, and possibly nothing, for a new lease.
             raise RefusalError(
                 Refusal.EXPIRED, f"bridge_at_s is {plan.bridge_at_s}; the router's clock is {now_s}"
