@@ -141,7 +141,7 @@ def test_invalid_fence_is_refused_before_its_generation_is_flooded(fields):
     fence = replace(FENCE, generation=Generation(0, 5, 1200.0), announce_until_s=3.0)
     reply = send_request(router, replace(fence, **fields))
     assert reply.refusal and reply.status.kind == "plan"
-    assert not any(router.synchronizer.take_updates().values())
+    assert not any(router.synchronizer.take_updates(0.0).values())
 
 
 @pytest.mark.parametrize("limit_gbps", [0.0, 5e-324, 1.0, 1.7e308])
@@ -353,7 +353,7 @@ def test_witness_saves_the_sequences_that_it_has_heard():
 def test_restarted_router_supersedes_its_earlier_advertisement():
     router = start_router()
     router.receive_advertisements([LinkAdvertisement(2, 10**12, down_links=(2,))], 0.0)
-    assert router.synchronizer.take_updates()[0] == [LinkAdvertisement(2, 10**12 + 1, ())]
+    assert router.synchronizer.take_updates(0.0)[0] == [LinkAdvertisement(2, 10**12 + 1, ())]
 
 
 def test_settled_policies_do_not_depend_on_the_order_of_inputs():

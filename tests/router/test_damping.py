@@ -18,7 +18,7 @@ def list_advertised_changes(toggle_times_s):
             synchronizer.set_failed_links(failed_links)
         if now_s in toggle_times_s or now_s >= synchronizer.get_next_deadline():
             synchronizer.advance(now_s)
-        if any(synchronizer.take_updates().values()):
+        if any(synchronizer.take_updates(now_s).values()):
             times_s.append(now_s)
             synchronizer.record_update(1, LinkStateUpdate(clock_s=now_s), now_s)  # It floods too.
     return times_s

@@ -1,11 +1,11 @@
 import math
 
 import pytest
+from geltrun.router.throttle import MERGE_BURST_COUNT, MERGE_INTERVAL_S, AdvertisementThrottle
 
 from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord, Version
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import LinkAdvertisement
-from geltrun.router.throttle import MERGE_BURST_COUNT, MERGE_INTERVAL_S, AdvertisementThrottle
 from tests.topologies import build_topology
 
 # Links 0 and 1 form one bundle.

@@ -118,13 +118,12 @@ class LinkStateDatabase:
                 and math.isfinite(advertisement.until_s)
             )
         else:
+            # The origin may be a site of a migration that this router has yet to apply.
             is_valid = (
-                0 <= advertisement.origin < self.topology.site_count
+                0 <= advertisement.origin < MAX_SITE_COUNT
                 and 0 <= advertisement.sequence <= MAX_SEQUENCE
             )
-        return is_valid and (
-            current is None or [*vars(advertisement).values()] > [*vars(current).values()]
-        )
+        return is_valid and is_later_version(advertisement, current)
 
     def _update_link_state(self, changed_entries: Iterable[Advertisement]) -> None:
         topology, intent = self.topology, self.intent
@@ -140,6 +139,11 @@ class LinkStateDatabase:
             frozenset(site for site in intent.drained_sites if site < topology.site_count),
             frozenset[int]().union(*self._unverified_links.values()),
         )
+
+
+def is_later_version(advertisement: Advertisement, current: Advertisement | None) -> bool:
+    """Both have the same key."""
+    return current is None or [*vars(advertisement).values()] > [*vars(current).values()]
 
 
 def select_own_links(topology: Topology, site: int, links: Iterable[int]) -> list[int]:

@@ -132,6 +132,10 @@ class LinkStateUpdate:
     is_signal_unknown: bool = False  # the sender's data plane has yet to report its links' signal
     settle_duration_s: float = 0.0  # how long the sender still waits after a skipped migration step
     lost_sequence: int = 0  # of a write that a restored image lacks; see ``router.recovery``
+    # Of a synchronization (see ``router.adjacency``), or 0:
+    request_id: int = 0
+    response_id: int = 0
+    responds_in_stream: bool = False  # unset by version 0.5.0
 
     @property
     def is_synchronized(self) -> bool:

@@ -1,7 +1,14 @@
-"""A router's relation to one neighbour: whether it is alive, and what it has yet to be sent."""
+"""A router's streams with one neighbour: whether it is alive, and what it has yet to be sent.
+
+Each stream starts with the whole database and is ordered. So a synchronization (see
+``synchronization``) only marks a point in both streams: an update with a ``request_id``, and one
+that echoes it as ``response_id``. A neighbour of version 0.5.0 needs a call with the database.
+"""
 
 import asyncio
 import logging
+import math
+import secrets
 from collections.abc import AsyncGenerator, Callable, Iterable
 from contextlib import suppress
 from dataclasses import replace
@@ -11,17 +18,19 @@ import grpc
 from geltrun.clock import node_clock
 from geltrun.model.errors import InputError
 from geltrun.model.messages import Advertisement, LinkStateUpdate
-from geltrun.protocols.rpc.streams import ForwardingClient
+from geltrun.protocols.rpc.streams import SYNCHRONIZATION_TIMEOUT_S, ForwardingClient
 from geltrun.router.liveness import Liveness
 from geltrun.router.synchronization import Synchronizer
 
 SYNCHRONIZATION_INTERVAL_S = 0.1
+# A synchronized router asks a neighbour that is not this rarely, unless an update shows that it is.
+UNSYNCHRONIZED_INTERVAL_S = 1.0
 
 logger = logging.getLogger(__name__)
 
 
 class Adjacency:
-    """Holds at most one advertisement per origin: the latest.
+    """Holds at most one advertisement per key: the latest.
 
     No sender waits, so a slow or paused neighbour delays nobody else and takes bounded memory.
     """
@@ -32,6 +41,7 @@ class Adjacency:
         synchronizer: Synchronizer,
         receive_response: Callable[[int, LinkStateUpdate, float], None],
     ) -> None:
+        """``receive_response`` takes the time at which the request was sent, on the boot clock."""
         self.liveness = Liveness()
         self.has_signal = asyncio.Event()
         self.has_signal.set()
@@ -40,7 +50,13 @@ class Adjacency:
         self._receive_response = receive_response
         self._needs_synchronization = asyncio.Event()
         self._unsent_advertisements: dict[object, Advertisement] = {}
-        self._advertisements_changed = asyncio.Event()
+        self._is_update_due = asyncio.Event()
+        self._inbound_stream: object = None  # of the last update since the database was sent
+        self._responds_in_stream = True  # by the neighbour's last update
+        self._is_neighbour_synchronized = asyncio.Event()  # likewise
+        self._response_id = self._unsent_request_id = self._unsent_response_id = 0
+        self._open_request = 0, -math.inf  # its ID, and when it was sent
+        self._is_request_closed = asyncio.Event()
 
     @property
     def links(self) -> frozenset[int]:
@@ -48,17 +64,40 @@ class Adjacency:
 
     async def run_streams(self, client: ForwardingClient) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(client.stream_link_state(self._generate_advertisements))
+            tasks.create_task(client.stream_link_state(self._generate_updates))
             tasks.create_task(self._run_synchronizations(client))
 
-    def request_synchronization(self) -> None:
-        self._needs_synchronization.set()
+    def set_needs_synchronization(self, is_needed: bool) -> None:
+        (self._needs_synchronization.set if is_needed else self._needs_synchronization.clear)()
 
-    def send_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
+    def send_advertisements(self, advertisements: Iterable[Advertisement] = ()) -> None:
         if self.has_signal.is_set():
             for advertisement in advertisements:
                 self._unsent_advertisements[advertisement.key] = advertisement
-            self._advertisements_changed.set()
+            self._is_update_due.set()
+
+    def send_response(self, request_id: int) -> None:
+        self._response_id = self._unsent_response_id = request_id
+        self.send_advertisements()
+
+    def record_update(self, update: LinkStateUpdate, stream: object) -> bool:
+        """Return whether ``update`` is the response to the open request."""
+        if stream is not self._inbound_stream:
+            if self._inbound_stream:  # A restarted neighbour lacks what it has sent itself.
+                self._send_database()
+            self._inbound_stream = stream
+        self._responds_in_stream = update.responds_in_stream
+        event = self._is_neighbour_synchronized
+        (event.set if update.is_synchronized else event.clear)()
+        request_id, sent_at_s = self._open_request
+        if not update.responds_in_stream:
+            self._is_request_closed.set()
+        elif request_id and update.response_id == request_id:
+            self._is_request_closed.set()
+            if node_clock.read_boot_clock() < sent_at_s + SYNCHRONIZATION_TIMEOUT_S:
+                self._receive_response(self.neighbour, update, sent_at_s)
+                return True
+        return False
 
     def set_signal(self, has_signal: bool) -> None:
         """Link state crosses a bundle only while one of its members is up."""
@@ -67,41 +106,82 @@ class Adjacency:
         elif not self.has_signal.is_set():
             self.has_signal.set()
             self._send_database()
+            self._repeat_markers()
 
     def _send_database(self) -> None:
-        self.send_advertisements(self._synchronizer.database.advertisements.values())
+        self._synchronizer.flooder.reset_backlog(self.neighbour)
+        self.send_advertisements()
+
+    def _repeat_markers(self) -> None:
+        """The open request and the last response may have been lost with a stream."""
+        self._unsent_request_id = self._unsent_request_id or self._open_request[0]
+        self._unsent_response_id = self._response_id
 
     async def _run_synchronizations(self, client: ForwardingClient) -> None:
         while True:
             await self._needs_synchronization.wait()
-            update = self._synchronizer.build_update(self.neighbour, node_clock.read_time())
-            sent_at_s = node_clock.read_boot_clock()
-            try:
-                response = await client.synchronize_database(update)
-            except (grpc.aio.AioRpcError, InputError) as error:
-                logger.debug("the synchronization with router-%d failed: %s", self.neighbour, error)
+            await (self._send_request() if self._responds_in_stream else self._call_peer(client))
+            if self._synchronizer.is_synchronized and not self._is_neighbour_synchronized.is_set():
+                await _wait_for_event(self._is_neighbour_synchronized, UNSYNCHRONIZED_INTERVAL_S)
             else:
-                self._needs_synchronization.clear()
-                round_trip_s = node_clock.read_boot_clock() - sent_at_s
-                self._receive_response(self.neighbour, response, round_trip_s)
-            await asyncio.sleep(SYNCHRONIZATION_INTERVAL_S)
+                await asyncio.sleep(SYNCHRONIZATION_INTERVAL_S)
 
-    async def _generate_advertisements(self) -> AsyncGenerator[LinkStateUpdate]:
+    async def _send_request(self) -> None:
+        self._unsent_request_id = secrets.randbelow(2**63) + 1
+        self._is_request_closed.clear()
+        self.send_advertisements()
+        await _wait_for_event(self._is_request_closed, SYNCHRONIZATION_TIMEOUT_S)
+        self._open_request, self._unsent_request_id = (0, -math.inf), 0
+
+    async def _call_peer(self, client: ForwardingClient) -> None:
+        update = self._synchronizer.build_update(self.neighbour, node_clock.read_time())
+        sent_at_s = node_clock.read_boot_clock()
+        try:
+            response = await client.synchronize_database(update)
+        except (grpc.aio.AioRpcError, InputError) as error:
+            logger.debug("the synchronization with router-%d failed: %s", self.neighbour, error)
+        else:
+            self._receive_response(self.neighbour, response, sent_at_s)
+
+    async def _generate_updates(self) -> AsyncGenerator[LinkStateUpdate]:
         """Yield the database, then its changes. An update without any is a hello."""
+        self._unsent_advertisements, self._inbound_stream = {}, None
         self._send_database()
+        self._repeat_markers()
         self.liveness.count_streams(outbound_change=1)
         try:
-            await self._advertisements_changed.wait()
+            await self._is_update_due.wait()
             while True:
-                self._advertisements_changed.clear()
-                advertisements, self._unsent_advertisements = self._unsent_advertisements, {}
-                update = self._synchronizer.build_update(
-                    self.neighbour, node_clock.read_time(), advertisements.values()
-                )
+                self._is_update_due.clear()
                 hello_interval_s = self.liveness.get_hello_interval()
-                yield replace(update, is_overloaded=self.liveness.is_overloaded)
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(hello_interval_s):
-                        await self._advertisements_changed.wait()
+                yield self._build_update()
+                await _wait_for_event(self._is_update_due, hello_interval_s)
         finally:
             self.liveness.count_streams(outbound_change=-1)
+
+    def _build_update(self) -> LinkStateUpdate:
+        synchronizer, advertisements = self._synchronizer, {}
+        request_id = response_id = 0
+        if self.has_signal.is_set():
+            response_id, self._unsent_response_id = self._unsent_response_id, 0
+            if self._unsent_request_id:  # A repeated request has a new ID, for its round trip.
+                request_id, self._unsent_request_id = self._unsent_request_id + 1, 0
+                self._open_request = request_id, node_clock.read_boot_clock()
+            backlog = synchronizer.take_backlog(self.neighbour, bool(request_id or response_id))
+            advertisements = self._unsent_advertisements | {each.key: each for each in backlog}
+            self._unsent_advertisements = {}
+        return replace(
+            synchronizer.build_update(
+                self.neighbour, node_clock.read_time(), advertisements.values()
+            ),
+            is_overloaded=self.liveness.is_overloaded,
+            request_id=request_id,
+            response_id=response_id,
+            responds_in_stream=True,
+        )
+
+
+async def _wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            await event.wait()

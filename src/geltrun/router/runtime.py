@@ -32,12 +32,12 @@ from geltrun.node.timer import DeadlineTimer
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.core import Router
 from geltrun.router.data_plane import DataPlane
+from geltrun.router.flooding import find_partial_failures
 from geltrun.router.intent import LoadConfig, refuse_migration
 from geltrun.router.liveness import OVERLOADED_HELLO_INTERVAL_S, POLLS_PER_HELLO
 from geltrun.router.overload import OverloadDetector
 from geltrun.router.pauses import MAX_READING_INTERVAL_S
 from geltrun.router.sequencer import Sequencer
-from geltrun.router.throttle import AdvertisementThrottle, find_partial_failures
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.store import SqliteStore, StoreError
 
@@ -100,7 +100,11 @@ class RouterRuntime:
         log.append(QuarantineChanged(now_s, self._status.kind is ForwardingKind.EMPTY))
         self._down_links: frozenset[int] = frozenset()  # anywhere, as of that status
         self._status_changed = asyncio.Event()
-        self._throttle = AdvertisementThrottle(self._synchronizer.database)
+        self._flooder = self._synchronizer.flooder
+        # Synchronizations that await the timer task, by neighbour:
+        self._request_ids: dict[int, int] = {}
+        self._responses: dict[int, tuple[LinkStateUpdate, float]] = {}  # with the request's time
+        self._flooding_timer = DeadlineTimer()
         self._epoch_s = settings.epoch_s
         self._clock_offset_s = node_clock.read_time() - node_clock.read_boot_clock()
         self._polled_at_s = time.monotonic()
@@ -115,6 +119,7 @@ class RouterRuntime:
     async def run_forever(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_timers())
+            tasks.create_task(self._run_flooding())
             tasks.create_task(self._save_records())
             tasks.create_task(self.data_plane.run(self))
             tasks.create_task(self._expire_first_report())
@@ -168,30 +173,39 @@ class RouterRuntime:
         self._sequencer.receive_share_message(message)
         self._timer.limit_deadline(self._sequencer.get_share_deadline())
 
-    def receive_link_state(self, neighbour: int, update: LinkStateUpdate) -> None:
-        confirmed_sequence = self._synchronizer.witnesses.confirmed_sequences.get(neighbour)
-        self._throttle.add_advertisements(self._synchronizer.select_accepted(neighbour, update))
-        # The timer task merges them, so that those which arrive together cost one repair.
-        self._timer.limit_deadline(self._throttle.get_next_deadline())
-        if update.witnessed_sequence == confirmed_sequence:
+    def receive_link_state(self, neighbour: int, update: LinkStateUpdate, stream: object) -> None:
+        """The timer task merges and responds, so updates that arrive together cost one repair."""
+        synchronizer = self._synchronizer
+        confirmed_sequence = synchronizer.witnesses.confirmed_sequences.get(neighbour)
+        is_response = self.adjacencies[neighbour].record_update(update, stream)
+        if update.advertisements:
+            synchronizer.receive_advertisements(neighbour, update)
+            self._timer.limit_deadline(self._flooder.get_merge_deadline())
+            self._flooding_timer.limit_deadline(self._flooder.get_send_deadline())
+        if update.request_id:
+            synchronizer.record_update(neighbour, update, node_clock.read_time())
+            self._request_ids[neighbour] = update.request_id
+            self._timer.limit_deadline(-math.inf)
+        elif is_response:
+            return
+        elif update.witnessed_sequence == confirmed_sequence:
             # No reply waits for it, so the next poll publishes any other consequence.
-            self._synchronizer.record_update(neighbour, update, node_clock.read_time())
+            synchronizer.record_update(neighbour, update, node_clock.read_time())
             if update.needs_confirmation:
                 self._send_link_state()
-            return
-        now_s = self._read_clock()
-        self._synchronizer.record_update(neighbour, update, now_s)
-        self._publish_changes(now_s)
+        else:
+            now_s = self._read_clock()
+            synchronizer.record_update(neighbour, update, now_s)
+            self._publish_changes(now_s)
 
     def respond_to_synchronization(
         self, neighbour: int, update: LinkStateUpdate
     ) -> LinkStateUpdate:
-        """Repair first, unthrottled: the neighbour then accepts this router's flows."""
+        """Answer the call of version 0.5.0. Repair first: the neighbour then accepts its flows."""
         now_s = self._read_clock()
         self._synchronizer.record_update(neighbour, update, now_s)
-        self._core.receive_advertisements(
-            self._synchronizer.select_accepted(neighbour, update), now_s
-        )
+        self._synchronizer.receive_advertisements(neighbour, update)
+        self._core.receive_advertisements(self._flooder.take_batch(now_s, is_forced=True), now_s)
         self._publish_changes(now_s)
         return self._synchronizer.build_update(neighbour, self._read_clock())
 
@@ -255,12 +269,12 @@ class RouterRuntime:
         while True:
             now_s = self._read_clock()
             probe_delay_s = self._overload.record_wakeup(time.monotonic(), time.thread_time())
-            self._sequencer.is_overloaded = self._overload.is_overloaded
+            self._sequencer.is_overloaded = self._flooder.is_overloaded = (
+                self._overload.is_overloaded
+            )
             poll_at_s = now_s + min(self._poll_neighbours(now_s), probe_delay_s)
             self._update_own_links(now_s)
-            if batch := self._throttle.take_batch(now_s, self._overload.is_overloaded):
-                self._core.receive_advertisements(batch, now_s)
-            self._publish_changes(now_s)
+            now_s = self._merge_link_state(now_s)
             if now_s >= self._sequencer.get_share_deadline():
                 await asyncio.sleep(0)  # Hellos, link state and replies are sent first.
                 self._publish_changes(now_s := self._read_clock(), defers_shares=False)
@@ -268,6 +282,28 @@ class RouterRuntime:
             self._log_delay(woken_at_s, now_s)  # The process can also be paused while it runs.
             await self._timer.wait_until(wake_at_s)
             self._log_delay(max(wake_at_s, now_s), woken_at_s := node_clock.read_time())
+
+    async def _run_flooding(self) -> None:
+        while True:
+            await self._flooding_timer.wait_until(self._flooder.get_send_deadline())
+            self._send_link_state()
+
+    def _merge_link_state(self, now_s: float) -> float:
+        """Repair before responding: the neighbour then accepts this router's flows.
+
+        Return the time, since a response can correct the clock.
+        """
+        if batch := self._flooder.take_batch(now_s, bool(self._request_ids or self._responses)):
+            self._core.receive_advertisements(batch, now_s)
+        while self._responses:
+            neighbour, (response, sent_at_s) = self._responses.popitem()
+            now_s, round_trip_s = self._read_clock(), node_clock.read_boot_clock() - sent_at_s
+            self._core.receive_response(neighbour, response, round_trip_s, now_s)
+        self._publish_changes(now_s)
+        for neighbour in self._request_ids.keys() & self.adjacencies.keys():
+            self.adjacencies[neighbour].send_response(self._request_ids[neighbour])
+        self._request_ids.clear()
+        return now_s
 
     def _log_delay(self, due_at_s: float, now_s: float) -> None:
         """A correction of the node clock since the last call is no delay."""
@@ -294,7 +330,9 @@ class RouterRuntime:
         return self._sequencer.observe_clock(time.thread_time())
 
     def _get_next_deadline(self) -> float:
-        return min(self._sequencer.get_next_deadline(), self._throttle.get_next_deadline())
+        if self._request_ids or self._responses:
+            return -math.inf
+        return min(self._sequencer.get_next_deadline(), self._flooder.get_merge_deadline())
 
     def _poll_neighbours(self, now_s: float) -> float:
         """Return the time until the next poll."""
@@ -326,18 +364,19 @@ class RouterRuntime:
             self._core.set_down_links(down_links, now_s)
 
     def _receive_response(
-        self, neighbour: int, response: LinkStateUpdate, round_trip_s: float
+        self, neighbour: int, response: LinkStateUpdate, sent_at_s: float
     ) -> None:
-        now_s = self._read_clock()
-        self._core.receive_response(neighbour, response, round_trip_s, now_s)
-        self._publish_changes(now_s)
+        self._responses[neighbour] = response, sent_at_s
+        self._timer.limit_deadline(-math.inf)
 
     def _send_link_state(self) -> None:
         synchronizer = self._synchronizer
-        for neighbour, advertisements in synchronizer.take_updates().items():
+        for neighbour, advertisements in synchronizer.take_updates(node_clock.read_time()).items():
             self.adjacencies[neighbour].send_advertisements(advertisements)
-        for neighbour in synchronizer.list_awaited_neighbours():
-            self.adjacencies[neighbour].request_synchronization()
+        self._flooding_timer.limit_deadline(self._flooder.get_send_deadline())
+        awaited_neighbours = synchronizer.list_awaited_neighbours()
+        for neighbour, adjacency in self.adjacencies.items():
+            adjacency.set_needs_synchronization(neighbour in awaited_neighbours)
         if synchronizer.is_synchronized:
             self.is_synchronized.set()
 

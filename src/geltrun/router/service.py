@@ -240,7 +240,7 @@ class RouterService:
     ) -> Iterator[Callable[[forwarding_pb2.LinkStateUpdate], None]]:
         def handle_update(message: forwarding_pb2.LinkStateUpdate) -> None:
             liveness.record_message(node_clock.read_time(), message.is_overloaded)
-            self._runtime.receive_link_state(neighbour, decode_link_state(message))
+            self._runtime.receive_link_state(neighbour, decode_link_state(message), handle_update)
 
         liveness = self._runtime.adjacencies[neighbour].liveness
         liveness.count_streams(inbound_change=1)

@@ -1,8 +1,8 @@
 """What a router learns from its neighbours: link state and the time. No I/O.
 
-In an *LSDB synchronization*, a router sends a neighbour its link-state database, and the neighbour
-responds with its own. One rule covers a restart, a pause and a partition: after any interruption of
-an adjacency, the router does not rely on it until a synchronized neighbour has responded.
+In an *LSDB synchronization*, a router completes a neighbour's link-state database, and the
+neighbour responds likewise. One rule covers a restart, a pause and a partition: after an
+interruption of an adjacency, the router relies on it only once a synchronized neighbour responds.
 
 - A bundle that was wholly down is advertised as down until then. Flooding preserves order, so no
   router learns that it is up before learning of the failures behind it.
@@ -41,9 +41,9 @@ from geltrun.model.messages import Advertisement, Generation, LinkAdvertisement,
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.router.damping import FlapDamper
+from geltrun.router.flooding import Flooder, find_partial_failures
 from geltrun.router.heal_delay import HealDelay
 from geltrun.router.probes import Probes
-from geltrun.router.throttle import find_partial_failures
 from geltrun.router.witnesses import Witnesses
 
 RESPONSE_TIMEOUT_S = 1.0
@@ -74,6 +74,8 @@ class Synchronizer:
         self.settle_at_s = -math.inf  # see ``router.intent``
         self.database = LinkStateDatabase(topology)
         self.bundles = _find_bundles(topology, site)
+        self.flooder = Flooder(site, self.database)
+        self.flooder.set_neighbours(self.bundles)
         self.clocks = ClockVoting(settings.clock_error_s, topology, site, is_first_start)
         self.witnesses = Witnesses()
         self.probes = Probes()
@@ -100,7 +102,6 @@ class Synchronizer:
         self._adjacent_neighbours: set[int] = set()  # usable at the last ``advance``
         self._settling_links: frozenset[int] = frozenset()  # down until ``settle_at_s``
         self._has_new_votes = False  # for all neighbours
-        self._unflooded: dict[object, Advertisement] = {}
         if not is_first_start:
             self._desynchronize(SynchronizationState.STARTING)
 
@@ -143,6 +144,7 @@ class Synchronizer:
         self.database.set_topology(topology)
         self.clocks.set_topology(topology)
         self.bundles = _find_bundles(topology, self._site)
+        self.flooder.set_neighbours(self.bundles)
         self._adjacencies = {
             each: self._adjacencies.get(each, AdjacencyState.DOWN) for each in self.bundles
         }
@@ -188,8 +190,14 @@ class Synchronizer:
         self._select_time()
 
     def merge_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
-        for advertisement in self.database.merge_advertisements(advertisements):
-            self._unflooded[advertisement.key] = advertisement
+        self.flooder.merge_advertisements(advertisements)
+
+    def receive_advertisements(self, neighbour: int, update: LinkStateUpdate) -> None:
+        """The adapter merges them with ``flooder.take_batch()``."""
+        advertisements = self.select_accepted(neighbour, update)
+        if self._discards_generations:  # They would be forwarded before they are discarded.
+            advertisements = [each for each in advertisements if not self._is_discarded(each)]
+        self.flooder.receive_advertisements(neighbour, advertisements)
 
     def select_accepted(self, neighbour: int, update: LinkStateUpdate) -> list[Advertisement]:
         """Return the advertisements to merge. No generation crosses a blocked bundle.
@@ -305,16 +313,24 @@ class Synchronizer:
             if (awaits_all or state is not AdjacencyState.UP) and self._is_live(neighbour)
         )
 
-    def take_updates(self) -> dict[int, list[Advertisement]]:
+    def take_updates(self, now_s: float) -> dict[int, list[Advertisement]]:
         """Return the advertisements to send, by neighbour. An empty list carries sequences."""
-        flooded, self._unflooded = list(self._unflooded.values()), {}
         receivers = self.witnesses.take_receivers(
             self.up_neighbours if self.is_synchronized else []
         )
-        is_for_all, self._has_new_votes = flooded or self._has_new_votes, False
-        return dict.fromkeys(
-            self.bundles if is_for_all else receivers & self.bundles.keys(), flooded
-        )
+        receivers.update(self.flooder.take_receivers(now_s))
+        is_for_all, self._has_new_votes = self._has_new_votes, False
+        return {
+            neighbour: self.flooder.take_backlog(neighbour)
+            for neighbour in self.bundles
+            if is_for_all or neighbour in receivers
+        }
+
+    def take_backlog(self, neighbour: int, is_synchronization: bool) -> list[Advertisement]:
+        """A request or a response repeats the generations, which ``neighbour`` may have ignored."""
+        backlog = self.flooder.take_backlog(neighbour)
+        generations = self.flooder.list_generations() if is_synchronization else ()
+        return list({entry.key: entry for entry in (*backlog, *generations)}.values())
 
     def build_update(
         self, neighbour: int, now_s: float, advertisements: Iterable[Advertisement] | None = None
@@ -369,11 +385,18 @@ class Synchronizer:
             self._adjacencies = dict.fromkeys(self.bundles, AdjacencyState.DOWN)
             self._discards_generations = True
         for generation in list(self.database.generations.values()):
-            if self._discards_generations and generation.slice_index != self.slice_index:
+            if self._is_discarded(generation):
                 self.database.discard_generation(generation)
-                self._unflooded.pop(generation.key, None)
+                self.flooder.discard_advertisement(generation.key)
                 for neighbour in self.bundles:
                     self._missed_generations[neighbour][generation.slice_index] = generation
+
+    def _is_discarded(self, advertisement: Advertisement) -> bool:
+        return (
+            self._discards_generations
+            and isinstance(advertisement, Generation)
+            and advertisement.slice_index != self.slice_index
+        )
 
     def _advertise_links(
         self, unverified_links: list[int], was_starting: bool, now_s: float

@@ -135,7 +135,7 @@ class EmulatedRouterService(RouterService):
 
 
 def _can_move_capacity(message: forwarding_pb2.LinkStateUpdate) -> bool:
-    return bool(message.loan_revocations or message.intent)
+    return bool(message.response_id or message.loan_revocations or message.intent)
 
 
 class _AddedSiteDataPlane(EmulatedDataPlane):

@@ -15,7 +15,6 @@ from geltrun.model.topology import Topology
 from geltrun.router.liveness import PAUSE_DETECTION_DELAY_S as PAUSE_DETECTION_DELAY_S
 from geltrun.router.pauses import MIN_PAUSE_S
 from geltrun.router.synchronization import Synchronizer
-from geltrun.router.throttle import AdvertisementThrottle
 
 DETECTION_DELAY_S = 0.03  # three missed BFD packets at 10 ms
 HOP_PROCESSING_S = 0.001
@@ -138,7 +137,8 @@ class LinkLayer:
     def send_updates(self, site: int, speaker: LinkStateSpeaker) -> None:
         """Send the output of ``speaker``'s synchronizer, unless the router has stopped."""
         if self.speakers.get(site) is speaker:
-            for neighbour, advertisements in speaker.synchronizer.take_updates().items():
+            updates = speaker.synchronizer.take_updates(speaker.read_clock())
+            for neighbour, advertisements in updates.items():
                 self._send_update(site, neighbour, advertisements)
             for neighbour in speaker.synchronizer.list_awaited_neighbours():
                 self._start_synchronization(site, neighbour)
@@ -156,6 +156,7 @@ class LinkLayer:
                 self._adjacencies.pop((sender, receiver), None)
             elif (sender, receiver) not in self._adjacencies:
                 self._adjacencies[sender, receiver] = object()
+                self.speakers[sender].synchronizer.flooder.reset_backlog(receiver)
                 self._open_stream(sender, receiver, self._adjacencies[sender, receiver])
 
     def _open_stream(self, sender: int, receiver: int, adjacency: object) -> None:
@@ -166,7 +167,8 @@ class LinkLayer:
         if sender in self.paused_at_s:
             speaker.run_step(lambda _: self._open_stream(sender, receiver, adjacency))
         else:
-            self._send_update(sender, receiver)
+            speaker.synchronizer.flooder.reset_backlog(receiver)
+            self._send_update(sender, receiver, speaker.synchronizer.take_backlog(receiver, False))
             self.send_updates(sender, speaker)
 
     def _list_down_links(self, site: int, neighbour: int) -> list[int]:
@@ -187,7 +189,7 @@ class LinkLayer:
         self,
         sender: int,
         receiver: int,
-        advertisements: list[Advertisement] | None = None,
+        advertisements: list[Advertisement],
         is_throttled: bool = True,
     ) -> None:
         if (sender, receiver) in self._adjacencies:
@@ -203,8 +205,11 @@ class LinkLayer:
             self.speakers[neighbour].run_step(send_response)
 
         def send_response(now_s: float) -> None:
-            response = self.speakers[neighbour].synchronizer.build_update(site, now_s)
             if self._adjacencies.get((site, neighbour)) is adjacency:
+                synchronizer = self.speakers[neighbour].synchronizer
+                response = synchronizer.build_update(
+                    site, now_s, synchronizer.take_backlog(site, True)
+                )
                 self._transmit_message(neighbour, site, partial(deliver_response, response))
 
         def deliver_response(response: LinkStateUpdate) -> None:
@@ -214,7 +219,8 @@ class LinkLayer:
         adjacency, sent_at_s = self._adjacencies.get((site, neighbour)), self._scheduler.now_s
         if adjacency and self._open_synchronizations.get((site, neighbour)) is not adjacency:
             self._open_synchronizations[site, neighbour] = adjacency
-            self._send_update(site, neighbour, is_throttled=False)
+            backlog = self.speakers[site].synchronizer.take_backlog(neighbour, True)
+            self._send_update(site, neighbour, backlog, is_throttled=False)
             self._transmit_message(site, neighbour, deliver_request)
 
     def _transmit_message(self, sender: int, receiver: int, deliver_message: Action) -> None:
@@ -234,7 +240,7 @@ class TransitSpeaker:
     ) -> None:
         self.synchronizer = synchronizer
         self._site = site
-        self._throttle = AdvertisementThrottle(synchronizer.database)
+        self._flooder = synchronizer.flooder
         self._timer_s = math.inf
         self._paused_steps: list[Step] | None = None
         self._link_layer = link_layer
@@ -270,20 +276,22 @@ class TransitSpeaker:
             may_send = update.needs_confirmation or not is_throttled
             may_send |= update.is_clock_provisional or self.synchronizer.clocks.is_provisional
             self.synchronizer.record_update(neighbour, update, now_s)
-            advertisements = self.synchronizer.select_accepted(neighbour, update)
+            self.synchronizer.receive_advertisements(neighbour, update)
             if not is_throttled:
-                self.synchronizer.merge_advertisements(advertisements)
-            self._throttle.add_advertisements(advertisements)
-            merge_at_s = self._throttle.get_next_deadline()
-            if merge_at_s <= now_s or may_send:
+                self._merge_batch(now_s, is_forced=True)
+            if may_send or self._flooder.get_merge_deadline() <= now_s:
                 self._send_updates()
+            elif self._flooder.get_send_deadline() <= now_s:
+                self._flush_updates()
             else:  # Most flooded updates are duplicates.
-                self._set_timer(merge_at_s)
+                self._set_timer(self._flooder.get_next_deadline())
 
         self.run_step(apply_update)
 
     def receive_response(self, neighbour: int, response: LinkStateUpdate, sent_at_s: float) -> None:
         def apply_response(now_s: float) -> None:
+            self.synchronizer.receive_advertisements(neighbour, response)
+            self._merge_batch(now_s, is_forced=True)
             self.synchronizer.record_response(neighbour, response, now_s - sent_at_s, now_s)
             advertisements = self.synchronizer.select_accepted(neighbour, response)
             self.synchronizer.merge_advertisements(advertisements)
@@ -298,15 +306,21 @@ class TransitSpeaker:
     def _request_updates(self) -> None:
         self.run_step(lambda _: self._send_updates())
 
+    def _merge_batch(self, now_s: float, is_forced: bool = False) -> None:
+        self.synchronizer.merge_advertisements(self._flooder.take_batch(now_s, is_forced))
+
     def _advance_protocols(self, now_s: float) -> None:
-        self.synchronizer.merge_advertisements(self._throttle.take_batch(now_s))
+        self._merge_batch(now_s)
         self.synchronizer.advance(now_s)
 
     def _send_updates(self) -> None:
         self._advance_protocols(self._scheduler.now_s)
+        self._flush_updates()
+
+    def _flush_updates(self) -> None:
         self._link_layer.send_updates(self._site, self)
         self._set_timer(
-            min(self.synchronizer.get_next_deadline(), self._throttle.get_next_deadline())
+            min(self.synchronizer.get_next_deadline(), self._flooder.get_next_deadline())
         )
 
     def _set_timer(self, deadline_s: float) -> None:

@@ -35,7 +35,6 @@ from geltrun.model.traffic import Telemetry
 from geltrun.model.write_marker import WriteMarker
 from geltrun.router.core import Router
 from geltrun.router.sequencer import QueueFullError, Sequencer
-from geltrun.router.throttle import AdvertisementThrottle
 
 if TYPE_CHECKING:
     from geltrun.lab.simulation.cluster import SimulatedCluster
@@ -149,7 +148,6 @@ class RouterProcess(Process):
         has_valid_marker = machine.marker is not WriteMarker.INVALID
         machine.log(StoreOpened(now_s, str(machine.boot_count), has_valid_marker, ""))
         self.synchronizer = self.core.synchronizer
-        self._throttle = AdvertisementThrottle(self.synchronizer.database)
         self.slice_index = config.slice_index
         self.expires_at_s = math.inf  # true time; the data plane then stops admitting
         has_share_agent = cluster.share_network is not None
@@ -172,17 +170,16 @@ class RouterProcess(Process):
     def receive_update(self, neighbour: int, update: LinkStateUpdate, is_throttled: bool) -> None:
         def apply_update(now_s: float) -> None:
             self.synchronizer.record_update(neighbour, update, now_s)
-            advertisements = self.synchronizer.select_accepted(neighbour, update)
-            if is_throttled:
-                self._throttle.add_advertisements(advertisements)
-            else:
-                self.core.receive_advertisements(advertisements, now_s)
+            self.synchronizer.receive_advertisements(neighbour, update)
+            self._merge_batch(now_s, is_forced=not is_throttled)
 
         self.run_step(apply_update)
 
     def receive_response(self, neighbour: int, response: LinkStateUpdate, sent_at_s: float) -> None:
         def apply_response(now_s: float) -> None:
             round_trip_s = self.cluster.scheduler.now_s - sent_at_s
+            self.synchronizer.receive_advertisements(neighbour, response)
+            self._merge_batch(now_s, is_forced=True)
             self.core.receive_response(neighbour, response, round_trip_s, now_s)
 
         self.run_step(apply_response)
@@ -211,8 +208,7 @@ class RouterProcess(Process):
         # A simulated router does not poll its clock, so it counts as running unless paused.
         now_s = self.sequencer.observe_clock(self.cluster.scheduler.now_s - self._total_pause_s)
         step(now_s)
-        if batch := self._throttle.take_batch(now_s):
-            self.core.receive_advertisements(batch, now_s)
+        self._merge_batch(now_s)
         output = self.sequencer.advance(now_s)
         self.expires_at_s = self.core.forwarding.expires_at_s - self._clock_offset_s
         if output.record is not None:
@@ -223,7 +219,13 @@ class RouterProcess(Process):
         if self.cluster.share_network:
             self.cluster.share_network.send_messages(output.envelopes)
         self.cluster.link_layer.send_updates(self.node.index, self)
-        return min(self.sequencer.get_next_deadline(), self._throttle.get_next_deadline())
+        return min(
+            self.sequencer.get_next_deadline(), self.synchronizer.flooder.get_next_deadline()
+        )
+
+    def _merge_batch(self, now_s: float, is_forced: bool = False) -> None:
+        if batch := self.synchronizer.flooder.take_batch(now_s, is_forced):
+            self.core.receive_advertisements(batch, now_s)
 
     def _start_write(self, record: bytes) -> None:
         def finish_write(now_s: float) -> None:

@@ -191,7 +191,7 @@ class TransitShareSpeaker(TransitSpeaker):
         )
         if advertisements := self.agent.advertisements:
             synchronizer.merge_advertisements(advertisements)
-            self._link_layer.send_updates(self._site, self)
+            self._flush_updates()
         self.agent.update_inputs(self._build_inputs(), now_s)
         if advertisements:
             self._record_change(self.agent.shares, advertisements, now_s)

@@ -8,7 +8,7 @@ refusal.
 """
 
 import math
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import asdict
 from typing import Any
 
@@ -18,25 +18,24 @@ from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_LINK_COUNT, check_count
 from geltrun.model.messages import (
-    Advertisement,
     Fence,
-    FrozenShares,
     Generation,
-    GrantReset,
-    LinkAdvertisement,
-    LoanRevocation,
     Refusal,
     RouterReply,
     RouterRequest,
     RouterState,
     RouterStatus,
-    ShareRecord,
     StepReport,
 )
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, ForwardingKind, Plan, PolicyTable, Routing
-from geltrun.protocols.rpc.generated import control_pb2, forwarding_pb2
-from geltrun.protocols.rpc.intent_messages import decode_intent, encode_intent
+from geltrun.protocols.rpc.advertisement_messages import (
+    NO_ADVERTISEMENTS,
+    add_advertisements,
+    decode_advertisement,
+    decode_advertisements,
+)
+from geltrun.protocols.rpc.generated import control_pb2
 from geltrun.protocols.rpc.packed_arrays import (
     FLOAT64,
     INT32,
@@ -74,7 +73,7 @@ def decode_request(message: control_pb2.RouterRequest) -> RouterRequest:
     fence, plan = message.fence, message.plan
     if message.HasField("fence"):
         has_generation = fence.HasField("generation")
-        generation = decode_fields(fence.generation, Generation) if has_generation else None
+        generation = decode_advertisement(fence.generation, Generation) if has_generation else None
         nonce = fence.resumed_boot_nonce if fence.HasField("resumed_boot_nonce") else None
         return decode_fields(fence, Fence, generation=generation, resumed_boot_nonce=nonce)
     if not message.HasField("plan"):
@@ -113,13 +112,10 @@ def encode_status(status: RouterStatus) -> control_pb2.RouterStatus:
     kind, entries = f"FORWARDING_KIND_{status.kind.name}", status.advertisements
     steps = status.step_report
     step_report = steps and {"time_s": steps.time_s, "rates_gbps": dict(steps.rates_gbps)}
-    return encode_fields(
-        status,
-        control_pb2.RouterStatus,
-        kind=kind,
-        step_report=step_report,
-        **encode_advertisements(entries),
+    message = encode_fields(
+        status, control_pb2.RouterStatus, kind=kind, step_report=step_report, **NO_ADVERTISEMENTS
     )
+    return add_advertisements(message, entries)
 
 
 def decode_status(message: control_pb2.RouterStatus) -> RouterStatus:
@@ -138,39 +134,6 @@ def decode_status(message: control_pb2.RouterStatus) -> RouterStatus:
         heartbeat_age_s=message.heartbeat_age_s if has_heartbeat else math.inf,
         resumable_bridge_at_s=message.resumable_bridge_at_s if is_resumable else None,
         step_report=step_report if message.HasField("step_report") else None,
-    )
-
-
-def encode_advertisements(entries: Collection[Advertisement]) -> dict[str, Any]:
-    """Return the fields that hold ``entries`` in a status or in a link-state update."""
-    return {
-        "advertisements": [vars(each) for each in entries if isinstance(each, LinkAdvertisement)],
-        "intent": encode_intent(entries),
-        "generations": [vars(each) for each in entries if isinstance(each, Generation)],
-        "loan_revocations": [vars(each) for each in entries if isinstance(each, LoanRevocation)],
-        "grant_resets": [vars(each) for each in entries if isinstance(each, GrantReset)],
-        "frozen_shares": [vars(each) for each in entries if isinstance(each, FrozenShares)],
-        "share_records": [vars(each) for each in entries if isinstance(each, ShareRecord)],
-    }
-
-
-def decode_advertisements(
-    message: control_pb2.RouterStatus | forwarding_pb2.LinkStateUpdate,
-) -> tuple[Advertisement, ...]:
-    return (
-        *map(_decode_link_advertisement, message.advertisements),
-        *decode_intent(message.intent),
-        *(decode_fields(each, Generation) for each in message.generations),
-        *(
-            decode_fields(each, LoanRevocation, mode_version=tuple(each.mode_version))
-            for each in message.loan_revocations
-        ),
-        *(decode_fields(each, GrantReset) for each in message.grant_resets),
-        *(decode_fields(each, ShareRecord) for each in message.share_records),
-        *(
-            FrozenShares(e.origin, e.sequence, tuple(e.freeze_ids), tuple(e.share_units))
-            for e in message.frozen_shares
-        ),
     )
 
 
@@ -239,16 +202,6 @@ def decode_state(message: control_pb2.RouterState) -> RouterState:
         ungranted_arc_count=message.ungranted_arc_count,
         expired_routing=expired_routing,
         data_plane_error=message.data_plane_error,
-    )
-
-
-def _decode_link_advertisement(message: control_pb2.LinkAdvertisement) -> LinkAdvertisement:
-    return LinkAdvertisement(
-        message.origin,
-        message.sequence,
-        tuple(message.down_links),
-        tuple(message.generation_ids),
-        tuple(message.unverified_links),
     )
 
 

@@ -22,7 +22,11 @@ from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_COUNT, check_count
 from geltrun.model.link_state import MAX_SEQUENCE
 from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.topology import Topology
-from geltrun.protocols.rpc.control_messages import decode_advertisements, encode_advertisements
+from geltrun.protocols.rpc.advertisement_messages import (
+    NO_ADVERTISEMENTS,
+    add_advertisements,
+    decode_advertisements,
+)
 from geltrun.protocols.rpc.generated import forwarding_pb2
 from geltrun.protocols.rpc.packed_arrays import (
     FLOAT64,
@@ -65,8 +69,8 @@ def decode_flow_update(message: forwarding_pb2.FlowUpdate, topology: Topology) -
 
 
 def encode_link_state(update: LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate:
-    entries = encode_advertisements(update.advertisements)
-    return encode_fields(update, forwarding_pb2.LinkStateUpdate, **entries)
+    message = encode_fields(update, forwarding_pb2.LinkStateUpdate, **NO_ADVERTISEMENTS)
+    return add_advertisements(message, update.advertisements)
 
 
 def decode_link_state(message: forwarding_pb2.LinkStateUpdate) -> LinkStateUpdate:

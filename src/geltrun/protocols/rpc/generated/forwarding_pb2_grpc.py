@@ -81,7 +81,7 @@ class ForwardingServicer(object):
         raise NotImplementedError('Method not implemented!')
 
     def ExchangeLinkState(self, request, context):
-        """From a neighbour, after its start or an interruption. Both messages hold a whole database.
+        """Synchronizes with a neighbour of version 0.5.0. Both messages hold a whole database.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
