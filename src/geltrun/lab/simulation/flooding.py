@@ -318,10 +318,11 @@ class TransitSpeaker:
         self._flush_updates()
 
     def _flush_updates(self) -> None:
-        self._link_layer.send_updates(self._site, self)
-        self._set_timer(
-            min(self.synchronizer.get_next_deadline(), self._flooder.get_next_deadline())
-        )
+        if self._link_layer.speakers.get(self._site) is self:
+            self._link_layer.send_updates(self._site, self)
+            self._set_timer(
+                min(self.synchronizer.get_next_deadline(), self._flooder.get_next_deadline())
+            )
 
     def _set_timer(self, deadline_s: float) -> None:
         def fire_timer(now_s: float) -> None:

@@ -1,0 +1,126 @@
+import math
+
+import numpy as np
+import pytest
+
+from geltrun.lab.generator.presets import generate_scenario
+from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord, Version
+from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.messages import LinkAdvertisement
+from geltrun.router.flooding import (
+    BACKOFF_DOUBLING_COUNT,
+    MAX_MERGE_INTERVAL_S,
+    OVERLOAD_FACTOR,
+    REPAIR_DELAY_S,
+    UPLINK_COUNT,
+    Flooder,
+    find_flooding_neighbours,
+)
+from tests.topologies import build_topology
+
+# Links 0 and 1 form one bundle.
+TOPOLOGY = build_topology([(0, 1, 100, 1), (0, 1, 100, 1), (1, 2, 100, 1)])
+STORM = [LinkAdvertisement(2, sequence, (2,)) for sequence in range(50)]
+# The flooding topology has the bundles of the root, site 0.
+MESH = build_topology([(low, high, 100, 1) for high in range(5) for low in range(high)])
+
+
+def build_flooder(topology=TOPOLOGY, site=1):
+    database = LinkStateDatabase(topology)
+    flooder = Flooder(site, database)
+    flooder.set_neighbours(topology.arc_head[topology.find_outgoing_arcs(site)].tolist())
+    return flooder, database
+
+
+def start_storm():
+    """Return the flooder, and the advertisements that it has merged."""
+    (flooder, _), merged = build_flooder(), []
+    for index, advertisement in enumerate(STORM):
+        flooder.receive_advertisements(2, [advertisement])
+        flooder.merge_advertisements(batch := flooder.take_batch(100 + index * 1e-4))
+        merged += batch
+    return flooder, merged
+
+
+def take_updates(flooder, now_s):
+    return {each: flooder.take_backlog(each) for each in flooder.take_receivers(now_s)}
+
+
+def test_a_storm_is_merged_in_batches_that_keep_the_newest_version():
+    flooder, merged = start_storm()
+    assert merged == STORM[:1]
+    flooder.merge_advertisements(batch := flooder.take_batch(flooder.get_merge_deadline()))
+    assert batch == STORM[-1:]
+    flooder.receive_advertisements(0, STORM)
+    assert flooder.get_merge_deadline() == math.inf
+
+
+def test_an_advertisement_is_forwarded_once_and_before_it_is_merged():
+    flooder, _ = start_storm()
+    assert take_updates(flooder, 100.005) == {0: STORM[-1:]}
+    flooder.merge_advertisements(flooder.take_batch(101.0))
+    assert not take_updates(flooder, 102.0)
+
+
+@pytest.mark.parametrize(
+    "urgent", [LinkAdvertisement(0, 1, (0,)), IntentRecord(SHARE_MODE_KEY, Version(1))]
+)
+def test_a_partial_failure_or_a_command_is_never_delayed(urgent):
+    flooder, _ = start_storm()
+    flooder.receive_advertisements(0, [LinkAdvertisement(1, 1, (0, 1, 99))])
+    assert not flooder.take_batch(100.01)
+    take_updates(flooder, 100.01)
+    flooder.receive_advertisements(0, [urgent])
+    assert urgent in flooder.take_batch(100.01)
+    assert take_updates(flooder, 100.01) == {0: [], 2: [urgent]}
+
+
+def test_a_backward_clock_step_delays_a_batch_by_one_interval():
+    flooder, _ = start_storm()
+    assert not flooder.take_batch(90.0)
+    assert flooder.take_batch(90.0 + MAX_MERGE_INTERVAL_S)
+
+
+@pytest.mark.parametrize("factor", [1, OVERLOAD_FACTOR])
+def test_an_overloaded_router_merges_less_often(factor):
+    (flooder, _), batch_count = build_flooder(), 0
+    flooder.is_overloaded = factor > 1
+    for index in range(10_000):
+        flooder.receive_advertisements(2, [LinkAdvertisement(2, index + 1, (2,))])
+        batch_count += bool(flooder.take_batch(index / 1000))
+    expected_count = BACKOFF_DOUBLING_COUNT + 10 / (factor * MAX_MERGE_INTERVAL_S)
+    assert batch_count == pytest.approx(expected_count, abs=1)
+
+
+def test_other_neighbours_later_get_what_they_have_not_sent():
+    (flooder, _), advertisement = build_flooder(MESH, 1), LinkAdvertisement(2, 1, ())
+    flooder.receive_advertisements(2, [advertisement])
+    assert take_updates(flooder, 0.0) == {0: [advertisement]}
+    flooder.receive_advertisements(3, [advertisement])
+    assert flooder.get_send_deadline() == REPAIR_DELAY_S
+    assert take_updates(flooder, REPAIR_DELAY_S) == {4: [advertisement]}
+
+
+def test_an_isolated_failure_reaches_all_neighbours_with_what_preceded_it():
+    flooder, _ = build_flooder(MESH, 1)
+    advertisements = [LinkAdvertisement(2, 1, ()), LinkAdvertisement(0, 1, (0,))]
+    flooder.receive_advertisements(2, advertisements[:1])
+    take_updates(flooder, 0.0)
+    flooder.receive_advertisements(0, advertisements[1:])
+    expected = {2: advertisements[1:], 3: advertisements, 4: advertisements}
+    assert take_updates(flooder, 0.1) == expected
+
+
+@pytest.mark.parametrize("down_fraction", [0.0, 0.3, 0.8])
+def test_the_flooding_topology_is_sparse_and_connects_every_component(down_fraction):
+    topology = generate_scenario("demo").topology
+    is_down = np.random.default_rng(0).random(topology.arc_count // 2) < down_fraction
+    down_links = np.flatnonzero(is_down[topology.link_bundle]).tolist()
+    sites, is_live = range(topology.site_count), topology.find_connecting_arcs(down_links)
+    neighbours = [find_flooding_neighbours(topology, down_links, site) for site in sites]
+    arcs = zip(topology.arc_tail, topology.arc_head, strict=True)
+    is_flooded = np.array([head in neighbours[tail] for tail, head in arcs]) & is_live
+    assert is_flooded.sum() <= 2 * UPLINK_COUNT * topology.site_count
+    for site in sites:
+        expected = topology.find_reachable_sites([site], is_live)
+        assert np.array_equal(topology.find_reachable_sites([site], is_flooded), expected)
