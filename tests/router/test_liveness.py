@@ -1,7 +1,12 @@
 import math
+import os
+import signal
+import subprocess
 
+import psutil
 import pytest
 
+from geltrun.node.peer_process import PeerProcess
 from geltrun.router.liveness import (
     HELLO_INTERVAL_S,
     HOLD_TIME_S,
@@ -11,6 +16,7 @@ from geltrun.router.liveness import (
     OVERLOADED_HELLO_INTERVAL_S,
     PAUSE_DETECTION_DELAY_S,
     Liveness,
+    compute_local_hello_interval,
 )
 
 
@@ -107,3 +113,59 @@ def test_an_overload_raises_the_hold_time_before_the_next_hello():
     liveness = connect_neighbour(HELLO_INTERVAL_S)
     liveness.is_overloaded = True
     assert measure_hold_time(liveness) == 3 * OVERLOADED_HELLO_INTERVAL_S
+
+
+@pytest.mark.parametrize("arc_count", [10, 2400, 100_000])
+def test_a_silent_neighbour_on_one_machine_expires_at_every_network_size(arc_count):
+    liveness = connect_neighbour(compute_local_hello_interval(arc_count))
+    assert measure_hold_time(liveness) <= MAX_HOLD_TIME_S
+
+
+def test_a_neighbour_of_version_0_5_needs_no_hellos_in_a_large_network():
+    liveness = connect_neighbour(compute_local_hello_interval(2400))
+    liveness.record_message(0.0, sends_rare_hellos=False)
+    assert measure_hold_time(liveness) is None
+
+
+def test_a_restart_has_the_whole_hold_time_after_a_rare_hello():
+    liveness = connect_neighbour(compute_local_hello_interval(2400))
+    liveness.advance(3.5, now_s=0.0)
+    liveness.count_streams(outbound_change=-1)
+    assert measure_hold_time(liveness) == HOLD_TIME_S
+
+
+def test_a_hello_that_is_retransmitted_on_a_long_link_expires_nothing():
+    liveness = connect_neighbour(HELLO_INTERVAL_S)
+    liveness.round_trip_s = 0.2
+    send_hellos(liveness, ([HELLO_INTERVAL_S] * 200 + [0.7]) * 3 + [HELLO_INTERVAL_S] * 200)
+    liveness.advance(0.9, now_s=0.0)
+    assert not liveness.is_alive
+
+
+def test_a_stopped_process_expires_at_the_second_poll_unless_it_has_run():
+    def send_signal(signal_number, flag):
+        child.send_signal(signal_number)
+        os.waitpid(child.pid, flag)
+
+    def poll_process():
+        liveness.record_stop(process.read_stop(), 0.0)
+        return liveness.is_alive
+
+    liveness, process = connect_neighbour(compute_local_hello_interval(2400)), PeerProcess()
+    with subprocess.Popen(["sleep", "60"]) as child:
+        try:
+            process.set_process_id(child.pid)
+            for _ in range(3):
+                send_signal(signal.SIGSTOP, os.WUNTRACED)
+                assert poll_process()
+                send_signal(signal.SIGCONT, os.WCONTINUED)
+                while psutil.Process(child.pid).status() != psutil.STATUS_SLEEPING:
+                    pass
+            assert poll_process()
+            send_signal(signal.SIGSTOP, os.WUNTRACED)
+            assert not all(poll_process() for _ in range(1000))
+            send_signal(signal.SIGCONT, os.WCONTINUED)
+            assert poll_process()
+        finally:
+            child.kill()
+            process.set_process_id(0)

@@ -49,13 +49,11 @@ def test_the_own_computations_of_a_router_are_no_overload():
     assert not any(ProbedThread().run_for(60, run_s=0.4))
 
 
-@pytest.mark.parametrize(
-    ("stall_s", "is_overloaded", "expected"), [(5, False, True), (5, True, False), (25, True, True)]
-)
-def test_a_stall_of_an_overloaded_router_is_a_pause_only_if_long(stall_s, is_overloaded, expected):
+@pytest.mark.parametrize(("cpu_s", "expected"), [(0.0, True), (0.05, False)])
+def test_a_stall_is_a_pause_unless_the_thread_has_run(cpu_s, expected):
     detector = PauseDetector()
-    detector.detect_pause(0.0, 0.0, is_overloaded)
-    assert detector.detect_pause(stall_s, 0.0, is_overloaded) == expected
+    detector.detect_pause(0.0, 0.0)
+    assert detector.detect_pause(5.0, cpu_s) == expected
 
 
 def test_overloaded_routers_return_to_provisioned_shares_without_a_lapse_and_then_resume():

@@ -1,18 +1,12 @@
-"""An overloaded router takes a stall of under 20 s for a wait for a CPU."""
+"""A router can be revoked during a stall, whether that was a pause or a wait for a CPU."""
 
 import pytest
 
 from tests.controller.scripted_cluster import run_seconds, start_cluster
 
-STALL_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="after a stall, an overloaded router keeps a revoked allowance until it reads of that",
-)
-
 
 @pytest.mark.usefixtures("silence_logging")
-@pytest.mark.parametrize("is_overloaded", [False, pytest.param(True, marks=STALL_BUG)])
+@pytest.mark.parametrize("is_overloaded", [False, True])
 def test_router_that_was_revoked_during_a_stall_resumes_without_an_allowance(is_overloaded):
     cluster, fractions = start_cluster(), []
     router = cluster.routers[4]

@@ -186,7 +186,7 @@ async def test_each_watched_status_holds_the_earlier_advertisements(tmp_path):
 @run_in_event_loop
 async def test_hellos_keep_a_link_up_and_their_absence_takes_it_down(tmp_path, monkeypatch):
     # Router 2 keeps its streams open but sends no hellos, as if its packets were dropped.
-    monkeypatch.setattr(service, "MAX_LOCAL_HELLO_ARCS", 0)
+    monkeypatch.setattr(service, "compute_local_hello_interval", lambda _: float("inf"))
     monkeypatch.setattr(NodeContext, "is_remote", lambda context, _: context.node.index != 2)
     monkeypatch.setattr(liveness, "HOLD_TIME_S", 1.5)
     async with LoopbackCluster(tmp_path, ALL_SERVERS[:4]) as cluster:

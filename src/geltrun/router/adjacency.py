@@ -18,6 +18,7 @@ import grpc
 from geltrun.clock import node_clock
 from geltrun.model.errors import InputError
 from geltrun.model.messages import Advertisement, LinkStateUpdate
+from geltrun.node.peer_process import PeerProcess
 from geltrun.protocols.rpc.streams import SYNCHRONIZATION_TIMEOUT_S, ForwardingClient
 from geltrun.router.liveness import Liveness
 from geltrun.router.synchronization import Synchronizer
@@ -43,6 +44,7 @@ class Adjacency:
     ) -> None:
         """``receive_response`` takes the time at which the request was sent, on the boot clock."""
         self.liveness = Liveness()
+        self.process = PeerProcess()
         self.has_signal = asyncio.Event()
         self.has_signal.set()
         self.neighbour = neighbour
@@ -63,6 +65,7 @@ class Adjacency:
         return self._synchronizer.bundles[self.neighbour]
 
     async def run_streams(self, client: ForwardingClient) -> None:
+        client.record_process_id = self.process.set_process_id
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(client.stream_link_state(self._generate_updates))
             tasks.create_task(self._run_synchronizations(client))
@@ -167,7 +170,9 @@ class Adjacency:
             if self._unsent_request_id:  # A repeated request has a new ID, for its round trip.
                 request_id, self._unsent_request_id = self._unsent_request_id + 1, 0
                 self._open_request = request_id, node_clock.read_boot_clock()
-            backlog = synchronizer.take_backlog(self.neighbour, bool(request_id or response_id))
+            backlog = synchronizer.flooder.take_backlog(
+                self.neighbour, bool(request_id or response_id)
+            )
             advertisements = self._unsent_advertisements | {each.key: each for each in backlog}
             self._unsent_advertisements = {}
         return replace(

@@ -22,7 +22,7 @@ from collections.abc import Collection, Hashable, Iterable
 
 import numpy as np
 
-from geltrun.model.intent import IntentRecord
+from geltrun.model.intent import DEPLOYMENT_KEY, IntentRecord
 from geltrun.model.link_state import LinkStateDatabase, is_later_version
 from geltrun.model.messages import Advertisement, Generation, LinkAdvertisement
 from geltrun.model.topology import Topology
@@ -78,19 +78,17 @@ class Flooder:
         self._backlogs = {neighbour: self._backlogs.get(neighbour, {}) for neighbour in neighbours}
         self._flooding_neighbours = None, frozenset()
 
-    def list_generations(self) -> list[Advertisement]:
-        """Return the newest of each slice, merged or not."""
-        generations = [each for each in self._unmerged.values() if isinstance(each, Generation)]
-        return [*self._database.generations.values(), *filter(self._database.is_newer, generations)]
-
     def reset_backlog(self, neighbour: int) -> None:
         """Call this when a stream starts: ``neighbour`` may have lost updates, or restarted."""
         unmerged = filter(self._database.is_newer, self._unmerged.values())
         self._backlogs[neighbour] = self._database.advertisements | {e.key: e for e in unmerged}
 
-    def take_backlog(self, neighbour: int) -> list[Advertisement]:
+    def take_backlog(self, neighbour: int, is_synchronization: bool = False) -> list[Advertisement]:
         """The caller must send all of it, before any later one."""
-        advertisements = list((backlog := self._backlogs.get(neighbour, {})).values())
+        backlog = self._backlogs.get(neighbour, {})
+        if is_synchronization:
+            backlog |= {entry.key: entry for entry in self._list_repeated_advertisements()}
+        advertisements = list(backlog.values())
         backlog.clear()
         return advertisements
 
@@ -183,6 +181,16 @@ class Flooder:
                 )
         self._is_for_all |= is_urgent
         return is_urgent
+
+    def _list_repeated_advertisements(self) -> list[Advertisement]:
+        """Return those that each request and response of a synchronization has, merged or not.
+
+        The neighbour may have ignored a generation, and compares the migration step with its own.
+        """
+        database = self._database
+        entries = [*database.generations.values(), database.advertisements.get(DEPLOYMENT_KEY)]
+        entries += (entry for entry in self._unmerged.values() if database.is_newer(entry))
+        return [e for e in entries if e and (isinstance(e, Generation) or e.key == DEPLOYMENT_KEY)]
 
     def _get_factor(self) -> float:
         return OVERLOAD_FACTOR if self.is_overloaded else 1

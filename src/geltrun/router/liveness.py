@@ -6,6 +6,8 @@ router's own stall expires no neighbour.
 A paused router still forwards traffic, but floods no failure. Its neighbours must therefore take
 its links down within the one second for which a failure may overload a bundle.
 
+On one machine hellos are rare, and the kernel shows whether the neighbour's process is stopped.
+
 While either end is short of CPU time, both send fewer hellos. Queued hellos would delay link state,
 and each false timeout costs every router a repair. See journal/scarce-cpu.md.
 """
@@ -13,13 +15,15 @@ and each false timeout costs every router a repair. See journal/scarce-cpu.md.
 import math
 
 HELLO_INTERVAL_S = 0.2
-# Routers on one host share its CPUs, and a hello costs 0.6 ms. In a larger network they send none.
-LOCAL_HELLO_INTERVAL_S = 1.0
-MAX_LOCAL_HELLO_ARCS = 500
+# Routers on one host share its CPUs, and a hello costs 0.6 ms. So they also share this rate.
+LOCAL_HELLOS_PER_S = 500
+LOCAL_HELLO_INTERVAL_S = 1.0  # the minimum
 OVERLOADED_HELLO_INTERVAL_S = 2.0
 # The links to a neighbour are down after this many hello intervals without a message.
 DETECTION_MULTIPLIER = 3
 POLLS_PER_HELLO = 2
+# TCP resends a lost hello one round trip later. A longer wait would exceed the one second.
+MAX_RETRANSMISSION_S = 0.25
 PAUSE_DETECTION_DELAY_S = HELLO_INTERVAL_S * (DETECTION_MULTIPLIER + 1 / POLLS_PER_HELLO)
 # The hold time after a stream closes. A process restart is faster, and so causes no rerouting.
 HOLD_TIME_S = 3.0
@@ -30,20 +34,42 @@ HOLD_TIME_DECAY = 0.99
 INITIAL_HOLD_TIME_S = 30.0
 
 
+def compute_local_hello_interval(arc_count: int) -> float:
+    interval_s = max(arc_count / LOCAL_HELLOS_PER_S, LOCAL_HELLO_INTERVAL_S)
+    return min(interval_s, MAX_HOLD_TIME_S / DETECTION_MULTIPLIER)
+
+
 class Liveness:
     """A neighbour is heard only while link-state streams are open in both directions."""
 
     def __init__(self) -> None:
         self.hello_interval_s = math.inf  # without hellos, open streams are enough
+        self.round_trip_s = 0.0
         self.heard_at_s = -math.inf  # node clock at the last evidence that it was alive
         self._inbound_count = self._outbound_count = 0
         self._expects_hellos = self.is_overloaded = self._is_neighbour_overloaded = False
         self._silence_s, self._hold_time_s = 0.0, INITIAL_HOLD_TIME_S
         self._peak_silence_s = 0.0  # between the hellos of this connection, with decay
+        self._stop: object = None  # of its process, at the last poll
+        self._is_stopped = False  # at two polls, without running in between
 
     @property
     def is_alive(self) -> bool:
-        return self._silence_s < self._hold_time_s
+        return self._silence_s < self._hold_time_s and not self._is_stopped
+
+    def get_poll_interval(self) -> float:
+        is_suspected = self._stop is not None and not self._is_stopped
+        return (HELLO_INTERVAL_S if is_suspected else self.get_hello_interval()) / POLLS_PER_HELLO
+
+    def record_stop(self, stop: object, now_s: float) -> None:
+        """Take None unless its process is stopped, and else a value that changes when it runs."""
+        if (
+            stop is None and self._is_stopped and self._is_connected()
+        ):  # The next hello may not be due yet.
+            self._silence_s = 0.0
+        elif stop is None and self.is_alive and self.hello_interval_s > LOCAL_HELLO_INTERVAL_S:
+            self.heard_at_s = now_s if self._is_connected() else self.heard_at_s
+        self._is_stopped, self._stop = stop is not None and stop == self._stop, stop
 
     def get_hello_interval(self) -> float:
         """Return the interval after an update that states the current ``is_overloaded``."""
@@ -51,8 +77,10 @@ class Liveness:
         return max(self.hello_interval_s, OVERLOADED_HELLO_INTERVAL_S * is_slow)
 
     def count_streams(self, inbound_change: int = 0, outbound_change: int = 0) -> None:
+        if self._is_stopped:  # If the process has been killed, the neighbour stays down.
+            self._silence_s = self._hold_time_s
         if self._is_connected() and self.is_alive:
-            self._hold_time_s = HOLD_TIME_S
+            self._silence_s, self._hold_time_s = 0.0, HOLD_TIME_S
         self._inbound_count += inbound_change
         self._outbound_count += outbound_change
         if inbound_change > 0:
@@ -61,11 +89,16 @@ class Liveness:
         if inbound_change + outbound_change > 0 and self._is_connected():
             self._silence_s, self._peak_silence_s, self._hold_time_s = 0.0, 0.0, HOLD_TIME_S
 
-    def record_message(self, now_s: float, is_neighbour_overloaded: bool = False) -> None:
+    def record_message(
+        self, now_s: float, is_neighbour_overloaded: bool = False, sends_rare_hellos: bool = True
+    ) -> None:
+        """Version 0.5.0 sends no hellos where their interval exceeds ``LOCAL_HELLO_INTERVAL_S``."""
         is_first, self._is_neighbour_overloaded = not self._expects_hellos, is_neighbour_overloaded
-        self.heard_at_s, self._expects_hellos = now_s, self.hello_interval_s < math.inf
+        max_interval_s = MAX_HOLD_TIME_S if sends_rare_hellos else LOCAL_HELLO_INTERVAL_S
+        self.heard_at_s, self._expects_hellos = now_s, self.hello_interval_s <= max_interval_s
         if self._is_connected() and self._expects_hellos:
             min_hold_time_s = DETECTION_MULTIPLIER * self.get_hello_interval()
+            min_hold_time_s += min(self.round_trip_s, MAX_RETRANSMISSION_S)
             self._peak_silence_s = max(HOLD_TIME_DECAY * self._peak_silence_s, self._silence_s)
             hold_time_s = max(min_hold_time_s, 2 * self._peak_silence_s, HOLD_TIME_S * is_first)
             self._silence_s, self._hold_time_s = 0.0, min(hold_time_s, MAX_HOLD_TIME_S)
@@ -77,7 +110,7 @@ class Liveness:
             self._hold_time_s = max(self._hold_time_s, min_hold_time_s)
         if self._expects_hellos or not self._is_connected():
             self._silence_s += elapsed_s
-        else:
+        elif self._stop is None:
             self.heard_at_s = now_s
 
     def _is_connected(self) -> bool:

@@ -34,7 +34,7 @@ from geltrun.router.core import Router
 from geltrun.router.data_plane import DataPlane
 from geltrun.router.flooding import find_partial_failures
 from geltrun.router.intent import LoadConfig, refuse_migration
-from geltrun.router.liveness import OVERLOADED_HELLO_INTERVAL_S, POLLS_PER_HELLO
+from geltrun.router.liveness import OVERLOADED_HELLO_INTERVAL_S
 from geltrun.router.overload import OverloadDetector
 from geltrun.router.pauses import MAX_READING_INTERVAL_S
 from geltrun.router.sequencer import Sequencer
@@ -265,14 +265,15 @@ class RouterRuntime:
             self._is_log_synced.set()
 
     async def _run_timers(self) -> None:
-        woken_at_s = math.inf
+        woken_at_s = poll_at_s = math.inf
         while True:
             now_s = self._read_clock()
             probe_delay_s = self._overload.record_wakeup(time.monotonic(), time.thread_time())
             self._sequencer.is_overloaded = self._flooder.is_overloaded = (
                 self._overload.is_overloaded
             )
-            poll_at_s = now_s + min(self._poll_neighbours(now_s), probe_delay_s)
+            if not 0 < poll_at_s - now_s <= MAX_READING_INTERVAL_S:
+                poll_at_s = now_s + min(self._poll_neighbours(now_s), probe_delay_s)
             self._update_own_links(now_s)
             now_s = self._merge_link_state(now_s)
             if now_s >= self._sequencer.get_share_deadline():
@@ -336,25 +337,29 @@ class RouterRuntime:
 
     def _poll_neighbours(self, now_s: float) -> float:
         """Return the time until the next poll."""
-        intervals_s = (
-            each.liveness.get_hello_interval() / POLLS_PER_HELLO
-            for each in self.adjacencies.values()
-        )
-        interval_s = min([MAX_READING_INTERVAL_S, *intervals_s])
+        interval_s = self._get_poll_interval()
         previous_s, self._polled_at_s = self._polled_at_s, time.monotonic()
         for neighbour, adjacency in self.adjacencies.items():
             liveness = adjacency.liveness
             liveness.is_overloaded = self._overload.is_overloaded
-            if liveness.is_alive and now_s >= self._epoch_s:
+            if now_s < self._epoch_s:
+                continue
+            was_alive = liveness.is_alive
+            liveness.record_stop(adjacency.process.read_stop(), now_s)
+            if liveness.is_alive:
                 liveness.advance(min(self._polled_at_s - previous_s, interval_s), now_s)
-                if not liveness.is_alive:
-                    self._log.append(NeighbourLost(now_s, neighbour, liveness.heard_at_s))
+            if was_alive and not liveness.is_alive:
+                self._log.append(NeighbourLost(now_s, neighbour, liveness.heard_at_s))
         self._synchronizer.probes.exempt_neighbours = frozenset(
             neighbour
             for neighbour, each in self.adjacencies.items()
             if each.liveness.get_hello_interval() >= OVERLOADED_HELLO_INTERVAL_S
         )
-        return interval_s
+        return self._get_poll_interval()
+
+    def _get_poll_interval(self) -> float:
+        intervals_s = (each.liveness.get_poll_interval() for each in self.adjacencies.values())
+        return min([MAX_READING_INTERVAL_S, *intervals_s])
 
     def _update_own_links(self, now_s: float) -> None:
         expired = (each.links for each in self.adjacencies.values() if not each.liveness.is_alive)

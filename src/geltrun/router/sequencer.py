@@ -82,9 +82,7 @@ class Sequencer:
             self._router.record_clock_step(step_s, clock.read_time())
             self._shares_ran_at_s = -math.inf
         now_s = clock.read_time()
-        is_pause = self._pause_detector.detect_pause(
-            clock.read_boot_clock(), cpu_s, self.is_overloaded
-        )
+        is_pause = self._pause_detector.detect_pause(clock.read_boot_clock(), cpu_s)
         if is_pause and now_s > self._router.settings.epoch_s:
             self._router.record_pause(now_s)
         self._advance_shares(now_s)

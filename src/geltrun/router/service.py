@@ -56,7 +56,7 @@ from geltrun.protocols.rpc.unix_streams import (
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.data_plane import BuildDataPlane
 from geltrun.router.driver_readings import log_driver_readings
-from geltrun.router.liveness import HELLO_INTERVAL_S, LOCAL_HELLO_INTERVAL_S, MAX_LOCAL_HELLO_ARCS
+from geltrun.router.liveness import HELLO_INTERVAL_S, compute_local_hello_interval
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.runtime import RouterRuntime
 from geltrun.router.sequencer import QueueFullError
@@ -239,7 +239,9 @@ class RouterService:
         self, neighbour: int
     ) -> Iterator[Callable[[forwarding_pb2.LinkStateUpdate], None]]:
         def handle_update(message: forwarding_pb2.LinkStateUpdate) -> None:
-            liveness.record_message(node_clock.read_time(), message.is_overloaded)
+            liveness.record_message(
+                node_clock.read_time(), message.is_overloaded, message.responds_in_stream
+            )
             self._runtime.receive_link_state(neighbour, decode_link_state(message), handle_update)
 
         liveness = self._runtime.adjacencies[neighbour].liveness
@@ -251,10 +253,14 @@ class RouterService:
 
     async def _connect_neighbour(self, adjacency: Adjacency) -> None:
         context, node = self._context, NodeId(Role.ROUTER, adjacency.neighbour)
+        liveness, topology = adjacency.liveness, self._runtime.topology
         if context.is_remote(node):
-            adjacency.liveness.hello_interval_s = HELLO_INTERVAL_S
-        elif self._runtime.topology.arc_count <= MAX_LOCAL_HELLO_ARCS:
-            adjacency.liveness.hello_interval_s = LOCAL_HELLO_INTERVAL_S
+            is_to_neighbour = topology.arc_head == adjacency.neighbour
+            arc = is_to_neighbour & (topology.arc_tail == context.node.index)
+            liveness.round_trip_s = 2 * float(topology.arc_latency_ms[arc].max(initial=0.0)) / 1000
+            liveness.hello_interval_s = HELLO_INTERVAL_S
+        else:
+            liveness.hello_interval_s = compute_local_hello_interval(topology.arc_count)
         async with context.open_channel(node) as channel:
             await self._run_streams(adjacency, build_forwarding_client(context, node, channel))
 

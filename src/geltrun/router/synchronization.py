@@ -100,6 +100,7 @@ class Synchronizer:
         self._awaits_first_responses = False  # a start can last longer, for a confirmed time
         self._adjacencies = dict.fromkeys(self.bundles, AdjacencyState.UP)  # by neighbour
         self._adjacent_neighbours: set[int] = set()  # usable at the last ``advance``
+        self._unsynchronized_neighbours: set[int] = set()  # by their last update
         self._settling_links: frozenset[int] = frozenset()  # down until ``settle_at_s``
         self._has_new_votes = False  # for all neighbours
         if not is_first_start:
@@ -222,6 +223,10 @@ class Synchronizer:
         self.probes.end_wait(neighbour)
         if not update.is_synchronized:  # The neighbour has restarted, so the links did not flap.
             self.damper.forget_failures(self.bundles.get(neighbour, frozenset()))
+            self._unsynchronized_neighbours.add(neighbour)
+        elif neighbour in self._unsynchronized_neighbours:  # It checks its clock by an update.
+            self._unsynchronized_neighbours.remove(neighbour)
+            self.witnesses.receivers.add(neighbour)
         if self._adjacencies.get(neighbour) is not AdjacencyState.UP:
             return  # An update that precedes an awaited response may date from before a stop.
         is_voting = not self._awaits_first_responses
@@ -325,12 +330,6 @@ class Synchronizer:
             for neighbour in self.bundles
             if is_for_all or neighbour in receivers
         }
-
-    def take_backlog(self, neighbour: int, is_synchronization: bool) -> list[Advertisement]:
-        """A request or a response repeats the generations, which ``neighbour`` may have ignored."""
-        backlog = self.flooder.take_backlog(neighbour)
-        generations = self.flooder.list_generations() if is_synchronization else ()
-        return list({entry.key: entry for entry in (*backlog, *generations)}.values())
 
     def build_update(
         self, neighbour: int, now_s: float, advertisements: Iterable[Advertisement] | None = None

@@ -157,8 +157,9 @@ def test_replayed_grants_return_like_those_of_whole_routers(
         changes = (event for event in events if isinstance(event, GrantsChanged))
         return {round(each.time_s, 4): each.ungranted_arc_count for each in changes}
 
-    # Rounding decides whether a throttle's batch includes an update that arrives at its deadline.
-    monkeypatch.setattr("geltrun.router.throttle.MERGE_BURST_COUNT", 10_000)
+    # Rounding decides whether a batch includes an update that arrives at its deadline.
+    for name in "MAX_MERGE_INTERVAL_S", "MAX_SEND_INTERVAL_S":
+        monkeypatch.setattr(f"geltrun.router.flooding.{name}", 0.0)
     faults = [Fault(kind, site, 0, end_cycle, offset_s=44.0) for site in range(4)]
     scenario, deployment = demo
     # A controller's revocation of a router is flooded only in the simulation of its own slice.

@@ -167,8 +167,8 @@ class LinkLayer:
         if sender in self.paused_at_s:
             speaker.run_step(lambda _: self._open_stream(sender, receiver, adjacency))
         else:
-            speaker.synchronizer.flooder.reset_backlog(receiver)
-            self._send_update(sender, receiver, speaker.synchronizer.take_backlog(receiver, False))
+            (flooder := speaker.synchronizer.flooder).reset_backlog(receiver)
+            self._send_update(sender, receiver, flooder.take_backlog(receiver))
             self.send_updates(sender, speaker)
 
     def _list_down_links(self, site: int, neighbour: int) -> list[int]:
@@ -208,7 +208,7 @@ class LinkLayer:
             if self._adjacencies.get((site, neighbour)) is adjacency:
                 synchronizer = self.speakers[neighbour].synchronizer
                 response = synchronizer.build_update(
-                    site, now_s, synchronizer.take_backlog(site, True)
+                    site, now_s, synchronizer.flooder.take_backlog(site, True)
                 )
                 self._transmit_message(neighbour, site, partial(deliver_response, response))
 
@@ -219,7 +219,7 @@ class LinkLayer:
         adjacency, sent_at_s = self._adjacencies.get((site, neighbour)), self._scheduler.now_s
         if adjacency and self._open_synchronizations.get((site, neighbour)) is not adjacency:
             self._open_synchronizations[site, neighbour] = adjacency
-            backlog = self.speakers[site].synchronizer.take_backlog(neighbour, True)
+            backlog = self.speakers[site].synchronizer.flooder.take_backlog(neighbour, True)
             self._send_update(site, neighbour, backlog, is_throttled=False)
             self._transmit_message(site, neighbour, deliver_request)
 

@@ -43,6 +43,8 @@ class ForwardingClient:
         self._metadata = ((SENDER_METADATA_KEY, str(sender)),)
         self.encode_link_state: Callable[[LinkStateUpdate], Message] = encode_link_state
         self.decode_response = decode_link_state
+        # Called with the router's process ID while its link-state stream is a Unix one, and else 0.
+        self.record_process_id: Callable[[int], None] = lambda _: None
 
     async def stream_flows(self, source: ValueSource[FlowUpdate]) -> None:
         await self._maintain_stream("StreamFlows", source, encode_flow_update)

@@ -68,12 +68,18 @@ class _UnixForwardingClient(ForwardingClient):
                 async for value in values:
                     yield encode(value).SerializeToString()
 
-        if not await run_unix_stream(self._context, self._node, method_name, generate_frames):
+        record_process_id = self.record_process_id if method_name == "StreamLinkState" else None
+        arguments = self._context, self._node, method_name, generate_frames, record_process_id
+        if not await run_unix_stream(*arguments):
             await super()._run_stream(method_name, source, encode)
 
 
 async def run_unix_stream(
-    context: NodeContext, node: NodeId, method_name: str, source: ValueSource[bytes]
+    context: NodeContext,
+    node: NodeId,
+    method_name: str,
+    source: ValueSource[bytes],
+    record_process_id: Callable[[int], None] | None = None,
 ) -> bool:
     """Send ``source`` to ``node`` until it ends, or the connection fails or closes.
 
@@ -99,6 +105,8 @@ async def run_unix_stream(
             return False
     reader, writer = connection
     try:
+        if record_process_id:
+            record_process_id(_read_credentials(writer.transport)[0])
         async with asyncio.TaskGroup() as tasks:
             task = tasks.create_task(write_frames())
             with suppress(OSError):
@@ -106,6 +114,8 @@ async def run_unix_stream(
             task.cancel()
     finally:
         writer.transport.abort()
+        if record_process_id:
+            record_process_id(0)
     return True
 
 
@@ -133,14 +143,18 @@ async def _is_port_closed(entry: InventoryEntry) -> bool:
     return False
 
 
-def _is_same_user(transport: asyncio.BaseTransport) -> bool:
+def _read_credentials(transport: asyncio.BaseTransport) -> tuple[int, ...]:
     credentials = transport.get_extra_info("socket").getsockopt(
         socket.SOL_SOCKET, socket.SO_PEERCRED, PEER_CREDENTIALS.size
     )
-    _, user_id, _ = PEER_CREDENTIALS.unpack(credentials)
+    return PEER_CREDENTIALS.unpack(credentials)
+
+
+def _is_same_user(transport: asyncio.BaseTransport) -> bool:
+    _, user_id, _ = _read_credentials(transport)
     if user_id != os.geteuid():
         logger.warning("closed a stream of user %d; expected user %d", user_id, os.geteuid())
-    return bool(user_id == os.geteuid())
+    return user_id == os.geteuid()
 
 
 async def _write_frame(writer: asyncio.StreamWriter, content: bytes) -> None:
