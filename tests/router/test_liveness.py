@@ -127,6 +127,15 @@ def test_a_neighbour_of_version_0_5_needs_no_hellos_in_a_large_network():
     assert measure_hold_time(liveness) is None
 
 
+def test_a_rare_hello_is_awaited_if_the_first_message_precedes_the_outbound_stream():
+    liveness = Liveness()
+    liveness.hello_interval_s = compute_local_hello_interval(2400)
+    liveness.count_streams(inbound_change=1)
+    liveness.record_message(0.0)
+    liveness.count_streams(outbound_change=1)
+    send_hellos(liveness, [liveness.hello_interval_s])
+
+
 def test_a_restart_has_the_whole_hold_time_after_a_rare_hello():
     liveness = connect_neighbour(compute_local_hello_interval(2400))
     liveness.advance(3.5, now_s=0.0)

@@ -88,6 +88,8 @@ class Liveness:
             self._expects_hellos = False
         if inbound_change + outbound_change > 0 and self._is_connected():
             self._silence_s, self._peak_silence_s, self._hold_time_s = 0.0, 0.0, HOLD_TIME_S
+            if self._expects_hellos:  # The first message has preceded the outbound stream.
+                self._hold_time_s = max(HOLD_TIME_S, DETECTION_MULTIPLIER * self.hello_interval_s)
 
     def record_message(
         self, now_s: float, is_neighbour_overloaded: bool = False, sends_rare_hellos: bool = True
