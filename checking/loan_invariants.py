@@ -37,14 +37,15 @@ from geltrun.model.shares import SHARE_UNIT_COUNT, ShareMode, decode_granted_sha
 from geltrun.model.topology import Topology
 from geltrun.router.liveness import MAX_HOLD_TIME_S
 from geltrun.router.migration import compute_usable_share
+from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 
 SETTINGS = ClusterSettings(cycle_s=20.0, interval_s=40.0, share_mode=ShareMode.DYNAMIC)
 # A lender renews its lease for 0.4 leases after the last grant, whose clock may have been ahead.
 MAX_EXPIRY_S = 1.4 * SETTINGS.share_lease_s + 2 * SETTINGS.clock_error_s + 0.1
 # After a start, a pause, a change of link state or a `shares` command, a router may use the floor.
 MAX_FLOOR_S = 6.0
-# Of the provisioned share. It is not imported, so an owner that reserves less is a violation.
-FLOOR_FRACTION = 0.03
+# Of the provisioned share: what headends use, and at least the documented floor.
+FLOOR_FRACTION = max(MIN_SHARE_FRACTION, 0.03)
 MAX_RELEASE_DELAY_S = 3.0  # after a break has been detected
 
 

@@ -44,7 +44,7 @@ def raise_shares(records: Records) -> Records:
 
 def forge_acknowledgments(update: RelayUpdate) -> RelayUpdate:
     records, now_s = update.acknowledgments, update.sent_at_s
-    time_s = np.zeros_like(records.time_s) + np.array([now_s, now_s, now_s + 40])[:, None, None]
+    time_s = np.zeros_like(records.time_s) + now_s + np.array([0, 0, 40, 0])[:, None, None]
     forged = replace(records, time_s=time_s, share_units=0 * records.share_units)
     return replace(update, acknowledgments=forged)
 

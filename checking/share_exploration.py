@@ -2,14 +2,15 @@
 
 The network is arbitrary: any grant ever issued can reach any headend at any time. The owner's relay
 may also misdirect or alter the records of the other slice. Each node's clock is at one end of the
-tolerated error, and moves to the other end when the node restarts.
+tolerated error, and moves to the other end when the node restarts. A restarted headend gets a copy
+of its slice's grants, or as a relay challenges the owner.
 """
 
 import copy
 import math
 import pickle
 import re
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -18,7 +19,7 @@ from msgspec import structs
 from checking.relay_bugs import RELAY_BUGS, RelayBug
 from geltrun.model.deployment import Network
 from geltrun.model.link_state import LinkState
-from geltrun.model.shares import SHARE_UNIT_COUNT, MemberReport, Records, RelayUpdate
+from geltrun.model.shares import SHARE_UNIT_COUNT, GrantRequest, MemberReport, Records, RelayUpdate
 from geltrun.model.topology import Topology
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.owner import ShareOwner
@@ -49,13 +50,14 @@ class State:
     headends: tuple[HeldGrants, ...]  # by site
     acknowledged_s: tuple[np.ndarray, ...]  # by site, in its last report
     clock_offsets_s: tuple[float, ...]  # by site, and last the owner's
-    resets: tuple[ResetHistory, ...]  # likewise. All hear of a reset at once, but end no loan
+    resets: tuple[ResetHistory, ...]  # likewise. A reset ends no loan
     grants: tuple[Records, ...] = ()
+    requests: tuple[GrantRequest | None, ...] = (None,) * 3  # by site, after its last restart
     revoked_until_s: float = -math.inf  # heard by all headends, as after the flooding bound
 
     def build_key(self) -> bytes:
         headends = [(each._time_s[:, 0], each._share_units[0]) for each in self.headends]
-        reservations = vars(self.owner.reservations)
+        reservations = vars(self.owner.reservations), self.owner._challenge_s
         return pickle.dumps(vars(self) | {"owner": reservations, "headends": headends})
 
     def compute_held_total(self) -> float:
@@ -96,7 +98,7 @@ def _build_initial_state(offsets: tuple[int, ...]) -> State:
     owner = ShareOwner(CONFIGS[0], TIMING, 0.0, is_first_start=True)
     acknowledged_s = tuple(headend.renew_leases(0.0) for headend in headends)
     offsets_s = tuple(CLOCK_ERROR_S * sign for sign in offsets)
-    resets = _flood_resets([ResetHistory(index, CLOCK_ERROR_S) for index in range(len(offsets))])
+    resets = tuple(ResetHistory(index, CLOCK_ERROR_S) for index in range(len(offsets)))
     state = State(2.0, owner, headends, acknowledged_s, offsets_s, resets)
     for slice_index in 0, 1, 1:
         state = _issue_grant(state, slice_index, list)
@@ -117,9 +119,12 @@ def _list_successors(state: State) -> Iterator[tuple[str, State]]:
             yield f"deliver {number} to {sites}, and report", successor
     for name in "forwards another slice's grants", "raises grants":
         yield name, _deliver_grant(state, state.grants[-1], 1, RELAY_BUGS[name])
-    for index in 0, 1, OWNER:
+    for index in 0, 1, 2, OWNER:
         yield f"restart node {index}", _restart_node(state, index)
-    until_s = max(headend.floor_end_s for headend in state.headends)
+    for site, source in (1, 2), (2, 1):
+        if state.headends[site].is_on_floor[0]:
+            yield f"copy from {source} to {site}", _copy_grants(state, source, site)
+    until_s = max(headend._time_s[-1, 0] for headend in state.headends)
     if until_s > state.revoked_until_s:
         yield "revoke", replace(state, revoked_until_s=until_s)
     for delay_s in 2 * TIMING.clock_margin_s, TIMING.lease_s - 5, TIMING.lease_s:
@@ -135,7 +140,8 @@ def _relay_records(state: State, grants: Records, site: int, bug: RelayBug) -> R
         report = MemberReport(sender, state.now_s, None, *fields)
         relays[VIEW.relays[SITE_SLICE[sender]]].merge_member_report(report, math.inf)
     for sender, relay in relays.items():
-        reports = relay.build_reports(VIEW, 0 * _SHARE[0], False, state.now_s)
+        challenge_s = state.headends[sender].get_challenges(VIEW.is_reachable)
+        reports = relay.build_reports(VIEW, 0 * _SHARE[0], False, state.now_s, challenge_s)
         for receiver, report in reports if sender else bug(reports):
             relays[receiver].merge_relay_report(SITE_SLICE[sender], report, math.inf)
     relay = relays[VIEW.relays[SITE_SLICE[site]]]
@@ -148,9 +154,11 @@ def _issue_grant(state: State, slice_index: int, bug: RelayBug) -> State:
     owner = copy.copy(state.owner)
     owner.reservations = copy.deepcopy(owner.reservations)
     update = _relay_records(replace(state, now_s=clock_s), owner.build_grants(0), 0, bug)
-    owner.receive_update(structs.replace(update, claim=np.eye(2)[None, :, [slice_index]]), clock_s)
+    owner.receive_update(
+        structs.replace(update, claim=np.eye(2)[None, :, [slice_index]]), VIEW, clock_s
+    )
     owner.issue_grant(VIEW, -math.inf, clock_s)
-    grants = owner.build_grants(state.resets[OWNER].digest)
+    grants = owner.build_grants(0)
     return replace(state, now_s=now_s, owner=owner, grants=(*state.grants, grants))
 
 
@@ -165,8 +173,16 @@ def _change_headend(state: State, site: int) -> tuple[State, HeldGrants, float]:
 def _deliver_grant(state: State, grants: Records, site: int, bug: RelayBug) -> State:
     state, headend, clock_s = _change_headend(state, site)
     grants = _relay_records(state, grants, site, bug).grants
-    headend.merge_grants(grants, state.resets[site].accepted_digests, VIEW.is_foreign, clock_s)
+    headend.merge_grants(grants, [0], VIEW.is_reachable, site in VIEW.relays.values(), clock_s)
     return state
+
+
+def _copy_grants(state: State, source: int, site: int) -> State:
+    request, source_clock_s = state.requests[site], state.now_s + state.clock_offsets_s[source]
+    grant_copy = state.headends[source].build_copy((request,), VIEW.is_reachable, source_clock_s)
+    state, headend, _ = _change_headend(state, site)
+    headend.merge_copy(grant_copy, request)
+    return _report_grant(state, site)
 
 
 def _report_grant(state: State, site: int) -> State:
@@ -184,21 +200,15 @@ def _restart_node(state: State, index: int) -> State:
     )
     resets = copy.deepcopy(state.resets)
     resets[index].start_reset(clock_s)
-    state = replace(state, resets=_flood_resets(resets))
+    state = replace(state, resets=resets)
     if index == OWNER:
         time_s = resets[OWNER].own_reset.time_s
         return replace(state, owner=ShareOwner(CONFIGS[0], TIMING, time_s, is_first_start=False))
-    headend = HeldGrants(CONFIGS[index], TIMING, clock_s)
-    headend.reset_grants(np.ones(len(CONFIGS), bool), clock_s)
+    headend = HeldGrants(CONFIGS[index], TIMING, -math.inf)
+    request = GrantRequest(index, clock_s, headend.start_floor(VIEW.is_reachable, clock_s), ())
+    state = replace(state, requests=_replace_item(state.requests, index, request))
     state = replace(state, headends=_replace_item(state.headends, index, headend))
     return _report_grant(state, index)
-
-
-def _flood_resets(resets: Sequence[ResetHistory]) -> tuple[ResetHistory, ...]:
-    entries = {each.own_reset.origin: each.own_reset for each in resets}
-    for each in resets:
-        each.set_records(entries, ())
-    return tuple(resets)
 
 
 def _replace_item(items: tuple, index: int, item: object) -> tuple:

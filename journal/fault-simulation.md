@@ -1,7 +1,7 @@
 # Checking the protocol by simulation
 
 **Partly reversed.** The method stands, but three of the fixes below do not. Controllers [store no ledger](rolled-back-stores.md#controllers), a paused router is
-[detected within a second](failure-detection.md#later-a-hold-time-under-one-second), and a change of share mode [waits for no owner](../docs/design/shares.md#moving-capacity-safely-routershares).
+[detected within a second](failure-detection.md#later-a-hold-time-under-one-second), and a change of share mode [waits for no owner](../docs/design/share-transfer.md).
 
 ## Problem
 

@@ -55,10 +55,7 @@ def check_ring(root, rates_gbps, faults, cycle_s, share_mode=ShareMode.DYNAMIC):
         assert verdict.status != "violated", verdict.detail
 
 
-SHORT_CYCLE_BUG = expect_missed_cycle("the safety delays after faults cost over 5% of 20 s")
-
-
-@pytest.mark.parametrize("cycle_s", [300.0, pytest.param(20.0, marks=SHORT_CYCLE_BUG)])
+@pytest.mark.parametrize("cycle_s", [300.0, 20.0])
 @pytest.mark.parametrize("name", CASES)
 def test_a_cycle_with_faults_keeps_every_promise(tmp_path, name, cycle_s):
     check_ring(tmp_path, *CASES[name], cycle_s)
@@ -123,12 +120,7 @@ def test_loans_are_in_force_from_6_seconds_after_a_restart_under_overload(overlo
     assert ratio >= 0.95, f"{ratio:.1%} of central"
 
 
-MINORITY_BUG = expect_missed_cycle("slices do not lend in a side with under half of the routers")
-
-
-@pytest.mark.parametrize(
-    "links", [(0, 3), pytest.param((1, 3), marks=MINORITY_BUG)], ids=["a half", "a third"]
-)
+@pytest.mark.parametrize("links", [(0, 3), (1, 3)], ids=["a half", "a third"])
 def test_slices_lend_inside_a_partition(links):
     ring = Ring(traffic=build_traffic([[10, 80]] * 10))
     for time_s, has_failed in (10, True), (150, False):

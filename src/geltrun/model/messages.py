@@ -60,11 +60,11 @@ class LoanRevocation:
 
 @dataclass(frozen=True)
 class GrantReset:
-    """The origin has discarded its grants, and may have forgotten those that it has issued."""
+    """The origin has restarted, and has forgotten the grants that it held and issued."""
 
     origin: int
     time_s: float = -math.inf  # later than all of those, and than its previous reset
-    is_isolated: bool = False  # set by others: it will reset again before its traffic returns
+    is_isolated: bool = False  # ignored; release 0.5.0 sets it
 
     @property
     def key(self) -> tuple[str, int]:

@@ -11,10 +11,11 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
 
 # A granted share is rounded down to a multiple of its inverse.
 SHARE_UNIT_COUNT = 2**16 - 1
+RECORD_TIME_COUNT = 4
 
 
 class ShareMode(StrEnum):
@@ -51,17 +52,53 @@ def decode_granted_share(granted_units: bytes, arc_count: int) -> FloatArray:
 class Records(msgspec.Struct, frozen=True):
     """One grant or acknowledgment for each of some slices and owners. The message implies which.
 
-    ============== ========= ================================ ============== ==============
-    kind           time_s[0] time_s[1]                        time_s[2]      share_units
-    ============== ========= ================================ ============== ==============
-    grant          issued    the owner's last reduction       the loan's end granted share
-    acknowledgment issued    no headend holds an older grant  the lease's end retained share
-    ============== ========= ================================ ============== ==============
+    =========== ======================== ===============================
+    field       of a grant               of an acknowledgment
+    =========== ======================== ===============================
+    time_s[0]   issued                   issued
+    time_s[1]   the last reduction       no headend holds an older grant
+    time_s[2]   the loan's end           the lease's end
+    time_s[3]   the last challenge heard the relay's challenge, or -inf
+    share_units the granted share        the retained share
+    =========== ======================== ===============================
     """
 
-    time_s: FloatArray  # [3, slice, owner]
+    time_s: FloatArray  # [RECORD_TIME_COUNT, slice, owner]
     share_units: IntArray  # [slice, arc], uint16, of the owners' outgoing arcs
     checksum: IntArray  # [slice, owner], uint64
+
+
+class Cut(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """The sites that one router has reached. See ``router.shares.cuts``."""
+
+    cut_id: int  # positive; its origin is the remainder by ``MAX_SITE_COUNT``
+    inside: bytes  # one bit per site
+
+    def find_inside(self, site_count: int) -> BoolArray:
+        return np.unpackbits(np.frombuffer(self.inside, np.uint8), count=site_count).view(bool)
+
+
+class GrantRequest(msgspec.Struct, frozen=True, array_like=True):
+    """A router on the floor asks for a copy of its slice's grants. See ``router.shares.grants``."""
+
+    site: int
+    started_at_s: float  # the time of its reset
+    fresh_at_s: float  # identifies the last start of its floor
+    cut_ids: tuple[int, ...]  # they exclude it, so the router that answers must know them
+
+
+class GrantCopy(msgspec.Struct, frozen=True):
+    """What a router of the slice held after it had received ``requests``."""
+
+    requests: tuple[GrantRequest, ...]
+    time_s: FloatArray  # [2, owner]: the grant's issue and the lease's end; inf if it is unknown
+    share_units: IntArray  # [arc], uint16
+
+    def __post_init__(self) -> None:
+        is_shaped = self.time_s.shape[:-1] == (2,) and self.share_units.ndim == 1
+        is_typed = (self.time_s.dtype.str, self.share_units.dtype.str) == ("<f8", "<u2")
+        if not (is_shaped and is_typed) or np.isnan(self.time_s).any():
+            raise ValueError("a copy needs time_s as float64[2, owner], and share_units as uint16")
 
 
 class Message(msgspec.Struct, frozen=True, tag=True):
@@ -76,7 +113,10 @@ class MemberReport(Message, frozen=True):
     grants: Records  # the sender's, to all slices
     acknowledged_s: FloatArray  # [2, site], the sender's part of an acknowledgment's time_s[1:]
     is_urgent: bool  # False for a renewal
-    has_short_readings: bool = False  # release 0.4 has none
+    has_short_readings: bool = False
+    started_at_s: float = -math.inf  # the time of the sender's reset
+    request: GrantRequest | None = None
+    cut_id: int = 0  # of the cut that the sender confirms
 
 
 class RelayReport(Message, frozen=True):
@@ -85,6 +125,7 @@ class RelayReport(Message, frozen=True):
     grants: Records  # of the sender's members, to the receiver's slice
     acknowledgments: Records  # of the sender's slice, to the receiver's members
     is_urgent: bool
+    cut_id: int = 0  # of the cut that all of the slice's routers at its boundary confirm
 
 
 class TrafficLoss(NamedTuple):
@@ -118,6 +159,8 @@ class RelayUpdate(Message, frozen=True):
     grants: Records  # of all owners, to the receiver's slice
     acknowledgments: Records  # of all slices, to the receiver
     claim: FloatArray | None  # [class, slice, outgoing arc], fractions of usable capacity
+    cut_id: int = 0  # of the cut that all routers at its boundary have confirmed
+    copy: GrantCopy | None = None  # while the receiver requests it
 
 
 ShareMessage = MemberReport | RelayReport | SliceClaims | RelayUpdate

@@ -33,7 +33,7 @@ MAX_QUEUED_REQUESTS = 16
 # An overloaded router runs the share protocol this often. It also waits this long for its witnesses
 # before it asks all neighbours, which multiplies the messages per plan.
 OVERLOADED_INTERVAL_S = 2.0
-# It runs this often while any router awaits grants, whose timeout would cost a revocation.
+# It runs this often while any router awaits grants, without which it has only the floor.
 OVERLOADED_RESET_INTERVAL_S = 0.1
 
 SendReply = Callable[[RouterReply], None]
@@ -143,6 +143,7 @@ class Sequencer:
             for message in self._share_inbox.values():
                 agent.receive_message(message, now_s)
             self._share_inbox, self._shares_ran_at_s = {}, now_s
+            agent.is_overloaded = self.is_overloaded
             envelopes = agent.run_protocol(now_s, self.is_overloaded)
             self._router.set_shares(agent.shares, now_s)
         return Output(record, self._take_status(), envelopes)

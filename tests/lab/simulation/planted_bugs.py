@@ -195,7 +195,7 @@ def report_foreign_lease_forever(monkeypatch):
 
 
 def omit_loan_revocation(monkeypatch):
-    monkeypatch.setattr("geltrun.router.shares.agent.GRANT_TIMEOUT_S", math.inf)
+    monkeypatch.setattr("geltrun.router.shares.floor.REVOCATION_TIMEOUT_S", math.inf)
 
 
 def accept_quorum_from_before_a_fence(monkeypatch):

@@ -4,8 +4,11 @@ import math
 from dataclasses import replace
 
 import numpy as np
+from msgspec import structs
 
-from geltrun.router.shares import agent, isolation, owner, view
+from geltrun.router.heal_delay import HealDelay
+from geltrun.router.shares import floor, owner, view
+from geltrun.router.shares.cuts import CutHistory
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.records import RecordChecksum
 from geltrun.router.shares.relay_tables import RelayTables
@@ -50,18 +53,25 @@ def forget_grants_at_restart(monkeypatch):
     change_arguments(monkeypatch, ShareReservations, "__init__", lambda *each: (*each[:-1], True))
 
 
-def omit_reset(monkeypatch):
-    monkeypatch.setattr(HeldGrants, "reset_grants", lambda *_: None)
+def omit_floor(monkeypatch):
+    monkeypatch.setattr(HeldGrants, "start_floor", lambda held, is_started, now_s: now_s)
 
 
-def accept_grants_from_before_reset(monkeypatch):
-    def keep_digests(history, now_s):
-        digests = history.accepted_digests.copy()
-        start_reset(history, now_s)
-        history.accepted_digests = digests
+def accept_grants_from_before_floor(monkeypatch):
+    def start_floor_without_delay(held, is_started, now_s):
+        fresh_at_s = start_floor(held, is_started, now_s)
+        held._time_s[4, is_started] = -1e9
+        return fresh_at_s
 
-    start_reset = ResetHistory.start_reset
-    monkeypatch.setattr(ResetHistory, "start_reset", keep_digests)
+    start_floor = HeldGrants.start_floor
+    monkeypatch.setattr(HeldGrants, "start_floor", start_floor_without_delay)
+
+
+def copy_grants_without_leases(monkeypatch):
+    def omit_leases(copy, request):
+        return structs.replace(copy, time_s=np.minimum(copy.time_s, [[math.inf], [0.0]])), request
+
+    change_arguments(monkeypatch, HeldGrants, "merge_copy", omit_leases)
 
 
 def borrow_despite_revocation(monkeypatch):
@@ -87,13 +97,9 @@ def acknowledge_for_any_member(monkeypatch):
     monkeypatch.setattr(RelayTables, "merge_member_report", merge_for_all)
 
 
-def omit_reset_after_isolation(monkeypatch):
-    def reset_at_start_only(held, *arguments):
-        if held.floor_end_s == -math.inf and held._time_s[0, 0] == arguments[-1]:
-            reset_grants(held, *arguments)
-
-    reset_grants = HeldGrants.reset_grants
-    monkeypatch.setattr(HeldGrants, "reset_grants", reset_at_start_only)
+def omit_floor_after_cut(monkeypatch):
+    update_cuts = CutHistory.update_cuts
+    monkeypatch.setattr(CutHistory, "update_cuts", lambda *each: update_cuts(*each) & False)
 
 
 def release_leases_at_once(monkeypatch):
@@ -105,16 +111,18 @@ def release_leases_at_once(monkeypatch):
     monkeypatch.setattr(RevocationState, "merge_advertisements", await_nobody)
 
 
-def acknowledge_from_a_minority(monkeypatch):
-    monkeypatch.setattr(isolation, "MIN_PROXY_REACH", 0.0)
+def omit_heal_delay_after_cut(monkeypatch):
+    monkeypatch.setattr(HealDelay, "_excludes_neighbour", lambda *_: False)
 
 
-def omit_hold_time_of_a_region(monkeypatch):
-    monkeypatch.setattr(isolation, "REGION_DELAY_S", isolation.SINGLE_DELAY_S)
+def keep_cut_after_return(monkeypatch):
+    def keep_cut(cuts, *arguments):
+        cut, is_excluding = cuts.cut, update_cuts(cuts, *arguments)
+        cuts.cut = cuts.cut or cut
+        return is_excluding
 
-
-def omit_flooding_time_of_an_isolation(monkeypatch):
-    monkeypatch.setattr(isolation, "SINGLE_DELAY_S", 0.0)
+    update_cuts = CutHistory.update_cuts
+    monkeypatch.setattr(CutHistory, "update_cuts", keep_cut)
 
 
 def release_leases_before_their_owners(monkeypatch):
@@ -136,7 +144,11 @@ def omit_clock_error_of_a_reset(monkeypatch):
 
 
 def omit_revocations(monkeypatch):
-    monkeypatch.setattr(agent, "GRANT_TIMEOUT_S", math.inf)
+    monkeypatch.setattr(floor, "REVOCATION_TIMEOUT_S", math.inf)
+
+
+def omit_flooded_requests(monkeypatch):
+    monkeypatch.setattr(floor, "REQUEST_TIMEOUT_S", math.inf)
 
 
 def renew_leases_without_grants(monkeypatch):
@@ -150,10 +162,6 @@ def renew_leases_without_grants(monkeypatch):
 
 def ignore_retained_shares(monkeypatch):
     change_arguments(monkeypatch, owner, "divide_arcs", lambda share, *rest: (0 * share, *rest))
-
-
-def omit_hold_time_of_the_floor(monkeypatch):
-    monkeypatch.setattr(ShareTiming, "floor_lease_s", property(lambda timing: timing.lease_s))
 
 
 def omit_deployment_hash(monkeypatch):
@@ -171,17 +179,12 @@ COMMON_BUGS = [
     lend_beyond_the_lease,
     omit_grant_expiry,
     forget_grants_at_restart,
-    omit_reset,
-    accept_grants_from_before_reset,
-    borrow_despite_revocation,
+    omit_floor,
+    accept_grants_from_before_floor,
     omit_checksums,
     acknowledge_for_any_member,
 ]
-EXPLORED_BUGS = [*COMMON_BUGS, use_loans_beyond_the_margin]
-SHARE_BUGS = [
-    *COMMON_BUGS,
-    omit_reset_after_isolation,
-    release_leases_at_once,
-]
+EXPLORED_BUGS = [*COMMON_BUGS, use_loans_beyond_the_margin, borrow_despite_revocation]
+SHARE_BUGS = [*COMMON_BUGS, omit_floor_after_cut]
 # Few schedules expose these, so their search starts at one that does.
 FIRST_SEEDS = {omit_grant_expiry: 177, forget_grants_at_restart: 41}

@@ -15,7 +15,6 @@ from geltrun.te.shares.claims import ClaimModel
 from tests.router.shares.test_reactions import (
     LOAN_AT_S,
     build_lending,
-    has_provisioned_shares,
     provision_ring,
     restart_router,
     start_loan,
@@ -26,22 +25,18 @@ from tests.topologies import build_topology
 TIMING = ShareTiming.from_settings(ClusterSettings())
 
 
-def get_revoked_until(ring, site):
-    return ring.cluster.routers[site].synchronizer.database.revocations[site].until_s
-
-
 @pytest.mark.parametrize(
-    ("restarted_sites", "stopped_sites", "max_delay_s"),
+    ("restarted_sites", "stopped_sites"),
     [
-        pytest.param([4], [], 9, id="a borrower's router"),
-        pytest.param([5], [], 9, id="a lender's router"),
-        pytest.param([0, 3, 4], [], 9, id="three routers"),
-        pytest.param([4], [0], 18, id="beside a dead router of the slice"),
-        pytest.param([4], [5], 9, id="beside a dead router of another slice"),
+        pytest.param([4], [], id="a borrower's router"),
+        pytest.param([5], [], id="a lender's router"),
+        pytest.param([0, 3, 4], [], id="three routers"),
+        pytest.param([4], [0], id="beside a dead router of the slice"),
+        pytest.param([4], [5], id="beside a dead router of another slice"),
     ],
 )
-def test_loans_resume_soon_after_grants_that_are_4_seconds_late(
-    restarted_sites, stopped_sites, max_delay_s
+def test_grants_that_are_4_seconds_late_end_no_loan_of_another_owner(
+    restarted_sites, stopped_sites
 ):
     restart_at_s = LOAN_AT_S + 23
     ring = start_loan(lambda _, each: 0 <= each.sent_at_s - restart_at_s < 4)
@@ -50,35 +45,22 @@ def test_loans_resume_soon_after_grants_that_are_4_seconds_late(
     ring.run_until(restart_at_s)
     for site in restarted_sites:
         restart_router(ring, site)
-    ring.run_until(restart_at_s + 4)
-    assert ring.get_granted_share(2)[4] <= provision_ring().share[0, 4]
-    for delay_s in range(max_delay_s, 70):
+    for delay_s in range(70):
         ring.run_until(restart_at_s + delay_s)
         assert ring.get_granted_share(2)[4] > 0.8, delay_s
+    assert not ring.cluster.routers[1].synchronizer.database.revocations
 
 
-def test_a_revocation_covers_the_leases_that_a_relay_can_acknowledge_before_a_late_echo():
-    ring, echo_at_s = start_loan(lambda *_: True), LOAN_AT_S + 9
-    ring.cluster.routers[1].set_paused(True)  # Its neighbours do not notice.
-    restart_router(ring, 5)
-    ring.run_until(echo_at_s)
-    assert not ring.get_granted_share(5).any()
-    ring.cluster.routers[1].set_paused(False)
-    ring.run_until(echo_at_s + 1)
-    assert get_revoked_until(ring, 5) >= echo_at_s + TIMING.clock_margin_s + TIMING.lease_s
-    assert has_provisioned_shares(ring, 5)
-
-
-def test_the_floor_ends_on_the_arcs_of_an_owner_that_returns_after_the_revocation():
+def test_a_copy_ends_the_floor_on_the_arcs_of_an_owner_that_returns_later():
     ring = start_loan(lambda *_: True)
+    expected_share = np.minimum(ring.get_granted_share(3), provision_ring().share[1])
     for time_s, has_failed in (LOAN_AT_S + 8, True), (LOAN_AT_S + 10, False):
         for link in 5, 0:
             ring.cluster.link_layer.set_link_failure(link, has_failed)
         if has_failed:
             restart_router(ring, 3)
-        ring.cluster.scheduler.run_until(time_s)  # Router 0 keeps its loans while it is cut off.
-    ring.run_until(LOAN_AT_S + 11)
-    assert has_provisioned_shares(ring, 3)
+        ring.cluster.scheduler.run_until(time_s)  # Router 0 keeps an allowance while cut off.
+    assert ring.get_granted_share(3) == pytest.approx(expected_share, abs=1e-4)
 
 
 def test_a_restart_among_overloaded_routers_revokes_nothing():

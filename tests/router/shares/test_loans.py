@@ -15,14 +15,10 @@ def test_loans_on_a_sparse_network_keep_every_invariant(seed):
     LoanSchedule(seed).run()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(InvariantError, match="division|policer"),
-    reason="an owner reserves 3% of a provisioned share, and a router of 0.4.0 uses 10%",
-)
-def test_loans_leave_each_slice_a_tenth_of_its_provisioned_share(monkeypatch):
+def test_the_schedules_detect_a_headend_that_uses_a_larger_floor_than_owners_reserve(monkeypatch):
     monkeypatch.setattr("checking.loan_invariants.FLOOR_FRACTION", 0.1)
-    LoanSchedule(0).run()
+    with pytest.raises(InvariantError, match=r"division|policer"):
+        LoanSchedule(0).run()
 
 
 @pytest.mark.parametrize(
@@ -51,12 +47,14 @@ def test_a_rare_schedule_keeps_every_invariant(seed, kinds):
 @pytest.mark.parametrize(
     ("plant_bug", "seed", "kinds", "invariant"),
     [
-        (planted_bugs.omit_hold_time_of_a_region, 46, ["one_sided_partition"], "division"),
-        (planted_bugs.omit_hold_time_of_the_floor, 2891, (), "division|policer"),
-        (planted_bugs.omit_flooding_time_of_an_isolation, 262, ["successive_failures"], "policer"),
-        (planted_bugs.omit_reset_after_isolation, 12, PARTITIONS, "division|policer"),
+        (planted_bugs.omit_floor_after_cut, 12, PARTITIONS, "division|policer"),
         (planted_bugs.release_leases_at_once, 2, PARTITIONS, "division"),
-        (planted_bugs.release_leases_before_their_owners, 18, PARTITIONS, "policer"),
+        (planted_bugs.release_leases_before_their_owners, 0, ["mode_change"], "policer"),
+        (planted_bugs.borrow_despite_revocation, 0, ["mode_change"], "division|policer"),
+        (planted_bugs.keep_cut_after_return, 2, PARTITIONS, "division"),
+        (planted_bugs.omit_heal_delay_after_cut, 12, ["one_sided_partition"], "division"),
+        (planted_bugs.copy_grants_without_leases, 0, OUTAGE, "policer"),
+        (planted_bugs.omit_flooded_requests, 0, OUTAGE, "provisioned"),
         (planted_bugs.police_a_revocation_at_once, 2, PARTITIONS, "policer"),
         (planted_bugs.omit_deployment_hash, 0, ["migration"], "division|policer"),
         (planted_bugs.omit_revocations, 12, OUTAGE, "provisioned"),
@@ -68,15 +66,3 @@ def test_a_recorded_schedule_detects_a_planted_bug(monkeypatch, plant_bug, seed,
     plant_bug(monkeypatch)
     with pytest.raises(InvariantError, match=invariant):
         LoanSchedule(seed, kinds).run()
-
-
-def test_some_partition_detects_a_minority_that_acknowledges_for_the_others(monkeypatch):
-    """Most do not, because a router that finds itself marked as isolated resets."""
-
-    def run_schedules():
-        for seed in range(30, 130):
-            LoanSchedule(seed, PARTITIONS).run()
-
-    planted_bugs.acknowledge_from_a_minority(monkeypatch)
-    with pytest.raises(InvariantError, match=r"division|policer"):
-        run_schedules()

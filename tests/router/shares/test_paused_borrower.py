@@ -4,7 +4,7 @@ from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import LoanRevocation
 from geltrun.router.heal_delay import HealDelay
 from geltrun.router.liveness import MAX_HOLD_TIME_S, PAUSE_DETECTION_DELAY_S
-from tests.router.shares.test_reactions import LOAN_AT_S, TOPOLOGY, restart_router, start_loan
+from tests.router.shares.test_reactions import LOAN_AT_S, TOPOLOGY, revoke_loans, start_loan
 
 
 def test_a_healed_link_carries_no_revoked_loan_of_a_borrower_with_a_long_hold_time():
@@ -13,7 +13,7 @@ def test_a_healed_link_carries_no_revoked_loan_of_a_borrower_with_a_long_hold_ti
     link_layer.set_paused(2, True, MAX_HOLD_TIME_S - PAUSE_DETECTION_DELAY_S)
     for link in 0, 2:
         link_layer.set_link_failure(link, True)
-    restart_router(ring, 5)
+    revoke_loans(ring, 5)
     ring.cluster.scheduler.run_until(LOAN_AT_S + 6)
     link_layer.set_link_failure(0, False)
     ring.cluster.scheduler.run_until(LOAN_AT_S + 8)

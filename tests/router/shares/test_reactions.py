@@ -13,6 +13,7 @@ from geltrun.model.codec import encode_value
 from geltrun.model.errors import InputError
 from geltrun.model.events import RolloutFinished
 from geltrun.model.link_state import LinkState
+from geltrun.model.messages import LoanRevocation
 from geltrun.model.scenario import Scenario, TelemetrySettings
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import (
@@ -110,6 +111,11 @@ def start_loan(is_lost=lambda receiver, message: False):
 def restart_router(ring, site):
     ring.cluster.stop_router(site)
     ring.cluster.start_router(site)
+
+
+def revoke_loans(ring, site):
+    until_s = np.ceil(ring.cluster.scheduler.now_s + 60)
+    ring.cluster.routers[site].originate_advertisements([LoanRevocation(site, 1, (), until_s)])
 
 
 def has_provisioned_shares(ring, site):
@@ -220,9 +226,10 @@ def test_in_an_outage_loans_expire_to_the_provisioned_shares_and_resume_after_it
     assert ring.get_admitted_gbps(2) == pytest.approx(150)
 
 
-def test_a_router_that_reboots_in_an_outage_revokes_the_loans_to_leave_the_floor():
+def test_a_slice_that_reboots_in_an_outage_revokes_the_loans_to_leave_the_floor():
     ring = start_loan(lambda *_: True)
-    restart_router(ring, 1)
+    for site in 1, 3, 5:
+        restart_router(ring, site)
     ring.run_until(LOAN_AT_S + 2.5)
     assert not ring.get_granted_share(1).any()
     ring.run_until(LOAN_AT_S + 4)
@@ -234,9 +241,10 @@ def test_a_revocation_waits_for_a_borrower_that_hears_of_it_late():
     borrower, owner = ring.cluster.routers[2], ring.cluster.routers[0]
     policer_share = owner.core.shares.policer_share
     borrower.set_paused(True)  # Its neighbours do not notice.
-    restart_router(ring, 5)
+    lent_share = np.minimum(ring.get_granted_share(5), provision_ring().share[1])
+    revoke_loans(ring, 5)
     ring.run_until(LOAN_AT_S + 10)
-    assert not ring.get_granted_share(5).any()
+    assert ring.get_granted_share(5) == pytest.approx(lent_share, abs=1e-4)
     assert owner.core.shares.policer_share is policer_share
     borrower.set_paused(False)
     ring.run_until(LOAN_AT_S + 11)
@@ -271,13 +279,16 @@ def test_a_borrower_stays_inside_the_policer_of_a_restarted_owner():
         assert (ring.get_granted_share(2)[arcs] <= policer_share + 1e-4).all(), time_s
 
 
-def test_a_restarted_router_leaves_the_floor_within_six_seconds_beside_a_recent_cut():
-    ring = start_loan(lambda *_: True)
-    for site in 4, 5:
-        ring.cluster.stop_router(site)
+def test_a_restarted_router_leaves_the_floor_within_two_seconds_beside_a_recent_cut():
+    ring, reference = (start_loan(lambda *_: True) for _ in range(2))
+    for each in ring, reference:
+        for site in 4, 5:
+            each.cluster.stop_router(site)
     restart_router(ring, 1)
-    ring.run_until(LOAN_AT_S + 6)
-    assert ring.get_admitted_gbps(1) == pytest.approx(10)
+    for each in ring, reference:
+        each.run_until(LOAN_AT_S + 2)
+    expected_share = np.minimum(reference.get_granted_share(1), provision_ring().share[1])
+    assert ring.get_granted_share(1) == pytest.approx(expected_share, abs=1e-4)
 
 
 @pytest.mark.xfail(
@@ -296,7 +307,7 @@ def test_a_healed_link_stays_down_until_the_borrower_behind_it_has_heard_of_a_re
     borrower.set_paused(True)  # It detects no cut, and its neighbours do not notice the pause.
     for link in 0, 2:
         link_layer.set_link_failure(link, True)
-    restart_router(ring, 5)
+    revoke_loans(ring, 5)
     ring.cluster.scheduler.run_until(LOAN_AT_S + 6)
     assert ring.get_granted_share(2)[11] + ring.get_granted_share(5)[11] > 1
     link_layer.set_link_failure(0, False)
@@ -328,14 +339,6 @@ def test_a_dead_router_does_not_keep_its_slice_from_lending():
     ring.cluster.stop_router(5)
     ring.run_until(STEP_AT_S + 36)
     assert ring.get_granted_share(2)[4] > 0.8
-
-
-def test_a_minority_does_not_lend_the_shares_of_the_routers_that_it_has_lost():
-    ring = start_loan()
-    for link in 1, 3:
-        ring.cluster.link_layer.set_link_failure(link, True)
-    ring.run_until(LOAN_AT_S + 60)
-    assert ring.get_granted_share(2)[4] == pytest.approx(provision_ring().share[0, 4], abs=1e-4)
 
 
 def test_a_slice_with_a_router_that_gets_no_share_messages_lends_nothing():

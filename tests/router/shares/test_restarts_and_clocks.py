@@ -137,9 +137,10 @@ def test_a_clock_step_changes_no_share_while_another_router_is_unreachable(step_
 
 def test_an_owner_replaces_a_recall_whose_shares_are_already_its_target():
     def receive_acknowledgments(issued_at_s, now_s):
-        time_s = np.array([now_s, issued_at_s, now_s + 40]).repeat(2).reshape(3, 2, 1)
+        time_s = np.array([now_s, issued_at_s, now_s + 40, -np.inf]).repeat(2).reshape(4, 2, 1)
         records = owner._acknowledgment_checksum.build_records(time_s, np.zeros((2, 1), "<u2"))
-        owner.receive_update(RelayUpdate(0, now_s, records, records, None), now_s)
+        records.checksum[:, 0] += np.array([VIEW.relays[0], VIEW.relays[1]], np.uint64)
+        owner.receive_update(RelayUpdate(0, now_s, records, records, None), VIEW, now_s)
 
     owner = ShareOwner(CONFIGS[0], TIMING, 0.0, is_first_start=False)
     receive_acknowledgments(-1.0, 1.0)
@@ -183,7 +184,7 @@ def test_traffic_crosses_an_owner_that_grants_nothing():
 def test_no_headend_acknowledges_a_grant_from_a_clock_that_is_far_ahead(issued_at_s, expected_s):
     """After the owner's correction, that would pass for an acknowledgment of its new grants."""
     held = HeldGrants(CONFIGS[1], TIMING, 0.0)
-    time_s = np.full((3, 1, 3), issued_at_s)
+    time_s = np.full((4, 1, 3), issued_at_s)
     grants = held._checksum.build_records(time_s, held.provisioned_units[None])
-    held.merge_grants(grants, [0], VIEW.is_foreign, 70.0)
+    held.merge_grants(grants, [0], VIEW.is_reachable, False, 70.0)
     assert held.renew_leases(70.0)[0, 0] == expected_s

@@ -135,7 +135,8 @@ class EmulatedRouterService(RouterService):
 
 
 def _can_move_capacity(message: forwarding_pb2.LinkStateUpdate) -> bool:
-    return bool(message.response_id or message.loan_revocations or message.intent)
+    records = message.loan_revocations or message.share_records or message.intent
+    return bool(message.response_id or records)
 
 
 class _AddedSiteDataPlane(EmulatedDataPlane):

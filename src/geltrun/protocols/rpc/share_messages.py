@@ -11,6 +11,7 @@ from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_TIME_S
 from geltrun.model.shares import (
+    RECORD_TIME_COUNT,
     MemberReport,
     Records,
     RelayUpdate,
@@ -41,6 +42,7 @@ def decode_share_message(content: bytes, network: Network, sender: int, site: in
     if isinstance(message, MemberReport):
         _check_records("grants", message.grants, network.slice_count)
         _check_array("acknowledged_s", message.acknowledged_s, "f8", (2, None), -np.inf)
+        _check_array("started_at_s", np.array(message.started_at_s), "f", (), -np.inf)
         if message.rate_gbps is not None:
             _check_class_array("rate_gbps", message.rate_gbps, (None,))
         return message
@@ -67,7 +69,8 @@ def _check_claims(claims: SliceClaims) -> None:
 
 def _check_records(name: str, records: Records, slice_count: int) -> None:
     _check_array(f"{name}.checksum", records.checksum, "u8", (slice_count, None))
-    _check_array(f"{name}.time_s", records.time_s, "f8", (3, *records.checksum.shape), -np.inf)
+    time_shape = RECORD_TIME_COUNT, *records.checksum.shape
+    _check_array(f"{name}.time_s", records.time_s, "f8", time_shape, -np.inf)
     _check_array(f"{name}.share_units", records.share_units, "u2", (slice_count, None))
 
 

@@ -8,9 +8,11 @@ applies ``shares`` before it sends the messages, which acknowledge them. The clo
 import math
 from collections.abc import Mapping
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple, cast
 
 import numpy as np
+from msgspec.structs import replace as replace_fields
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
@@ -21,26 +23,31 @@ from geltrun.model.migration import LoadedDeployments
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import (
     Envelope,
+    GrantCopy,
+    GrantRequest,
     MemberReport,
     RelayUpdate,
     RouterShares,
     ShareMessage,
     ShareMode,
 )
-from geltrun.router.liveness import MAX_HOLD_TIME_S
-from geltrun.router.shares.floor import FloorRelease
+from geltrun.router.shares.cuts import CutHistory
+from geltrun.router.shares.flooded import FloodedValues, ShareRecords
+from geltrun.router.shares.floor import FloorFallback
 from geltrun.router.shares.grants import HeldGrants
-from geltrun.router.shares.isolation import IsolationTimer
+from geltrun.router.shares.membership import Membership
 from geltrun.router.shares.owner import ShareOwner
 from geltrun.router.shares.relay import Relay
 from geltrun.router.shares.reporting import ReportSchedule
 from geltrun.router.shares.resets import ResetHistory
 from geltrun.router.shares.revocation import RevocationState
-from geltrun.router.shares.timing import FLOODING_BOUND_S, MIN_BATCH_DELAY_S, ShareTiming
-from geltrun.router.shares.view import ShareConfig, build_view
+from geltrun.router.shares.timing import MIN_BATCH_DELAY_S, ShareTiming
+from geltrun.router.shares.view import ShareConfig, build_view, sort_relay_candidates
 
-# After a reset, a headend waits this long for its grants. Then it revokes all loans.
+# For this long after a reset or a floor's start, an overloaded router still answers promptly.
 GRANT_TIMEOUT_S = 3.5
+
+_FLOODED_INPUTS = "link_state", "revocations", "resets", "share_records", "own_down_links"
 
 
 class ShareInputs(NamedTuple):
@@ -52,6 +59,8 @@ class ShareInputs(NamedTuple):
     frozen_shares: FrozenShares  # this router's own
     revocations: Mapping[int, LoanRevocation]
     resets: Mapping[int, GrantReset]
+    share_records: ShareRecords
+    own_down_links: tuple[int, ...]  # as this router advertises them
     intent_records: tuple[IntentRecord, ...]
     is_synchronized: bool  # whether the router relies on its link state; else it sends nothing
 
@@ -72,6 +81,8 @@ class ShareInputs(NamedTuple):
             database.get_frozen_shares(config.site),
             database.revocations,
             database.resets,
+            database.share_records,
+            database.get_link_advertisement(config.site).down_links,
             database.intent_records,
             is_synchronized,
         )
@@ -86,25 +97,31 @@ class ShareAgent:
         self._inputs, self._ran_at_s = inputs, now_s
         self._timing = timing = ShareTiming.from_settings(settings)
         self._config = config = ShareConfig.from_config(inputs.config, inputs.selections)
-        self._held = HeldGrants(config, timing, start_at_s)
+        self._held = HeldGrants(config, timing, start_at_s if is_first_start else -math.inf)
         self._owner = ShareOwner(config, timing, start_at_s, is_first_start=True)
         self._resets = ResetHistory(config.site, settings.clock_error_s)
-        self._resets.set_records(inputs.resets, inputs.intent_records)
+        self._resets.set_resets(inputs.resets)
+        self._resets.set_intent(inputs.intent_records)
         self._relay: Relay | None = None
         self._reports = ReportSchedule(timing, start_at_s)
-        self._revocation = RevocationState(config.site, timing, inputs.mode_record, now_s)
-        self._isolation = IsolationTimer(now_s)
+        self._revocation = RevocationState(config.site, timing, inputs.mode_record)
+        self._flooded = FloodedValues(config.site)
+        self._cuts = CutHistory(config.site, self._flooded)
+        self._fallback = FloorFallback(config.site, self._flooded)
+        self._membership = Membership(config.site, self._held, self._cuts)
         self._view = build_view(config, inputs.link_state)
-        self._floor = FloorRelease(self._held, self._revocation, timing)
-        self._revoke_at_s = self._resume_loans_at_s = math.inf
-        self._stale_until_s = math.inf  # the revocation FLOODING_BOUND_S before ``_revoke_at_s``
+        self._request: GrantRequest | None = None  # since the floor's last start
+        self._confirmed_cut_id = 0  # by this router
+        self._resume_loans_at_s = math.inf
+        self.is_overloaded = False  # set by the caller
         self.grants_awaited_until_s = -math.inf  # after any reset, migration step or change of mode
         self.advertisements: list[Advertisement] = []  # its own that the database lacks
         self._shares_change_at_s = -math.inf
         self.shares = RouterShares(b"", np.zeros(0))  # replaced only when they change
+        self._flooded.set_records(inputs.share_records)
+        self._update_view(now_s)
         if not is_first_start:
             self._restart(now_s)
-        self._update_view(inputs.resets, now_s)
         self._update_advertisements(now_s)
         self._update_shares(now_s)
 
@@ -121,15 +138,14 @@ class ShareAgent:
         if self._inputs.mode is ShareMode.STATIC:
             return
         if isinstance(message, RelayUpdate):
-            self._reports.is_urgent |= self._held.merge_grants(
-                message.grants, self._resets.accepted_digests, self._view.is_foreign, now_s
-            )
-            self._owner.receive_update(message, now_s)
-            self._shares_change_at_s = now_s
-        else:
-            # The sender can hear before this router that it is the relay.
-            self._relay = self._relay or Relay(self._config, self._view, self._timing, now_s)
-            self._relay.receive_message(message, now_s)
+            self._receive_update(message, now_s)
+            return
+        if not self._relay:  # The sender can hear before this router that it is the relay.
+            self._relay = Relay(self._config, self._view, self._timing, self._membership, now_s)
+            self._relay.record_resets(self._inputs.resets)
+        self._relay.receive_message(message, now_s)
+        if cut_id := self._membership.find_confirmed_cut(self._config.network, self._view, now_s):
+            self._confirm_cut(cut_id, now_s)
 
     def run_protocol(self, now_s: float, is_overloaded: bool = False) -> list[Envelope]:
         """Return the messages for other routers. Those between its own roles take no time."""
@@ -145,9 +161,6 @@ class ShareAgent:
 
     def update_inputs(self, inputs: ShareInputs, now_s: float) -> None:
         """Do what safety needs at once. It takes little time, and sends nothing."""
-        is_resuming = self._inputs.is_synchronized > inputs.is_synchronized
-        if is_resuming and now_s > self._ran_at_s + MAX_HOLD_TIME_S:  # It was suspended.
-            self._reset_grants(now_s)
         self._ran_at_s = now_s
         if inputs != self._inputs or now_s >= self._get_advertisement_deadline():
             self._apply_inputs(inputs, now_s)
@@ -161,36 +174,87 @@ class ShareAgent:
             return self._ran_at_s
         return min(self._shares_change_at_s, self._get_advertisement_deadline())
 
+    def _receive_update(self, update: RelayUpdate, now_s: float) -> None:
+        held, view = self._held, self._view
+        was_on_floor = held.is_on_floor
+        if update.copy:
+            self._merge_copy(update.copy)
+            self._fallback.record_relay_copy(now_s)
+        is_relay, digests = self._relay_site == self._config.site, self._resets.accepted_digests
+        self._reports.is_urgent |= held.merge_grants(
+            update.grants, digests, view.is_reachable, is_relay, now_s
+        )
+        if (was_on_floor > held.is_on_floor).any():
+            self._membership.repeat_answers()
+        self._owner.receive_update(update, view, now_s)
+        if view.cut and view.cut.cut_id == update.cut_id != self._cuts.confirmed_id:
+            self._confirm_cut(update.cut_id, now_s)
+        self._shares_change_at_s = now_s
+
+    def _merge_copy(self, copy: GrantCopy) -> None:
+        """The answer to an earlier request covers only the floors that had started by then."""
+        own = self._request
+        for request in copy.requests:
+            if own and replace_fields(request, fresh_at_s=own.fresh_at_s) == own:
+                self._held.merge_copy(copy, request)
+
+    def _confirm_cut(self, cut_id: int, now_s: float) -> None:
+        self._cuts.confirmed_id = cut_id
+        self._view = replace(self._view, is_isolated=self._cuts.find_isolated_sites())
+        self._publish_view(now_s)
+
+    def _publish_view(self, now_s: float) -> None:
+        self._owner.accept_acknowledgments(self._view)
+        self._owner.request_division(now_s)
+        if self._relay:
+            self._relay.set_view(self._config, self._view, now_s)
+            self._relay.record_resets(self._inputs.resets)
+
     def _apply_inputs(self, inputs: ShareInputs, now_s: float) -> None:
         previous, previous_relay, self._inputs = self._inputs, self._relay_site, inputs
-        self._shares_change_at_s = now_s
-        self._owner.request_division(now_s)
+        previous_view, self._shares_change_at_s = self._view, now_s
         if inputs.config != previous.config or inputs.selections != previous.selections:
             self._config = ShareConfig.from_config(inputs.config, inputs.selections)
             if self._held.set_config(self._config):
-                # After a rollback, a grant from before the migration would be intact again.
                 self._resets.accepted_digests.clear()
                 self.grants_awaited_until_s = now_s + GRANT_TIMEOUT_S
             self._owner.set_config(self._config)
-        resets = inputs.resets.items() if inputs.resets is not previous.resets else ()
-        self._update_view({s: e for s, e in resets if e is not previous.resets.get(s)}, now_s)
-        # A change of link state or revocations needs a report only if it changes a grant.
-        unchanged = previous._replace(link_state=inputs.link_state, revocations=inputs.revocations)
-        if inputs != unchanged:
+        self._flooded.set_records(inputs.share_records)
+        self._update_view(now_s)
+        if inputs.resets is not previous.resets:
+            self._apply_resets(previous.resets, now_s)
+        # What other routers flood needs a report only if it changes a grant.
+        flooded = {name: getattr(inputs, name) for name in _FLOODED_INPUTS}
+        if is_changed := inputs != previous._replace(**flooded):
             self._reports.is_urgent = True
-            self._resets.set_records(inputs.resets, inputs.intent_records)
-            if self._resets.is_superseded:
-                self._restart(now_s)
-        if self._relay:
-            self._relay.set_view(self._config, self._view, now_s)
+            self._resets.set_intent(inputs.intent_records)
+        is_changed |= inputs.link_state != previous.link_state
+        if is_changed or self._view.cut != previous_view.cut:
+            self._publish_view(now_s)
+        elif inputs.revocations is not previous.revocations:
+            self._owner.request_division(now_s)
         if previous_relay == self._config.site != self._relay_site:
             self._relay = None
         self._reports.is_urgent |= previous_relay != self._relay_site
         if inputs.mode_record != previous.mode_record:
             self._apply_mode_record(previous, now_s)
-        if inputs.is_synchronized > previous.is_synchronized:
-            self._revoke_at_s = now_s + GRANT_TIMEOUT_S
+        for copy in self._fallback.take_copies(now_s):
+            self._merge_copy(copy)
+            self._membership.repeat_answers()
         self._update_advertisements(now_s)
+
+    def _apply_resets(self, previous: Mapping[int, GrantReset], now_s: float) -> None:
+        """A restarted owner polices at the provisioned shares, and awaits acknowledgments."""
+        resets = self._inputs.resets
+        times_s = {site: reset.time_s for site, reset in previous.items()}
+        origins = [site for site, e in resets.items() if e.time_s > times_s.get(site, -math.inf)]
+        self._held.end_loans(np.isin(range(len(self._view.is_reachable)), origins))
+        self.grants_awaited_until_s = now_s + GRANT_TIMEOUT_S
+        self._resets.set_resets(resets)
+        if self._resets.is_superseded:
+            self._restart(now_s)
+        if self._relay:
+            self._relay.record_resets(resets)
 
     def _apply_mode_record(self, previous: ShareInputs, now_s: float) -> None:
         record, revocation = self._inputs.mode_record, self._revocation
@@ -199,43 +263,22 @@ class ShareAgent:
         if record and step == expected_step and previous.mode is self._inputs.mode:
             revocation.repeat_mode(record)
             return
+        is_released = resize_with_zeros(revocation.released_until_s, len(self._held.is_on_floor))
+        self._held.limit_floor(is_released == math.inf, now_s)  # Static shares have no leases.
         revocation.set_mode(record, now_s)
         if step and step != expected_step:
             # Routers that have missed a concurrent command take the record for a repeat.
             revocation.revoke_loans(revocation.revoked_until_s)
-        self._relay, self._revoke_at_s = None, now_s  # A floor may remain.
-        self._stale_until_s, self.grants_awaited_until_s = math.inf, now_s + GRANT_TIMEOUT_S
-        self._floor.cancel_release()
+        self._relay, self.grants_awaited_until_s = None, now_s + GRANT_TIMEOUT_S
 
-    def _update_revocation(self, now_s: float) -> None:
-        inputs, view, revocation = self._inputs, self._view, self._revocation
-        if now_s >= self._revoke_at_s:
-            # The floor's lease also binds later grants, and outlasts theirs if they soon stop.
-            recheck_at_s = self._held.floor_end_s - self._timing.renewal_interval_s
-            self._revoke_at_s = recheck_at_s if recheck_at_s > now_s else math.inf
-            is_ungranted = self._held.find_ungranted_owners(now_s) & view.is_reachable
-            if self._is_active and is_ungranted.any() and self._held.floor_end_s > now_s:
-                self._floor.start_release(self._stale_until_s, now_s)
-        is_awaited = view.is_reachable | self._isolation.is_unaware
-        revocation.merge_advertisements(inputs.revocations, is_awaited, now_s)
-        is_member = self._config.network.site_slice == self._config.slice_index
-        if self._floor.advance_release(is_member & view.is_connected, view.is_reachable, now_s):
-            revocation.merge_advertisements(inputs.revocations, is_awaited, now_s)
-        if now_s < self._revoke_at_s - FLOODING_BOUND_S:
-            self._stale_until_s = revocation.advertisement.until_s
+    def _update_advertisements(self, now_s: float) -> None:
+        inputs, revocation = self._inputs, self._revocation
+        revocation.merge_advertisements(inputs.revocations, self._view.is_reachable, now_s)
         # Loans resume with the first leases that outlast the revocation.
         self._reports.is_urgent |= now_s >= self._resume_loans_at_s
         resume_at_s = revocation.revoked_until_s - self._timing.lease_s + MIN_BATCH_DELAY_S
         self._resume_loans_at_s = resume_at_s if resume_at_s > now_s else math.inf
-
-    def _update_advertisements(self, now_s: float) -> None:
-        inputs, view, revocation = self._inputs, self._view, self._revocation
-        self._update_revocation(now_s)
-        # A link without capacity still floods, so an unconnected router would reset at each mark.
-        isolated_sites = np.flatnonzero(view.is_isolated & view.is_connected).tolist()
-        site = self._config.site
-        resets = [inputs.resets.get(each, GrantReset(each)) for each in isolated_sites]
-        self.advertisements = [replace(e, is_isolated=True) for e in resets if not e.is_isolated]
+        site, self.advertisements = self._config.site, [*self._flooded.unflooded.values()]
         if self._resets.is_unflooded:
             self.advertisements.append(self._resets.own_reset)
         if revocation.advertisement != inputs.revocations.get(site, LoanRevocation(site)):
@@ -245,48 +288,81 @@ class ShareAgent:
             self.advertisements.append(frozen_shares)
 
     def _get_advertisement_deadline(self) -> float:
-        timeout_at_s = min(self._revocation.get_next_deadline(), self._resume_loans_at_s)
-        return min(self._revoke_at_s, timeout_at_s, self._isolation.next_deadline_s)
+        return min(self._revocation.next_deadline_s, self._resume_loans_at_s)
 
-    def _update_view(self, new_resets: Mapping[int, GrantReset], now_s: float) -> None:
-        inputs, previous, topology = self._inputs, self._view, self._config.network.topology
-        view = build_view(self._config, inputs.link_state)
-        if origins := [site for site, each in new_resets.items() if not each.is_isolated]:
-            has_reset = np.isin(range(topology.site_count), origins)
-            self._held.end_loans(has_reset)  # A restarted owner polices at the provisioned shares.
-            self.grants_awaited_until_s = now_s + GRANT_TIMEOUT_S
-            if (has_reset > view.is_reachable).any():
-                self._isolation.record_return()
-        is_isolated = self._isolation.find_isolated_sites(topology, view, inputs.resets, now_s)
-        self._view = replace(view, is_isolated=is_isolated)
-        is_foreign = self._view.is_foreign
-        was_foreign = resize_with_zeros(previous.is_foreign, len(is_foreign))
-        own_reset = self._resets.own_reset
-        is_marked = inputs.resets.get(own_reset.origin) == replace(own_reset, is_isolated=True)
-        if (was_foreign > is_foreign).any():
-            self._reset_grants(now_s, was_foreign | is_foreign)
-        elif (is_foreign & view.is_connected).any():
-            self._held.reset_grants(is_foreign, now_s)
-        elif is_marked:  # It has missed its isolation.
-            self._reset_grants(now_s)
+    def _update_view(self, now_s: float) -> None:
+        network, cuts, previous = self._config.network, self._cuts, self._view
+        view = build_view(self._config, self._inputs.link_state)
+        is_excluding = cuts.update_cuts(network, view.is_reachable, now_s)
+        self._view = replace(view, is_isolated=cuts.find_isolated_sites(), cut=cuts.cut)
+        # A relay may still have acknowledged for this router while an owner was unreachable.
+        was_reachable = resize_with_zeros(previous.is_reachable, len(view.is_reachable))
+        is_started = is_excluding | (self._held.is_on_floor & (view.is_reachable > was_reachable))
+        if is_started.any():
+            self._start_floor(is_started, now_s)
+        cut_id = cuts.get_confirmed_id(network.topology, self._inputs.own_down_links)
+        self._reports.is_urgent |= cut_id not in (0, self._confirmed_cut_id)
+        self._confirmed_cut_id = cut_id
 
     def _restart(self, now_s: float) -> None:
-        self._reset_grants(now_s)
+        self._resets.start_reset(now_s)
+        self._start_floor(np.ones_like(self._view.is_reachable), now_s)
         # A reset can date from a clock so far ahead that no headend has accepted its grants.
         issued_at_s = min(self._resets.own_reset.time_s, now_s + 2 * self._timing.clock_margin_s)
         self._owner = ShareOwner(self._config, self._timing, issued_at_s, is_first_start=False)
 
-    def _reset_grants(self, now_s: float, is_reset: BoolArray | bool = True) -> None:
-        self._held.reset_grants(np.full_like(self._view.is_reachable, is_reset), now_s)
-        self._resets.start_reset(now_s)
-        self._floor.cancel_release()
-        self._revoke_at_s = now_s + GRANT_TIMEOUT_S
-        self._reports.is_urgent = True
+    def _start_floor(self, is_started: BoolArray, now_s: float) -> None:
+        fresh_at_s = self._held.start_floor(is_started, now_s)
+        site, started_at_s = self._config.site, self._resets.own_reset.time_s
+        cut_ids = tuple(self._cuts.excluding_ids.values())
+        self._request = GrantRequest(site, started_at_s, fresh_at_s, cut_ids)
+        self._reports.is_urgent, self.grants_awaited_until_s = True, now_s + GRANT_TIMEOUT_S
+
+    def _find_limited_owners(self, now_s: float) -> BoolArray:
+        is_limited = self._held.find_limited_owners(self._revocation.released_until_s, now_s)
+        return is_limited & self._view.is_reachable
+
+    def _find_responder(self, site: int) -> int | None:
+        """Return the router that answers the flooded requests of ``site``."""
+        network = self._config.network
+        sites = sort_relay_candidates(network)
+        is_candidate = self._view.is_reachable & (network.site_slice == network.site_slice[site])
+        return next(iter(sites[is_candidate[sites] & (sites != site)].tolist()), None)
+
+    def _is_responder(self, request: GrantRequest, now_s: float) -> bool:
+        is_recent = request.fresh_at_s + self._timing.floor_lease_s > now_s
+        is_answerable = is_recent and self._membership.can_answer(request, self._view)
+        return is_answerable and self._find_responder(request.site) == self._config.site
+
+    def _flood_values(self, now_s: float) -> None:
+        fallback, view, timing, site = self._fallback, self._view, self._timing, self._config.site
+        if now_s >= self._cuts.write_at_s:
+            self._cuts.write_cut(now_s)
+        fallback.answer_requests(
+            partial(self._is_responder, now_s=now_s),
+            partial(self._held.build_copy, is_reachable=view.is_reachable, now_s=now_s),
+            now_s,
+        )
+        arguments = self._find_responder(site) is not None, self.is_overloaded, now_s
+        fallback.flood_request(*arguments)
+        is_limited = self._held.find_limited_owners(self._revocation.revoked_until_s, now_s)
+        is_limited &= view.is_reachable
+        fields = is_limited, self._config.network, view, now_s - timing.peer_timeout_s
+        is_silent = partial(self._membership.has_silent_source, *fields)
+        is_due = fallback.is_revocation_due(is_silent, *arguments)
+        if is_due and self._relay_site == site and is_limited.any():
+            self._revocation.revoke_loans(now_s + timing.floor_lease_s)
+        self._update_advertisements(now_s)
 
     def _update_shares(self, now_s: float) -> None:
         if now_s < self._shares_change_at_s:
             return
         held, revocation, margin_s = self._held, self._revocation, self._timing.clock_margin_s
+        if self._request:
+            held.expire_floor(self._view.is_reachable, now_s)
+            is_limited = self._find_limited_owners(now_s).any()
+            self._fallback.set_request(self._request if is_limited else None, now_s)
+            self._request = self._request if held.is_on_floor.any() else None
         units, expires_at_s, changes_at_s = held.compute_units(
             now_s, revocation.revoked_until_s, revocation.released_until_s
         )
@@ -295,6 +371,10 @@ class ShareAgent:
         granted_units, ungranted = units.tobytes(), (0, False)
         if self._inputs.mode is ShareMode.DYNAMIC:
             ungranted = self._count_ungranted_arcs(units, now_s)
+            # Routers beyond a partition may lend these arcs. One router alone lends nothing.
+            if np.count_nonzero(~self._view.is_reachable) > 1:
+                arc_tail = self._config.network.topology.arc_tail
+                granted_units = (units * self._view.is_reachable[arc_tail]).tobytes()
         elif self._inputs.mode_record is None:  # The cluster has never had a loan.
             granted_units, policed_at_s = b"", math.inf
         elif np.array_equal(units, held.provisioned_units):
@@ -338,10 +418,17 @@ class ShareAgent:
         if self._reports.is_urgent:
             return -math.inf
         relay = self._get_active_relay()
-        return min(self._get_issue_time(), relay.get_next_deadline() if relay else math.inf)
+        relay_at_s = relay.get_next_deadline() if relay else math.inf
+        return min(self._get_issue_time(), relay_at_s, self._get_flooding_time())
+
+    def _get_flooding_time(self) -> float:
+        return min(self._cuts.write_at_s, self._fallback.get_next_deadline())
 
     def _run_protocol(self, now_s: float, is_overloaded: bool) -> list[Envelope]:
         reports, is_renewal = self._reports, False
+        if now_s >= self._get_flooding_time():
+            self._update_shares(now_s)
+            self._flood_values(now_s)
         if now_s >= self._get_issue_time():
             is_renewal, self._shares_change_at_s = now_s >= reports.renew_at_s, now_s
             reports.is_urgent |= self._owner.issue_grant(
@@ -355,8 +442,17 @@ class ShareAgent:
             self._shares_change_at_s = now_s
             rate_gbps, is_urgent = reports.start_report(self._owner.reservations.grant, now_s)
             fields = self._owner.build_grants(self._resets.digest), self._held.renew_leases(now_s)
+            is_requesting = (self._held.is_on_floor & self._view.is_reachable).any()
             report = MemberReport(
-                self._config.site, now_s, rate_gbps, *fields, is_urgent, reports.has_short_readings
+                self._config.site,
+                now_s,
+                rate_gbps,
+                *fields,
+                is_urgent,
+                reports.has_short_readings,
+                started_at_s=self._resets.own_reset.time_s,
+                request=self._request if is_requesting else None,
+                cut_id=self._confirmed_cut_id,
             )
             envelopes.append((self._relay_site, report))
         return envelopes

@@ -1,57 +1,91 @@
-"""The shortest revocation that takes a router whose grants are overdue off the floor.
+"""How a router leaves the floor (see ``grants``) while share messages are lost.
 
-No loan can begin until a new lease outlasts a revocation. The floor's lease is longer than those,
-because a relay may hear late of the router's return, and acknowledge for it until then. A router
-that has *echoed* a revocation, by advertising it too, has heard of every earlier return. So once
-an owner and all routers of the slice have, the floor's lease on that owner's arcs can be as short
-as a new one.
+It floods its request, and the first other router of its slice floods a copy of its grants. That
+costs two advertisements, and ends no loan. If that router has no grants either, the relay revokes
+the loans (see ``revocation``). It waits longer while share messages still arrive.
 """
 
 import math
+from collections.abc import Callable
 
-import numpy as np
+from geltrun.model.shares import GrantCopy, GrantRequest
+from geltrun.router.shares.flooded import FloodedValues, RecordKind
 
-from geltrun.model.arrays import BoolArray, resize_with_zeros
-from geltrun.router.shares.grants import HeldGrants
-from geltrun.router.shares.revocation import RevocationState
-from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
+REQUEST_TIMEOUT_S = 1.5  # it doubles with each flooded request
+REVOCATION_TIMEOUT_S = 3.5
+MESSAGE_FACTOR = 4  # of that timeout, while the owners' relays are heard
+# A router that is short of CPU time expects late messages, and waits this many times as long.
+OVERLOAD_FACTOR = 4
+_MIN_ANSWER_INTERVAL_S = 0.5
 
 
-class FloorRelease:
-    def __init__(self, held: HeldGrants, revocation: RevocationState, timing: ShareTiming) -> None:
-        self._held, self._revocation = held, revocation
-        self._max_lease_s = timing.lease_s + timing.clock_margin_s
-        # An echo of a revocation until this time or earlier may predate the router's return.
-        self._stale_until_s = math.inf
-        self._is_pending: BoolArray = np.zeros(0, bool)  # [owner], no revocation covers its floor
+class FloorFallback:
+    def __init__(self, site: int, flooded: FloodedValues) -> None:
+        self._site, self._flooded = site, flooded
+        self._request: GrantRequest | None = None  # while the floor limits this router
+        self._since_s = self._answered_at_s = -math.inf
+        self._request_at_s = self._revoke_at_s = math.inf
+        self._request_count = 0
+        self._is_flooded_copy_received = False
+        self._unanswered: dict[int, GrantRequest] = {}  # of other routers, by site
+        self._answer_at_s = math.inf
 
-    def start_release(self, stale_until_s: float, now_s: float) -> None:
-        """If the echoes arrive within ``FLOODING_BOUND_S``, this revocation is the only one."""
-        self._stale_until_s = stale_until_s
-        self._is_pending = self._held.find_ungranted_owners(now_s)
-        self._revoke_loans(max(now_s + FLOODING_BOUND_S + self._max_lease_s, stale_until_s + 1))
+    def get_next_deadline(self) -> float:
+        return min(self._request_at_s, self._revoke_at_s, self._answer_at_s)
 
-    def cancel_release(self) -> None:
-        self._is_pending[:] = False
+    def set_request(self, request: GrantRequest | None, now_s: float) -> None:
+        if request != self._request:
+            self._request, self._since_s = request, now_s if request else math.inf
+            self._request_count, self._is_flooded_copy_received = 0, False
+            self._request_at_s = self._since_s + REQUEST_TIMEOUT_S
+            self._revoke_at_s = self._since_s + REVOCATION_TIMEOUT_S
 
-    def advance_release(self, is_member: BoolArray, is_reachable: BoolArray, now_s: float) -> bool:
-        """Return whether the revocation may have changed. Both arrays are by site."""
-        if not self._is_pending.any():
+    def record_relay_copy(self, now_s: float) -> None:
+        """The relay has answered, so it will also send what it still lacks itself."""
+        if self._request:
+            self._request_at_s = max(self._request_at_s, now_s + 2 * REQUEST_TIMEOUT_S)
+
+    def take_copies(self, now_s: float) -> list[GrantCopy]:
+        """Return the newly flooded copies that answer this router, and note the new requests."""
+        self._unanswered |= self._flooded.take_values(RecordKind.REQUEST, GrantRequest)
+        if self._unanswered:
+            self._answer_at_s = max(now_s, self._answered_at_s + _MIN_ANSWER_INTERVAL_S)
+        if not self._request:
+            return []
+        copies = self._flooded.take_values(RecordKind.COPY, GrantCopy)
+        answers = [c for _, c in copies if any(e.site == self._site for e in c.requests)]
+        self._is_flooded_copy_received |= any(self._request in copy.requests for copy in answers)
+        return answers
+
+    def answer_requests(
+        self,
+        is_responder: Callable[[GrantRequest], bool],
+        build_copy: Callable[[tuple[GrantRequest, ...]], GrantCopy],
+        now_s: float,
+    ) -> None:
+        if now_s >= self._answer_at_s:
+            if requests := tuple(filter(is_responder, self._unanswered.values())):
+                self._flooded.flood_value(RecordKind.COPY, build_copy(requests))
+                self._answered_at_s = now_s
+            self._unanswered, self._answer_at_s = {}, math.inf
+
+    def flood_request(self, has_responder: bool, is_overloaded: bool, now_s: float) -> None:
+        if now_s >= self._request_at_s:
+            self._request_at_s = now_s + REQUEST_TIMEOUT_S * 2**self._request_count
+            if has_responder and self._is_overdue(REQUEST_TIMEOUT_S, is_overloaded, now_s):
+                self._flooded.flood_value(RecordKind.REQUEST, self._request)
+                self._request_count += 1
+
+    def is_revocation_due(
+        self, is_silent: Callable[[], bool], has_responder: bool, is_overloaded: bool, now_s: float
+    ) -> bool:
+        """Return whether neither share messages nor link state have ended the floor in time."""
+        if now_s < self._revoke_at_s:
             return False
-        is_ungranted = self._held.find_ungranted_owners(now_s)
-        self._is_pending = resize_with_zeros(self._is_pending, len(is_ungranted)) & is_ungranted
-        has_echoed = (self._revocation.echoed_until_s > self._stale_until_s) & is_reachable
-        if has_echoed[is_member].all() and has_echoed[self._is_pending].any():
-            self._held.limit_leases(has_echoed, now_s + self._max_lease_s)
-            self._is_pending &= ~has_echoed
-            self._revoke_loans(now_s + self._max_lease_s)
-            return True
-        if not is_reachable[is_member].all() and is_reachable[self._is_pending].any():
-            self._revoke_loans(math.inf)
-            return True
-        return False
+        self._revoke_at_s = now_s + REQUEST_TIMEOUT_S
+        timeout_s = REVOCATION_TIMEOUT_S * (1 if is_silent() else MESSAGE_FACTOR)
+        is_answered = self._is_flooded_copy_received or not has_responder
+        return is_answered and self._is_overdue(timeout_s, is_overloaded, now_s)
 
-    def _revoke_loans(self, until_s: float) -> None:
-        self._revocation.revoke_loans(min(until_s, self._held.floor_end_s))
-        if until_s >= self._held.floor_end_s:
-            self.cancel_release()
+    def _is_overdue(self, timeout_s: float, is_overloaded: bool, now_s: float) -> bool:
+        return now_s >= self._since_s + timeout_s * (OVERLOAD_FACTOR if is_overloaded else 1)

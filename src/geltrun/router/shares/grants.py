@@ -5,37 +5,51 @@
     after that              the provisioned share
 
 Invariant: each acknowledgment stays true. The headend never again holds an older grant than it has
-acknowledged, and exceeds the one that it holds only after the acknowledged lease. After a start or
-a partition it does not know what was acknowledged for it. It then *resets*: it holds a grant of the
-floor with a longer lease than any such acknowledgment, until it gets a newer one (see ``resets``).
+acknowledged, and exceeds the one that it holds only after the acknowledged lease.
+
+After a restart, or a cut that excludes it, it does not know what was acknowledged in its name. On
+those owners' arcs it then uses only the *floor*, until one of these happens:
+
+- It gets a *copy* from a router of its slice. That router was awaited, so what it holds covers
+  every acknowledgment. The copy names the request, and so is later than the floor's start.
+- As a relay, it gets a grant that echoes its *challenge*, and so is later too.
+- It gets a grant that is later by the clock, or every lease in its name has ended.
 
 A *revocation* until ``t`` ends all loans that any lease until ``t`` could cover. Once every headend
 has heard of it, those leases have no purpose and end too.
 """
 
 import math
-from collections.abc import Collection
+from collections.abc import Sequence
 
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
-from geltrun.model.shares import Records, quantize_shares
+from geltrun.model.shares import GrantCopy, GrantRequest, Records, quantize_shares
 from geltrun.router.shares.records import OwnerSet, RecordChecksum
-from geltrun.router.shares.timing import ShareTiming
+from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
 from geltrun.router.shares.view import ShareConfig
 
-_ISSUED, _REVISED, _LOAN_END, _LEASE_END = range(4)
+# On the floor, a grant that is issued from _FRESH on is later than the floor's start. That time is
+# also the challenge. Off the floor, it and _FLOOR_END are -inf.
+_ISSUED, _REVISED, _LOAN_END, _LEASE_END, _FRESH, _FLOOR_END = range(6)
+_ECHO = 3  # of a grant's ``time_s``
 
 
 class HeldGrants:
     def __init__(self, config: ShareConfig, timing: ShareTiming, start_at_s: float) -> None:
-        """Hold the grant of the provisioned shares that is implicit at ``start_at_s``."""
+        """Hold the implicit grant of the provisioned shares at ``start_at_s``; none at -inf."""
         self._timing = timing
         self._load_config(config)
         self._share_units = self.provisioned_units
-        times_s = start_at_s + timing.lease_s * np.array([[0.0], [0.0], [1.0], [1.0]])
-        self._time_s = times_s.repeat(config.network.topology.site_count, axis=1)  # [4, owner]
-        self.floor_end_s = -math.inf  # of the last reset
+        self._time_s = np.full((6, config.network.topology.site_count), -math.inf)  # [6, owner]
+        self._time_s[:_FRESH] = start_at_s + timing.lease_s * np.array([[0.0], [0.0], [1.0], [1.0]])
+
+    @property
+    def is_on_floor(self) -> BoolArray:
+        """[owner]"""
+        is_on_floor: BoolArray = self._time_s[_FRESH] > -math.inf
+        return is_on_floor
 
     def set_config(self, config: ShareConfig) -> bool:
         """End the loans whose owners assumed other provisioned shares. Return whether any did."""
@@ -55,36 +69,81 @@ class HeldGrants:
     def end_loans(self, is_ended: BoolArray) -> None:
         self._time_s[_LOAN_END, is_ended] = -math.inf
 
-    def reset_grants(self, is_reset: BoolArray, now_s: float) -> None:
-        """The relay acknowledges for an isolated router until it hears of its return."""
-        self.floor_end_s = now_s + self._timing.floor_lease_s
-        self._time_s[:, is_reset] = -math.inf
-        self._time_s[_LEASE_END, is_reset] = self.floor_end_s
-        self._share_units = self._share_units * ~is_reset.take(self._arc_owner)
+    def start_floor(self, is_started: BoolArray, now_s: float) -> float:
+        """Return when the others have heard of this router's return, on any of their clocks."""
+        fresh_at_s = now_s + FLOODING_BOUND_S + self._timing.clock_margin_s
+        self._time_s[_FRESH:, is_started] = [[fresh_at_s], [now_s + self._timing.floor_lease_s]]
+        return fresh_at_s
 
-    def limit_leases(self, is_limited: BoolArray, max_end_s: float) -> None:
+    def limit_floor(self, is_limited: BoolArray, max_end_s: FloatArray | float) -> None:
         """No acknowledgment in this router's name to those owners may exceed ``max_end_s``."""
-        lease_end_s = self._time_s[_LEASE_END]
-        np.minimum(lease_end_s, max_end_s, out=lease_end_s, where=is_limited)
+        floor_end_s = self._time_s[_FLOOR_END]
+        np.minimum(floor_end_s, max_end_s, out=floor_end_s, where=is_limited)
+
+    def expire_floor(self, is_reachable: BoolArray, now_s: float) -> None:
+        self._time_s[_FRESH:, is_reachable & (self._time_s[_FLOOR_END] <= now_s)] = -math.inf
+
+    def get_challenges(self, is_reachable: BoolArray) -> FloatArray:
+        """Return one for each owner; -inf for none."""
+        return np.where(is_reachable, self._time_s[_FRESH], -math.inf)
+
+    def build_copy(
+        self, requests: tuple[GrantRequest, ...], is_reachable: BoolArray, now_s: float
+    ) -> GrantCopy:
+        """On the floor it knows only when the leases end, once the others have heard of it."""
+        held_s, is_on_floor = self._time_s, self.is_on_floor
+        is_unknown = is_on_floor & ((held_s[_FRESH] > now_s) | ~is_reachable)
+        issued_at_s = np.where(is_on_floor, math.inf, held_s[_ISSUED])
+        lease_end_s = np.where(is_unknown, math.inf, held_s[[_LEASE_END, _FLOOR_END]].max(axis=0))
+        return GrantCopy(requests, np.array([issued_at_s, lease_end_s]), self._share_units)
+
+    def merge_copy(self, copy: GrantCopy, request: GrantRequest) -> None:
+        """``copy`` answers ``request``. It has no loans, which come with the grants themselves."""
+        held_s = self._time_s
+        if (copy.time_s.shape[1], len(copy.share_units)) != (held_s.shape[1], len(self._arc_owner)):
+            return  # The sender is at another step of a migration.
+        issued_at_s, lease_end_s = copy.time_s
+        is_requested = self.is_on_floor & (held_s[_FRESH] <= request.fresh_at_s)
+        self.limit_floor(is_requested, lease_end_s)
+        is_copied = is_requested & (issued_at_s < math.inf)
+        self._end_floor(is_copied, lease_end_s)
+        self._replace_shares(is_copied, np.minimum(copy.share_units, self._share_units))
+        is_copied &= issued_at_s >= held_s[_ISSUED]
+        held_s[_REVISED:_LEASE_END, is_copied] = -math.inf
+        # The copied grant itself is then still new.
+        np.copyto(held_s[_ISSUED], np.nextafter(issued_at_s, -math.inf), where=is_copied)
+        self._replace_shares(is_copied, copy.share_units)
 
     def merge_grants(
-        self, grants: Records, digests: Collection[int], is_refused: BoolArray, now_s: float
+        self,
+        grants: Records,
+        digests: Sequence[int],
+        is_reachable: BoolArray,
+        is_relay: bool,
+        now_s: float,
     ) -> bool:
         """Return whether an owner waits for the acknowledgment."""
-        is_accepted = self._checksum.find_intact(grants, digests)[0] & ~is_refused
+        is_accepted = self._checksum.find_intact(grants, digests)[0]
         if not is_accepted.any():
             return False
-        held_s, time_s = self._time_s, grants.time_s[:, 0]
+        held_s, time_s, timing = self._time_s, grants.time_s[:, 0], self._timing
         is_accepted &= held_s[_ISSUED] < time_s[_ISSUED]
-        is_accepted &= time_s[_ISSUED] <= now_s + self._timing.clock_margin_s
+        is_accepted &= time_s[_ISSUED] <= now_s + timing.clock_margin_s
+        is_recall = time_s[_LOAN_END] == -math.inf  # It only ends the loan.
+        if (is_ending := is_accepted & self.is_on_floor & ~is_recall).any():
+            is_fresh = time_s[_ISSUED] >= held_s[_FRESH]
+            is_fresh |= is_relay & (time_s[_ECHO] == held_s[_FRESH])
+            is_accepted &= ~is_ending | (is_fresh & is_reachable)
+            # No router renews a lease for longer on this grant, or on an earlier one.
+            max_lease_end_s = time_s[_ISSUED] + timing.peer_timeout_s + timing.lease_s
+            self._end_floor(is_accepted & is_ending, max_lease_end_s)
+            held_s[_REVISED, is_accepted & is_ending] = -math.inf
         is_awaited = is_accepted & (time_s[_REVISED] != held_s[_REVISED])
-        np.copyto(held_s[:_LEASE_END], time_s, where=is_accepted)
-        is_accepted &= time_s[_LOAN_END] > -math.inf  # A recall only ends the loan.
-        lease_end_s = time_s[_ISSUED] + self._timing.lease_s
+        np.copyto(held_s[:_LEASE_END], time_s[:_ECHO], where=is_accepted)
+        is_accepted &= ~is_recall
+        lease_end_s = time_s[_ISSUED] + timing.lease_s
         np.maximum(held_s[_LEASE_END], lease_end_s, out=held_s[_LEASE_END], where=is_accepted)
-        self._share_units = np.where(
-            is_accepted.take(self._arc_owner), grants.share_units[0], self._share_units
-        )
+        self._replace_shares(is_accepted, grants.share_units[0])
         return bool(is_awaited.any())
 
     def renew_leases(self, now_s: float) -> FloatArray:
@@ -93,7 +152,7 @@ class HeldGrants:
         is_recent = (held_s[_ISSUED] > now_s - timing.peer_timeout_s) & (held_s[_LOAN_END] > now_s)
         lease_end_s = now_s + timing.lease_s
         np.maximum(held_s[_LEASE_END], lease_end_s, out=held_s[_LEASE_END], where=is_recent)
-        # The next reset might not cover all of a floor's lease.
+        # The floor after a restart might not cover a longer lease.
         return np.array([held_s[_ISSUED], np.minimum(held_s[_LEASE_END], lease_end_s)])
 
     def compute_units(
@@ -103,9 +162,10 @@ class HeldGrants:
 
         ``released_until_s[owner]`` is the revocation that all users of its arcs have heard of.
         """
-        timing, (loan_end_s, lease_end_s) = self._timing, self._time_s[_LOAN_END:]
+        timing, (loan_end_s, lease_end_s, _, floor_end_s) = self._timing, self._time_s[_LOAN_END:]
+        is_limited = self.find_limited_owners(released_until_s, now_s)
         is_leased = lease_end_s > np.maximum(released_until_s, now_s)
-        is_loaned = loan_end_s - timing.expiry_guard_s > now_s
+        is_loaned = ~self.find_ungranted_owners(now_s)
         is_loaned &= loan_end_s > revoked_until_s - timing.clock_margin_s
         is_borrowed = self._share_units > self.provisioned_units
         is_held = np.where(is_borrowed, *np.take([is_loaned, is_leased], self._arc_owner, axis=1))
@@ -113,13 +173,30 @@ class HeldGrants:
         changes_at_s = min(
             loan_end_s[is_loaned].min(initial=math.inf) - timing.expiry_guard_s,
             lease_end_s[is_leased].min(initial=math.inf),
+            floor_end_s[floor_end_s > now_s].min(initial=math.inf),
         )
         units = np.where(is_held, self._share_units, self.provisioned_units)
+        if is_limited.any():
+            units[is_limited.take(self._arc_owner)] = 0
         return units, float(expires_at_s), float(changes_at_s)
 
+    def find_limited_owners(self, released_until_s: FloatArray | float, now_s: float) -> BoolArray:
+        """Return the owners on whose arcs the floor is in force."""
+        is_limited: BoolArray = self._time_s[_FLOOR_END] > np.maximum(released_until_s, now_s)
+        return is_limited
+
     def find_ungranted_owners(self, now_s: float) -> BoolArray:
-        is_ungranted: BoolArray = self._time_s[_LOAN_END] - self._timing.expiry_guard_s <= now_s
-        return is_ungranted
+        is_expired: BoolArray = self._time_s[_LOAN_END] - self._timing.expiry_guard_s <= now_s
+        return is_expired | self.is_on_floor
+
+    def _end_floor(self, is_ended: BoolArray, min_lease_end_s: FloatArray) -> None:
+        lease_end_s = self._time_s[_LEASE_END]
+        np.maximum(lease_end_s, min_lease_end_s, out=lease_end_s, where=is_ended)
+        self._time_s[_FRESH:, is_ended] = -math.inf
+
+    def _replace_shares(self, is_replaced: BoolArray, share_units: IntArray) -> None:
+        is_replaced = is_replaced.take(self._arc_owner)
+        self._share_units = np.where(is_replaced, share_units, self._share_units)
 
     def _load_config(self, config: ShareConfig) -> None:
         topology, slices = config.network.topology, np.array([config.slice_index])

@@ -20,7 +20,7 @@ from geltrun.model.shares import (
     decode_granted_share,
     quantize_shares,
 )
-from geltrun.router.shares.records import OwnerSet, RecordChecksum
+from geltrun.router.shares.records import OwnerSet, RecordChecksum, compute_relay_digest
 from geltrun.router.shares.reservations import SUM_TOLERANCE, ShareReservations
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig
@@ -41,6 +41,9 @@ class ShareOwner:
         self._target = self._retained_share = self._min_share
         self._retained_at_s = np.full(config.network.slice_count, -math.inf)
         self._frozen_share: dict[int, FloatArray] = {}  # [arc], by freeze ID
+        self._acknowledgments: Records | None = None  # of the last update
+        self._challenge_s = np.full(config.network.slice_count, -math.inf)  # the last of each
+        self._is_challenged = False
         self._is_settled = False  # every slice lends, and the grant is the target of the inputs
         self.issue_at_s = now_s if is_first_start else -math.inf  # when the grant can next change
 
@@ -80,24 +83,40 @@ class ShareOwner:
             return flooded
         return FrozenShares(flooded.origin, flooded.sequence + 1, (*units,), (*units.values(),))
 
-    def receive_update(self, update: RelayUpdate, now_s: float) -> None:
+    def receive_update(self, update: RelayUpdate, view: NetworkView, now_s: float) -> None:
         claim, retained_share = self._claim, self._retained_share
         if update.claim is not None and update.claim.shape[-1] == len(self._arcs):
             self._claim = np.minimum(update.claim, _MAX_CLAIM)
-        is_intact = self._acknowledgment_checksum.find_intact(update.acknowledgments)[:, 0]
-        if is_intact.any():
-            time_s = update.acknowledgments.time_s[:, :, 0]
-            self.reservations.record_acknowledgments(time_s[1:], is_intact)
-            is_newer = is_intact & (time_s[0] > self._retained_at_s)
-            self._retained_at_s = np.where(is_newer, time_s[0], self._retained_at_s)
-            share = (update.acknowledgments.share_units + 1.0) / SHARE_UNIT_COUNT
-            self._retained_share = np.where(is_newer[:, None], share, self._retained_share)
-        if not (
+        self._acknowledgments = update.acknowledgments
+        self.accept_acknowledgments(view)
+        if self._is_challenged or not (
             self._is_settled
             and np.array_equal(claim, self._claim)
             and np.array_equal(retained_share, self._retained_share)
         ):
             self.request_division(now_s)
+
+    def accept_acknowledgments(self, view: NetworkView) -> None:
+        """Take those of the last update whose relay and cut are the ones of ``view``.
+
+        Another relay, or one with another cut, may omit a router that has returned and has grants.
+        """
+        if (records := self._acknowledgments) is None:
+            return
+        relays = [view.relays.get(index, -1) for index in range(len(self._challenge_s))]
+        cut_ids = 0, view.cut.cut_id if view.cut else 0
+        digests = [[compute_relay_digest(site, cut_id) for site in relays] for cut_id in cut_ids]
+        is_intact = self._acknowledgment_checksum.find_intact(records, digests)[:, 0]
+        if is_intact.any():
+            issued_at_s, *_, challenge_s = time_s = records.time_s[:, :, 0]
+            self.reservations.record_acknowledgments(time_s[1:3], is_intact)
+            is_newer = is_intact & (issued_at_s > self._retained_at_s)
+            self._retained_at_s = np.where(is_newer, issued_at_s, self._retained_at_s)
+            share = (records.share_units + 1.0) / SHARE_UNIT_COUNT
+            self._retained_share = np.where(is_newer[:, None], share, self._retained_share)
+            is_new = is_intact & (challenge_s > -math.inf) & (challenge_s != self._challenge_s)
+            self._challenge_s = np.where(is_new, challenge_s, self._challenge_s)
+            self._is_challenged |= bool(is_new.any())
 
     def request_division(self, now_s: float) -> None:
         self._is_settled, self.issue_at_s = False, now_s
@@ -120,14 +139,16 @@ class ShareOwner:
         grant, revoked_s = reservations.grant, revoked_until_s - timing.clock_margin_s
         self._is_settled = bool(is_lending.all()) and np.array_equal(grant.share, self._target)
         self._is_settled &= grant.loan_end_s > -math.inf
-        return previous.loan_end_s <= revoked_s < grant.loan_end_s or not np.array_equal(
+        is_urgent = self._is_challenged or previous.loan_end_s <= revoked_s < grant.loan_end_s
+        self._is_challenged = False
+        return is_urgent or not np.array_equal(
             quantize_shares(grant.share), quantize_shares(previous.share)
         )
 
     def build_grants(self, digest: int) -> Records:
         grant = self.reservations.grant
-        times_s = [grant.issued_at_s, grant.revised_at_s, grant.loan_end_s]
-        time_s = np.array(times_s).repeat(len(grant.share)).reshape(3, -1, 1)
+        times_s = grant.issued_at_s, grant.revised_at_s, grant.loan_end_s, self._challenge_s
+        time_s = np.array(np.broadcast_arrays(*times_s))[:, :, None]
         return self._grant_checksum.build_records(time_s, quantize_shares(grant.share), digest)
 
     def compute_policer_share(self, time_s: float) -> tuple[FloatArray, bool]:

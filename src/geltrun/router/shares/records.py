@@ -5,13 +5,14 @@ so the receiver discards a record that a faulty relay has altered or misdirected
 It detects bugs and is no signature: a malicious router could as well falsify link state.
 """
 
-from collections.abc import Collection
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
-from geltrun.model.shares import Records
+from geltrun.model.limits import MAX_SITE_COUNT
+from geltrun.model.shares import RECORD_TIME_COUNT, Records
 from geltrun.model.topology import Topology
 
 ALL_SLICES = slice(None)
@@ -23,7 +24,7 @@ def _hash_indexes(index: IntArray) -> IntArray:
     return (value ^ (value >> 29)) | 1
 
 
-_TIME_MULTIPLIER = _hash_indexes(2**62 + np.arange(3))[:, None, None]
+_TIME_MULTIPLIER = _hash_indexes(2**62 + np.arange(RECORD_TIME_COUNT))[:, None, None]
 
 
 @dataclass(frozen=True, eq=False)
@@ -60,21 +61,32 @@ class RecordChecksum:
         np.add.at(checksum.reshape(-1), self._arc_record, terms.ravel())
         return Records(time_s, share_units, checksum)
 
-    def find_intact(self, records: Records, digests: Collection[int] = (0,)) -> BoolArray:
-        """Return ``is_intact[slice, owner]``, for records built with any of ``digests``."""
+    def find_intact(self, records: Records, digests: Sequence[object] = (0,)) -> BoolArray:
+        """Return ``is_intact[slice, owner]``, for records built with any of ``digests``.
+
+        Each of those is an integer, or a list with one for each slice.
+        """
         if not self._owners.has_shape(records):
             return np.zeros(self._seed.shape, bool)
         expected = self.build_records(records.time_s, records.share_units)
         digest = records.checksum - expected.checksum
-        is_intact: BoolArray = np.equal.outer(np.array(digests, np.uint64), digest).any(axis=0)
+        candidates = np.array(digests, np.uint64).reshape(
+            len(digests), -1 if len(digests) else 1, 1
+        )
+        is_intact: BoolArray = (candidates == digest).any(axis=0)
         return is_intact
+
+
+def compute_relay_digest(relay_site: int, cut_id: int) -> int:
+    """An acknowledgment names its relay, and the cut outside which that awaits no router."""
+    return (cut_id * MAX_SITE_COUNT + relay_site) % 2**63
 
 
 class RecordTable:
     """A relay's newest record of each slice and owner."""
 
     def __init__(self, slice_count: int, topology: Topology) -> None:
-        self.time_s = np.full((3, slice_count, topology.site_count), -np.inf)
+        self.time_s = np.full((RECORD_TIME_COUNT, slice_count, topology.site_count), -np.inf)
         self._share_units = np.zeros((slice_count, topology.arc_count), np.uint16)
         self._checksum = np.zeros((slice_count, topology.site_count), np.uint64)
 

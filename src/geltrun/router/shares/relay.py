@@ -6,10 +6,12 @@ its slice. So a relay may be lost, duplicated or out of date, and needs no elect
 
 import logging
 import math
+from collections.abc import Mapping
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.messages import GrantReset
 from geltrun.model.migration import get_topology_size
 from geltrun.model.shares import (
     Envelope,
@@ -19,6 +21,7 @@ from geltrun.model.shares import (
     decode_granted_share,
 )
 from geltrun.router.shares.batching import BatchTimer
+from geltrun.router.shares.membership import Membership
 from geltrun.router.shares.relay_tables import RelayTables
 from geltrun.router.shares.rounds import Participants, PricingRounds
 from geltrun.router.shares.timing import ROUND_TIMEOUT_S, ShareTiming
@@ -29,8 +32,14 @@ logger = logging.getLogger(__name__)
 
 class Relay:
     def __init__(
-        self, config: ShareConfig, view: NetworkView, timing: ShareTiming, now_s: float
+        self,
+        config: ShareConfig,
+        view: NetworkView,
+        timing: ShareTiming,
+        membership: Membership,
+        now_s: float,
     ) -> None:
+        self._membership = membership
         self._view, self._timing = view, timing
         self._tables = RelayTables(config)
         self._batches = BatchTimer(timing, len(view.capacity_gbps), now_s)
@@ -61,6 +70,9 @@ class Relay:
         else:
             self._rates_at_s = now_s
 
+    def record_resets(self, resets: Mapping[int, GrantReset]) -> None:
+        self._tables.record_resets(resets)
+
     def receive_message(
         self, message: MemberReport | RelayReport | SliceClaims, now_s: float
     ) -> None:
@@ -74,6 +86,7 @@ class Relay:
             if self._rounds:
                 self._rounds.receive_claims(slice_index, message, now_s)
             return
+        self._membership.record_report(message, now_s)
         if isinstance(message, RelayReport):
             tables.merge_relay_report(slice_index, message, max_time_s)
             self._heard_at_s[slice_index] = now_s
@@ -119,14 +132,21 @@ class Relay:
             self._rounds, self._suspended_until_s = None, now_s + self._timing.lease_s
         if (is_urgent := batches.take_reports(now_s)) is not None:
             retained_share = self._get_retained_share(share, now_s)
-            envelopes += tables.build_reports(view, retained_share, is_urgent, now_s)
-        if batches.take_updates(now_s):
+            cut_id = self._membership.get_slice_cut_id(tables.config.network, view)
+            fields = retained_share, is_urgent, now_s, self._membership.get_challenges(view), cut_id
+            envelopes += tables.build_reports(view, *fields)
+        sites = self._membership.list_unanswered_sites(view)  # They wait for no batch.
+        if (is_for_all := batches.take_updates(now_s)) or sites:
             bid = self._rounds.lending.published_bid if self._rounds else None
             claim = None if bid is None else bid[:-1]
-            envelopes += tables.build_updates(view, claim, now_s)
+            updates = tables.build_updates(view, claim, now_s, None if is_for_all else sites)
+            self._membership.attach_copies(updates, view, now_s)
+            envelopes += updates
         return envelopes
 
     def get_next_deadline(self) -> float:
+        if self._membership.list_unanswered_sites(self._view):
+            return -math.inf
         rounds_at_s = self._rounds.get_next_deadline() if self._rounds else math.inf
         batch_at_s = self._batches.get_next_deadline()
         return min(self._rates_at_s, self._rounds_at_s, rounds_at_s, batch_at_s)

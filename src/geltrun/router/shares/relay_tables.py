@@ -1,10 +1,26 @@
 """The grants and acknowledgments that pass through a relay, and the messages that carry them."""
 
+from collections.abc import Collection, Mapping
+
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
-from geltrun.model.shares import Envelope, MemberReport, RelayReport, RelayUpdate, quantize_shares
-from geltrun.router.shares.records import ALL_SLICES, OwnerSet, RecordChecksum, RecordTable
+from geltrun.model.messages import GrantReset
+from geltrun.model.shares import (
+    RECORD_TIME_COUNT,
+    Envelope,
+    MemberReport,
+    RelayReport,
+    RelayUpdate,
+    quantize_shares,
+)
+from geltrun.router.shares.records import (
+    ALL_SLICES,
+    OwnerSet,
+    RecordChecksum,
+    RecordTable,
+    compute_relay_digest,
+)
 from geltrun.router.shares.view import NetworkView, ShareConfig
 
 
@@ -26,12 +42,19 @@ class RelayTables:
         self._grants = RecordTable(network.slice_count, topology)
         self._acknowledgments = RecordTable(network.slice_count, topology)
         self._acknowledged_s = np.full((len(self._members), 2, topology.site_count), -np.inf)
+        self._started_at_s = dict.fromkeys(self._members, -np.inf)  # each one's last known reset
+
+    def record_resets(self, resets: Mapping[int, GrantReset]) -> None:
+        for site in self._members.keys() & resets.keys():
+            self._record_start(site, resets[site].time_s)
 
     def merge_member_report(self, report: MemberReport, max_time_s: float) -> None:
         owners = self._members[report.sender]
         self._grants.merge_records(ALL_SLICES, owners, report.grants, max_time_s)
+        self._record_start(report.sender, report.started_at_s)
+        is_current = report.started_at_s == self._started_at_s[report.sender]
         known_s = self._acknowledged_s[self.member_sites.searchsorted(report.sender)]
-        if known_s.shape == report.acknowledged_s.shape:
+        if is_current and known_s.shape == report.acknowledged_s.shape:
             np.maximum(known_s, report.acknowledged_s, out=known_s)
 
     def merge_relay_report(self, slice_index: int, report: RelayReport, max_time_s: float) -> None:
@@ -47,12 +70,20 @@ class RelayTables:
         return lease_end_s
 
     def build_reports(
-        self, view: NetworkView, retained_share: FloatArray, is_urgent: bool, now_s: float
+        self,
+        view: NetworkView,
+        retained_share: FloatArray,
+        is_urgent: bool,
+        now_s: float,
+        challenge_s: FloatArray | float = -np.inf,
+        cut_id: int = 0,
     ) -> list[Envelope]:
-        """An isolated member is not awaited. Its reset will make the acknowledgment true."""
-        is_awaited = ~(view.is_isolated[self.member_sites, None, None] & view.is_reachable)
-        time_s = np.full((3, 1, len(view.is_reachable)), now_s)
-        time_s[1:, 0] = self._acknowledged_s.min(axis=0, where=is_awaited, initial=np.inf)
+        """An isolated member is not awaited. Its floor will make the acknowledgment true."""
+        is_isolated = view.is_isolated[self.member_sites]
+        relied_id = view.cut.cut_id if view.cut and is_isolated.any() else 0
+        digest = compute_relay_digest(self.config.site, relied_id)
+        time_s = np.full((RECORD_TIME_COUNT, 1, len(view.is_reachable)), now_s)
+        time_s[1:3, 0], time_s[3] = self._acknowledged_s[~is_isolated].min(axis=0), challenge_s
         units, members = (
             quantize_shares(retained_share),
             self._slice_owners[self.config.slice_index],
@@ -62,21 +93,33 @@ class RelayTables:
             owners = self._slice_owners[index]
             grants = self._grants.select_records(slice(index, index + 1), members)
             acknowledgments = self._checksums[index].build_records(
-                time_s.take(owners.sites, axis=2), units.take(owners.arcs)[None]
+                time_s.take(owners.sites, axis=2), units.take(owners.arcs)[None], digest
             )
-            fields = grants, acknowledgments, is_urgent
+            fields = grants, acknowledgments, is_urgent, cut_id
             envelopes.append((site, RelayReport(self.config.site, now_s, *fields)))
         return envelopes
 
     def build_updates(
-        self, view: NetworkView, claim: FloatArray | None, now_s: float
+        self,
+        view: NetworkView,
+        claim: FloatArray | None,
+        now_s: float,
+        sites: Collection[int] | None = None,
     ) -> list[Envelope]:
+        """Return the updates to ``sites``, which are all reachable members by default."""
+        cut_id = view.cut.cut_id if view.cut and view.is_isolated.any() else 0
         grants = self._grants.copy_slice_records(self.config.slice_index)
         envelopes: list[Envelope] = []
         for site, owner in self._members.items():
-            if view.is_reachable[site]:
+            if view.is_reachable[site] and (sites is None or site in sites):
                 acknowledgments = self._acknowledgments.select_records(ALL_SLICES, owner)
                 own_claim = None if claim is None else claim.take(owner.arcs, axis=2)
-                fields = grants, acknowledgments, own_claim
+                fields = grants, acknowledgments, own_claim, cut_id
                 envelopes.append((site, RelayUpdate(self.config.site, now_s, *fields)))
         return envelopes
+
+    def _record_start(self, site: int, started_at_s: float) -> None:
+        """A restarted member may hold older grants than its previous run has acknowledged."""
+        if started_at_s > self._started_at_s[site]:
+            self._started_at_s[site] = started_at_s
+            self._acknowledged_s[self.member_sites.searchsorted(site)] = -np.inf

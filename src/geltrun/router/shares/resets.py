@@ -1,19 +1,17 @@
-"""Tells a grant that was issued after a router's reset (see ``grants``) from an older one.
+"""A router's *reset*, which it floods at each restart, and the operator records that it has had.
 
-A router floods each of its resets with the link state. An owner adds to its grants a *digest* of
-the resets and operator records that it knows. A headend accepts only the digests that it has had
-since its own last reset. So the owner had heard of that reset, and nobody waits for a clock error.
+The reset tells the headends that its policers pass no loan, and its relay that its earlier
+acknowledgments are void. Its time identifies the run of the router.
 
-The test binds every headend, and so a relay's own, whose acknowledgment the relay always awaits. A
-relay therefore acknowledges no such grant in a returning router's name until it hears of the reset.
+An owner adds to its grants a *digest* of the operator records that it knows. A headend accepts only
+the digests that it has had since its deployments last changed. Otherwise a grant from before a
+migration would be intact again after its rollback.
 """
 
 import math
 import zlib
 from collections import deque
 from collections.abc import Mapping, Sequence
-
-import numpy as np
 
 from geltrun.model.intent import IntentRecord
 from geltrun.model.messages import GrantReset
@@ -39,12 +37,13 @@ class ResetHistory:
         """Whether a reset from before this router's start has only now reached it."""
         return self._flooded_at_s > self.own_reset.time_s
 
-    def set_records(self, resets: Mapping[int, GrantReset], intent: Sequence[IntentRecord]) -> None:
-        reset_at_s = {site: e.time_s for site, e in resets.items() if e.time_s > -math.inf}
-        content = np.array(sorted(reset_at_s.items())).tobytes() + repr(intent).encode()
-        self.digest = zlib.crc32(content)
-        self._flooded_at_s = reset_at_s.get(self.own_reset.origin, -math.inf)
-        if self._flooded_at_s == self.own_reset.time_s and self.digest not in self.accepted_digests:
+    def set_resets(self, resets: Mapping[int, GrantReset]) -> None:
+        site = self.own_reset.origin
+        self._flooded_at_s = resets.get(site, GrantReset(site)).time_s
+
+    def set_intent(self, records: Sequence[IntentRecord]) -> None:
+        self.digest = zlib.crc32(repr(records).encode())
+        if self.digest not in self.accepted_digests:
             self.accepted_digests.append(self.digest)
 
     def start_reset(self, now_s: float) -> None:
@@ -52,4 +51,3 @@ class ResetHistory:
         last_at_s = max(self._flooded_at_s, self.own_reset.time_s)
         time_s = max(now_s + 2 * self._clock_error_s, last_at_s + _RESET_STEP_S)
         self.own_reset = GrantReset(self.own_reset.origin, time_s)
-        self.accepted_digests.clear()

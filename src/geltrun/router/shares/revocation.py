@@ -1,7 +1,8 @@
 """How far a revocation (see ``grants``) has taken effect.
 
-Revocations travel with link state, so they work while the share protocol does not. Static shares
-are a revocation without an end. Each step waits for the advertisements of the previous one:
+A revocation is the last resort (see ``floor``), since every router then advertises twice. It
+travels with link state, so it works while the share protocol does not. Static shares are a
+revocation without an end. Each step waits for the advertisements of the previous one:
 
 1. A router that hears of a revocation returns its loans, and advertises that.
 2. Once all reachable routers have done so, an owner moves its policers, and advertises a *release*.
@@ -22,26 +23,18 @@ from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
 
 
 class RevocationState:
-    def __init__(
-        self, site: int, timing: ShareTiming, mode_record: IntentRecord | None, now_s: float
-    ) -> None:
+    def __init__(self, site: int, timing: ShareTiming, mode_record: IntentRecord | None) -> None:
         self._timing = timing
         self.advertisement = _build_advertisement(site, mode_record)
-        # Version 0.3.0 advertises neither step. So soon after a start with static shares, a router
-        # without an advertisement counts as having taken both.
-        self._timeout_at_s = now_s + FLOODING_BOUND_S
         self._unheard_until_s = self.policed_until_s = -math.inf
         self.released_until_s: FloatArray = np.zeros(0)  # [owner]
-        self.echoed_until_s: FloatArray = np.zeros(0)  # [site], the revocation that it advertises
+        # [site]. One that is unreachable at the start has been so for long enough.
+        self._awaited_until_s: FloatArray = np.zeros(0)
+        self.next_deadline_s = math.inf  # for ``merge_advertisements``, even without a change
 
     @property
     def revoked_until_s(self) -> float:
         return max(self.advertisement.until_s, self._unheard_until_s)
-
-    def get_next_deadline(self) -> float:
-        """Return when ``merge_advertisements`` must be called, even without a change."""
-        is_waiting = self.advertisement.until_s == math.inf and self._timeout_at_s > -math.inf
-        return self._timeout_at_s if is_waiting else math.inf
 
     def revoke_loans(self, until_s: float) -> None:
         """Whole seconds let routers that start together share one revocation."""
@@ -52,7 +45,6 @@ class RevocationState:
         """Static shares may have ended any lease so far, even unheard by this router."""
         end_s = math.nextafter(now_s + self._timing.lease_s, 0.0)
         self.advertisement = _build_advertisement(self.advertisement.origin, mode_record)
-        self._timeout_at_s = math.inf
         self._unheard_until_s = end_s + FLOODING_BOUND_S + self._timing.clock_margin_s
         self.policed_until_s = min(self.policed_until_s, self._unheard_until_s)
         if self.advertisement.until_s < math.inf:  # With static shares no new lease begins.
@@ -63,13 +55,11 @@ class RevocationState:
         self.advertisement = replace(self.advertisement, mode_version=mode_record.version)
 
     def merge_advertisements(
-        self, entries: Mapping[int, LoanRevocation], is_awaited: BoolArray, now_s: float
+        self, entries: Mapping[int, LoanRevocation], is_reachable: BoolArray, now_s: float
     ) -> None:
-        if now_s >= self.get_next_deadline():
-            self._timeout_at_s = -math.inf
-        own, site_count = self.advertisement, len(is_awaited)
-        default_s = math.inf if self._timeout_at_s == -math.inf else -math.inf
-        revoked_s, released_s = times_s = np.where([is_awaited] * 2, default_s, -math.inf)
+        own, site_count = self.advertisement, len(is_reachable)
+        is_awaited = self._find_awaited_sites(is_reachable, now_s)
+        revoked_s, released_s = times_s = np.full((2, site_count), -math.inf)
         # A later end comes from a clock that was wrong.
         max_until_s = now_s + 2 * self._timing.floor_lease_s
         for site, entry in entries.items():
@@ -88,7 +78,18 @@ class RevocationState:
         self.advertisement = replace(own, sequence=own.sequence + (own != known))
         self.policed_until_s = max(self.policed_until_s, self.advertisement.released_until_s)
         known_s = resize_with_zeros(self.released_until_s, site_count)
-        self.released_until_s, self.echoed_until_s = np.maximum(known_s, released_s), revoked_s
+        self.released_until_s = np.maximum(known_s, released_s)
+        is_pending = self.advertisement.released_until_s < self.advertisement.until_s
+        until_s = self._awaited_until_s[is_awaited & is_pending]
+        self.next_deadline_s = float(until_s.min(initial=math.inf))
+
+    def _find_awaited_sites(self, is_reachable: BoolArray, now_s: float) -> BoolArray:
+        """A router that has only just become unreachable may in fact have another route."""
+        missing_count = max(len(is_reachable) - len(self._awaited_until_s), 0)
+        until_s = np.pad(self._awaited_until_s, (0, missing_count), constant_values=-math.inf)
+        until_s = until_s[: len(is_reachable)].clip(max=now_s + 2 * FLOODING_BOUND_S)
+        self._awaited_until_s = np.where(is_reachable, math.inf, until_s)
+        return self._awaited_until_s > now_s
 
 
 def _build_advertisement(site: int, mode_record: IntentRecord | None) -> LoanRevocation:

@@ -3,7 +3,6 @@
 from dataclasses import dataclass
 
 from geltrun.model.settings import MAX_READINGS_PER_CYCLE, SHARE_LEASE_READINGS, ClusterSettings
-from geltrun.router.liveness import MAX_HOLD_TIME_S
 
 ROUND_TIMEOUT_S = 1.0
 MIN_BATCH_DELAY_S = 0.01  # a few refits
@@ -36,8 +35,8 @@ class ShareTiming:
 
     @property
     def floor_lease_s(self) -> float:
-        """A router's return reaches its relay late if it crosses a link that has just failed."""
-        return self.lease_s + self.clock_margin_s + FLOODING_BOUND_S + MAX_HOLD_TIME_S
+        """It covers the leases on every grant that is issued before the others hear of a return."""
+        return FLOODING_BOUND_S + self.clock_margin_s + self.peer_timeout_s + self.lease_s
 
     @property
     def peer_timeout_s(self) -> float:

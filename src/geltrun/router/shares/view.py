@@ -11,6 +11,7 @@ from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_ze
 from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.link_state import LinkState
 from geltrun.model.migration import LoadedDeployments
+from geltrun.model.shares import Cut
 from geltrun.model.topology import Topology
 from geltrun.router import migration
 from geltrun.te.latency import compute_sample_latency
@@ -18,9 +19,6 @@ from geltrun.te.latency import compute_sample_latency
 # A relay's memory grows with its members, the other relays and its neighbours, which count twice
 # for their flows. A router that would exceed this count is a relay only after all others.
 MAX_RELAY_PEER_COUNT = 96
-# No relay acknowledges for a router that reaches this fraction of its connected sites. It is above
-# a half, because the other side may count the sites of a migration's other topology.
-MIN_UNISOLATED_REACH = 0.6
 
 
 @dataclass(frozen=True, eq=False)
@@ -78,20 +76,9 @@ class NetworkView:
     is_drained: BoolArray  # [arc], wholly or by a site at one end
     is_reachable: BoolArray  # [site]
     relays: dict[int, int]  # by slice, its most central reachable site
-    is_isolated: BoolArray  # [site]; see ``isolation``
-    is_connected: BoolArray  # [site], reachable if no link were down
+    is_isolated: BoolArray  # [site], outside ``cut`` once that is confirmed
     active_gbps: FloatArray  # [arc], the capacity that this slice's active deployment has
-
-    @cached_property
-    def reachable_fraction(self) -> float:
-        """Of the connected sites, so that each part of a disconnected topology has a majority."""
-        return float(self.is_reachable[self.is_connected].mean())
-
-    @cached_property
-    def is_foreign(self) -> BoolArray:
-        """[site], the owners to which a relay may be acknowledging for this router."""
-        may_be_isolated = self.reachable_fraction < MIN_UNISOLATED_REACH
-        return ~(self.is_reachable if may_be_isolated else self.is_connected)
+    cut: Cut | None = None  # the newest intact one; see ``cuts``
 
     @cached_property
     def bid_scale(self) -> FloatArray:
@@ -122,8 +109,6 @@ def build_view(config: ShareConfig, link_state: LinkState) -> NetworkView:
     sites = sites[is_reachable[sites]]
     relays = dict(zip(network.site_slice[sites].tolist(), sites.tolist(), strict=True))
     is_isolated = np.zeros_like(is_reachable)
-    _, _, component = _evaluate_links(topology, LinkState())
-    is_connected = component == component[config.site]
     active_gbps = capacity_gbps
     if active := config.active_topology:
         links = [
@@ -137,7 +122,6 @@ def build_view(config: ShareConfig, link_state: LinkState) -> NetworkView:
         is_reachable,
         relays,
         is_isolated,
-        is_connected,
         active_gbps,
     )
 
@@ -163,10 +147,10 @@ def _evaluate_links(
     for site in link_state.drained_sites:
         is_drained |= (topology.arc_tail == site) | (topology.arc_head == site)
     is_adjacent = is_live.reshape(-1, 2).any(axis=1).repeat(2)
-    return capacity_gbps, is_drained, find_components(topology, is_adjacent)
+    return capacity_gbps, is_drained, _find_components(topology, is_adjacent)
 
 
-def find_components(topology: Topology, is_adjacent: BoolArray) -> IntArray:
+def _find_components(topology: Topology, is_adjacent: BoolArray) -> IntArray:
     tail, head = topology.arc_tail[is_adjacent], topology.arc_head[is_adjacent]
     component = np.arange(topology.site_count)
     while (component[tail] != component[head]).any():

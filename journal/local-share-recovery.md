@@ -1,0 +1,53 @@
+# Share recovery that concerns only the routers involved
+
+This replaces the digest of resets, the isolation timers and the majority rule of [causal resets](causal-resets.md) and [expiring loans](expiring-loans.md). Commit 2586a361 has them.
+
+## The problem
+
+On `backbone` with 10 cores, one returning router cost 23 s, and 45 routers 138 s. Three of the causes were in the share protocol:
+
+- A reset changed a digest in every grant, so a restarted router needed a new grant from each of 180 owners.
+- If one was 3.5 s late, it revoked all loans. Every router then flooded twice, which made more grants late.
+- Adjacent dead routers were awaited for 14 s, and a minority never lent.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Adjacency epochs in the labels, and reservation rounds | Not built. It needs label checks in the data plane, and one silent router blocks every healed link. |
+| Flood each slice's retained shares, so that any neighbour can tell a returning router | Rejected on paper: 5 kB per slice and change, to every router, grows as the square of the network. |
+| Flood the end of each slice's leases | Rejected on paper. It ends the floor after a restart of all routers, but not at the start of an outage, and floods every 10 s. |
+| Save grants on disk | Rejected before. It does not cover what a relay has acknowledged for a dead router. |
+| **Copy the grants from a router of the slice** | Built. That router was awaited, so it holds at least what was acknowledged. |
+| Mark each isolated router, and let it answer | Rejected on paper. At the heal of a partition every router would originate an advertisement. |
+| **Flood one cut per side, confirmed by its boundary in share messages** | Built. |
+| Delete the revocation | Not possible without a floor of a minute. If a whole slice restarts while share messages are lost, only the borrowers know its loans, and only link state reaches them. It remains for that case. |
+
+## What the model found
+
+    uv run python -m experiments.shares.cut_model 20000
+
+The model has no clocks: link state and share messages take any time. Three versions of the rule failed before any product code was written.
+
+| Version | Violations | Cause | Change |
+| --- | --- | --- | --- |
+| 1 | 3 of 400 | A router confirmed a cut because the far end's old advertisement had the link down. Its own end was up. | It confirms only its own ends. |
+| 2 | 38 of 10,000 | After a heal, a relay that had not yet heard of the cut gave a copy. Or the other side's relay went on acknowledging for a relay that had returned. | A request names the cuts. An acknowledgment names its relay. |
+| 3 | 1 of 6,000 | A relay missed a whole return and second failure, and kept using the first cut. | An acknowledgment names its cut, and the owner accepts only its own intact one. |
+| 4 | 0 of 30,000 | | |
+
+Version 4 is also simpler: any return ends a cut, where version 3 tracked each returned router. The model detects each of its 11 mutations; `tests/router/shares/test_cut_model.py` has a seed for each.
+
+## What the product's checks found
+
+| Symptom | Cause | Change |
+| --- | --- | --- |
+| A relay that restarted in an outage stayed on the floor of its own links | Its own recall echoed its challenge, and so ended the floor without a share | A recall is acknowledged on the floor, and does not end it |
+| A slice in an outage would keep every cut unconfirmed (by reading) | Its boundary routers confirm in share messages | After 14 s a cut counts as confirmed, on the old assumptions |
+
+## Shares that summed to 105% late in a partition
+
+[One drill](restoring-looser-checks.md) reported this, and its logs were not kept. On 2586a361 the same report reproduces without starvation: cut sites 4 and 5 off the test ring for two minutes.
+The sum is 100% for 55 s, and 124% from then on. A minority put the other side's arcs on the floor only when its link state changed. In a quiet partition the floor's lease ran out,
+and the routers reported their provisioned shares of arcs that the majority had lent. They could not reach those arcs, and reset again at the heal, so no link was overloaded.
+The drill's partitions last longer than that lease, and its check sums over all routers. A headend now has the floor on every arc that it cannot reach, unless only one router is unreachable.

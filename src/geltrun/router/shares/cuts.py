@@ -1,0 +1,123 @@
+"""The evidence on which a part of the network stops awaiting the routers that it cannot reach.
+
+One router of the part floods a *cut*: the set of sites that it reaches. A cut is *intact* at a
+router until that router reaches a site outside it. Each router with a link across the cut
+*confirms* it while its own ends of those links are down. A link comes up only after the databases
+have crossed it, so once all have confirmed, the cut precedes any traffic from outside.
+
+A router that hears of a cut which excludes it goes to the floor (see ``grants``) on the arcs of the
+owners inside. No clock or majority is involved, so every part of a partition can do this.
+``experiments/shares/cut_model.py`` checks these rules.
+"""
+
+import math
+from collections.abc import Collection, Iterable
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray
+from geltrun.model.deployment import Network
+from geltrun.model.limits import MAX_SITE_COUNT
+from geltrun.model.shares import Cut
+from geltrun.model.topology import Topology
+from geltrun.router.shares.flooded import FloodedValues, RecordKind
+from geltrun.router.shares.view import sort_relay_candidates
+
+# A record repeats its origin's earlier cuts, because flooding can skip a record.
+MAX_CUT_COUNT = 16
+# The advertisements of one fault arrive within this time, and then share one cut.
+WRITE_DELAY_S = 0.25
+# The return of many routers breaks a cut many times.
+MIN_WRITE_INTERVAL_S = 1.0
+# The first of the reachable routers writes the cut. The n-th waits this times log2(n) longer. So
+# does a router that reaches under half of the sites, which is usual while its links come up.
+RANK_DELAY_S = 2.0
+
+
+class CutHistory:
+    def __init__(self, site: int, flooded: FloodedValues) -> None:
+        self._site, self._flooded = site, flooded
+        self._known: dict[int, tuple[Cut, ...]] = {}  # by origin, oldest first
+        self._intact: list[Cut] = []
+        self.cut: Cut | None = None  # the newest intact one
+        self.cut_at_s = -math.inf  # since when it is that
+        self.is_boundary: BoolArray = np.zeros(0, bool)  # [site], of that one
+        self.confirmed_id = 0  # of the last cut that its whole boundary has confirmed
+        self.excluding_ids: dict[int, int] = {}  # by origin, its last cut without this router
+        self._is_reachable: BoolArray = np.zeros(0, bool)
+        self._needed_at_s, self._written_at_s = math.inf, -math.inf
+        self.write_at_s = math.inf
+
+    def update_cuts(self, network: Network, is_reachable: BoolArray, now_s: float) -> BoolArray:
+        """Return the owners inside the new cuts that exclude this router. Arrays are by site."""
+        site_count, self._is_reachable = len(is_reachable), is_reachable
+        is_excluding = np.zeros(site_count, bool)
+        for origin, cuts in self._flooded.take_values(RecordKind.CUTS, tuple[Cut, ...]):
+            known = self._known.get(origin, ())
+            if any(cut.cut_id % MAX_SITE_COUNT != origin for cut in cuts):
+                continue
+            new_cuts = [cut for cut in cuts if cut not in known]
+            is_excluding |= len(new_cuts) == MAX_CUT_COUNT  # It may have missed others.
+            for cut in new_cuts:
+                if not (is_inside := cut.find_inside(site_count))[self._site]:
+                    is_excluding |= is_inside
+                    self.excluding_ids[origin] = cut.cut_id
+            self._intact = [cut for cut in self._intact if cut in cuts or cut not in known]
+            self._known[origin], self._needed_at_s = cuts, math.inf
+            self._intact += new_cuts
+        self._intact = [c for c in self._intact if c.find_inside(site_count)[is_reachable].all()]
+        if (newest := max(self._intact, default=None)) != self.cut:
+            self.cut, self.cut_at_s = newest, now_s
+        self.is_boundary = _find_boundary(network.topology, self.cut)
+        is_awaited = self.cut.find_inside(site_count) if self.cut else np.ones(site_count, bool)
+        is_needed = is_reachable.sum() > 1 and (is_awaited > is_reachable).any()
+        self._needed_at_s = min(self._needed_at_s, now_s) if is_needed else math.inf
+        ranking = sort_relay_candidates(network)
+        rank = int(np.argmax(ranking[is_reachable[ranking]] == self._site))
+        delay_s = WRITE_DELAY_S + RANK_DELAY_S * (math.log2(1 + rank) + (is_reachable.mean() < 0.5))
+        self.write_at_s = max(
+            self._needed_at_s + delay_s, self._written_at_s + MIN_WRITE_INTERVAL_S
+        )
+        return is_excluding
+
+    def write_cut(self, now_s: float) -> None:
+        """The time in its ID orders it after the cuts that a restart has made it forget."""
+        last_ids = (cuts[-1].cut_id for cuts in self._known.values() if cuts)
+        number = max(int(1000 * now_s), max(last_ids, default=0) // MAX_SITE_COUNT + 1)
+        cut = Cut(number * MAX_SITE_COUNT + self._site, np.packbits(self._is_reachable).tobytes())
+        cuts = *self._known.get(self._site, ()), cut
+        self._flooded.flood_value(RecordKind.CUTS, cuts[-MAX_CUT_COUNT:])
+        self._written_at_s, self._needed_at_s, self.write_at_s = now_s, math.inf, math.inf
+
+    def find_isolated_sites(self) -> BoolArray:
+        site_count = len(self._is_reachable)
+        if self.cut and self.cut.cut_id == self.confirmed_id:
+            return ~self.cut.find_inside(site_count)
+        return np.zeros(site_count, bool)
+
+    def has_cuts(self, cut_ids: Iterable[int]) -> bool:
+        """Return whether it has heard of each cut, or of a later one from the same origin."""
+        return all(
+            any(cut.cut_id >= cut_id for cut in self._known.get(cut_id % MAX_SITE_COUNT, ()))
+            for cut_id in cut_ids
+        )
+
+    def get_confirmed_id(self, topology: Topology, own_down_links: Collection[int]) -> int:
+        """Return the ID of the cut that this router confirms, or 0."""
+        if self.cut and self.is_boundary[self._site]:
+            links = [link for link in own_down_links if link < topology.link_count]
+            if not _find_boundary(topology, self.cut, links)[self._site]:
+                return self.cut.cut_id
+        return 0
+
+
+def _find_boundary(
+    topology: Topology, cut: Cut | None, down_links: Collection[int] = ()
+) -> BoolArray:
+    """Return for each site whether it is inside ``cut``, with a link across it that is up."""
+    if cut is None:
+        return np.zeros(topology.site_count, bool)
+    is_inside = cut.find_inside(topology.site_count)
+    is_live = (topology.compute_arc_capacity(down_links) > 0).reshape(-1, 2).any(axis=1).repeat(2)
+    is_crossing = is_live & is_inside[topology.arc_tail] & ~is_inside[topology.arc_head]
+    return np.bincount(topology.arc_tail[is_crossing], minlength=len(is_inside)) > 0

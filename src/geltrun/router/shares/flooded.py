@@ -1,0 +1,54 @@
+"""The values that the share protocol floods with link state, each as a ``ShareRecord``."""
+
+from collections.abc import Iterator, Mapping
+from enum import IntEnum
+from typing import TypeVar
+
+import msgspec
+
+from geltrun.model.codec import decode_value, encode_value
+from geltrun.model.messages import ShareRecord
+
+Value = TypeVar("Value")
+ShareRecords = Mapping[tuple[str, int, int], ShareRecord]
+
+
+class RecordKind(IntEnum):
+    CUTS = 0  # the origin's last cuts; see ``cuts``
+    REQUEST = 1  # a ``GrantRequest``; see ``floor``
+    COPY = 2  # a ``GrantCopy``
+
+
+class FloodedValues:
+    """Each value is taken once, by the part of the protocol that reads its kind."""
+
+    def __init__(self, site: int) -> None:
+        self._site = site
+        self._records: ShareRecords = {}
+        self._untaken: dict[int, dict[int, bytes]] = {kind: {} for kind in RecordKind}  # by origin
+        self.unflooded: dict[int, ShareRecord] = {}  # this router's own, by kind
+
+    def set_records(self, records: ShareRecords) -> None:
+        for key, record in records.items() if records is not self._records else ():
+            if record is not self._records.get(key) and record.kind in self._untaken:
+                self._untaken[record.kind][record.origin] = record.payload
+        self._records = records
+        self.unflooded = {
+            kind: record
+            for kind, record in self.unflooded.items()
+            if record.key not in records or records[record.key].sequence < record.sequence
+        }
+
+    def take_values(self, kind: RecordKind, value_type: type[Value]) -> Iterator[tuple[int, Value]]:
+        """Yield the new values with their origins. A malformed one is ignored."""
+        payloads, self._untaken[kind] = self._untaken[kind], {}
+        for origin, payload in payloads.items():
+            try:
+                yield origin, decode_value(payload, value_type)
+            except (msgspec.DecodeError, TypeError, ValueError):
+                continue
+
+    def flood_value(self, kind: RecordKind, value: object) -> None:
+        first = ShareRecord(self._site, kind, 0, b"")
+        sequence = self._records.get(first.key, first).sequence + 1
+        self.unflooded[kind] = ShareRecord(self._site, int(kind), sequence, encode_value(value))

@@ -1,0 +1,92 @@
+"""What a relay does for the routers that leave and return: it confirms cuts, and copies grants."""
+
+import math
+
+import numpy as np
+from msgspec.structs import replace
+
+from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.deployment import Network
+from geltrun.model.shares import Envelope, GrantRequest, MemberReport, RelayReport
+from geltrun.router.liveness import MAX_HOLD_TIME_S
+from geltrun.router.shares.cuts import CutHistory
+from geltrun.router.shares.grants import HeldGrants
+from geltrun.router.shares.timing import FLOODING_BOUND_S
+from geltrun.router.shares.view import NetworkView
+
+# A slice in a share outage confirms nothing, and must not keep the others from lending. After this
+# time each router at the boundary has detected its failures and has heard of the cut.
+CONFIRMATION_TIMEOUT_S = MAX_HOLD_TIME_S + 2 * FLOODING_BOUND_S
+
+
+class Membership:
+    def __init__(self, site: int, held: HeldGrants, cuts: CutHistory) -> None:
+        self._site, self._held, self._cuts = site, held, cuts
+        self._member_cut_ids: dict[int, int] = {}  # by site, of its last report
+        self._relay_cut_ids: dict[int, int] = {}  # likewise
+        self._heard_at_s: dict[int, float] = {}  # by site
+        self._requests: dict[int, GrantRequest] = {}  # by site
+        self._unanswered: set[int] = set()
+
+    def record_report(self, report: MemberReport | RelayReport, now_s: float) -> None:
+        sender = report.sender
+        self._heard_at_s[sender] = now_s
+        if isinstance(report, RelayReport):
+            self._relay_cut_ids[sender] = report.cut_id
+            return
+        self._member_cut_ids[sender] = report.cut_id
+        self._requests.pop(sender, None)
+        self._unanswered.discard(sender)
+        if report.request and sender != self._site:
+            self._requests[sender] = report.request
+            self._unanswered.add(sender)
+
+    def repeat_answers(self) -> None:
+        """The relay has left the floor itself, and so has more to copy."""
+        self._unanswered = set(self._requests)
+
+    def can_answer(self, request: GrantRequest, view: NetworkView) -> bool:
+        """It then awaits the sender, and no cut that the sender knows has outdated its grants."""
+        is_reachable = request.site in range(len(view.is_reachable))
+        is_reachable = is_reachable and bool(view.is_reachable[request.site])
+        return is_reachable and self._cuts.has_cuts(request.cut_ids)
+
+    def list_unanswered_sites(self, view: NetworkView) -> list[int]:
+        return [site for site in self._unanswered if self.can_answer(self._requests[site], view)]
+
+    def attach_copies(self, updates: list[Envelope], view: NetworkView, now_s: float) -> None:
+        for index, (site, update) in enumerate(updates):
+            if (request := self._requests.get(site)) and self.can_answer(request, view):
+                copy = self._held.build_copy((request,), view.is_reachable, now_s)
+                updates[index] = site, replace(update, copy=copy)
+                self._unanswered.discard(site)
+
+    def get_challenges(self, view: NetworkView) -> FloatArray:
+        return self._held.get_challenges(view.is_reachable)
+
+    def get_slice_cut_id(self, network: Network, view: NetworkView) -> int:
+        """Return the ID of the cut that this slice's routers at its boundary confirm, or 0."""
+        if not view.cut:
+            return 0
+        is_member = network.site_slice == network.site_slice[self._site]
+        sites = np.flatnonzero(self._cuts.is_boundary & is_member).tolist()
+        is_confirmed = all(self._member_cut_ids.get(site) == view.cut.cut_id for site in sites)
+        return view.cut.cut_id if is_confirmed or view.is_isolated.any() else 0
+
+    def find_confirmed_cut(self, network: Network, view: NetworkView, now_s: float) -> int:
+        """Return the ID of the cut whose confirmations have just become complete, or 0."""
+        if not view.cut or view.cut.cut_id == self._cuts.confirmed_id:
+            return 0
+        slices = set(network.site_slice[self._cuts.is_boundary].tolist())
+        cut_ids = {self._relay_cut_ids.get(view.relays.get(index, -1)) for index in slices}
+        is_overdue = now_s > self._cuts.cut_at_s + CONFIRMATION_TIMEOUT_S
+        return view.cut.cut_id if is_overdue or cut_ids <= {view.cut.cut_id} else 0
+
+    def has_silent_source(
+        self, is_awaited: BoolArray, network: Network, view: NetworkView, since_s: float
+    ) -> bool:
+        """Return whether the sender of any of those owners' grants is silent since ``since_s``."""
+        relays = (view.relays[index] for index in network.site_slice[is_awaited].tolist())
+        owners = np.flatnonzero(is_awaited).tolist()
+        sources = {o if r == self._site else r for o, r in zip(owners, relays, strict=True)}
+        return any(self._heard_at_s.get(site, -math.inf) < since_s for site in sources)

@@ -1,0 +1,148 @@
+"""The fault of one router, or of one region, concerns only those routers."""
+
+import numpy as np
+import pytest
+
+from geltrun.model.messages import ShareRecord
+from geltrun.model.shares import RelayUpdate
+from geltrun.router.shares.flooded import RecordKind
+from tests.router.shares.test_reactions import (
+    LOAN_AT_S,
+    STEP_AT_S,
+    TOPOLOGY,
+    Ring,
+    build_traffic,
+    has_provisioned_shares,
+    provision_ring,
+    restart_router,
+    start_loan,
+)
+
+
+def list_share_origins(ring, site):
+    database = ring.cluster.routers[site].synchronizer.database
+    entries = database.resets, database.revocations, database.share_records
+    return sorted(entry.origin for each in entries for entry in each.values())
+
+
+@pytest.mark.parametrize("site", range(6))
+def test_a_restart_floods_one_record_of_the_share_protocol(site):
+    ring = start_loan()
+    restart_router(ring, site)
+    ring.run_until(LOAN_AT_S + 60)
+    assert list_share_origins(ring, (site + 3) % 6) == [site]
+
+
+def test_a_restarted_member_needs_no_message_from_another_slice():
+    ring = start_loan(lambda receiver, message: {receiver, message.sender} != {0, 4})
+    share = ring.get_granted_share(4)
+    restart_router(ring, 4)
+    ring.run_until(LOAN_AT_S + 0.3)
+    is_other_arc = TOPOLOGY.arc_tail != 4
+    assert ring.get_granted_share(4)[is_other_arc] == pytest.approx(share[is_other_arc])
+
+
+@pytest.mark.parametrize("site", [1, 5], ids=["relay", "member"])
+def test_a_router_that_restarts_in_an_outage_gets_its_shares_by_flooding_and_ends_no_loan(site):
+    ring = start_loan(lambda *_: True)
+    expected_share = np.minimum(ring.get_granted_share(site), provision_ring().share[1])
+    restart_router(ring, site)
+    ring.run_until(LOAN_AT_S + 2)
+    assert ring.get_granted_share(site) == pytest.approx(expected_share, abs=1e-4)
+    assert ring.get_admitted_gbps(1) == pytest.approx(10)
+    ring.run_until(LOAN_AT_S + 6)
+    assert ring.get_granted_share(2)[4] > 0.8
+    assert len(list_share_origins(ring, 2)) == 3  # its reset, its request and the copy
+
+
+@pytest.mark.parametrize("delay_s", [2.0, 5.0])
+def test_slow_share_messages_revoke_nothing(delay_s):
+    ring = start_loan()
+    ring.draw_share_delays = lambda receiver, message: (delay_s / 4,)
+    for site in 0, 1, 4:
+        restart_router(ring, site)
+    ring.run_until(LOAN_AT_S + 60)
+    assert not ring.cluster.routers[2].synchronizer.database.revocations
+
+
+def test_adjacent_dead_routers_are_not_awaited_a_second_after_their_failure():
+    ring = Ring()
+    ring.run_until(STEP_AT_S + 25)
+    for site in 4, 5:
+        ring.cluster.stop_router(site)
+    ring.run_until(STEP_AT_S + 26)
+    for router in ring.cluster.routers.values():
+        assert np.flatnonzero(router.sequencer.share_agent._view.is_isolated).tolist() == [4, 5]
+    assert len(list_share_origins(ring, 2)) == 1
+
+
+def test_no_router_leaves_its_shares_when_dead_routers_return():
+    def check_shares():
+        for site in range(4):
+            assert ring.get_granted_share(site)[TOPOLOGY.arc_tail < 4].all()
+
+    ring = start_loan()
+    for site in 4, 5:
+        ring.cluster.stop_router(site)
+    ring.run_until(LOAN_AT_S + 20)
+    for site in 4, 5:
+        ring.cluster.start_router(site)
+    ring.cluster.scheduler.run_until(LOAN_AT_S + 22, check_shares)
+    assert not any(each.core.shares.ungranted_arc_count for each in ring.cluster.routers.values())
+
+
+def test_a_heal_puts_no_router_on_the_floor_inside_its_own_side():
+    def check_shares():
+        assert ring.get_granted_share(2)[4] and ring.get_granted_share(0)[0]
+
+    ring = Ring(traffic=build_traffic([[10, 150]] * 10))
+    for time_s, has_failed in (10, True), (100, False):
+        ring.run_until(time_s)
+        for link in 1, 3:
+            ring.cluster.link_layer.set_link_failure(link, has_failed)
+    ring.cluster.scheduler.run_until(101.5, check_shares)
+    assert not any(each.core.shares.ungranted_arc_count for each in ring.cluster.routers.values())
+    assert len(list_share_origins(ring, 2)) == 2
+
+
+def test_a_copy_for_an_earlier_run_of_a_router_is_ignored():
+    ring, updates = start_loan(), []
+    ring.is_lost = lambda _, each: (
+        isinstance(each, RelayUpdate) and each.copy and updates.append(each)
+    )
+    restart_router(ring, 4)
+    ring.run_until(LOAN_AT_S + 1)
+    ring.is_lost = lambda *_: True
+    restart_router(ring, 4)
+    ring.run_until(LOAN_AT_S + 1.5)
+    ring.cluster.routers[4].receive_share_message(updates[0])
+    assert not ring.get_granted_share(4).any()
+
+
+@pytest.mark.parametrize("kind", RecordKind)
+@pytest.mark.parametrize("payload", [b"", b"\x91\x92\x01\xc4\x00", b"\x94\x63\xcb" + bytes(8) * 2])
+def test_a_malformed_record_stops_no_loan(kind, payload):
+    ring = start_loan()
+    ring.cluster.routers[5].originate_advertisements([ShareRecord(5, int(kind), 1, payload)])
+    restart_router(ring, 4)
+    ring.run_until(LOAN_AT_S + 5)
+    assert ring.get_admitted_gbps(2) == pytest.approx(150)
+
+
+def test_a_router_without_share_messages_ends_the_floor_after_a_restart_of_all_routers():
+    ring = start_loan(lambda receiver, _: receiver == 5)
+    for site in range(6):
+        restart_router(ring, site)
+    ring.run_until(LOAN_AT_S + 16)
+    assert all(has_provisioned_shares(ring, site) for site in range(6))
+
+
+def test_the_shares_of_both_sides_fit_each_arc_late_in_a_partition():
+    ring = Ring(traffic=build_traffic([[10, 150]] * 10))
+    ring.run_until(10)
+    for link in 3, 5:
+        ring.cluster.link_layer.set_link_failure(link, True)
+    for time_s in range(15, 120, 10):
+        ring.run_until(time_s)
+        share = np.array([ring.get_granted_share(site) for site in range(6)])
+        assert (share[::2].max(axis=0) + share[1::2].max(axis=0) <= 1).all(), time_s
