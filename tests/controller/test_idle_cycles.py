@@ -26,7 +26,7 @@ def test_a_reply_that_is_too_late_for_its_cycle_counts_in_the_next():
         runtime = SimpleNamespace(
             _settings=ClusterSettings(epoch_s=time.time(), cycle_s=1, clock_error_s=0.01),
             _core=SimpleNamespace(is_standby=False),
-            _routers={0: router},
+            _routers=SimpleNamespace(clients={0: router}),
             _last_read_cycle=-1,
             _last_plan_cycle=-1,
             _log=records.put_nowait,

@@ -36,13 +36,24 @@ def test_changing_demand_causes_at_most_60_plans():
     assert 30 <= count_plans(scheduler, alternate_rates) <= MAX_PLAN_COUNT
 
 
-def test_a_flapping_link_causes_at_most_60_plans():
+@pytest.mark.parametrize("duration_s", [4, 5, 8])
+def test_a_flapping_link_causes_at_most_60_plans(duration_s):
     scheduler = start_scheduler()
 
     def toggle_link(now_s):
-        scheduler.set_link_state(LinkState(frozenset([0] * (now_s % 2))), now_s)
+        scheduler.set_link_state(LinkState(frozenset([0] * (now_s // duration_s % 2))), now_s)
 
     assert 30 <= count_plans(scheduler, toggle_link) <= MAX_PLAN_COUNT
+
+
+@pytest.mark.parametrize("duration_s", [1, 2])
+def test_brief_failures_that_lose_no_traffic_cause_only_the_first_repair(duration_s):
+    scheduler = start_scheduler()
+
+    def toggle_link(now_s):
+        scheduler.set_link_state(LinkState(frozenset([0] * (now_s // duration_s % 2))), now_s)
+
+    assert 2 <= count_plans(scheduler, toggle_link) <= 4
 
 
 def test_changing_demand_leaves_plans_for_a_repair():

@@ -12,6 +12,7 @@ import pytest
 
 from checking.contended_network import build_contended_network
 from geltrun.controller.core import Controller
+from geltrun.controller.router_channels import RouterChannels
 from geltrun.controller.service import ControllerRuntime
 from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.lab.simulation.cluster import SimulatedCluster
@@ -54,9 +55,8 @@ def test_the_process_reads_every_half_second_of_a_short_cycle():
         await asyncio.sleep(settings.get_time(last_cycle, offset_s) - time.time())
         return feed.read(first_cycle, last_cycle, offset_s)
 
-    runtime = ControllerRuntime(
-        core, settings, {}, SimpleNamespace(read=read_feed), [].append, None
-    )
+    routers, feed_client = RouterChannels([], None), SimpleNamespace(read=read_feed)
+    runtime = ControllerRuntime(core, settings, routers, feed_client, [].append, None)
     with suppress(TimeoutError):
         asyncio.run(asyncio.wait_for(runtime.run(), 4.5))
     assert core.read_times_s[:7] == pytest.approx(range(0, 301, 50), abs=40)

@@ -154,16 +154,15 @@ def test_slow_router_causes_a_takeover_only_if_the_leader_cannot_reach_it(delay_
     assert (list_leaders(cluster), count_takeovers(cluster)) == ([1], 2)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="needless"),
-    reason="instances take over in turn while all of their routers answer seconds late",
-)
-def test_slow_slice_causes_no_takeover():
+@pytest.mark.parametrize("delay_s", [0.6, 1, 2, 3, 5])
+def test_slow_slice_causes_no_takeover(delay_s):
     cluster = start_cluster(len(SITES), instance_count=2)
-    cluster.environment.delays_s |= {NodeId(Role.ROUTER, site): 3 for site in SITES}
+    cluster.environment.delays_s |= {NodeId(Role.ROUTER, site): delay_s for site in SITES}
     run_seconds(cluster, 90)
     assert count_takeovers(cluster) == 1, "needless takeovers"
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    run_seconds(cluster, 60)
+    assert (list_leaders(cluster), count_takeovers(cluster)) == ([1], 2)
 
 
 @pytest.mark.parametrize("reconnection_s", [0.0, 1.5])

@@ -85,10 +85,12 @@ class Controller:
         self._sessions = self._election.sessions
         self._rollout: Rollout | None = None
         self._unlogged_rollout: Rollout | None = None
-        self._has_result = self.is_frozen = False
+        self._has_result = self.is_frozen = self._has_new_link_state = False
+        self._granted_units: dict[int, bytes] = {}  # by site, until the next ``advance``
         self._result_expires_at_s = -math.inf
         self._unwritable_sites: set[int] = set()
         self._awaited_sites: set[int] = set()
+        self._excluded_sites: frozenset[int] = frozenset()  # from the next job
         self._deployment_ids: dict[int, str] = {}  # by site
         self._batch_at_s, self._timer_at_s = now_s, math.inf
 
@@ -109,6 +111,10 @@ class Controller:
     @property
     def is_leading(self) -> bool:
         return not (self.is_standby or self._monitor.may_be_replaced)
+
+    @property
+    def disconnected_sites(self) -> frozenset[int]:
+        return self._monitor.disconnected_sites
 
     @property
     def has_router_status(self) -> bool:
@@ -187,7 +193,7 @@ class Controller:
             self._monitor.record_push(status)
         if status.step_report:
             self._apply_steps(status.site, status.step_report, now_s)
-        self._scheduler.set_granted_units(status.site, status.granted_units, now_s)
+        self._granted_units[status.site] = status.granted_units
         session = self._sessions[status.site]
         # A successor's generation would start a campaign, and an earlier start's may be forgotten.
         if session.status and session.status.boot_nonce == status.boot_nonce:
@@ -203,11 +209,13 @@ class Controller:
         job = self._scheduler.start_job(self._compute_available_share, now_s)
         if job:
             self._log_estimate(job.estimate, now_s)
+            if self._election.end_revocation_delay():  # The job counts on the revocation.
+                self._timer_at_s = now_s
         return job
 
     def finish_planning(self, result: PlanningResult, now_s: float) -> None:
         """Roll ``result`` out. After a failure the last plans stay, and their leases run down."""
-        self._scheduler.record_progress(now_s)
+        self._scheduler.record_solve_end(now_s)
         if not self._scheduler.finish_job(result):
             return
         rollout = self._build_rollout(result, now_s)
@@ -223,21 +231,33 @@ class Controller:
     def advance(self, now_s: float) -> list[RouterRequest]:
         """Return the requests to send now."""
         self._now_s, monitor = now_s, self._monitor
+        self._apply_statuses(now_s)
         if now_s >= monitor.takeover_at_s:
             self._take_over(now_s)
         polls = monitor.advance(self._election.election_id, self._has_telemetry(now_s), now_s)
         if self._link_state.set_answering_sites(monitor.answering_sites):
             self._apply_link_state(now_s)
-        election, cut = self._election, (monitor.disconnected_sites, monitor.revocable_at_s)
-        if (election.disconnected_sites, election.revocable_at_s) != cut:
-            (election.disconnected_sites, election.revocable_at_s), self._timer_at_s = cut, now_s
+        cut = monitor.disconnected_sites, monitor.cut_at_s, monitor.revocable_at_s
+        if self._election.set_cut(*cut):
+            self._timer_at_s = now_s
         is_due = now_s >= min(self._batch_at_s, self._timer_at_s)
-        return [*polls, *(self._advance_sessions(now_s) if is_due else ())]
+        requests = self._advance_sessions(now_s) if is_due else []
+        self._scheduler.set_installing(self._is_installing(), now_s)
+        return [*polls, *requests]
 
     def get_next_deadline(self) -> float:
         """Return when to call ``advance`` and ``start_planning``."""
         start_s = self._scheduler.get_start_time(self._now_s)
         return min(self._batch_at_s, self._timer_at_s, self._monitor.get_next_deadline(), start_s)
+
+    def _is_installing(self) -> bool:
+        """Return whether most routers have an open request, or are about to get a next phase."""
+        if not (self._rollout and self._has_result):
+            return False
+        busy_sites = set(self._awaited_sites)
+        if self._batch_at_s < math.inf:
+            busy_sites.update(self._rollout.find_unfinished_sites())
+        return 2 * len(busy_sites) > len(self._sessions.keys() - self._monitor.disconnected_sites)
 
     def _has_telemetry(self, now_s: float) -> bool:
         return self._estimated_cycle >= self._settings.get_cycle(now_s) - 1
@@ -265,7 +285,7 @@ class Controller:
         self._update_unresponsive_sites(now_s)
         next_cycle_s = self._settings.get_cycle_start(self._settings.get_cycle(now_s) + 1)
         deadlines_s = [math.inf, next_cycle_s, self._election.campaign_timeout_at_s]
-        deadlines_s.append(self._election.revocable_at_s)
+        deadlines_s += self._election.revocable_at_s, self._election.revocation_due_at_s
         for session in self._sessions.values():
             deadlines_s += session.list_deadlines()
         self._timer_at_s = min(each for each in deadlines_s if each > now_s)
@@ -297,13 +317,21 @@ class Controller:
         if status.has_failed_write != (status.site in self._unwritable_sites):
             self._unwritable_sites ^= {status.site}
             self._timer_at_s = now_s
-        if self._link_state.merge_status(status, requested_at_s, now_s):
+        self._has_new_link_state |= self._link_state.merge_status(status, requested_at_s, now_s)
+        self.is_frozen = self.config.slice_index in self._link_state.database.intent.frozen_slices
+
+    def _apply_statuses(self, now_s: float) -> None:
+        """Statuses that arrive together cost one estimate of the gain."""
+        if self._has_new_link_state:
             self._apply_link_state(now_s)
+        for site, granted_units in self._granted_units.items():
+            self._scheduler.set_granted_units(site, granted_units, now_s)
+        self._granted_units.clear()
 
     def _apply_link_state(self, now_s: float) -> None:
-        database = self._link_state.database
+        database, self._has_new_link_state = self._link_state.database, False
         self._scheduler.set_link_state(database.link_state, now_s)
-        self._monitor.set_down_links(database.link_state.down_links)
+        self._monitor.set_down_links(database.link_state.down_links, now_s)
         self.is_frozen = self.config.slice_index in database.intent.frozen_slices
         self._timer_at_s = now_s
 
@@ -325,7 +353,6 @@ class Controller:
             return
         if isinstance(request, Plan):
             self._reservation_table.record_acknowledged(request)
-            self._scheduler.record_progress(now_s)
             self._log(events.PlanAcknowledged(now_s, site, request.election_id, request.version))
         else:
             is_resumable = reply.status.resumable_bridge_at_s is not None
@@ -390,10 +417,8 @@ class Controller:
                 )
 
     def _update_unresponsive_sites(self, now_s: float) -> None:
-        sessions = self._sessions.items()
-        sites = self._monitor.disconnected_sites | {
-            s for s, each in sessions if each.is_unresponsive
-        }
+        sessions, disconnected = self._sessions.items(), self._monitor.disconnected_sites
+        sites = disconnected | {site for site, each in sessions if each.is_unresponsive}
         self._awaited_sites = {site for site, each in sessions if each.request} - sites
         # Without a quorum no plan is sent, so the useful one is for when the routers return.
         has_quorum = self._monitor.is_quorum(self._sessions.keys() - sites)
@@ -405,7 +430,10 @@ class Controller:
             or len(sites) == len(sessions)
         ):
             sites = frozenset()
-        self._scheduler.set_unresponsive_sites(sites, now_s)
+        is_leaving = sites > self._excluded_sites and sites - self._excluded_sites <= disconnected
+        delay_s = max(self._election.revocation_due_at_s - now_s, 0.0) if is_leaving else 0.0
+        self._excluded_sites = sites
+        self._scheduler.set_unresponsive_sites(sites, now_s, delay_s)
 
     def _log_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
         if estimate is not self._logged_estimate:

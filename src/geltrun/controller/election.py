@@ -14,6 +14,9 @@ Invariants, among the instances of one generation (docs/design/elections.md has 
 5. Routers that cannot write keep a fence in memory if they are revoked, or if no majority can vote
    without them. Such a *volatile* fence counts only towards the quorum of all routers, and only on
    a minority. Every other quorum thus has a router that has saved the fence, or has been revoked.
+6. Until this instance sends a revoked router a plan, no other instance can have its vote. So it
+   votes with any member that has run since the announcement, which every quorum of all routers
+   includes. Routers that return one by one thus need no further generation.
 
 The states::
 
@@ -44,6 +47,8 @@ ROUNDS_PER_CYCLE = 16
 MAX_ROUND_LEAD = 2**23
 # With a quorum, a campaign waits this long for the other routers, and at most half a cycle.
 CAMPAIGN_TIMEOUT_S = 2.0
+# A router that restarts within this time keeps its plan, unless a job or a quorum needs it revoked.
+REVOCATION_DELAY_S = 1.0
 # A generation can revoke healthy routers, so it is announced only on reports this recent.
 MAX_REPORT_AGE_S = 3.0
 
@@ -85,6 +90,7 @@ class Election:
         self._announced = Stamp()  # when this instance last announced one
         self.disconnected_sites: frozenset[int] = frozenset()  # see ``controller.monitor``
         self.revocable_at_s = -math.inf  # likewise
+        self.revocation_due_at_s = -math.inf
         self._revoking_sites: set[int] = set()
         self._revoked_sites: set[int] = set()  # in this election, and disconnected since
 
@@ -99,6 +105,19 @@ class Election:
             self._heal_timeout_at_s = self.campaign_timeout_at_s
         self.term, self._is_table_built = self.election_id, False
         self._reservation_table.start_rebuild()
+
+    def set_cut(self, sites: frozenset[int], cut_at_s: float, revocable_at_s: float) -> bool:
+        """Take the disconnected ``sites``. Return whether anything has changed."""
+        has_changed = (sites, revocable_at_s) != (self.disconnected_sites, self.revocable_at_s)
+        if has_changed and self.disconnected_sites & sites <= self._revoked_sites:
+            self.revocation_due_at_s = cut_at_s + REVOCATION_DELAY_S
+        self.disconnected_sites, self.revocable_at_s = sites, revocable_at_s
+        return has_changed
+
+    def end_revocation_delay(self) -> bool:
+        """Return whether a router is disconnected, and has yet to be revoked."""
+        self.revocation_due_at_s = -math.inf
+        return not self.disconnected_sites <= self._revoked_sites
 
     def record_generation(self, status: RouterStatus) -> None:
         generation = status.find_generation(self._config.slice_index)
@@ -145,14 +164,16 @@ class Election:
         One from before the barrier does not count: that router may have lost another instance's
         fence, and its report would release an allowance which that instance has given away.
         """
-        sessions = list(self.sessions.values())
-        votes = [session.confirmed if session.is_voter else Stamp() for session in sessions]
-        if len(votes) % 2 == 0:
-            votes.append(votes[0])
-        stamp = sorted(votes)[len(votes) // 2]
+        sessions, announced = self.sessions.values(), self._announced
+        stamps = [self._find_majority_stamp(revoked_vote=Stamp())]
         if not self._is_majority(lambda site: self.sessions[site].is_volatile):
-            stamp = max(stamp, min(each.confirmed for each in sessions))
-        return stamp if stamp.sequence > self._find_barrier() else Stamp()
+            stamps.append(min(each.confirmed for each in sessions))
+        members = (e for e in sessions if e.has_voted_since(announced))
+        stamp = self._find_majority_stamp(max((e.confirmed for e in members), default=Stamp()))
+        stamps.append(Stamp(stamp.sequence, min(stamp.time_s, announced.time_s)))
+        barrier = self._find_barrier()
+        valid_stamps = (each for each in stamps if each.sequence > barrier)
+        return max(valid_stamps, key=operator.attrgetter("time_s", "sequence"), default=Stamp())
 
     def advance(self, now_s: float) -> None:
         if self.state is ElectionState.STANDBY:
@@ -243,6 +264,15 @@ class Election:
             resumed_boot_nonce=status.boot_nonce if status and is_resumption else None,
         )
 
+    def _find_majority_stamp(self, revoked_vote: Stamp) -> Stamp:
+        votes = [
+            each.confirmed if each.is_voter else revoked_vote if each.is_revoked else Stamp()
+            for each in self.sessions.values()
+        ]
+        if len(votes) % 2 == 0:
+            votes.append(votes[0])
+        return sorted(votes)[len(votes) // 2]
+
     def _is_majority(self, is_counted: Callable[[int], bool]) -> bool:
         """Return whether the sites for which ``is_counted`` holds have most of the votes."""
         site_count = sum(map(is_counted, self.sessions))
@@ -284,8 +314,9 @@ class Election:
     def _is_revocation_due(self, now_s: float) -> bool:
         """Like an acknowledgment, a revocation is outdated by a new cycle or a later fence."""
         sites = self.find_revocable_sites()
+        is_due = now_s >= self.revocation_due_at_s or not self._has_quorum()
         return bool(sites) and (
-            sites != self._revoking_sites | self._revoked_sites
+            (sites != self._revoking_sites | self._revoked_sites and is_due)
             or self._campaign_cycle < self._settings.get_cycle(now_s)
             or (not self._has_quorum() and self._find_missing_sites() <= self._revoked_sites)
             or self._reservation_table.lacks_report(self._revoked_sites)
@@ -306,7 +337,7 @@ class Election:
         is_stored = all(map(self._has_stored_generation, members))
         if is_stored and not self._link_state.may_reach(members, sites, self.election_id):
             for site in sites:
-                self.sessions[site].reset_election(confirmed=self._announced)
+                self.sessions[site].record_revocation(self._announced)
                 self._reservation_table.record_revoked(site, generation.until_s, now_s)
             self._revoking_sites, self._revoked_sites = set(), sites
             self._log(events.RoutersRevoked(now_s, tuple(sorted(sites)), generation.until_s))

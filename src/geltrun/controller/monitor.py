@@ -13,6 +13,7 @@ from collections import deque
 from collections.abc import Set
 from dataclasses import dataclass, field, replace
 
+from geltrun.model.arrays import BoolArray
 from geltrun.model.clock import PeerClocks
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.messages import Fence, RouterReply, RouterStatus
@@ -24,6 +25,7 @@ HEARTBEAT_INTERVAL_S = 2.0  # a third of a cycle in a slice without standbys
 HEARTBEAT_TIMEOUT_INTERVALS = 1.75
 MIN_POLL_INTERVAL_S = 0.5
 POLL_TIMEOUT_S = 1.0
+MAX_POLL_TIMEOUT_S = 15.0  # for a router whose last reply was late
 MAX_TIMED_POLL_COUNT = 32  # more than can be in flight
 MIN_CORRECTION_FRACTION = 0.125  # of the tolerated difference of two clocks
 # The reason for a takeover must last this long.
@@ -44,6 +46,7 @@ class _Contact:
     request_id: int = 0
     active_id: int = 0  # of the last poll; 0 unless it was a heartbeat
     timeout_at_s: float = math.inf  # of the oldest unanswered poll
+    lateness_s: float = 0.0  # of the last reply to a poll
     has_heartbeats: bool = True  # by the last reply
     may_have_heartbeats: bool = True  # also if they may only be as late as this instance's polls
     needs_plan: bool = False  # it is empty and can write, by the last reply
@@ -71,6 +74,8 @@ class RouterMonitor:
         # Sites whose circuits are all retired. While such a router answers, it gets empty plans.
         self._retired_sites = self._contacts.keys() - config.network.topology.linked_sites
         self.takeover_at_s = math.inf
+        self.cut_at_s = -math.inf  # when the links around the connected sites last changed
+        self._bundles_changed_at_s = -math.inf
         self.revocable_at_s = -math.inf  # when the disconnected routers may be revoked
         self._cycle_s, self._led_at_s = settings.cycle_s, -math.inf
         self._cut: object = None
@@ -89,14 +94,15 @@ class RouterMonitor:
         """Without a quorum a leader sends no heartbeats, and need not hear of its successor."""
         return self._has_standbys and not self.is_quorum(self._reached_sites)
 
-    def set_down_links(self, down_links: frozenset[int]) -> None:
-        """If a bundle has failed or returned, find out at once which routers answer."""
+    def set_down_links(self, down_links: frozenset[int], now_s: float = -math.inf) -> None:
+        """If the slice's routers may have been separated or joined, find out which ones answer."""
         topology, was_live_arc = self._config.network.topology, self._is_live_arc
         self._is_live_arc = topology.find_connecting_arcs(down_links)
         self._linked_sites = self._contacts.keys() & topology.arc_tail[self._is_live_arc].tolist()
         self._update_connectivity()
         if (was_live_arc != self._is_live_arc).any():
-            self.expedite_polls()
+            self._bundles_changed_at_s = now_s
+            self._poll_affected_routers(was_live_arc)
 
     def expedite_polls(self, delay_s: float = MIN_POLL_INTERVAL_S) -> None:
         for contact in self._contacts.values():
@@ -115,8 +121,10 @@ class RouterMonitor:
         contact = self._contacts[reply.status.site]
         remaining_s = HEARTBEAT_TIMEOUT_INTERVALS * self._interval_s - reply.status.heartbeat_age_s
         contact.timeout_at_s, contact.has_heartbeats = math.inf, remaining_s > 0
+        if not reply.election_id:
+            contact.lateness_s = contact.compute_lateness(reply, now_s)
         # The leader sends a heartbeat only after a reply, so a slow router delays it twice.
-        contact.may_have_heartbeats = remaining_s + 2 * contact.compute_lateness(reply, now_s) > 0
+        contact.may_have_heartbeats = remaining_s + 2 * contact.lateness_s > 0
         is_empty = reply.status.kind is ForwardingKind.EMPTY
         contact.needs_plan = is_empty and not reply.status.has_failed_write
         if (reply.election_id, reply.request_id) != (0, contact.request_id):
@@ -140,8 +148,9 @@ class RouterMonitor:
             self.answering_sites = answering_sites
             self._update_connectivity()
         has_cut = not self.disconnected_sites.isdisjoint(self._linked_sites)
-        if (cut := has_cut and self.is_connected.tobytes()) != self._cut:
-            self._cut, self.revocable_at_s = cut, now_s + CUT_SETTLING_TIME_S * has_cut
+        if (cut := (self.disconnected_sites, has_cut and self.is_connected.tobytes())) != self._cut:
+            self._cut, self.cut_at_s = cut, self._bundles_changed_at_s
+            self.revocable_at_s = self.cut_at_s + CUT_SETTLING_TIME_S * has_cut
         can_lead = can_plan and self.is_quorum(self._reached_sites)
         if can_lead and not election_id and self._reaches_more_than_leader():
             has_leader = any(self._contacts[site].has_heartbeats for site in self._reached_sites)
@@ -163,7 +172,8 @@ class RouterMonitor:
                 contact.polled_at_s, contact.poll_delay_s = now_s, self._interval_s
                 if site in self._retired_sites:  # No link state shows that it is switched off.
                     contact.poll_delay_s = min(self._interval_s, HEARTBEAT_INTERVAL_S)
-                contact.timeout_at_s = min(contact.timeout_at_s, now_s + POLL_TIMEOUT_S)
+                timeout_s = min(POLL_TIMEOUT_S + 2 * contact.lateness_s, MAX_POLL_TIMEOUT_S)
+                contact.timeout_at_s = min(contact.timeout_at_s, now_s + timeout_s)
                 contact.request_id, contact.active_id = contact.request_id + 1, active_id
                 contact.poll_times_s.append(now_s)
                 poll = Fence(config.deployment_id, config.slice_index, site, election_id=0)
@@ -186,6 +196,16 @@ class RouterMonitor:
             *(each.polled_at_s + each.poll_delay_s for each in self._contacts.values()),
             *(self._contacts[site].timeout_at_s for site in self.answering_sites),
         )
+
+    def _poll_affected_routers(self, was_live_arc: BoolArray) -> None:
+        """Poll the ends of the changed bundles, and all routers if they are or were separated."""
+        topology, sites = self._config.network.topology, sorted(self._linked_sites)
+        ends = topology.arc_tail[was_live_arc != self._is_live_arc].tolist()
+        for site in self._contacts.keys() & ends:
+            self._contacts[site].poll_delay_s = MIN_POLL_INTERVAL_S
+        for is_live in was_live_arc, self._is_live_arc:
+            if sites and not topology.find_reachable_sites(sites[:1], is_live)[sites].all():
+                self.expedite_polls()
 
     def _update_connectivity(self) -> None:
         """A router is *disconnected* if no live links lead to it from one that answers."""
@@ -215,4 +235,4 @@ class RouterMonitor:
         contacts = [self._contacts[site] for site in self._reached_sites]
         missed_count = sum(not each.may_have_heartbeats for each in contacts)
         max_leader_count = len(self._linked_sites or self._retired_sites) - missed_count
-        return len(contacts) > max_leader_count or not any(each.has_heartbeats for each in contacts)
+        return len(contacts) > max_leader_count or missed_count == len(contacts)

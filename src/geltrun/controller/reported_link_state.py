@@ -8,6 +8,8 @@ For the same reason, a router that is isolated or does not answer counts only fo
 from collections.abc import Iterable, Set
 from dataclasses import dataclass
 
+import numpy as np
+
 from geltrun.model.arrays import BoolArray
 from geltrun.model.intent import COPY_COUNT, IntentRecord
 from geltrun.model.link_state import LinkStateDatabase
@@ -29,6 +31,7 @@ class ReportedLinkState:
     def __init__(self, topology: Topology) -> None:
         self._topology = topology
         self._reports: dict[int, dict[int, _BootReport]] = {}  # by site, then by boot nonce
+        self._usable_links: dict[int, set[int]] = {}  # by site
         self._stored_intent: list[IntentRecord] = []
         self._answering_sites: Set[int] = set()
         self._received_at_s: dict[int, float] = {}  # by site, of its last status, while that counts
@@ -120,10 +123,20 @@ class ReportedLinkState:
 
     def _select_current(self, site: int, entries: Iterable[Advertisement]) -> list[Advertisement]:
         own_entries = [each for each in entries if each.key == site]
-        is_linked = self._find_live_arcs(own_entries)[self._topology.arc_tail == site].any()
+        down_links = (e.down_links for e in own_entries if isinstance(e, LinkAdvertisement))
+        is_linked = bool(self._find_usable_links(site).difference(*down_links))
         if is_linked and (site in self._answering_sites or not self._answering_sites):
             return list(entries)
         return own_entries + [each for each in entries if isinstance(each, IntentRecord)]
+
+    def _find_usable_links(self, site: int) -> set[int]:
+        """Return those of ``site`` that have capacity in either direction."""
+        if site not in self._usable_links:
+            topology = self._topology
+            is_own = (topology.link_source == site) | (topology.link_target == site)
+            has_capacity = topology.compute_link_capacity().any(axis=1)
+            self._usable_links[site] = set(np.flatnonzero(is_own & has_capacity).tolist())
+        return self._usable_links[site]
 
     def _find_live_arcs(self, advertisements: Iterable[Advertisement]) -> BoolArray:
         database = LinkStateDatabase(self._topology)

@@ -3,6 +3,10 @@
 A plan is required once per cycle, and after a change of the link state or of the routers' state.
 ``replan_policy`` decides whether a change of demand or shares causes a further one.
 ``plan_budget`` delays replans while they are too frequent.
+
+Work falls under overload. Only a cycle's own job starts while the routers install the last result,
+and a job takes the newest inputs, so all changes meanwhile share one plan. A change that is undone
+before its job starts causes none.
 """
 
 import math
@@ -12,7 +16,6 @@ from typing import NamedTuple, get_args
 
 import numpy as np
 
-from geltrun.controller.backoff import Backoff
 from geltrun.controller.plan_budget import MAX_REPAIR_LOSS, PlanBudget
 from geltrun.controller.planning_job import (
     PlanningInputs,
@@ -36,6 +39,16 @@ MAX_PAUSE_S = 2.0
 # In scenario seconds: how long both phases of a share transfer take over wide-area delays.
 SHARE_TRANSFER_S = 1.2
 STEP_COLLECTION_S = 0.15  # so that the routers' reports of one change share a plan
+# A *repair* is the plan for new link state, or for the shares that follow it. It collects further
+# changes for the first delay. Unless it is for a drain or for a failure in a stable network, it is
+# then *paced*: it waits until the installed plans have lost its cost, in seconds of the slice's
+# traffic, but at most for the second delay. See journal/recovery-of-controllers.md.
+MIN_REPAIR_DELAY_S, MAX_REPAIR_DELAY_S = 0.1, 3.0
+# The links of returning routers come up one by one. While some are missing, a paced repair waits
+# this long for the next change, and in all for at most MAX_REPAIR_DELAY_S.
+HEAL_TIMEOUT_S = 0.5
+REPAIR_COST_S = 0.004
+STABLE_DURATION_S = 8.0
 REPAIR_DURATION_S = 7.0  # after a change of link state; a plan then waits for no transfer to end
 MIN_REPAIR_BUDGET = 0.005  # the added fraction of the slice's budget that then requires a plan
 # If a cycle's first read shows no gain, its plan waits for the second read, which then needs no
@@ -46,6 +59,7 @@ MAX_DEFERRED_FRACTION = 0.1
 class _Request(NamedTuple):
     triggered_at_s: float
     due_at_s: float
+    is_paced: bool = False  # it may start later, by the loss of the installed plans
 
 
 class PlanningScheduler:
@@ -59,10 +73,11 @@ class PlanningScheduler:
         self._capacity_gbps = config.network.topology.compute_arc_capacity()
         self._inputs = PlanningInputs()
         self._is_reachable = self._find_reachable_pairs(self._inputs.link_state)
+        self._was_reachable = self._is_reachable  # at the last job
+        self._healing_sites: set[int] = set()  # only some of their down links have returned
         self._estimate: DemandEstimate | None = None
         self._shares, self._planned_share = ReportedShares(config, settings), config.share
         self._policy = ReplanPolicy(settings)
-        self._backoff = Backoff()
         self._budget = PlanBudget(settings)
         self._gain_at_s = -math.inf  # up to when the budget has been charged for the current gain
         self._max_wait_until_s = math.inf  # for the budget
@@ -73,7 +88,9 @@ class PlanningScheduler:
         self._replan_at_s = math.inf  # from when the changes justify a plan
         self._transfer_ends_at_s = self._idle_until_s = -math.inf
         self._steps_collected_at_s: float | None = None  # None without a step since the last job
-        self._has_discarded_result = False
+        self._has_discarded_result = self._has_reservation_change = False
+        self._installing_since_s: float | None = None
+        self._busy_s = 0.0  # of the last job's solve and rollout
 
     def set_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
         self._estimate = estimate
@@ -93,16 +110,21 @@ class PlanningScheduler:
             self._steps_collected_at_s = now_s + STEP_COLLECTION_S * self._settings.reaction_scale
 
     def set_link_state(self, link_state: LinkState, now_s: float) -> None:
-        if link_state != self._inputs.link_state:
-            delay_s = self._backoff.record_event(now_s / self._settings.reaction_scale)
-            self._policy.link_state_at_s = self._shares.follow_until_s = now_s
-            was_reachable = self._is_reachable
-            self._is_reachable = self._find_reachable_pairs(link_state)
-            if np.any(self._is_reachable & ~was_reachable):  # Some may lack a policy, and a gain.
-                self._max_wait_until_s = now_s
-            self._inputs = replace(self._inputs, link_state=link_state)
-            self._request_job("link_state", now_s, delay_s)
-            self._update_gain(now_s)
+        if link_state == self._inputs.link_state:
+            return
+        previous, scale = self._inputs.link_state, self._settings.reaction_scale
+        was_stable = now_s >= self._policy.link_state_at_s + STABLE_DURATION_S * scale
+        is_first_failure = was_stable and not link_state.down_links <= previous.down_links
+        is_paced = not (is_first_failure or _has_other_drains(link_state, previous))
+        self._policy.link_state_at_s = self._shares.follow_until_s = now_s
+        self._is_reachable = self._find_reachable_pairs(link_state)
+        self._healing_sites |= self._find_ends(previous.down_links - link_state.down_links)
+        self._healing_sites &= self._find_ends(link_state.down_links)
+        self._inputs = replace(self._inputs, link_state=link_state)
+        self._request_job("link_state", now_s, MIN_REPAIR_DELAY_S, is_paced)
+        if (planned := self._get_planned_inputs()) and planned.link_state == link_state:
+            del self._requests["link_state"]
+        self._update_gain(now_s)
 
     def set_granted_units(self, site: int, granted_units: bytes, now_s: float) -> None:
         inputs, scale = self._inputs, self._settings.reaction_scale
@@ -116,16 +138,20 @@ class PlanningScheduler:
         added_gbps = np.maximum(self._shares.share - self._planned_share, 0.0) @ self._capacity_gbps
         is_large = added_gbps > MIN_REPAIR_BUDGET * (self._planned_share @ self._capacity_gbps)
         if is_large and now_s < self._policy.link_state_at_s + REPAIR_DURATION_S * scale:
-            self._request_job("shares", now_s, self._backoff.record_event(now_s / scale))
+            self._request_job("shares", now_s, MIN_REPAIR_DELAY_S, is_paced=True)
 
-    def set_unresponsive_sites(self, sites: frozenset[int], now_s: float) -> None:
-        self._set_inputs(replace(self._inputs, unresponsive_sites=sites), "router_state", now_s)
+    def set_unresponsive_sites(
+        self, sites: frozenset[int], now_s: float, delay_s: float = 0.0
+    ) -> None:
+        """Every job excludes them from now on, but they require one only after ``delay_s``."""
+        self._set_inputs(replace(self._inputs, unresponsive_sites=sites), now_s, delay_s)
 
     def record_reservation_change(self, now_s: float) -> None:
+        self._has_reservation_change = True
         self._request_job("router_state", now_s)
 
     def set_frozen_routings(self, routings: Mapping[int, Routing] | None, now_s: float) -> None:
-        self._set_inputs(replace(self._inputs, frozen_routings=routings), "router_state", now_s)
+        self._set_inputs(replace(self._inputs, frozen_routings=routings), now_s)
 
     def get_start_time(self, now_s: float) -> float:
         """Return when the next job can start; ``math.inf`` if none is needed or one is running."""
@@ -141,10 +167,16 @@ class PlanningScheduler:
     def record_sent(self, sites: Iterable[int], now_s: float) -> None:
         self._budget.record_sent(sites, now_s)
 
-    def record_progress(self, now_s: float) -> None:
-        """Pause for as long as the last solve and rollout took, so that load cannot feed itself."""
-        duration_s = min(now_s - self._policy.start_times_s[-1], MAX_PAUSE_S)
-        self._idle_until_s = now_s + duration_s
+    def record_solve_end(self, now_s: float) -> None:
+        self._add_busy_time(now_s - self._policy.start_times_s[-1], now_s)
+
+    def set_installing(self, is_installing: bool, now_s: float) -> None:
+        """Record whether the routers are still working on the requests of the last result."""
+        if is_installing and self._installing_since_s is None:
+            self._installing_since_s = now_s
+        elif not is_installing and self._installing_since_s is not None:
+            self._add_busy_time(now_s - self._installing_since_s, now_s)
+            self._installing_since_s = None
 
     def start_job(
         self, compute_available_share: Callable[[frozenset[int], float], FloatArray], now_s: float
@@ -161,6 +193,8 @@ class PlanningScheduler:
             requests.setdefault(self._change, _Request(now_s, now_s))
         trigger = next(each for each in get_args(Trigger) if each in requests)
         self._result = self._change = None
+        self._was_reachable, self._healing_sites = self._is_reachable, set()
+        self._busy_s, self._has_reservation_change = 0.0, False
         self._replan_at_s, self._planned_share = math.inf, self._shares.share
         self._policy.record_start(now_s)
         self._job = PlanningJob(
@@ -196,19 +230,63 @@ class PlanningScheduler:
     def _get_due_time(self, is_budgeted: bool) -> float:
         idle_until_s = self._steps_collected_at_s or self._idle_until_s
         replan_at_s = max(self._replan_at_s, idle_until_s, self._transfer_ends_at_s)
-        due_times_s = {trigger: request.due_at_s for trigger, request in self._requests.items()}
+        due_times_s = {
+            trigger: self._compute_paced_time(request) if request.is_paced else request.due_at_s
+            for trigger, request in self._requests.items()
+        }
+        if request := self._requests.get("router_state"):
+            due_times_s["router_state"] = max(request.due_at_s, self._get_collection_end(request))
         due_times_s["demand"] = min(replan_at_s, due_times_s.get("demand", math.inf))
+        if self._installing_since_s is not None:
+            return due_times_s.get("telemetry", math.inf)
         return min(
             max(due_at_s, self._get_budget_time(trigger)) if is_budgeted else due_at_s
             for trigger, due_at_s in due_times_s.items()
         )
 
+    def _compute_paced_time(self, request: _Request) -> float:
+        gain = max(self._policy.gained_fraction, REPAIR_COST_S / MAX_REPAIR_DELAY_S)
+        planned_links = self._job.inputs.link_state.down_links if self._job else frozenset()
+        if "shares" in self._requests or not planned_links <= self._inputs.link_state.down_links:
+            gain = max(gain, self._policy.loss_fraction)  # The estimate omits a returning arc.
+        delay_s = 0.0 if self._has_reconnected_pairs() else REPAIR_COST_S / gain
+        lost_at_s = request.triggered_at_s + delay_s * self._settings.reaction_scale
+        collected_at_s = self._get_collection_end(request)
+        return max(request.due_at_s, lost_at_s, collected_at_s, self._idle_until_s)
+
+    def _get_collection_end(self, request: _Request) -> float:
+        scale = self._settings.reaction_scale
+        if not self._healing_sites:
+            return -math.inf
+        end_s = self._policy.link_state_at_s + HEAL_TIMEOUT_S * scale
+        return min(end_s, request.triggered_at_s + MAX_REPAIR_DELAY_S * scale)
+
+    def _find_ends(self, links: frozenset[int]) -> set[int]:
+        topology, index = self._network.topology, list(links)
+        return {*topology.link_source[index].tolist(), *topology.link_target[index].tolist()}
+
+    def _has_reconnected_pairs(self) -> bool:
+        """Such a pair may lack a policy, and then counts in no gain."""
+        return bool(np.any(self._is_reachable & ~self._was_reachable))
+
+    def _add_busy_time(self, duration_s: float, now_s: float) -> None:
+        """Pause for as long as the last solve and rollout took, so that load cannot feed itself."""
+        self._busy_s += duration_s
+        self._idle_until_s = now_s + min(self._busy_s, MAX_PAUSE_S)
+
+    def _get_planned_inputs(self) -> PlanningInputs | None:
+        """Return those of the last job, if its result is or will be rolled out."""
+        has_failed = self._result is not None and not self._result.routings
+        is_void = has_failed or self._has_discarded_result or self._has_reservation_change
+        return self._job.inputs if self._job and not is_void else None
+
     def _get_budget_time(self, trigger: Trigger) -> float:
         """Leases, routers that leave or return, and an operator's commands never wait."""
         if trigger in ("telemetry", "router_state") or self._job is None:
             return -math.inf
-        link_state = self._inputs.link_state
-        if replace(self._job.inputs.link_state, down_links=link_state.down_links) != link_state:
+        if self._has_reconnected_pairs() or _has_other_drains(
+            self._job.inputs.link_state, self._inputs.link_state
+        ):
             return -math.inf
         available_at_s = self._budget.compute_available_time(is_repair=trigger != "demand")
         return min(available_at_s, self._max_wait_until_s)
@@ -217,7 +295,11 @@ class PlanningScheduler:
         """Return ``is_reachable[index in the slice, endpoint]``."""
         topology = self._network.topology
         is_live = topology.compute_arc_capacity(link_state.down_links) > 0
-        rows = [topology.find_reachable_sites([site], is_live) for site in self._sites]
+        is_symmetric = np.array_equal(is_live[::2], is_live[1::2])
+        rows: list[BoolArray] = []
+        for site in self._sites:
+            row = next((row for row in rows if row[site]), None) if is_symmetric else None
+            rows.append(topology.find_reachable_sites([site], is_live) if row is None else row)
         return np.array(rows, bool).reshape(len(self._sites), topology.site_count)
 
     def _build_matrix(self, estimate: DemandEstimate) -> FloatArray:
@@ -261,13 +343,28 @@ class PlanningScheduler:
         due_at_s = now_s + delay_s * settings.reaction_scale
         return delay_s if due_at_s <= min(latest_s, self._replan_at_s) else 0.0
 
-    def _set_inputs(self, inputs: PlanningInputs, trigger: Trigger, now_s: float) -> None:
-        if inputs != self._inputs:
-            self._inputs = inputs
-            self._request_job(trigger, now_s)
+    def _set_inputs(self, inputs: PlanningInputs, now_s: float, delay_s: float = 0.0) -> None:
+        if inputs == self._inputs:
+            return
+        self._inputs, planned = inputs, self._get_planned_inputs()
+        self._request_job("router_state", now_s, delay_s / self._settings.reaction_scale)
+        if planned and replace(planned, link_state=inputs.link_state) == inputs:
+            del self._requests["router_state"]
 
-    def _request_job(self, trigger: Trigger, now_s: float, scenario_delay_s: float = 0.0) -> None:
-        if self._inputs.frozen_routings is None or trigger != "shares":
+    def _request_job(
+        self, trigger: Trigger, now_s: float, scenario_delay_s: float = 0.0, is_paced: bool = False
+    ) -> None:
+        is_frozen = self._inputs.frozen_routings is not None
+        if not (is_frozen and trigger == "shares"):
             due_at_s = now_s + scenario_delay_s * self._settings.reaction_scale
-            first = self._requests.get(trigger, _Request(now_s, due_at_s))
-            self._requests[trigger] = _Request(first.triggered_at_s, min(first.due_at_s, due_at_s))
+            first = self._requests.get(trigger, _Request(now_s, due_at_s, is_paced))
+            is_paced = is_paced and first.is_paced and not is_frozen
+            due_at_s = min(first.due_at_s, due_at_s)
+            self._requests[trigger] = _Request(first.triggered_at_s, due_at_s, is_paced)
+
+
+def _has_other_drains(first: LinkState, second: LinkState) -> bool:
+    return (first.drained_links, first.drained_sites) != (
+        second.drained_links,
+        second.drained_sites,
+    )

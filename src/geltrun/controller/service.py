@@ -4,7 +4,7 @@ import asyncio
 import logging
 import secrets
 from collections.abc import Awaitable, Callable
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, aclosing, suppress
 from functools import partial
 
 import grpc
@@ -17,6 +17,7 @@ from geltrun.controller.operations_service import OperationsService
 from geltrun.controller.pause_detection import log_pauses
 from geltrun.controller.planning_job import PlanningJob
 from geltrun.controller.read_schedule import ReadSchedule
+from geltrun.controller.router_channels import RouterChannels
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.errors import InputError
 from geltrun.model.events import ControllerIdle, EventSink
@@ -118,10 +119,11 @@ async def _serve_deployment(
         async def open_channel(role: Role, index: int) -> grpc.aio.Channel:
             return await stack.enter_async_context(context.open_channel(NodeId(role, index)))
 
-        routers = {
-            site: RouterClient(await open_channel(Role.ROUTER, site))
-            for site in config.network.find_slice_sites(config.slice_index)
-        }
+        sites = config.network.find_slice_sites(config.slice_index)
+        routers = RouterChannels(
+            sites, lambda site: context.connector.open_channel(NodeId(Role.ROUTER, site), True)
+        )
+        await stack.enter_async_context(aclosing(routers))
         site_count = config.network.topology.site_count
         feed: TelemetryClient | GnmiReader
         if context.settings.has_gnmi_reads:
@@ -130,9 +132,9 @@ async def _serve_deployment(
         else:
             feed_channel = await open_channel(Role.REPLAYER, config.slice_index)
             feed = TelemetryClient(feed_channel, site_count)
-        identifiers = read_identifiers(context.cluster_directory, config.network.topology, routers)
+        identifiers = read_identifiers(context.cluster_directory, config.network.topology, sites)
         announcer = Announcer(
-            routers,
+            sites,
             context.settings.compute_lease_bound(node_clock.read_time()),
             identifiers,
             config.network.topology,
@@ -155,7 +157,7 @@ class ControllerRuntime:
         self,
         core: Controller,
         settings: ClusterSettings,
-        routers: dict[int, RouterClient],
+        routers: RouterChannels,
         feed: TelemetryClient | GnmiReader,
         log: EventSink,
         announcer: Announcer,
@@ -191,8 +193,7 @@ class ControllerRuntime:
             tasks.create_task(self._log_idle_cycles())
             if self._settings.gobgp_port:
                 tasks.create_task(self._announcer.run_forever(self._settings.gobgp_port))
-            for site in self._routers:
-                tasks.create_task(self._watch_router(site))
+            watches = {s: tasks.create_task(self._watch_router(s)) for s in self._routers.clients}
             while True:
                 self._has_input.clear()
                 for request in self._core.advance(node_clock.read_time()):
@@ -200,6 +201,10 @@ class ControllerRuntime:
                     if request not in self._requests_in_flight:
                         self._requests_in_flight.add(request)
                         tasks.create_task(self._send_request(request))
+                for site in self._routers.take_returned_sites(self._core.disconnected_sites):
+                    watches[site].cancel()
+                    await self._routers.replace_channel(site)
+                    watches[site] = tasks.create_task(self._watch_router(site))
                 if self._settings.gobgp_port:
                     database = self._core.get_link_state_database()
                     self._announcer.set_link_state(database.link_state, database.intent)
@@ -262,7 +267,8 @@ class ControllerRuntime:
                     continue
                 # A connection outlives a partition for a while, so only a reply is evidence. One
                 # that is too late for a short cycle counts in the next.
-                probes |= {tasks.create_task(_probe_router(e)) for e in self._routers.values()}
+                clients = self._routers.clients.values()
+                probes |= {tasks.create_task(_probe_router(client)) for client in clients}
                 if probes:
                     await asyncio.wait(probes, timeout=settings.cycle_s / 4)
                 has_routers = any(probe.done() and probe.result() for probe in probes)
@@ -273,8 +279,9 @@ class ControllerRuntime:
     async def _watch_router(self, site: int) -> None:
         while True:
             try:
-                async for status in self._routers[site].watch_status():
+                async for status in self._routers.clients[site].watch_status():
                     _check_sender(site, status.site)
+                    self._routers.record_status(site)
                     self._core.receive_status(status, node_clock.read_time())
                     self._has_input.set()
             except _CALL_ERRORS as error:
@@ -285,13 +292,14 @@ class ControllerRuntime:
         if isinstance(request, Plan):
             self._last_plan_cycle = self._settings.get_cycle(node_clock.read_time())
         try:
-            reply = await self._routers[request.headend].send_request(request, REQUEST_TIMEOUT_S)
+            client = self._routers.clients[request.headend]
+            reply = await client.send_request(request, REQUEST_TIMEOUT_S)
             _check_sender(request.headend, reply.status.site)
             self._core.receive_reply(reply, node_clock.read_time())
             self._has_input.set()
             if self._core.is_standby:
                 self._announcer.record_standby_status(reply.status)
-            if isinstance(request, Plan) and not reply.refusal:
+            if isinstance(request, Plan) and not reply.refusal and self._settings.gobgp_port:
                 self._announcer.record_acknowledged(request, request.election_id >> NONCE_BITS)
         except _CALL_ERRORS as error:
             _log_failure(f"request to router-{request.headend}", error)
@@ -333,7 +341,7 @@ def _is_router_reply(outcome: object) -> bool:
     """``UNKNOWN`` is an exception in the router's handler, as when its device cannot be read."""
     if isinstance(outcome, grpc.aio.AioRpcError):
         return outcome.code() is grpc.StatusCode.UNKNOWN
-    return not isinstance(outcome, Exception)
+    return not isinstance(outcome, BaseException)
 
 
 def _log_failure(operation: str, error: Exception) -> None:

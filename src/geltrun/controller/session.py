@@ -15,6 +15,8 @@ from geltrun.model.settings import ClusterSettings
 INITIAL_RETRY_DELAY_S = 2.0
 MAX_RETRY_DELAY_S = 15.0
 RESPONSE_TIMEOUT_S = 40.0
+# For the first request to a revoked router that returns. The plans meanwhile leave it a share.
+RETURN_TIMEOUT_S = 3.0
 REFUSAL_LIMIT = 3  # consecutive refusals after which a router counts as unresponsive
 
 
@@ -38,12 +40,13 @@ class RouterSession:
         self._retry_count = self._refusal_count = self._late_reply_count = 0
         self.reset_election()
 
-    def reset_election(self, confirmed: Stamp = Stamp()) -> None:  # noqa: B008 (immutable)
+    def reset_election(self) -> None:
         self.request: RouterRequest | None = None
         self.has_plan_in_flight = False  # a sent plan may yet be accepted
         self.generation_id: int | None = None  # of the fence in force; None if one is needed
         self.fenced_sequence = 0  # taken when a needed fence was last acknowledged
-        self.confirmed = confirmed  # of the last acknowledged request, or of the revocation
+        self.confirmed = Stamp()  # of the last acknowledged request, or of the revocation
+        self.is_revoked = False  # in this election, and sent no plan since
         self.is_voter = False  # the router trusted its store at that acknowledgment
         self.is_volatile = False  # it had not saved the fence, and so forgets it at a restart
         self.has_replied = False
@@ -74,6 +77,16 @@ class RouterSession:
         is_empty = self.status and self.status.kind is ForwardingKind.EMPTY
         return not (self.is_unresponsive or self.is_unwritable or is_empty)
 
+    def has_voted_since(self, stamp: Stamp) -> bool:
+        """Return whether the router has a vote, and has needed no new fence since ``stamp``."""
+        return self.is_voter and self.fenced_sequence < stamp.sequence
+
+    def record_revocation(self, announced: Stamp) -> None:
+        """Its silence so far says nothing about its return, so a job can then include it."""
+        self.reset_election()
+        self.confirmed, self.is_revoked = announced, True
+        self.is_unresponsive, self._timeout_at_s = self.is_refusing, math.inf
+
     def record_restart(self) -> None:
         self.generation_id, self._refusal_count = None, 0
 
@@ -87,8 +100,10 @@ class RouterSession:
         self.request, self.sent, self._retry_count = request, stamp, 0
         is_resumption = isinstance(request, Fence) and request.resumed_boot_nonce is not None
         if isinstance(request, Plan) or is_resumption:
-            self.installed, self.has_plan_in_flight = None, True
+            self.installed, self.has_plan_in_flight, self.is_revoked = None, True, False
         timeout_at_s = stamp.time_s + self._response_timeout_s
+        if self.is_revoked and not self.has_replied:
+            timeout_at_s = min(timeout_at_s, stamp.time_s + RETURN_TIMEOUT_S)
         self._timeout_at_s = min(self._timeout_at_s, max(timeout_at_s, self._exempt_until_s))
 
     def poll_request(self, now_s: float) -> RouterRequest | None:

@@ -1,0 +1,129 @@
+"""A router's restart or lateness causes no work that the slice's traffic does not need."""
+
+from unittest.mock import Mock
+
+import pytest
+
+from checking.invariants import InvariantError
+from geltrun.controller.replan_policy import ReplanPolicy
+from geltrun.controller.router_channels import RouterChannels
+from geltrun.controller.session import RouterSession
+from geltrun.model.events import PlanSent, RolloutFinished, RoutersRevoked
+from geltrun.model.node import NodeId, Role
+from tests.controller.scripted_cluster import (
+    CONTROLLER,
+    list_events,
+    restart_router_without_store,
+    run_seconds,
+    start_cluster,
+    start_second_controller,
+)
+from tests.controller.test_revocation import (
+    SITES,
+    compute_used_share,
+    get_link,
+    list_kinds,
+    set_links_failed,
+)
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
+
+
+def revoke_majority():
+    """Only router 2 runs."""
+    cluster = start_cluster(len(SITES))
+    for site in SITES[1:]:
+        cluster.stop_router(site)
+    run_seconds(cluster, 5)
+    assert [event.sites for event in list_events(cluster, RoutersRevoked)] == [SITES[1:]]
+    return cluster
+
+
+def test_routers_that_return_one_by_one_need_no_further_revocation():
+    cluster = revoke_majority()
+    for site in SITES[1:]:
+        cluster.start_router(site)
+        run_seconds(cluster, 1)
+        assert list_kinds(cluster, [site]) == ["plan"]
+    assert len(list_events(cluster, RoutersRevoked)) == 1
+    assert compute_used_share(cluster, SITES) == pytest.approx(1)
+
+
+def test_returning_router_that_does_not_answer_delays_no_other():
+    cluster = revoke_majority()
+    cluster.environment.delays_s[NodeId(Role.ROUTER, 6)] = None
+    for site in SITES[1:]:
+        cluster.start_router(site)
+    run_seconds(cluster, 2)
+    assert list_kinds(cluster, SITES) == ["plan"] * 4 + ["empty"]
+
+
+def resume_deposed_leader():
+    """A second instance has given the revoked routers plans. Then routers 2 and 3 lose theirs."""
+    cluster = revoke_majority()
+    first = cluster.find_controller(CONTROLLER)
+    cluster.set_process_paused(first, True)
+    cluster.environment.blocked_pairs += [
+        {first.machine, cluster.machines[NodeId(Role.ROUTER, site)]} for site in SITES
+    ]
+    for site in SITES[1:]:
+        cluster.start_router(site)
+    run_seconds(cluster, 2)
+    second = start_second_controller(cluster)
+    run_seconds(cluster, 10)
+    assert list_kinds(cluster, SITES) == ["plan"] * len(SITES)
+    cluster.stop_controller(second)
+    restart_router_without_store(cluster, 2)
+    run_seconds(cluster, 2)
+    del cluster.environment.blocked_pairs[0]
+    cluster.set_process_paused(first, False)
+    cluster.connect_controller(first)
+    run_seconds(cluster, 60)
+    return cluster
+
+
+def test_revoked_routers_do_not_vote_with_a_member_that_has_restarted():
+    assert list_kinds(resume_deposed_leader(), [2]) == ["empty"]
+
+
+def test_the_checker_detects_a_vote_with_a_member_that_has_restarted(monkeypatch):
+    monkeypatch.setattr(RouterSession, "has_voted_since", lambda *_: True)
+    with pytest.raises(InvariantError, match="share"):
+        resume_deposed_leader()
+
+
+def test_brief_restart_during_a_rolling_restart_keeps_the_plans(monkeypatch):
+    monkeypatch.setattr(ReplanPolicy, "update_gain", lambda *_: None)  # No traffic is lost.
+    cluster = start_cluster(len(SITES))
+    set_links_failed(cluster, [get_link(2, 0)], True)  # The first failure is repaired at once.
+    run_seconds(cluster, 2)
+    plan_count = len(list_events(cluster, PlanSent))
+    for site in SITES[1:]:
+        cluster.stop_router(site)
+        run_seconds(cluster, 0.05)
+        cluster.start_router(site)
+        run_seconds(cluster, 0.95)
+        assert list_kinds(cluster, SITES) == ["plan"] * len(SITES)
+    assert not list_events(cluster, RoutersRevoked)
+    assert len(list_events(cluster, PlanSent)) == plan_count
+
+
+def test_slow_routers_finish_each_rollout_while_link_state_keeps_changing():
+    cluster = start_cluster(len(SITES))
+    cluster.environment.delays_s |= {NodeId(Role.ROUTER, site): 1.0 for site in SITES}
+    rollout_count = len(list_events(cluster, RolloutFinished))
+    for site in SITES:
+        set_links_failed(cluster, [get_link(site, 0)], True)
+        run_seconds(cluster, 0.8)
+    run_seconds(cluster, 20)
+    rollouts = list_events(cluster, RolloutFinished)[rollout_count:]
+    assert [each.unacknowledged_sites for each in rollouts] == [(), ()]
+
+
+def test_only_a_silent_router_that_returns_gets_a_new_channel():
+    channels = RouterChannels([1, 2, 3], lambda _: Mock())
+    assert not channels.take_returned_sites({1, 2})
+    channels.record_status(2)
+    assert not channels.take_returned_sites({1, 2})
+    assert channels.take_returned_sites(set()) == {1}
+    assert not channels.take_returned_sites(set())
