@@ -50,10 +50,13 @@ def test_headend_carries_small_demands_beside_a_large_one(large_gbps):
     assert flow_gbps.sum() == pytest.approx(300, rel=0.01)
 
 
-def test_plan_gives_a_large_demand_its_floor_behind_short_pairs():
-    rates = {("s0", "s1"): 2000, ("s0", "s2"): 100, ("s2", "s1"): 100}
+@pytest.mark.parametrize(("large_gbps", "expected_gbps"), [(300, 6), (2000, 7)])
+def test_plan_gives_a_large_demand_its_floor_behind_short_pairs(large_gbps, expected_gbps):
+    """The floor is 2% of the demand. As under a controller, it may cost 3.5% of 200 Gbps."""
+    rates = {("s0", "s1"): large_gbps, ("s0", "s2"): 100, ("s2", "s1"): 100}
     plan = api.plan_traffic(TRIANGLE, api.build_demands(TRIANGLE, rates), down_links=[0])
-    assert [each.carried_gbps for each in plan.demands] == pytest.approx([40, 60, 60], rel=1e-2)
+    expected = [expected_gbps, 100 - expected_gbps, 100 - expected_gbps]
+    assert [demand.carried_gbps for demand in plan.demands] == pytest.approx(expected, rel=1e-3)
 
 
 def test_headend_gives_its_floor_to_a_pair_that_outgrew_its_plan():

@@ -133,6 +133,16 @@ def test_budget_below_the_protected_fraction_serves_every_pair(long_gbps):
         assert get_limits(routings[source])[target] >= 0.019 * rate_gbps
 
 
+@pytest.mark.parametrize(
+    ("long_gbps", "cost"), [(10, 0.02), (200, 0.035)], ids=["protected part", "floor"]
+)
+def test_a_priority_that_conflicts_with_throughput_gets_all_that_its_limit_allows(long_gbps, cost):
+    """Each Gbps of the long pair displaces two, and so costs 1 of the maximum of 20 Gbps."""
+    routings = plan_ladder({(0, 1): 200, (0, 3): long_gbps, (1, 3): 200}, down_links=[0, 3])
+    assert get_limits(routings[0])[3] == pytest.approx(20 * cost, rel=0.05)
+    assert get_limits(routings[0])[1] + get_limits(routings[1])[3] >= 0.99 * 20 * (1 - 2 * cost)
+
+
 @pytest.mark.parametrize("mode", Mode)
 def test_light_traffic_takes_the_lowest_latency_path(mode):
     policies = plan_ladder({(0, 3): 1}, mode, path_count=3)[0].policies

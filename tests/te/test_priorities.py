@@ -157,7 +157,10 @@ def test_interactive_traffic_keeps_its_bound_while_bulk_is_dropped(bulk_gbps, sl
 @pytest.mark.parametrize("seed", [2, 19, 59, 202, 271, 396])
 def test_every_plan_of_an_overloaded_slice_with_classes_carries_95_percent(seed):
     generator = np.random.default_rng(seed)
-    topology = draw_topology(generator)
+    check_overloaded_slice(generator, draw_topology(generator))
+
+
+def check_overloaded_slice(generator, topology):
     pairs = draw_pairs(generator, topology.site_count, generator.random() < 0.7)
     capacity_gbps = topology.compute_arc_capacity()
     rate_gbps = generator.lognormal(0, 1.3, pairs.shape[1])
@@ -173,10 +176,17 @@ def test_every_plan_of_an_overloaded_slice_with_classes_carries_95_percent(seed)
         assert sum(admitted.values()) >= 0.95 * central.throughput_gbps
 
 
-@expect_failure("A slice of over MAX_PAIR_COUNT pairs has no exact solve of all classes.")
-def test_an_overloaded_slice_of_many_pairs_with_classes_carries_95_percent(monkeypatch):
-    monkeypatch.setattr("geltrun.te.class_optimum.MAX_PAIR_COUNT", 1)
-    test_every_plan_of_an_overloaded_slice_with_classes_carries_95_percent(seed=2)
+@pytest.mark.parametrize("seed", [1005, 1015, 1040, 1054])
+def test_an_overloaded_slice_of_many_pairs_with_classes_carries_95_percent(seed):
+    generator, site_count = np.random.default_rng(seed), 20
+    ends = [(generator.integers(site), site) for site in range(1, site_count)]
+    extra_count = generator.integers(site_count + 1)
+    ends += [generator.choice(site_count, 2, replace=False) for _ in range(extra_count)]
+    links = [
+        (*pair, generator.choice([100.0, 100, 200, 400]), np.exp(generator.uniform(0, 4.4)))
+        for pair in ends
+    ]
+    check_overloaded_slice(generator, build_topology(links))
 
 
 @pytest.mark.parametrize(("idle_count", "active_gbps"), [(1, 150), (2, 150), (2, 100)])

@@ -51,7 +51,8 @@ class RefinementProblem:
     latency_cost: float = LATENCY_COST
     max_hops: int | None = None
     drained_sites: frozenset[int] = frozenset()
-    min_carried_gbps: float = 0.0  # of all demands; at most what the starting flows carry
+    # By class, of it and all higher classes together. At most what the starting flows carry.
+    min_carried_gbps: tuple[float, ...] = ()
 
 
 class Refinement(NamedTuple):
@@ -149,9 +150,12 @@ def _solve_program(
     sign = np.where(np.arange(column_count) < path_count, 1.0, -1.0)
     rows = coo_array(hops, (arc_count, column_count))
     row_limit_gbps = np.minimum(limit_gbps, 2 * tier_gbps.sum())
-    if problem.min_carried_gbps:
-        min_gbps = min(problem.min_carried_gbps, flow_gbps.sum()) - flow_gbps[~is_variable].sum()
-        rows = vstack([rows, coo_array(np.minimum(sign, 0.0)[None])])
+    for traffic_class, min_gbps in enumerate(problem.min_carried_gbps):
+        is_counted = problem.demands.pair_class <= traffic_class
+        counted_gbps = flow_gbps * is_counted[paths.path_demand]
+        min_gbps = min(min_gbps, counted_gbps.sum()) - counted_gbps[~is_variable].sum()
+        row = np.minimum(sign, 0.0) * is_counted[is_free][column_demand]
+        rows = vstack([rows, coo_array(row[None])])
         row_limit_gbps = np.append(row_limit_gbps, -min_gbps)
     solution = linprog(
         np.append(path_cost[is_variable], -problem.tier_value[is_free]),

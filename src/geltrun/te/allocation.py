@@ -3,12 +3,12 @@
 Without classes it is one solve. With classes, interactive traffic is solved first and alone. The
 other two then form one demand per pair, whose first tier is its default traffic.
 
-Further solves run only if traffic is lost. They bound what the priorities and the costs lose.
+Further solves run only if traffic is lost. ``priority_cost.py`` has their limit.
 """
 
 from abc import ABC, abstractmethod
-from dataclasses import dataclass, field, replace
-from functools import cached_property
+from dataclasses import dataclass, replace
+from functools import cached_property, partial
 
 import numpy as np
 
@@ -29,13 +29,13 @@ from geltrun.solver.compiled_paths import compute_demand_minimum, merge_flows, m
 from geltrun.solver.flows import NewPaths, finish_solve, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 from geltrun.te.anchor import Anchor
-from geltrun.te.class_optimum import limit_class_cost
-from geltrun.te.joint_routing import JointProblem, route_interactive_jointly
+from geltrun.te.joint_routing import JointProblem, maximize_classes, route_interactive_jointly
 from geltrun.te.latency import compute_latency_cost
 from geltrun.te.objective import MAX_LOG_HEADROOM, Utility, build_utility, compute_default_value
 from geltrun.te.pairs import SliceTraffic
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.planner_settings import PlannerSettings
+from geltrun.te.priority_cost import ClassFlows, compute_carried, limit_priority_cost
 
 # Interactive traffic leaves its latency bound rather than be dropped. Its headroom never does.
 _INTERACTIVE_VALUE = 4.0
@@ -109,8 +109,14 @@ def allocate_flows(
     if not traffic.has_classes:
         stage = _Classless(*common, penalty, anchor, old[0], budget_gbps, traffic.class_gbps[0])
         solution, flow_gbps = stage.solve()
-        paths, flow_gbps = stage.limit_throughput_cost(solution, flow_gbps)
-        return Allocation(paths, flow_gbps[None], (solution,), finder, traffic, is_steady, anchor)
+        flows = limit_priority_cost(
+            (solution.problem.paths, flow_gbps[None]),
+            partial(stage.maximize_flows, solution),
+            traffic.class_gbps,
+            budget_gbps,
+            settings,
+        )
+        return Allocation(*flows, (solution,), finder, traffic, is_steady, anchor)
 
     price = np.minimum(previous.price, 1.0) if previous else np.zeros(len(budget_gbps))
     first_anchor = anchor and anchor.select_paths(anchor.is_interactive)
@@ -126,20 +132,25 @@ def allocate_flows(
     )
     first, first_gbps = interactive.solve()
     result = lower.solve_beside(first.problem.paths, first_gbps, traffic.class_gbps)
-    result = _reroute_interactive(interactive, lower, result)
-    flows = result.divide_classes(
-        *result.stage.limit_throughput_cost(result.solution, result.flow_gbps)
+    problem = JointProblem(
+        finder,
+        traffic.class_gbps,
+        budget_gbps,
+        lower.arc_cost,
+        interactive.find_unbounded_paths,
+        settings,
     )
-    paths, class_flow_gbps = limit_class_cost(
-        finder, traffic.class_gbps, budget_gbps, interactive.max_latency_ms, flows, settings
+    result = _reroute_interactive(problem, lower, result)
+    find_maximum = partial(maximize_classes, problem, *result.flows)
+    flows = limit_priority_cost(
+        result.flows, find_maximum, traffic.class_gbps, budget_gbps, settings
     )
-    solutions = first, result.solution
-    return Allocation(paths, class_flow_gbps, solutions, finder, traffic, is_steady, anchor)
+    return Allocation(*flows, (first, result.solution), finder, traffic, is_steady, anchor)
 
 
 def _reroute_interactive(
-    interactive: "_Interactive", lower: "_LowerClasses", result: "_ClassFlows"
-) -> "_ClassFlows":
+    problem: JointProblem, lower: "_LowerClasses", result: "_ClassSolves"
+) -> "_ClassSolves":
     """Return ``result``, unless the paths and the headroom of interactive traffic cost too much."""
     settings, class_gbps = lower.settings, result.class_gbps
     # Of default traffic, and of all traffic.
@@ -148,17 +159,8 @@ def _reroute_interactive(
     carried_gbps = result.compute_carried()
     if np.all(offered_gbps - carried_gbps <= tolerance_gbps):
         return result
-    problem = JointProblem(
-        lower.finder,
-        class_gbps,
-        lower.budget_gbps,
-        lower.arc_cost,
-        interactive.find_unbounded_paths,
-        settings,
-    )
-    flows = result.divide_classes(result.solution.problem.paths, result.flow_gbps)
     reserved_gbps = result.interactive_paths.sum_by_demand(result.interactive_gbps)
-    paths, flow_gbps = route_interactive_jointly(problem, *flows, reserved_gbps)
+    paths, flow_gbps = route_interactive_jointly(problem, *result.flows, reserved_gbps)
     lower = replace(lower, split_penalty=settings.churn_penalty, previous=result.solution)
     alternative = lower.solve_beside(paths, flow_gbps, class_gbps)
     gain = (alternative.compute_carried() - carried_gbps) / (tolerance_gbps + EPSILON_GBPS)
@@ -191,28 +193,26 @@ def _compute_churn_penalty(
 
 
 @dataclass(frozen=True, eq=False)
-class _ClassFlows:
+class _ClassSolves:
     """The interactive flows with their headroom, and the solve of the lower classes beside them."""
 
     class_gbps: FloatArray  # [class, pair]
     interactive_paths: PathSet
     interactive_gbps: FloatArray  # [path]
-    stage: "_LowerClasses"
     solution: FlowSolution
     flow_gbps: FloatArray  # [path of solution], with the floors
 
     def compute_carried(self) -> FloatArray:
         """Return the Gbps of default traffic, and of all traffic."""
-        paths, flow_gbps = self.divide_classes(self.solution.problem.paths, self.flow_gbps)
-        carried_gbps = np.minimum([paths.sum_by_demand(row) for row in flow_gbps], self.class_gbps)
-        return np.array([carried_gbps[TrafficClass.DEFAULT].sum(), carried_gbps.sum()])
+        carried_gbps = compute_carried(*self.flows, self.class_gbps)
+        return np.array([carried_gbps[TrafficClass.DEFAULT], carried_gbps.sum()])
 
-    def divide_classes(
-        self, lower_paths: PathSet, second_gbps: FloatArray
-    ) -> tuple[PathSet, FloatArray]:
-        """Return ``flow_gbps[class, path]``, given the lower classes' ``second_gbps[path]``."""
+    @cached_property
+    def flows(self) -> ClassFlows:
+        """The lower classes of a pair divide its flows, and its interactive headroom."""
         paths, (first_gbps, second_gbps) = merge_flows(
-            (self.interactive_paths, self.interactive_gbps), (lower_paths, second_gbps)
+            (self.interactive_paths, self.interactive_gbps),
+            (self.solution.problem.paths, self.flow_gbps),
         )
         interactive_gbps, default_gbps, bulk_gbps = self.class_gbps
         interactive_flow = limit_flows(paths, first_gbps, interactive_gbps)
@@ -240,7 +240,6 @@ class _Stage(ABC):
     previous: FlowSolution | None
     budget_gbps: FloatArray  # [arc]
     rate_gbps: FloatArray  # [pair]
-    protects_pairs: bool = field(default=True, kw_only=True)  # by a first tier of higher value
 
     def solve(self) -> tuple[FlowSolution, FloatArray]:
         """Return the solution, and its flows after every pair has received its floor."""
@@ -249,49 +248,9 @@ class _Stage(ABC):
         solution = solve_flows(*self._prepare_solve(), solver, self._find_new_paths, round_count)
         solution = finish_solve(solution, solver)
         # A steep first tier makes starvation rare, but no finite slope excludes it.
-        return solution, self._serve_floors(solution.problem.paths, solution.flow_gbps)
-
-    def limit_throughput_cost(
-        self, solution: FlowSolution, flow_gbps: FloatArray
-    ) -> tuple[PathSet, FloatArray]:
-        """Move ``flow_gbps`` toward a maximum flow, until its loss is within the settings' limits.
-
-        Carried traffic is concave in the flows, so a convex combination loses at most its part.
-        """
-        settings, paths = self.settings, solution.problem.paths
-        min_gbps = (1 - settings.max_throughput_cost) * self.rate_gbps.sum()
-        if self._compute_carried(paths, flow_gbps) >= min_gbps:
-            return paths, flow_gbps
-        maximum, _ = replace(
-            self,
-            settings=replace(settings, latency_cost=_TIE_COST_FACTOR * settings.latency_cost),
-            curvature=_TIE_COST_FACTOR * self.curvature,
-            log_deviation=0 * self.log_deviation,
-            split_penalty=settings.churn_penalty,
-            anchor=None,
-            previous=solution,
-            protects_pairs=False,
-        ).solve()
-        paths, (flow_gbps, max_flow_gbps) = merge_flows(
-            (paths, flow_gbps), (maximum.problem.paths, maximum.flow_gbps)
-        )
-        max_gbps = self._compute_carried(paths, max_flow_gbps)
-
-        def limit_cost(flow_gbps: FloatArray, max_cost: float) -> FloatArray:
-            cost_gbps = max_gbps - self._compute_carried(paths, flow_gbps)
-            if cost_gbps <= max_cost * max_gbps:
-                return flow_gbps
-            return max_flow_gbps + max_cost * max_gbps / cost_gbps * (flow_gbps - max_flow_gbps)
-
-        flow_gbps = self._serve_floors(paths, limit_cost(flow_gbps, settings.max_throughput_cost))
-        return paths, limit_cost(flow_gbps, settings.max_floor_cost)
-
-    def _compute_carried(self, paths: PathSet, flow_gbps: FloatArray) -> float:
-        return float(np.minimum(paths.sum_by_demand(flow_gbps), self.rate_gbps).sum())
-
-    def _serve_floors(self, paths: PathSet, flow_gbps: FloatArray) -> FloatArray:
+        paths = solution.problem.paths
         floor_gbps = compute_floor(self.rate_gbps, compute_width(paths, self.budget_gbps))
-        return serve_floors(paths, flow_gbps, floor_gbps, self.budget_gbps)
+        return solution, serve_floors(paths, solution.flow_gbps, floor_gbps, self.budget_gbps)
 
     @abstractmethod
     def _build_utility(self, paths: PathSet) -> Utility: ...
@@ -379,7 +338,25 @@ class _Stage(ABC):
         return NewPaths(found.select_paths(gain > 0), cost[gain > 0], self.previous is None)
 
 
+@dataclass(frozen=True, eq=False)
 class _Classless(_Stage):
+    protects_pairs: bool = True  # by a first tier of higher value
+
+    def maximize_flows(self, start: FlowSolution) -> ClassFlows:
+        """Solve without protected parts, floors and headroom. The costs only break ties."""
+        settings = self.settings
+        maximum, _ = replace(
+            self,
+            settings=replace(settings, latency_cost=_TIE_COST_FACTOR * settings.latency_cost),
+            curvature=_TIE_COST_FACTOR * self.curvature,
+            log_deviation=0 * self.log_deviation,
+            split_penalty=settings.churn_penalty,
+            anchor=None,
+            previous=start,
+            protects_pairs=False,
+        ).solve()
+        return maximum.problem.paths, maximum.flow_gbps[None]
+
     def _build_utility(self, paths: PathSet) -> Utility:
         protected_gbps = compute_protected_rate(
             self.rate_gbps, compute_width(paths, self.budget_gbps)
@@ -395,7 +372,7 @@ class _LowerClasses(_Stage):
 
     def solve_beside(
         self, paths: PathSet, interactive_gbps: FloatArray, class_gbps: FloatArray
-    ) -> _ClassFlows:
+    ) -> _ClassSolves:
         """Solve in the budget that ``interactive_gbps[path]`` leaves."""
         # The pair's lower classes use the headroom, and the headend takes it back for a burst.
         reserved_gbps = paths.sum_by_demand(interactive_gbps)
@@ -406,13 +383,13 @@ class _LowerClasses(_Stage):
             rate_gbps=np.maximum(self.rate_gbps - headroom_gbps, 0.0),
             default_gbps=np.maximum(self.default_gbps - headroom_gbps, 0.0),
         )
-        return _ClassFlows(class_gbps, paths, interactive_gbps, stage, *stage.solve())
+        return _ClassSolves(class_gbps, paths, interactive_gbps, *stage.solve())
 
     def _build_utility(self, paths: PathSet) -> Utility:
         bulk_gbps = self.rate_gbps - self.default_gbps
         value = compute_default_value(self.finder.network, self.settings)
         floor_gbps = compute_floor(bulk_gbps, compute_width(paths, self.budget_gbps))
-        priority_gbps = self.default_gbps + floor_gbps * self.protects_pairs
+        priority_gbps = self.default_gbps + floor_gbps
         return build_utility(self.rate_gbps, self.log_deviation, priority_gbps, value)
 
     def _get_solver_settings(self) -> SolverSettings:
@@ -455,11 +432,11 @@ class _Interactive(_Stage):
         return self.settings.congestion_cost * self.lower_price
 
     @cached_property
-    def max_latency_ms(self) -> FloatArray:
+    def _max_latency_ms(self) -> FloatArray:
         network, paths = self.finder.network, self.finder.shortest_paths
         lowest_ms = paths.sum_by_demand(paths.sum_along_paths(network.topology.arc_latency_ms))
         return network.compute_latency_bound(lowest_ms)
 
     def find_unbounded_paths(self, paths: PathSet) -> BoolArray:
         latency_ms = paths.sum_along_paths(self.finder.network.topology.arc_latency_ms)
-        return latency_ms > self.max_latency_ms.take(paths.path_demand)
+        return latency_ms > self._max_latency_ms.take(paths.path_demand)

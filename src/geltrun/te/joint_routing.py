@@ -3,15 +3,17 @@
 One solve has two demands per pair: its interactive flow within the bound, and its lower classes.
 Interactive headroom then gets only the budget that default traffic leaves.
 
-If the latency bound costs too much throughput, the flows move toward a second solve without it.
+The same solve without the bound gives the maximum of ``priority_cost.py``.
 """
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.classes import TrafficClass
 from geltrun.model.packing import (
     EPSILON_GBPS,
     compute_floor,
@@ -29,18 +31,21 @@ from geltrun.solver.compiled_paths import (
     merge_paths,
 )
 from geltrun.solver.flows import NewPaths, solve_flows
-from geltrun.solver.problem import FlowProblem
+from geltrun.solver.problem import FlowProblem, FlowSolution
 from geltrun.te.objective import compute_default_value
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.planner_settings import PlannerSettings
 
 _INTERACTIVE_FACTOR = 2.0  # the value of interactive traffic over that of default traffic
 _LATENCY_FACTORS = (30.0, 900.0)  # of the searches for a cheaper path inside the bound
-_BOUND_COST = 0.2  # of a path above the latency bound; below the value of bulk traffic
 _FILL_ROUNDS = 3
 _MAX_SHORTFALL = 1e-6  # of a pair's interactive flow; a smaller one is a rounding error
 
-_JointFlows = list[tuple[PathSet, FloatArray]]  # of interactive traffic, and of the lower classes
+
+class _InteractiveTerms(NamedTuple):
+    rate_gbps: FloatArray  # [pair]
+    value_factor: float  # its value over that of default traffic
+    may_exceed_bound: bool
 
 
 @dataclass(frozen=True, eq=False)
@@ -63,10 +68,13 @@ def route_interactive_jointly(
     bounded_gbps = class_flow_gbps[0] * ~problem.find_unbounded_paths(paths)
     fixed_gbps, rate_gbps = class_flow_gbps[0] - bounded_gbps, paths.sum_by_demand(bounded_gbps)
     budget_gbps = compute_spare(paths, fixed_gbps, problem.budget_gbps)
-    flows = _solve_jointly(
-        problem, paths, bounded_gbps, class_flow_gbps[1:].sum(axis=0), budget_gbps
+    solution = _solve_jointly(
+        replace(problem, budget_gbps=budget_gbps),
+        paths,
+        np.stack([bounded_gbps, class_flow_gbps[1:].sum(axis=0)]),
+        _InteractiveTerms(rate_gbps, _INTERACTIVE_FACTOR, may_exceed_bound=False),
     )
-    flows = _limit_bound_loss(problem, flows, budget_gbps, float(fixed_gbps.sum()))
+    flows = _split_halves(solution.problem.paths, solution.flow_gbps)
     paths, (old_gbps, fixed_gbps, flow_gbps, lower_gbps) = merge_flows(
         (paths, bounded_gbps), (paths, fixed_gbps), *flows
     )
@@ -82,52 +90,64 @@ def route_interactive_jointly(
     return paths, flow_gbps + _fit_headroom(problem, paths, request_gbps, flow_gbps, lower_gbps)
 
 
-def _limit_bound_loss(
-    problem: JointProblem, flows: _JointFlows, budget_gbps: FloatArray, fixed_gbps: float
-) -> _JointFlows:
-    """Move ``flows`` toward those without a latency bound, until their loss is within limits."""
-    settings, offered_gbps = problem.settings, problem.class_gbps.sum()
-    carried_gbps = fixed_gbps + sum(flow_gbps.sum() for _, flow_gbps in flows)
-    missing_gbps = (1 - settings.max_bound_loss) * offered_gbps - carried_gbps
-    if missing_gbps <= 0:
-        return flows
+def maximize_classes(
+    problem: JointProblem, paths: PathSet, class_flow_gbps: FloatArray
+) -> tuple[PathSet, FloatArray]:
+    """Return the ``flow_gbps[class, path]`` that keep only the order of the classes.
+
+    ``class_flow_gbps`` is the starting point.
+    """
+    factor = compute_default_value(problem.finder.network, problem.settings)
+    terms = _InteractiveTerms(problem.class_gbps[0], factor, may_exceed_bound=True)
+    start_gbps = np.stack([class_flow_gbps[0], class_flow_gbps[1:].sum(axis=0)])
+    solution = _solve_jointly(problem, paths, start_gbps, terms)
+    flows = _split_halves(solution.problem.paths, fill_tiers(solution, _FILL_ROUNDS))
     paths, (interactive_gbps, lower_gbps) = merge_flows(*flows)
-    unbounded = _solve_jointly(
-        problem, paths, interactive_gbps, lower_gbps, budget_gbps, may_exceed_bound=True
-    )
-    paths, merged_gbps = merge_flows(*flows, *unbounded)
-    old_gbps, new_gbps = np.reshape(merged_gbps, (2, 2, -1))
-    gain_gbps = new_gbps.sum() - old_gbps.sum()
-    missing_gbps = min(missing_gbps, gain_gbps - settings.max_total_loss * carried_gbps)
-    if missing_gbps <= 0:
-        return flows
-    return [(paths, each) for each in old_gbps + missing_gbps / gain_gbps * (new_gbps - old_gbps)]
+    default_gbps = limit_flows(paths, lower_gbps, problem.class_gbps[TrafficClass.DEFAULT])
+    return paths, np.stack([interactive_gbps, default_gbps, lower_gbps - default_gbps])
+
+
+def fill_tiers(solution: FlowSolution, round_count: int) -> FloatArray:
+    """The solver scales all flows on an overloaded arc alike. Move that loss to the last tier."""
+    problem, paths = solution.problem, solution.problem.paths
+    flow_gbps: FloatArray = np.zeros(paths.path_count)
+    for rate_gbps in np.cumsum(problem.tier_gbps.T, axis=0):
+        missing_gbps = np.maximum(rate_gbps - paths.sum_by_demand(flow_gbps), 0.0)
+        added_gbps = limit_flows(paths, (solution.flow_gbps - flow_gbps).clip(0), missing_gbps)
+        spare_gbps = compute_spare(paths, flow_gbps, problem.limit_gbps)
+        flow_gbps = flow_gbps + shrink_flows(paths, added_gbps, spare_gbps)
+        for is_allowed in solution.flow_gbps > 0, True:
+            flow_gbps = fill_flows(
+                paths, flow_gbps, rate_gbps, problem.limit_gbps, round_count, is_allowed
+            )
+    return flow_gbps
 
 
 def _solve_jointly(
-    problem: JointProblem,
-    paths: PathSet,
-    interactive_gbps: FloatArray,
-    lower_gbps: FloatArray,
-    budget_gbps: FloatArray,
-    may_exceed_bound: bool = False,
-) -> _JointFlows:
+    problem: JointProblem, paths: PathSet, start_gbps: FloatArray, terms: _InteractiveTerms
+) -> FlowSolution:
+    """The solution's demands are the interactive pairs, followed by their lower classes.
+
+    ``start_gbps[2, path]`` has the flows of both.
+    """
     finder, settings, pair_count = problem.finder, problem.settings, paths.demand_count
+    budget_gbps, (interactive_gbps, lower_gbps) = problem.budget_gbps, start_gbps
     tier_gbps = np.zeros((2 * pair_count, len(problem.class_gbps)))
-    tier_gbps[:pair_count, 0] = paths.sum_by_demand(interactive_gbps)
+    tier_gbps[:pair_count, 0] = terms.rate_gbps
     tier_gbps[pair_count:, 1:] = problem.class_gbps[1:].T
     rate_gbps = tier_gbps.sum(axis=1)
     default_value = compute_default_value(finder.network, settings)
-    tier_value = np.array([_INTERACTIVE_FACTOR * default_value, default_value, 1.0])
+    tier_value = np.array([terms.value_factor * default_value, default_value, 1.0])
 
     def find_allowed_paths(interactive: PathSet) -> BoolArray:
-        return ~problem.find_unbounded_paths(interactive) | may_exceed_bound
+        return ~problem.find_unbounded_paths(interactive) | terms.may_exceed_bound
 
     def stack_with_cost(interactive: PathSet, lower: PathSet) -> tuple[PathSet, FloatArray]:
         interactive = interactive.select_paths(find_allowed_paths(interactive))
         stacked = _stack_paths(interactive, lower)
         cost = stacked.sum_along_paths(problem.arc_cost)
-        cost[: interactive.path_count] += _BOUND_COST * problem.find_unbounded_paths(interactive)
+        is_unbounded = problem.find_unbounded_paths(interactive)
+        cost[: interactive.path_count] += settings.bound_cost * is_unbounded
         return stacked, cost
 
     def find_paths(current: FlowProblem, price: FloatArray) -> NewPaths | None:
@@ -159,10 +179,13 @@ def _solve_jointly(
     inflation = max(tier_value @ tier_gbps.sum(axis=0) / (rate_gbps.sum() + EPSILON_GBPS), 1.0)
     solver = settings.slice_solver
     solver = replace(solver, gap_tolerance=solver.gap_tolerance / inflation)
-    solution = solve_flows(joint, None, solver, find_paths, settings.path_rounds)
-    stacked = solution.problem.paths
-    halves = map(stacked.select_demands, np.arange(2 * pair_count).reshape(2, -1))
-    flows_gbps = np.split(solution.flow_gbps, [stacked.demand_offset[pair_count]])
+    return solve_flows(joint, None, solver, find_paths, settings.path_rounds)
+
+
+def _split_halves(stacked: PathSet, flow_gbps: FloatArray) -> list[tuple[PathSet, FloatArray]]:
+    """Return the flows of interactive traffic, and those of the lower classes."""
+    halves = map(stacked.select_demands, np.arange(stacked.demand_count).reshape(2, -1))
+    flows_gbps = np.split(flow_gbps, [stacked.demand_offset[stacked.demand_count // 2]])
     return list(zip(halves, flows_gbps, strict=True))
 
 

@@ -31,9 +31,10 @@ class PlannerSettings:
     default_value: float = 16.0  # the minimum; it always exceeds the segment depth
     max_default_loss: float = 0.005  # the fraction that interactive's routing and headroom may cost
     max_total_loss: float = 0.01  # the same of all traffic
-    # Interactive traffic leaves its latency bound for lower classes, as far as the slice would
-    # otherwise lose this fraction of its traffic, and max_total_loss of the maximum. 1 is never.
-    max_bound_loss: float = 0.03
+    accepted_class_loss: float = 0.03  # of the slice's traffic; below it, no priority yields
+    # Of a path above the latency bound, in the maximum toward which a lossy plan moves. Below 1,
+    # the bound yields to bulk traffic. Far above default_value, it yields to no class.
+    bound_cost: float = 0.2
     interactive_headroom: float = 2.0  # in log deviations; lower classes of the pair use it
     congestion_cost: float = 0.45  # the part of the lower classes' prices that interactive pays
 

@@ -11,6 +11,7 @@ from scipy.optimize import linprog
 from geltrun import api
 from geltrun.model.classes import CLASS_NAMES
 from geltrun.te.offline import routing
+from tests.te.test_priorities import admit_traffic, build_line, build_two_routes
 from tests.topologies import build_topology
 
 FIRST_SEED = int(os.environ.get("PLAN_FIRST_SEED", "0"))
@@ -198,12 +199,15 @@ def test_interactive_traffic_leaves_a_link_that_default_traffic_needs(monkeypatc
     assert api.plan_traffic(topology, demands).summary.carried_gbps == pytest.approx(170)
 
 
-@pytest.mark.xfail(
+INEXACT = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="too many demands for the exact program"
 )
-def test_a_plan_of_many_demands_is_exact(monkeypatch):
+
+
+@pytest.mark.parametrize("seed", [2, pytest.param(85, marks=INEXACT)])
+def test_a_plan_of_many_demands_is_exact(monkeypatch, seed):
     monkeypatch.setattr(routing, "MAX_DEMAND_COUNT", 0)
-    check_class_totals(*build_random_case(2, has_classes=True), tolerance=1e-7)
+    check_class_totals(*build_random_case(seed, has_classes=True), tolerance=1e-7)
 
 
 @pytest.mark.parametrize("max_count", [0, routing.MAX_DEMAND_COUNT])
@@ -213,13 +217,7 @@ def test_a_plan_of_many_demands_is_exact(monkeypatch):
         (10, 2),
         (100, 4),
         (250, 5),
-        pytest.param(
-            2000,
-            7,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="plan keeps every floor"
-            ),
-        ),
+        (2000, 7),
     ],
     ids=["protected part", "2% of the maximum", "floor", "3.5% of the maximum"],
 )
@@ -246,8 +244,39 @@ def test_priorities_have_a_bounded_cost_on_a_saturated_ring(seed):
     check_class_totals(topology, demands, tolerance=1e-7)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with classes, floors have any cost")
 def test_the_floor_of_a_long_bulk_pair_has_a_bounded_cost():
     topology = build_topology([(0, 1, 100, 1), (1, 2, 100, 1)])
     rate_gbps = {("s0", "s1", "bulk"): 100, ("s0", "s2", "bulk"): 2000, ("s1", "s2", "bulk"): 100}
     assert compute_carried(topology, api.build_demands(topology, rate_gbps)).sum() >= 0.95 * 200
+
+
+@pytest.mark.parametrize("max_count", [0, routing.MAX_DEMAND_COUNT])
+@pytest.mark.parametrize(
+    ("short_class", "long_class", "expected_gbps"),
+    # In the last case, default traffic displaces all bulk traffic but its floors.
+    [(0, 0, 193), (1, 1, 193), (2, 2, 193), (1, 2, 193), (2, 1, 102)],
+)
+def test_floors_of_classes_cost_as_much_as_under_a_controller(
+    monkeypatch, max_count, short_class, long_class, expected_gbps
+):
+    monkeypatch.setattr(routing, "MAX_DEMAND_COUNT", max_count)
+    rates = {(0, 1, short_class): 100, (0, 2, long_class): 2000, (1, 2, short_class): 100}
+    topology = build_topology(build_line(2))
+    rate_gbps = {(f"s{a}", f"s{b}", CLASS_NAMES[c]): rate for (a, b, c), rate in rates.items()}
+    carried_gbps = compute_carried(topology, api.build_demands(topology, rate_gbps))
+    assert carried_gbps.sum() == pytest.approx(expected_gbps, rel=1e-3)
+    admitted = admit_traffic(build_line(2), rates)[-1]
+    assert carried_gbps.sum() == pytest.approx(sum(admitted.values()), abs=1)
+
+
+@pytest.mark.parametrize("max_count", [0, routing.MAX_DEMAND_COUNT])
+@pytest.mark.parametrize(("bulk_gbps", "expected_gbps"), [(12, 100), (90, 0.97 * 180)])
+def test_the_latency_bound_costs_as_much_as_under_a_controller(
+    monkeypatch, max_count, bulk_gbps, expected_gbps
+):
+    monkeypatch.setattr(routing, "MAX_DEMAND_COUNT", max_count)
+    # The links are one-way, so bulk has only the first route, and the second exceeds the bound.
+    topology = build_topology(build_two_routes(30)).replace_capacity(np.array([[100.0, 0.0]] * 5))
+    rate_gbps = {("s0", "s3", "interactive"): 90, ("s4", "s3", "bulk"): bulk_gbps}
+    carried_gbps = compute_carried(topology, api.build_demands(topology, rate_gbps))
+    assert carried_gbps == pytest.approx([90, expected_gbps - 90], rel=1e-3)

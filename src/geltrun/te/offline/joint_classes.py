@@ -13,12 +13,13 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import TrafficClass
-from geltrun.model.packing import compute_spare, fill_flows, limit_flows, shrink_flows
+from geltrun.model.packing import compute_spare
 from geltrun.model.paths import PathSet
 from geltrun.solver.compiled_paths import compute_demand_minimum, merge_flows, merge_paths
 from geltrun.solver.flows import NewPaths, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 from geltrun.solver.refinement import PathPricer, RefinementProblem
+from geltrun.te.joint_routing import fill_tiers
 from geltrun.te.latency import compute_latency_cost
 from geltrun.te.objective import compute_default_value
 from geltrun.te.path_finder import PathFinder
@@ -59,7 +60,8 @@ class JointClassSolver:
             tier_gbps = np.column_stack([first_gbps, rest_gbps])
             solution = self._solve_flows(paths, flow_gbps - fixed_gbps, fixed_gbps, tier_gbps)
             merged, flows_gbps = merge_flows(
-                (paths, fixed_gbps), (solution.problem.paths, _fill_tiers(solution))
+                (paths, fixed_gbps),
+                (solution.problem.paths, fill_tiers(solution, FILL_ROUND_COUNT)),
             )
             merged_gbps = np.sum(flows_gbps, axis=0)
             new_gbps = merged.sum_by_demand(merged_gbps)
@@ -148,19 +150,3 @@ class JointClassSolver:
             PathPricer(self.problem).find_bounded_paths(demands, price + self._arc_cost, max_cost)
         )
         return select_new_paths(merge_paths(*found).paths)
-
-
-def _fill_tiers(solution: FlowSolution) -> FloatArray:
-    """The solver scales all flows on an overloaded arc alike. Move that loss to the last tier."""
-    problem, paths = solution.problem, solution.problem.paths
-    flow_gbps: FloatArray = np.zeros(paths.path_count)
-    for rate_gbps in np.cumsum(problem.tier_gbps.T, axis=0):
-        missing_gbps = np.maximum(rate_gbps - paths.sum_by_demand(flow_gbps), 0.0)
-        added_gbps = limit_flows(paths, (solution.flow_gbps - flow_gbps).clip(0), missing_gbps)
-        spare_gbps = compute_spare(paths, flow_gbps, problem.limit_gbps)
-        flow_gbps = flow_gbps + shrink_flows(paths, added_gbps, spare_gbps)
-        for is_allowed in solution.flow_gbps > 0, True:
-            flow_gbps = fill_flows(
-                paths, flow_gbps, rate_gbps, problem.limit_gbps, FILL_ROUND_COUNT, is_allowed
-            )
-    return flow_gbps

@@ -22,6 +22,7 @@ from geltrun.solver.compiled_paths import merge_paths
 from geltrun.te.allocation import Allocation
 from geltrun.te.offline.controller_splits import PlanningStep, apply_splits, replay_controller
 from geltrun.te.offline.routing import (
+    WARM_START_SETTINGS,
     refine_routing,
     reroute_classes,
     round_flows,
@@ -70,45 +71,19 @@ class Predictor:
         self, topology: Topology, previous: NetworkRouting | None = None
     ) -> NetworkRouting:
         """Solve twice, so that a warm start from the result gains nothing by itself."""
-        return self.predict_routing(topology, self.predict_routing(topology, previous, False))
+        share, finders = self._build_finders(topology)
+        allocations = [
+            route_demands(finder, start, WARM_START_SETTINGS)
+            for finder, start in zip(finders, _list_starts(previous, len(share)), strict=True)
+        ]
+        return self._route_slices(share, finders, allocations, is_refined=True)
 
     def predict_routing(
         self, topology: Topology, previous: NetworkRouting | None = None, is_refined: bool = True
     ) -> NetworkRouting:
-        """``topology`` has the live capacity. ``previous``, its own result, is a warm start."""
-        capacity_gbps = topology.compute_arc_capacity()
-        network = self._build_network(topology)
-        if previous and previous.topology is topology:
-            share = previous.share
-        else:
-            share = self._settle_shares(capacity_gbps)
-        demand_slice = network.site_slice[self.demands.source]
-        allocations, rounded = [], []
-        is_optimal, unrefined_gbps = is_refined, np.zeros(len(demand_slice))
-        for index, slice_share in enumerate(share):
-            demands = self.demands.select_pairs(demand_slice == index)
-            limit_gbps = self.max_utilization * slice_share * capacity_gbps
-            finder = PathFinder(network, demands, limit_gbps, self.drained_sites)
-            allocations.append(
-                route_demands(finder, previous.allocations[index] if previous else None)
-            )
-            first_paths, first_gbps = round_flows(finder, allocations[-1])
-            paths, flow_gbps = first_paths, first_gbps
-            if previous or is_refined:  # The first solve of a baseline is only its warm start.
-                paths, flow_gbps = reroute_classes(finder, paths, flow_gbps)
-            unrefined_gbps[demand_slice == index] = paths.sum_by_demand(flow_gbps)
-            if is_refined:
-                # Rerouting can spread a small loss over too many demands for the exact program.
-                refined = refine_routing(finder, first_paths, first_gbps)
-                if not refined.is_optimal and flow_gbps is not first_gbps:
-                    refined = refine_routing(finder, paths, flow_gbps)
-                paths, flow_gbps, _, is_slice_optimal = refined
-                is_optimal &= is_slice_optimal
-            rounded.append(select_used_paths(paths, flow_gbps))
-        paths, flow_gbps = _join_slices(rounded, demand_slice)
-        return NetworkRouting(
-            topology, self.demands, paths, flow_gbps, allocations, share, is_optimal, unrefined_gbps
-        )
+        """``topology`` has the live capacity. ``previous``, any earlier result, is a warm start."""
+        share, finders = self._build_finders(topology)
+        return self._route_slices(share, finders, _list_starts(previous, len(share)), is_refined)
 
     def predict_splits(self, routing: NetworkRouting, intact: Topology) -> NetworkRouting:
         """Return ``routing`` on the paths that the controllers choose, with equal carried rates.
@@ -136,6 +111,54 @@ class Predictor:
         paths, flow_gbps = _join_slices(results, demand_slice)
         return replace(routing, paths=paths, flow_gbps=flow_gbps)
 
+    def _build_finders(self, topology: Topology) -> tuple[FloatArray, list[PathFinder]]:
+        """Return ``share[slice, arc]``, and each slice's demands and limits."""
+        capacity_gbps, network = topology.compute_arc_capacity(), self._build_network(topology)
+        share = self._settle_shares(capacity_gbps)
+        demand_slice = network.site_slice[self.demands.source]
+        return share, [
+            PathFinder(
+                network,
+                self.demands.select_pairs(demand_slice == index),
+                self.max_utilization * slice_share * capacity_gbps,
+                self.drained_sites,
+            )
+            for index, slice_share in enumerate(share)
+        ]
+
+    def _route_slices(
+        self,
+        share: FloatArray,
+        finders: Sequence[PathFinder],
+        starts: Sequence[Allocation | None],
+        is_refined: bool,
+    ) -> NetworkRouting:
+        network, allocations, results = finders[0].network, [], []
+        demand_slice = network.site_slice[self.demands.source]
+        is_optimal, unrefined_gbps = is_refined, np.zeros(len(demand_slice))
+        for index, (finder, start) in enumerate(zip(finders, starts, strict=True)):
+            allocations.append(route_demands(finder, start))
+            first_paths, first_gbps = round_flows(finder, allocations[-1])
+            paths, flow_gbps = reroute_classes(finder, first_paths, first_gbps)
+            unrefined_gbps[demand_slice == index] = paths.sum_by_demand(flow_gbps)
+            if is_refined:
+                # Rerouting can spread a small loss over too many demands for the exact program.
+                refined = refine_routing(finder, first_paths, first_gbps)
+                if not refined.is_optimal and flow_gbps is not first_gbps:
+                    refined = refine_routing(finder, paths, flow_gbps)
+                paths, flow_gbps, _, is_slice_optimal = refined
+                is_optimal &= is_slice_optimal
+            results.append(select_used_paths(paths, flow_gbps))
+        return NetworkRouting(
+            network.topology,
+            self.demands,
+            *_join_slices(results, demand_slice),
+            allocations,
+            share,
+            is_optimal,
+            unrefined_gbps,
+        )
+
     def _build_network(self, topology: Topology) -> Network:
         site_count = topology.site_count
         network = Network(topology, 1, np.zeros(site_count, np.int32), site_count, site_count)
@@ -161,6 +184,10 @@ def find_routed_demands(demands: Demands) -> BoolArray:
     """Return which demands use a link."""
     is_routed: BoolArray = (demands.rate_gbps > 0) & (demands.source != demands.target)
     return is_routed
+
+
+def _list_starts(previous: NetworkRouting | None, slice_count: int) -> Sequence[Allocation | None]:
+    return previous.allocations if previous else [None] * slice_count
 
 
 def _join_slices(

@@ -8,8 +8,8 @@ from dataclasses import replace
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, select_rows
-from geltrun.model.classes import TrafficClass
+from geltrun.model.arrays import FloatArray, select_rows, sum_by_index
+from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.packing import (
     compute_floor,
     compute_protected_rate,
@@ -19,7 +19,7 @@ from geltrun.model.packing import (
 )
 from geltrun.model.paths import PathSet
 from geltrun.model.traffic import Demands, match_pairs
-from geltrun.solver.compiled_paths import compute_demand_minimum
+from geltrun.solver.compiled_paths import compute_demand_minimum, merge_flows
 from geltrun.solver.problem import SolverSettings
 from geltrun.solver.refinement import (
     MAX_DEMAND_COUNT,
@@ -34,7 +34,8 @@ from geltrun.te.objective import compute_curvature, compute_default_value, compu
 from geltrun.te.offline.joint_classes import JointClassSolver
 from geltrun.te.pairs import SliceTraffic
 from geltrun.te.path_finder import PathFinder
-from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
+from geltrun.te.planner_settings import PlannerSettings
+from geltrun.te.priority_cost import CostLimit
 
 SOLVER_SETTINGS = SolverSettings(gap_tolerance=1e-4)
 # The matrix is exact, so the penalties only break ties and are smaller than a controller's.
@@ -44,22 +45,16 @@ EXACT_SETTINGS = PlannerSettings(
     budget_penalty=0.0,
     churn_penalty=0.002,
     congestion_cost=0.0,
-    max_throughput_cost=1.0,  # refine_routing takes the place of these corrections
-    max_default_loss=1.0,
-    max_total_loss=1.0,
-    max_bound_loss=1.0,
     path_rounds=30,
     cold_path_rounds=30,
     min_path_gain=0.002,
     round_gain=1e-4,
     slice_solver=SOLVER_SETTINGS,
 )
-CLASSLESS_SETTINGS = replace(
-    EXACT_SETTINGS,
-    max_throughput_cost=DEFAULT_PLANNER_SETTINGS.max_throughput_cost,
-    max_floor_cost=1.0,
+# A solve that is only the warm start of another needs none of the further solves for lost traffic.
+WARM_START_SETTINGS = replace(
+    EXACT_SETTINGS, max_default_loss=1.0, max_total_loss=1.0, accepted_class_loss=1.0
 )
-MIN_CARRIED_FRACTION = 1 - CLASSLESS_SETTINGS.max_throughput_cost  # of the maximum flow
 JOINT_SETTINGS = replace(EXACT_SETTINGS, latency_cost=0.001, round_gain=1e-6, path_rounds=60)
 MIN_SPLIT = 1e-4  # a smaller fraction of a demand's flow is a residual of the solver
 ROUNDING_ERROR = 1e-9
@@ -71,11 +66,14 @@ MAX_ARC_COST = 0.1  # of a very long link's latency, which must stay below the v
 FIRST_TIER_FRACTION = 0.01  # of the floor
 FLOOR_VALUES = (2.0**10, 2.0**7)
 UNBOUNDED_COST = 2.0**13
+YIELDING_UNBOUNDED_COST = 2.0**5  # once priorities cost too much, the bound yields before a floor
 INTERACTIVE_VALUES = (2.0**22, 2.0**20, 2.0**17, 2.0**17)
 TIE_FACTOR = 0.99  # of two routings of equal value, the one that carries more wins
 
 
-def route_demands(finder: PathFinder, previous: Allocation | None) -> Allocation:
+def route_demands(
+    finder: PathFinder, previous: Allocation | None, settings: PlannerSettings = EXACT_SETTINGS
+) -> Allocation:
     """Route ``finder.demands``, which may have classes, within ``finder.capacity_gbps``."""
     traffic, limit_gbps = _build_traffic(finder.demands), finder.capacity_gbps
     # Without a maximum, the penalty of a very small link would exceed the value of its traffic.
@@ -84,7 +82,6 @@ def route_demands(finder: PathFinder, previous: Allocation | None) -> Allocation
         compute_slice_curvature(limit_gbps, True, EXACT_SETTINGS),
     )
     finder = replace(finder, demands=traffic.demands)
-    settings = EXACT_SETTINGS if traffic.has_classes else CLASSLESS_SETTINGS
     settings = _limit_latency_cost(finder, settings)
     return allocate_flows(finder, traffic, limit_gbps, curvature, previous, settings)
 
@@ -140,10 +137,11 @@ def refine_routing(finder: PathFinder, paths: PathSet, flow_gbps: FloatArray) ->
         return unrefined
     problem = _build_refinement_problem(finder, paths)
     refined = refine_flows(problem, paths, flow_gbps, max_count)
-    min_gbps = MIN_CARRIED_FRACTION * _sum_reachable_rates(finder.demands, paths)
-    if finder.demands.has_classes or refined.flow_gbps.sum() >= min_gbps:
+    offered_gbps = _sum_reachable_rates(finder.demands, paths)
+    limit = CostLimit(offered_gbps, finder.demands.has_classes, EXACT_SETTINGS)
+    if refined.flow_gbps.sum() >= limit.compute_min_carried():
         return refined
-    refined = _limit_priority_cost(problem, refined, max_count)
+    refined = _limit_priority_cost(problem, refined, limit, max_count)
     return refined if refined.is_optimal else unrefined
 
 
@@ -153,23 +151,45 @@ def select_used_paths(paths: PathSet, flow_gbps: FloatArray) -> tuple[PathSet, F
 
 
 def _limit_priority_cost(
-    problem: RefinementProblem, refined: Refinement, max_count: int
+    problem: RefinementProblem, refined: Refinement, limit: CostLimit, max_count: int
 ) -> Refinement:
-    """Return the optimum of ``problem`` with a controller's limit on the cost of protection."""
+    """Return the optimum of ``problem`` that carries as much as ``limit_priority_cost`` would.
+
+    Its totals lie between three optima: with all priorities, with only floors, and with none.
+    """
+    demands, value = problem.demands, problem.tier_value
 
     def solve_from(start: Refinement, variant: RefinementProblem) -> Refinement:
         if not start.is_optimal:
             return start
         return refine_flows(variant, start.paths, start.flow_gbps, max_count)
 
-    maximum = solve_from(refined, replace(problem, tier_value=np.ones_like(problem.tier_value)))
-    max_gbps = maximum.flow_gbps.sum()
-    if refined.flow_gbps.sum() >= MIN_CARRIED_FRACTION * max_gbps:
+    # With classes, the third tier has the value of a demand's class.
+    class_value = np.where(demands.pair_class == TrafficClass.BULK, 1.0, value[:, 2])
+    class_value = np.broadcast_to(class_value[:, None] if demands.has_classes else 1.0, value.shape)
+    unbounded = replace(problem, unbounded_cost=EXACT_SETTINGS.bound_cost)
+    maximum = solve_from(refined, replace(unbounded, tier_value=class_value))
+    max_gbps = float(maximum.flow_gbps.sum())
+    min_gbps = limit.compute_min_carried(max_gbps)
+    if refined.flow_gbps.sum() >= min_gbps:
         return refined
-    floor_value = np.where(np.isin(problem.tier_value, FLOOR_VALUES), problem.tier_value, 1.0)
-    floored_gbps = solve_from(maximum, replace(problem, tier_value=floor_value)).flow_gbps.sum()
-    min_gbps = float(min(floored_gbps, MIN_CARRIED_FRACTION * max_gbps))
-    return solve_from(maximum, replace(problem, min_carried_gbps=min_gbps))
+    floor_value = np.where(np.arange(value.shape[1]) < len(FLOOR_VALUES), value, class_value)
+    floored = solve_from(maximum, replace(unbounded, tier_value=floor_value))
+    if not floored.is_optimal:
+        return floored
+    low, high = refined, floored
+    if floored.flow_gbps.sum() < min_gbps:
+        low, high, min_gbps = floored, maximum, limit.compute_min_carried_with_floors(max_gbps)
+    paths, (low_gbps, high_gbps) = merge_flows(low[:2], high[:2])
+    fraction = np.interp(min_gbps, [low_gbps.sum(), high_gbps.sum()], [0, 1])
+    flow_gbps = low_gbps + fraction * (high_gbps - low_gbps)
+    carried_gbps = sum_by_index(demands.pair_class[paths.path_demand], flow_gbps, CLASS_COUNT)
+    limited = replace(
+        problem,
+        unbounded_cost=YIELDING_UNBOUNDED_COST,
+        min_carried_gbps=tuple(carried_gbps.cumsum()),
+    )
+    return refine_flows(limited, paths, flow_gbps, max_count)
 
 
 def _sum_reachable_rates(demands: Demands, paths: PathSet) -> float:

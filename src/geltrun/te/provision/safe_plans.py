@@ -28,7 +28,7 @@ SAFE_SETTINGS = PlannerSettings(
     min_backup_fraction=0.02,
     floor_fraction=0.04,
     interactive_backup_fraction=0.6,
-    max_bound_loss=1.0,
+    bound_cost=100.0,
     refinement_steps=40,
 )
 # A safe plan serves static and dynamic shares. It is computed for a weighted mean of the static

@@ -1,0 +1,40 @@
+# Predicting a deployment's link loads
+
+## Problem
+
+On an 18-site network, `plan --deployment` named a link at 80.8% as the busiest. The simulation had another at 88.8%, which `plan` put at 77.7%.
+No traffic was lost, and only lost traffic had ever been [compared](predicting-a-deployment.md).
+
+The first guess was that `plan`'s smaller penalties were the cause. They are not. The controllers' own objective, solved accurately, is 10.8 points
+too low there. A controller's first plan stops adding paths once they gain under 0.15% of the traffic, and its churn penalty then keeps those splits
+for as long as they lose nothing. The load of a link that is not full is a result of the controllers' tolerances and of their history.
+
+## Options
+
+Eight networks (that one, six of `demo`, one of `longhaul`) at cycles 3 and 7, against one simulation each. Errors are in points of utilization.
+A busy link is above three quarters of the peak.
+
+| Prediction | Mean error of the peak | Worst | Within 3, of 16 | Mean error of busy links | Busiest link right |
+| --- | --- | --- | --- | --- | --- |
+| Two plans on the selected matrix: provisioned shares, then settled ones | 4.1 | 11.9 | 9 | 3.2 | 10 |
+| The file's first matrix, then the selected one | 2.4 | 12.0 | 12 | 2.1 | 12 |
+| Also the matrix before it | 2.5 | 10.0 | 12 | 1.9 | 12 |
+| **Every earlier matrix** | **1.6** | **6.0** | **13** | **1.6** | **13** |
+
+The command replays at most 12 evenly spaced matrices, since each costs a plan of every controller.
+
+These gained nothing on the first six networks, and were dropped: the settled shares of every matrix instead of the last one's (2.2 against 2.1), the deployment's
+forecast as the first matrix (2.8 against 2.5), and the mean of five replays with noisy estimates and the headends' refits (2.0, at five times the cost).
+Those first runs had a flaw. `demo` includes a controller's kill, so one slice was on its safe plan in cycle 7. The table above is without faults.
+
+A controller whose loads are unique would be easier to predict. It needs an accurate first solve and a small churn penalty, which
+[was rejected](proximal-term.md) for the traffic that it moves. It was not tried again.
+
+## Losses stay with the accurate solve
+
+A controller's tolerance is 0.3% of its objective, and a sweep or a command's check must resolve 0.01% of the traffic. So each demand keeps the carried
+rate of the accurate solve, and takes the replayed splits as far as they fit its slice's budget. Sweeps and checks need no replay per case.
+
+## Test
+
+`test_the_busiest_link_and_its_utilization_are_those_of_a_simulation` has that network with a shorter history. Release 0.5.0 names the wrong link there, at 79.8% for 85.3%.
