@@ -9,3 +9,5 @@ A dry run also passed once beside a paused controller and a router that had lost
 In the second case the router reports no expired plan, but the controller renews its own copy.
 
 **Test.** `test_drain_is_checked_for_the_return_of_a_whole_frozen_slice` in `tests/ops/operations/test_guard.py` and the case of this name are expected failures.
+
+**Fixed after 0.5.0:** see [one-rule-for-the-guard.md](one-rule-for-the-guard.md).

@@ -8,3 +8,5 @@
 By reading, it also checks only the plans of the routers that respond. That has no test.
 
 **Test.** `tests/ops/operations/test_freeze_check.py` has the refusal and the expected failure.
+
+**Fixed after 0.5.0:** see [one-rule-for-the-guard.md](one-rule-for-the-guard.md).

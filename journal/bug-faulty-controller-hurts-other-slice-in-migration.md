@@ -12,3 +12,5 @@
 Links with loans keep their reservations, which include the larger share.
 
 **Test.** `tests/router/shares/test_migration_policers.py`, with an expected failure for a prepared router, and the case of this name.
+
+**Fixed after 0.5.0:** see [policers-of-an-open-migration.md](policers-of-an-open-migration.md).

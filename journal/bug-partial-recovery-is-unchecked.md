@@ -16,3 +16,5 @@ combinations bounds the others.
 
 **Test.** `test_drain_is_checked_for_the_return_of_one_of_two_routers` and the test after it in `tests/ops/operations/test_guard.py`, whose
 second case is the expected failure.
+
+**Fixed after 0.5.0:** see [one-rule-for-the-guard.md](one-rule-for-the-guard.md).

@@ -1,7 +1,9 @@
 """``geltrun circuit``: add, resize or retire a circuit of a running cluster."""
 
 import argparse
+import asyncio
 from contextlib import suppress
+from functools import partial
 
 from geltrun.cli.argument_types import build_range_parser, parse_positive_number
 from geltrun.cli.change_preview import fetch_preview
@@ -11,22 +13,21 @@ from geltrun.cli.operation_options import (
     add_preview_arguments,
     open_client,
     print_skipped_nodes,
+    run_change,
 )
 from geltrun.cli.parser import Options
 from geltrun.model.deployment import Deployment
-from geltrun.model.errors import InputError
+from geltrun.model.errors import InputError, RunError
 from geltrun.model.limits import MAX_LATENCY_MS, MAX_RATE_GBPS
+from geltrun.model.migration import find_reversed_links
 from geltrun.model.topology import Topology
 from geltrun.ops.operations import circuits
-from geltrun.ops.operations.ballot import DeploymentChangedError, can_take_over, is_migration_forced
+from geltrun.ops.operations.ballot import has_later_step
 from geltrun.ops.operations.client import OperatorClient
-from geltrun.ops.operations.commands import States, collect_intent
+from geltrun.ops.operations.commands import States
 from geltrun.ops.operations.guard import Change
 from geltrun.ops.operations.migrate import Migration, list_loaded_ids
 from geltrun.storage.deployment import read_deployment
-
-# The change is derived again after each earlier command that has changed the deployment meanwhile.
-MAX_EARLIER_COMMAND_COUNT = 3
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -58,60 +59,32 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 async def run_command(arguments: argparse.Namespace) -> None:
     async with open_client(arguments) as client:
-        states = await client.fetch_quorum()
-        for _ in range(MAX_EARLIER_COMMAND_COUNT):
-            with suppress(DeploymentChangedError):
-                await _change_circuit(client, arguments, states)
-                return
-            states = await _complete_earlier_command(client)
-        await _change_circuit(client, arguments, states)
+        start_topology = client.catalog.read_active_network().topology
+        apply_change = partial(_change_circuit, client, arguments, start_topology)
+        await run_change(client, apply_change, needs_turn=not arguments.dry_run)
 
 
 async def _change_circuit(
-    client: OperatorClient, arguments: argparse.Namespace, states: States
+    client: OperatorClient, arguments: argparse.Namespace, start_topology: Topology, states: States
 ) -> None:
-    loaded = _read_deployments(client, list_loaded_ids(states))
+    """A command that started later can have had its turn first. This one then keeps its change."""
+    loaded = [read_deployment(client.catalog.get_directory(e)) for e in list_loaded_ids(states)]
     source, target = _select_deployments(arguments, loaded)
+    topologies = start_topology, source.network.topology, target.network.topology
+    is_overtaken = has_later_step(states, client.start_states, client.version)
+    if is_overtaken and find_reversed_links(*topologies):
+        raise RunError(f"a later command has changed circuit {arguments.circuit}")
     if target not in loaded:
-        target = circuits.recompute_safe_plans(target)
-    await _run_migration(client, arguments, states, source, target)
-
-
-async def _complete_earlier_command(client: OperatorClient) -> States:
-    """This command's ballot may have stopped it in mid-migration. Return the states afterwards."""
-    states = await client.fetch_quorum()
-    if not can_take_over(states, client.start_states, client.version):
-        return states
-    if (selection := collect_intent(states).selections[0]).other_id:
-        print("Completing the migration of an earlier command first.")
-        active, other = _read_deployments(client, selection.deployment_ids)
-        source, target = (active, other) if selection.is_prepared else (other, active)
-        options = argparse.Namespace(dry_run=False, force=is_migration_forced(states))
-        await _run_migration(client, options, states, source, target)
-    return await client.fetch_quorum()
-
-
-async def _run_migration(
-    client: OperatorClient,
-    arguments: argparse.Namespace,
-    states: States,
-    source: Deployment,
-    target: Deployment,
-) -> None:
+        target = await asyncio.to_thread(circuits.recompute_safe_plans, target)
     preview = await fetch_preview(client, Change(migration=(source, target)), states)
-    if not preview.review_change(arguments):
+    if not await preview.review_change(arguments):
         return
     if arguments.force:
-        preview.print_prediction()
-    migration = Migration(client, source.deployment_id, target, arguments.force)
-    async with preview.exclude_conflicts(arguments.force):
-        await migration.apply_all_steps(None if arguments.force else preview.repeat_check)
+        await preview.print_prediction()
+    migration = Migration(client, source.deployment_id, target, arguments.force, states)
+    await migration.apply_all_steps(None if arguments.force else preview.repeat_check)
     print(f"The cluster runs {client.catalog.get_directory(target.deployment_id)}.")
     print_skipped_nodes(migration.skipped_nodes)
-
-
-def _read_deployments(client: OperatorClient, deployment_ids: list[str]) -> list[Deployment]:
-    return [read_deployment(client.catalog.get_directory(each)) for each in deployment_ids]
 
 
 def _edit_topology(arguments: argparse.Namespace, topology: Topology) -> Topology:

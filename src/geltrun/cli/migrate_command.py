@@ -3,9 +3,8 @@
 import argparse
 import asyncio
 from collections import Counter
-from collections.abc import AsyncIterator
-from contextlib import asynccontextmanager
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 from tabulate import tabulate
@@ -25,18 +24,17 @@ from geltrun.model.intent import OperationalState
 from geltrun.model.migration import Step, find_reversed_links
 from geltrun.model.node import NodeId, Role
 from geltrun.model.topology import Topology
-from geltrun.node.inventory import list_nodes
+from geltrun.node.inventory import Inventory, list_nodes
 from geltrun.ops.formats.inventory_csv import read_inventory_csv
 from geltrun.ops.operations.ballot import is_migration_forced
 from geltrun.ops.operations.client import OperatorClient
 from geltrun.ops.operations.commands import (
     States,
     collect_intent,
-    list_proposals,
     read_states,
-    withdraw_proposals,
 )
 from geltrun.ops.operations.migrate import Check, Migration, find_lagging_nodes, list_loaded_ids
+from geltrun.ops.operations.turn import run_in_turn
 from geltrun.storage.deployment import read_deployment, read_manifest, read_network
 from geltrun.storage.run_directory import RunDirectory
 
@@ -65,15 +63,23 @@ async def run_command(arguments: argparse.Namespace) -> None:
         nodes = list_nodes(target.network)
         inventory = read_inventory_csv(arguments.inventory, nodes, needs_replayers=False)
     async with open_client(arguments) as client:
-        states = await client.fetch_quorum()
-        other_ids = set(list_loaded_ids(states)) - {target.deployment_id}
-        source_id = min(other_ids, default=target.deployment_id)
-        migration = Migration(client, source_id, target, arguments.force)
-        async with _review_step(client, arguments, states, source_id, target) as check:
-            await migration.apply_step(Step(arguments.step), arguments.slice, inventory, check)
-        await _withdraw_stale_proposals(client, source_id, target)
-        print_skipped_nodes(migration.skipped_nodes)
+        await run_in_turn(client, partial(_apply_step, client, arguments, target, inventory))
         await _print_slices(client)
+
+
+async def _apply_step(
+    client: OperatorClient,
+    arguments: argparse.Namespace,
+    target: Deployment,
+    inventory: Inventory | None,
+    states: States,
+) -> None:
+    other_ids = set(list_loaded_ids(states)) - {target.deployment_id}
+    source_id = min(other_ids, default=target.deployment_id)
+    migration = Migration(client, source_id, target, arguments.force)
+    repeat_check = await _review_step(client, arguments, states, source_id, target)
+    await migration.apply_step(Step(arguments.step), arguments.slice, inventory, repeat_check)
+    print_skipped_nodes(migration.skipped_nodes)
 
 
 def _check_shadow_classes(directory: RunDirectory, target: Deployment) -> None:
@@ -88,15 +94,14 @@ def _check_shadow_classes(directory: RunDirectory, target: Deployment) -> None:
         )
 
 
-@asynccontextmanager
 async def _review_step(
     client: OperatorClient,
     arguments: argparse.Namespace,
     states: States,
     source_id: str,
     target: Deployment,
-) -> AsyncIterator[Check | None]:
-    """Check a step that changes the forwarding. Yield the check to repeat before each commit.
+) -> Check | None:
+    """Check a step that changes the forwarding. Return the check to repeat before each commit.
 
     The ``--force`` of ``prepare`` covers the commit too.
     """
@@ -108,8 +113,7 @@ async def _review_step(
     else:
         is_checked = step is Step.PREPARE
     if not is_checked or source_id == target_id:
-        yield None
-        return
+        return None
     from geltrun.cli.change_preview import fetch_preview  # loads the solver
     from geltrun.ops.operations.guard import Change
 
@@ -119,26 +123,10 @@ async def _review_step(
         slices = frozenset(index for index, each in enumerate(selections) if each.is_prepared)
         change = replace(change, deferred_slices=slices.difference(arguments.slice))
     preview = await fetch_preview(client, change, states)
-    preview.review_change(arguments)
-    if step is Step.COMMIT:  # Every other command sees the prepared deployment.
-        yield None if arguments.force else preview.repeat_check
-        return
-    await _review_circuits(client, arguments, states, source.network.topology, target)
-    async with preview.exclude_conflicts(arguments.force):
-        yield None
-
-
-async def _withdraw_stale_proposals(
-    client: OperatorClient, source_id: str, target: Deployment
-) -> None:
-    """A ``prepare`` that was killed after its step has left them, and its repeat writes none."""
-    if records := list_proposals(client.start_states):
-        from geltrun.ops.operations.guard import Change  # loads the solver
-
-        source = read_deployment(client.catalog.get_directory(source_id))
-        proposals = Change(migration=(source, target)).proposals
-        stale_records = [e for e in records if proposals.get(e.key) == e.version.step]
-        await client.run_command(withdraw_proposals(client.start_states, stale_records))
+    await preview.review_change(arguments)
+    if step is Step.PREPARE:
+        await _review_circuits(client, arguments, states, source.network.topology, target)
+    return None if arguments.force else preview.repeat_check
 
 
 async def _review_circuits(

@@ -1,6 +1,7 @@
 """What the commands that change a running cluster have in common."""
 
 import argparse
+from collections.abc import Awaitable, Callable
 from contextlib import aclosing
 from pathlib import Path
 
@@ -9,6 +10,8 @@ from geltrun.cli.parser import Options
 from geltrun.lab.dataplane.causal_context import ContextInterceptor
 from geltrun.model.node import NodeId
 from geltrun.ops.operations.client import OperatorClient
+from geltrun.ops.operations.commands import Result, States
+from geltrun.ops.operations.turn import run_in_turn
 from geltrun.storage.run_directory import RunDirectory
 
 # A commit waits for a controller to load the new deployment and to plan from a cold start.
@@ -34,6 +37,14 @@ def add_preview_arguments(parser: argparse.ArgumentParser) -> None:
 def open_client(arguments: argparse.Namespace) -> aclosing[OperatorClient]:
     directory = RunDirectory(arguments.cluster_directory)
     return aclosing(OperatorClient(directory, arguments.timeout, (ContextInterceptor(),)))
+
+
+async def run_change(
+    client: OperatorClient, apply_change: Callable[[States], Awaitable[Result]], needs_turn: bool
+) -> Result:
+    if needs_turn:
+        return await run_in_turn(client, apply_change)
+    return await apply_change(await client.fetch_quorum())
 
 
 def print_skipped_nodes(nodes: list[NodeId]) -> None:

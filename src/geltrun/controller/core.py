@@ -122,8 +122,8 @@ class Controller:
         return bool(self._deployment_ids)
 
     def get_frozen_routings(self) -> Mapping[int, Routing]:
-        """Return by site those that this instance would renew."""
-        return self._last_routings.by_site if self.is_frozen and not self.is_standby else {}
+        """Return by site those that this instance renews, or would renew in a freeze."""
+        return {} if self.is_standby else self._last_routings.by_site
 
     def get_link_state_database(self) -> LinkStateDatabase:
         return self._link_state.database

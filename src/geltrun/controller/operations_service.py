@@ -2,7 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
+from itertools import compress
 
 import grpc
 
@@ -20,12 +21,15 @@ from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
 # For this long after a start, a call waits for the first router's status, which has the freeze.
 STATUS_TIMEOUT_S = 1.5
 STATUS_POLL_INTERVAL_S = 0.02
+PROBE_TIMEOUT_S = 3.0
 
 
 class OperationsService:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self.core: Controller | None = None
+        # Calls the router of a site, and returns whether it has replied.
+        self.probe_router: Callable[[int], Awaitable[bool]] | None = None
         self._was_frozen: bool | None = None  # by the last core that had a router's status
         self._timeout_at_s = time.monotonic() + STATUS_TIMEOUT_S
 
@@ -63,6 +67,15 @@ class OperationsService:
         routings = self.core.get_frozen_routings() if self.core else {}
         selected = {site: routings[site] for site in routings.keys() & request.sites}
         return operations_pb2.FrozenPlans(plans=encode_routings(selected))
+
+    async def ProbeRouters(self, request: operations_pb2.Sites, call: Call) -> operations_pb2.Sites:
+        await self._context.authorize(call, [OPERATOR])
+        if not (self.core and self.probe_router):
+            return operations_pb2.Sites()
+        sites = list(self.core.config.safe_allowances.keys() & request.sites)
+        probes = (asyncio.wait_for(self.probe_router(site), PROBE_TIMEOUT_S) for site in sites)
+        results = await asyncio.gather(*probes, return_exceptions=True)
+        return operations_pb2.Sites(sites=compress(sites, (each is True for each in results)))
 
     def _get_known_freeze(self) -> bool | None:
         return (

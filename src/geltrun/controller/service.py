@@ -124,6 +124,7 @@ async def _serve_deployment(
             sites, lambda site: context.connector.open_channel(NodeId(Role.ROUTER, site), True)
         )
         await stack.enter_async_context(aclosing(routers))
+        operations.probe_router = lambda site: _probe_router(routers.clients[site])
         site_count = config.network.topology.site_count
         feed: TelemetryClient | GnmiReader
         if context.settings.has_gnmi_reads:

@@ -25,7 +25,7 @@ class IntentKind(StrEnum):
     LINK_DRAIN = "link_drain"
     SITE_DRAIN = "site_drain"
     FREEZE = "freeze"
-    # Set while a command prepares to reduce the link or site. Only other commands read them.
+    # Version 0.5.0 has stored these for any link or site. Only ``TURN_KEY`` is in use.
     LINK_PROPOSAL = "link_proposal"
     SITE_PROPOSAL = "site_proposal"
     BALLOT = "ballot"  # its version names the only command that may write the next kind
@@ -50,12 +50,14 @@ class IntentKey(NamedTuple):
 BALLOT_KEY = IntentKey(IntentKind.BALLOT)
 DEPLOYMENT_KEY = IntentKey(IntentKind.DEPLOYMENT)
 SHARE_MODE_KEY = IntentKey(IntentKind.SHARE_MODE)
+# Set while a command checks and applies a change. Routers of version 0.5.0 store this key too.
+TURN_KEY = IntentKey(IntentKind.SITE_PROPOSAL, MAX_SITE_COUNT - 1)
 
 
 class Version(NamedTuple):
     sequence: int = 0  # above all that the command read, and at least its clock in ms
     nonce: int = 0  # differs between commands
-    # Orders the writes of one ballot. In a proposal, it is the capacity that remains, in Mbps.
+    # Orders the writes of one ballot, or the renewals of one turn.
     # In a drain, it is a checksum of the link's or site's name, or 0 up to version 0.4.0.
     # The checksum is negated once the drain is complete, if the command has skipped a router.
     # A drain that is not set, but has a checksum, awaits the return of its removed link or site.
@@ -68,7 +70,7 @@ class Version(NamedTuple):
 class IntentRecord:
     key: IntentKey
     version: Version
-    # Of a drain, a freeze or a proposal. In kind DEPLOYMENT: the last ``prepare`` had ``--force``.
+    # Of a drain, a freeze or a turn. In kind DEPLOYMENT: the last ``prepare`` had ``--force``.
     is_set: bool = False
     selections: tuple[LoadedDeployments, ...] = ()  # of kind DEPLOYMENT, by slice
     share_mode: ShareMode = ShareMode.STATIC  # of kind SHARE_MODE; see also ``policed_id``
@@ -183,7 +185,11 @@ class OperationalState:
     live_neighbours: frozenset[int] = frozenset()  # those whose traffic it accepts
     share_mode: ShareMode = ShareMode.STATIC  # in force
     software_version: str = ""
-    lacks_plan: bool = False  # no plan is in force; always False up to version 0.4.0
+    lacks_plan: bool = False  # no plan is in force
+
+
+def has_later_turn(records: Iterable[IntentRecord], turn: IntentRecord) -> bool:
+    return any(each.key == TURN_KEY and each.version[:2] > turn.version[:2] for each in records)
 
 
 def keep_enforcement(

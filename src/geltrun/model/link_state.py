@@ -9,7 +9,7 @@ import math
 from collections.abc import Hashable, Iterable
 from dataclasses import dataclass
 
-from geltrun.model.intent import Intent, IntentRecord
+from geltrun.model.intent import TURN_KEY, Intent, IntentRecord
 from geltrun.model.limits import MAX_SITE_COUNT, MAX_TIME_S
 from geltrun.model.messages import (
     Advertisement,
@@ -40,6 +40,7 @@ class LinkStateDatabase:
         self.advertisements: dict[Hashable, Advertisement] = {}  # by key
         self.link_state = LinkState()
         self.intent_records: tuple[IntentRecord, ...] = ()  # those of the advertisements, by key
+        self.command_records: tuple[IntentRecord, ...] = ()  # those, without the turn
         self.intent = Intent()
         self.generations: dict[int, Generation] = {}  # by slice
         self._down_links: dict[int, list[int]] = {}  # by origin
@@ -70,6 +71,7 @@ class LinkStateDatabase:
         if any(isinstance(each, IntentRecord) for each in merged):
             entries = self.advertisements.values()
             self.intent_records = tuple(sorted(e for e in entries if isinstance(e, IntentRecord)))
+            self.command_records = tuple(e for e in self.intent_records if e.key != TURN_KEY)
             self.intent = Intent.from_records(self.intent_records)
         if merged:
             self._update_link_state(merged)

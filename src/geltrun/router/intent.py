@@ -20,10 +20,12 @@ from geltrun.model.errors import InputError
 from geltrun.model.intent import (
     BALLOT_KEY,
     DEPLOYMENT_KEY,
+    TURN_KEY,
     Intent,
     IntentRecord,
     IntentWrite,
     Version,
+    has_later_turn,
     keep_enforcement,
 )
 from geltrun.model.link_state import LinkStateDatabase
@@ -115,14 +117,19 @@ class IntentReplica:
             self._keeps_shares = False
 
     def select_accepted(self, write: IntentWrite, boot_nonce: int) -> list[IntentRecord]:
-        """Return the records of ``write``, except for those that need another ballot."""
-        ballot = self._database.advertisements.get(BALLOT_KEY)
+        """Return the records of ``write``, except for those that need another ballot or turn."""
+        ballot, stored = (
+            self._database.advertisements.get(BALLOT_KEY),
+            self._database.intent_records,
+        )
+        if any(each.key == TURN_KEY and has_later_turn(stored, each) for each in write.records):
+            return []
 
         def has_ballot(record: IntentRecord) -> bool:
             is_current = ballot == IntentRecord(BALLOT_KEY, record.version._replace(step=0))
             return is_current and write.boot_nonce == boot_nonce
 
-        records = keep_enforcement(write.records, self._database.intent_records)
+        records = keep_enforcement(write.records, stored)
         return [each for each in records if each.key != DEPLOYMENT_KEY or has_ballot(each)]
 
     def follow_selection(

@@ -81,12 +81,6 @@ class DeploymentCatalog:
         is_unused = self._get_unused_marker(deployment_id).exists()
         return self.get_directory(deployment_id).exists() and not is_unused
 
-    def read_committed_networks(self) -> list[Network]:
-        first, *others = self.list_directories()
-        return [
-            read_network(e) for e in (first, *others) if e == first or self.was_committed(e.name)
-        ]
-
     def _get_unused_marker(self, deployment_id: str) -> Path:
         return self._directory / f"{deployment_id}.unused"
 

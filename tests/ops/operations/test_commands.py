@@ -226,10 +226,7 @@ def test_cluster_migrates_and_returns_while_a_controller_is_paused(cluster):
     cluster.run_step("prepare", "new", "--slice", 0, "--inventory", cluster.root / "new.csv")
     assert "not prepared" in cluster.run_step("commit", "new", "--slice", 0, expected_status=2)
     cluster.send_signal("controller-1", signal.SIGSTOP)
-    # In its new safe plans, the only path of one pair crosses the added site.
-    output = cluster.run_step("prepare", "new", "--slice", 1, expected_status=2)
-    assert "until the start of router-6" in output
-    cluster.run_step("prepare", "new", "--slice", 1, "--force")
+    cluster.run_step("prepare", "new", "--slice", 1)
     assert "not committed" in cluster.run_step("finish", "new", expected_status=2)
     cluster.run_step("commit", "new")
     with start_command("node", cluster.directory, "router-6"):
@@ -255,11 +252,6 @@ def test_cluster_migrates_and_returns_while_a_controller_is_paused(cluster):
             assert not reading.policer_drop_gbps.any()
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="until the start of router-6"),
-    reason="new safe plans can need an added site, whose router starts only after the commit",
-)
 def test_a_site_is_added_without_force_while_a_controller_is_paused(cluster):
     cluster.run_step("prepare", "new", "--slice", 0, "--inventory", cluster.root / "new.csv")
     cluster.send_signal("controller-1", signal.SIGSTOP)

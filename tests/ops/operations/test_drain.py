@@ -165,11 +165,10 @@ def test_waiting_shares_command_does_not_reverse_a_later_one(routers):
     assert collect_intent(routers.states).share_mode is ShareMode.STATIC
 
 
-def test_later_migration_takes_over_while_both_wait_for_a_router(routers):
-    missing_state = routers.states.pop(4)
+def test_migration_step_does_not_follow_that_of_a_command_that_started_later(routers):
     start_states, earlier, later = routers.states, Ballot([0] * 5), Ballot([0] * 5)
-    routers.run_command(later.announce_version(Version(2000), start_states, lambda: None))
-    routers.states[4] = missing_state
+    routers.run_command(later.read_states())
+    routers.run_command(later.acquire(Version(2000)))
     routers.run_command(earlier.read_states())
     with pytest.raises(RunError, match="a later command has taken over"):
         routers.run_command(earlier.acquire(Version(1000), start_states=start_states))
@@ -198,11 +197,10 @@ def run_freeze(routers, controller_flags):
         start_states=routers.states,
         version=Version(1),
         timeout_s=60 if True in controller_flags else 0.01,
-        fetch_quorum=AsyncMock(return_value=routers.states),
         run_command=AsyncMock(side_effect=routers.run_command),
         fetch_controller_states=AsyncMock(side_effect=cycle(states or [{}])),
     )
-    asyncio.run(drain.set_freeze(client, 0, True))
+    asyncio.run(drain.set_freeze(client, routers.states, 0, True))
 
 
 def test_freeze_is_confirmed_by_the_controller_or_by_all_of_its_routers(routers):
@@ -255,9 +253,9 @@ def test_dynamic_shares_are_refused_while_only_some_routers_are_upgraded(routers
     def select_dynamic_shares():
         routers.run_command(change_share_mode(range(5), ShareMode.DYNAMIC, Version(1)))
 
-    routers.update_states(software_version="0.4.0")
+    routers.update_states(software_version="0.5.0")
     select_dynamic_shares()
-    routers.update_states(range(4), software_version="0.5.0")
+    routers.update_states(range(4), software_version="0.6.0")
     with pytest.raises(InputError, match="upgrade router-4 first"):
         select_dynamic_shares()
 

@@ -1,60 +1,142 @@
-"""The check of a freeze beside a drain that the slice's plans have yet to follow."""
+"""``freeze`` beside a change that its slice has yet to follow, on the states of ``test_guard``."""
 
 import asyncio
-from dataclasses import replace
+from argparse import Namespace
+from contextlib import nullcontext
+from itertools import pairwise
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
 
-from geltrun.cli import change_preview
+from geltrun.cli import change_preview, freeze_command
 from geltrun.model.errors import InputError
-from geltrun.model.intent import IntentKind
+from geltrun.model.intent import IntentKind, Version
+from geltrun.model.messages import ControllerState
+from geltrun.model.migration import LoadedDeployments
+from geltrun.model.node import NodeId, Role
 from geltrun.model.paths import PathSet
-from geltrun.model.plan import PolicyTable
-from geltrun.ops.operations.drain import find_pending_change
-from tests.ops.operations.test_guard import (  # noqa: F401
-    OFFERED_GBPS,
-    TOPOLOGY,
-    Cluster,
-    deployment,
-)
+from geltrun.model.plan import Allowance, PolicyTable, Routing
+from geltrun.ops.operations import circuits, drain
+from geltrun.ops.operations.commands import collect_intent
+from tests.ops.operations import test_guard
+from tests.ops.operations.test_guard import TOPOLOGY, build_policies
+
+cluster, deployment = test_guard.cluster, test_guard.deployment
+CONTROLLER_STATES = {NodeId(Role.CONTROLLER, 0): ControllerState(False, "", "old")}
 
 
 @pytest.fixture
-def cluster(deployment):  # noqa: F811
-    """Link 3 is drained, and the plan of site 3 has no other path."""
-    cluster, paths = Cluster(deployment), PathSet.from_lists([[[TOPOLOGY.find_arc("s3", "s0")]]])
-    cluster.policies[3] = PolicyTable.from_flows(np.int32([0]), paths, np.full(1, OFFERED_GBPS[3]))
-    cluster.write_flag(IntentKind.LINK_DRAIN, 3)
-    for site, state in cluster.states.items():
-        cluster.states[site] = replace(state, avoided_links=frozenset([] if site == 3 else [3]))
-    return cluster
+def run_freeze(cluster, monkeypatch):
+    """The plan of site 1 has only link 0. ``run_other_command`` follows each read of a check."""
+
+    def run_command(run_other_command=lambda: None, force=False):
+        def fetch_router_states(sites):
+            states = list(map(cluster.build_router_state, sites))
+            run_other_command()
+            return states
+
+        network = cluster.deployments["old"].network
+        client = SimpleNamespace(
+            catalog=SimpleNamespace(read_active_network=lambda: network, get_directory=str),
+            settings=cluster.settings,
+            start_states=cluster.states,
+            version=Version(2),
+            timeout_s=60,
+            fetch_quorum=AsyncMock(side_effect=lambda: cluster.states),
+            run_command=AsyncMock(side_effect=cluster.run_command),
+            fetch_controller_states=AsyncMock(return_value=CONTROLLER_STATES),
+            fetch_router_states=AsyncMock(side_effect=fetch_router_states),
+            fetch_frozen_routings=AsyncMock(return_value=cluster.controller_plans),
+            probe_routers=AsyncMock(side_effect=lambda _, sites: sites),
+        )
+        monkeypatch.setattr(freeze_command, "open_client", lambda _: nullcontext(client))
+        asyncio.run(freeze_command.run_command(Namespace(command="freeze", slice=0, force=force)))
+        assert collect_intent(cluster.states).frozen_slices == {0}
+
+    cluster.policies[1] = build_policies(TOPOLOGY.find_arc("s1", "s0"))
+    monkeypatch.setattr(change_preview, "read_deployment", cluster.deployments.get)
+    monkeypatch.setattr(drain, "_poll_freeze", AsyncMock(return_value={True}))
+    return run_command
 
 
-def check_freeze(cluster, monkeypatch):
-    states = cluster.states
-    inputs = cluster.deployments, [cluster.build_router_state(site) for site in states], {0}
-    monkeypatch.setattr(change_preview, "_fetch_inputs", AsyncMock(return_value=inputs))
-    client = SimpleNamespace(settings=cluster.settings, start_states=states)
-    if pending := find_pending_change(cluster.deployments["old"].network, 0, states, states):
-        asyncio.run(change_preview.check_freeze(client, 0, pending, states))
+def record_drain(cluster, links):
+    for link in links:
+        cluster.write_flag(IntentKind.LINK_DRAIN, link)
 
 
-def mark_missed_refusal(reason):
-    raises = pytest.RaisesExc(pytest.fail.Exception, match="DID NOT RAISE")
-    return pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+def commit_retirement(cluster, links):
+    change = cluster.build_migration(TOPOLOGY.fail_links(links))
+    cluster.load_target(change, LoadedDeployments("new", "old"))
+    cluster.update_states(has_foreign_lease=True)
 
 
-PROPOSAL_BUG = mark_missed_refusal("a freeze passes if the changes exceed a limit without it too")
+REMOVALS = [record_drain, commit_retirement]
 
 
-@pytest.mark.parametrize("proposed_links", [(), pytest.param((5, 6), marks=PROPOSAL_BUG)])
-def test_freeze_is_refused_beside_the_proposal_of_a_killed_command(
-    cluster, monkeypatch, proposed_links
+@pytest.mark.parametrize("remove_links", REMOVALS)
+@pytest.mark.parametrize("forced_links", [[], [5, 6]])
+def test_freeze_is_refused_while_a_change_needs_new_plans(
+    cluster, run_freeze, remove_links, forced_links
 ):
+    remove_links(cluster, [0, *forced_links])
+    with pytest.raises(InputError, match=r"no plans yet .* cut off site"):
+        run_freeze()
+    assert not collect_intent(cluster.states).frozen_slices
+    run_freeze(force=True)
+
+
+@pytest.mark.parametrize("proposed_links", [(), (5, 6)])
+def test_freeze_is_refused_beside_the_proposal_of_a_killed_command(
+    cluster, run_freeze, proposed_links
+):
+    """A command of version 0.5.0 has left those records."""
+    record_drain(cluster, [0])
     for link in proposed_links:
         cluster.write_flag(IntentKind.LINK_PROPOSAL, link)
     with pytest.raises(InputError, match="no plans yet"):
-        check_freeze(cluster, monkeypatch)
+        run_freeze()
+
+
+def test_freeze_is_refused_if_a_forced_drain_overtakes_its_check(cluster, run_freeze):
+    record_drain(cluster, [1])
+    with pytest.raises(InputError, match="cut off site"):
+        run_freeze(lambda: record_drain(cluster, [0]))
+    assert not collect_intent(cluster.states).frozen_slices
+
+
+@pytest.mark.parametrize("remove_links", REMOVALS)
+@pytest.mark.parametrize("links", [[1], [3, 4]], ids=["harmless", "forced"])
+def test_freeze_is_accepted_if_it_does_not_cause_the_loss(cluster, run_freeze, remove_links, links):
+    remove_links(cluster, links)
+    run_freeze()
+
+
+def test_freeze_is_checked_with_the_plan_of_a_stopped_router(cluster, run_freeze):
+    def set_paths(*site_lists):
+        arcs = [[topology.find_arc(*hop) for hop in pairwise(sites)] for sites in site_lists]
+        paths, allowance = PathSet.from_lists([arcs]), np.ones(topology.arc_count)
+        policies = PolicyTable.from_flows(np.int32([0]), paths, np.full(2, 50.0))
+        cluster.controller_plans[3] = Routing(policies, Allowance.from_dense(allowance))
+
+    topology = circuits.set_capacity(TOPOLOGY, "4", 50)
+    topology = circuits.add_circuit(topology, "X-7", ["s3", "s2"], 1, 400)
+    cluster.deployments["old"] = circuits.replace_topology(cluster.deployments["old"], topology)
+    record_drain(cluster, [3])
+    cluster.update_states(avoided_links=frozenset([3]))
+    del cluster.states[3]
+    cluster.fail_links(3, 4, 7)
+    with pytest.raises(InputError, match="the frozen plan of router-3 is unknown"):
+        run_freeze()
+    set_paths(["s3", "s0"], ["s3", "s1", "s0"])
+    with pytest.raises(InputError, match=r"no plans yet .* this would lose 2\d\."):
+        run_freeze()
+    set_paths(["s3", "s2", "s0"], ["s3", "s1", "s0"])
+    run_freeze()
+
+
+def test_freeze_needs_no_plan_of_a_stopped_router_without_a_drain(cluster, run_freeze):
+    del cluster.states[3]
+    cluster.fail_links(3, 4)
+    run_freeze()

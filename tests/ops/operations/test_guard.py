@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from geltrun.model.errors import InputError, RunError
+from geltrun.model.errors import InputError
 from geltrun.model.intent import DEPLOYMENT_KEY, IntentKey, IntentKind, IntentRecord, Version
 from geltrun.model.messages import LinkAdvertisement
 from geltrun.model.migration import LoadedDeployments
@@ -17,9 +17,10 @@ from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.operations import circuits
-from geltrun.ops.operations.commands import Proposal, collect_records, write_flags
+from geltrun.ops.operations.commands import write_flags
 from geltrun.ops.operations.guard import Change, Guard
-from geltrun.ops.operations.impact import Reaction, build_models, estimate_frozen_headend
+from geltrun.ops.operations.impact import Reaction
+from geltrun.ops.operations.snapshot import ControllerPlan, Snapshot
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from tests.scripted_routers import ScriptedRouters
 from tests.topologies import build_topology
@@ -45,7 +46,7 @@ class Cluster(ScriptedRouters):
         super().__init__(5, "old")
         self.deployments, self.policies, self.link_advertisements = {"old": deployment}, {}, ()
         self.controlled_slices, self.settings = [0], SETTINGS
-        self.offered_byte_count, self.expired_routings, self.frozen_headends = 1, {}, {}
+        self.offered_byte_count, self.expired_routings, self.controller_plans = 1, {}, {}
 
     def fail_links(self, *links):
         self.link_advertisements = tuple(LinkAdvertisement(site, 1, links) for site in range(5))
@@ -57,16 +58,12 @@ class Cluster(ScriptedRouters):
 
     def load_target(self, change, selection):
         self.deployments["new"] = change.migration[1]
-        record = IntentRecord(DEPLOYMENT_KEY, Version(1), selections=(selection,))
+        selections = (selection,) * change.migration[1].network.slice_count
+        record = IntentRecord(DEPLOYMENT_KEY, Version(1), selections=selections)
         self.update_states(selection=selection, records=(record,))
 
     def write_flag(self, kind, target):
         self.run_command(write_flags(self.states, [IntentKey(kind, target)], True, Version(1)))
-
-    def write_proposal(self, change, sequence=1, copy_count=3):
-        proposal = Proposal(change.proposals)
-        self.run_command(proposal.write_records(self.states, Version(sequence), copy_count))
-        return proposal
 
     def build_router_state(self, site):
         state = self.states[site]
@@ -75,7 +72,7 @@ class Cluster(ScriptedRouters):
             site=site,
             deployment_id=active.deployment_id,
             advertisements=state.records + self.link_advertisements,
-            kind=ForwardingKind.SAFE if self.expired_routings else ForwardingKind.PLAN,
+            kind=ForwardingKind.SAFE if site in self.expired_routings else ForwardingKind.PLAN,
             safe_at_s=LEASE_CYCLES * SETTINGS.cycle_s,
             granted_units=b"",
         )
@@ -92,12 +89,17 @@ class Cluster(ScriptedRouters):
     def check_drain(self, link, start_states=None):
         self.check_change(Change(frozenset([link])), start_states)
 
+    def build_snapshot(self, migration=()):
+        routers = {site: self.build_router_state(site) for site in self.states}
+        deployments = self.deployments | {each.deployment_id: each for each in migration}
+        site_slice = max((each.network.site_slice for each in deployments.values()), key=len)
+        served_sites = np.flatnonzero(np.isin(site_slice, self.controlled_slices)).tolist()
+        plans = {site: ControllerPlan("old", e) for site, e in self.controller_plans.items()}
+        return Snapshot(deployments, self.settings, routers, served_sites, plans)
+
     def check_change(self, change, start_states=None):
-        routers = [self.build_router_state(site) for site in self.states]
-        deployments = self.deployments | {e.deployment_id: e for e in change.migration or ()}
-        models = build_models(deployments, self.settings, routers, self.controlled_slices)
-        models = {name: e.add_frozen_headends(self.frozen_headends) for name, e in models.items()}
-        Guard(change, start_states or self.states, self.states, models).check_change()
+        snapshot = self.build_snapshot(change.migration or ())
+        Guard(change, start_states or self.states, self.states, snapshot).check_change()
 
 
 @pytest.fixture
@@ -123,30 +125,38 @@ def test_drain_includes_a_retirement_that_finished_after_its_start(cluster, link
         cluster.check_drain(link, start_states)
 
 
-def test_concurrent_resize_counts_with_its_remaining_capacity(cluster):
-    cluster.write_proposal(cluster.build_migration(circuits.set_capacity(TOPOLOGY, "3", 300)))
-    cluster.check_drain(4)
-    cluster.write_proposal(cluster.build_migration(circuits.set_capacity(TOPOLOGY, "3", 10)), 2)
-    with pytest.raises(InputError, match=r"reducing link 3 .* lose 4\d"):
-        cluster.check_drain(4)
+def test_drain_includes_a_resize_that_had_its_turn_first(cluster):
+    start_states = cluster.states
+    for capacity_gbps in 300, 10:
+        change = cluster.build_migration(circuits.set_capacity(TOPOLOGY, "3", capacity_gbps))
+        cluster.load_target(change, LoadedDeployments("new"))
+        if capacity_gbps == 300:
+            cluster.check_drain(4, start_states)
+    with pytest.raises(InputError, match=r"lose 4\d"):
+        cluster.check_drain(4, start_states)
 
 
 def test_limit_applies_to_the_joint_loss_of_concurrent_drains(cluster):
-    start_states, proposal = cluster.states, cluster.write_proposal(Change(frozenset([3])))
-    with pytest.raises(InputError, match=r"together with it, this would lose 1\.\d+%"):
-        cluster.check_drain(5)
+    start_states = cluster.states
     cluster.write_flag(IntentKind.LINK_DRAIN, 3)
-    cluster.run_command(proposal.withdraw_records(cluster.states))
-    with pytest.raises(InputError, match=r"together with it, this would lose 1\.\d+%"):
+    with pytest.raises(InputError, match=r"^together with .* this would lose 1\.\d+%"):
         cluster.check_drain(5, start_states)
     cluster.check_drain(5)
 
 
-def test_withdrawal_keeps_a_later_proposal_for_the_same_link(cluster):
-    earlier = cluster.write_proposal(Change(frozenset([3])), 1)
-    cluster.write_proposal(Change(frozenset([3])), 2)
-    cluster.run_command(earlier.withdraw_records(cluster.states))
-    assert [record.is_set for record in collect_records(cluster.states).values()] == [True]
+def test_harmless_drain_is_accepted_after_concurrent_forced_ones(cluster):
+    start_states = cluster.states
+    for link in 3, 5:
+        cluster.write_flag(IntentKind.LINK_DRAIN, link)
+    cluster.check_drain(1, start_states)
+
+
+def test_drain_that_starts_over_is_checked_although_its_record_is_in_force(cluster):
+    start_states = cluster.states
+    for link in 3, 4:
+        cluster.write_flag(IntentKind.LINK_DRAIN, link)
+    with pytest.raises(InputError, match="cut off site 's3'"):
+        cluster.check_drain(4, start_states)
 
 
 def test_path_above_the_segment_depth_connects_no_pair(cluster, deployment):
@@ -160,8 +170,6 @@ def test_path_above_the_segment_depth_connects_no_pair(cluster, deployment):
 def test_unforced_drain_needs_a_majority_of_the_routers(cluster):
     del cluster.states[0], cluster.states[1]
     cluster.check_drain(4)
-    with pytest.raises(RunError, match="expected at least 4"):
-        cluster.write_proposal(Change(frozenset([4])), copy_count=4)
     del cluster.states[2]
     with pytest.raises(InputError, match="2 routers respond; expected at least 3"):
         cluster.check_drain(4)
@@ -224,20 +232,7 @@ def test_drain_is_checked_for_the_return_of_one_of_two_routers(cluster, other_li
         cluster.check_drain(4)
 
 
-@pytest.mark.parametrize(
-    "other_links",
-    [
-        (),
-        pytest.param(
-            (7, 8),
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="Of over three faults, those of one kind are predicted to end together.",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("other_links", [(), (7, 8)])
 def test_site_drain_is_checked_for_the_heal_of_one_of_two_links(cluster, other_links):
     """Once link 4 alone has healed, site 3 needs the transit through site 1."""
     topology = TOPOLOGY
@@ -360,9 +355,10 @@ def test_migration_that_only_lowers_shares_includes_a_concurrent_drain(cluster, 
     share[:, TOPOLOGY.link_arcs[4]] = 0.5
     change = Change(migration=(deployment, replace(deployment, deployment_id="new", share=share)))
     cluster.check_change(change)
-    cluster.write_proposal(Change(frozenset([3])))
-    with pytest.raises(InputError, match="together with it, this would lose"):
-        cluster.check_change(change)
+    start_states = cluster.states
+    cluster.write_flag(IntentKind.LINK_DRAIN, 3)
+    with pytest.raises(InputError, match="this would lose"):
+        cluster.check_change(change, start_states)
 
 
 def test_going_back_counts_only_the_loss_of_routers_that_have_committed(cluster):
@@ -382,8 +378,7 @@ def test_earlier_drain_of_an_added_circuit_is_not_concurrent(cluster):
     cluster.load_target(Change(migration=(source, smaller)), LoadedDeployments("old", "new"))
     cluster.write_flag(IntentKind.LINK_DRAIN, 5)
     cluster.write_flag(IntentKind.LINK_DRAIN, 7)
-    models = build_models(cluster.deployments, SETTINGS, [cluster.build_router_state(0)], [0])
-    assert not Guard(Change(), cluster.states, cluster.states, models)._concurrent_proposals
+    cluster.check_drain(3)  # It loses 0.8%, as the drain of link 5 does.
 
 
 def test_drain_is_predicted_without_loans_from_a_frozen_slice(cluster, deployment):
@@ -428,6 +423,17 @@ def test_migration_is_checked_for_the_time_before_an_added_router_starts(cluster
     cluster.check_change(build_site_migration(cluster, ()))
 
 
+def test_added_link_counts_as_up_until_every_router_has_loaded_it(cluster):
+    topology = circuits.add_circuit(TOPOLOGY.fail_links([3, 4]), "X-7", ["s3", "s2"], 1, 400)
+    change = cluster.build_migration(topology)
+    cluster.load_target(change, LoadedDeployments("old", "new", is_prepared=True))
+    cluster.fail_links(7)
+    with pytest.raises(InputError, match="cut off site 's3'"):
+        cluster.check_change(change)
+    cluster.update_states([3], selection=LoadedDeployments("old"))
+    cluster.check_change(change)
+
+
 def test_drain_is_checked_for_the_return_of_a_frozen_slices_controller(cluster):
     cluster.policies[3] = build_policies(TOPOLOGY.find_arc("s3", "s0"))
     cluster.controlled_slices = []
@@ -438,7 +444,7 @@ def test_drain_is_checked_for_the_return_of_a_frozen_slices_controller(cluster):
     cluster.deployments["old"] = replace(deployment, safe_routings=target.safe_routings)
     cluster.check_drain(3)
     cluster.write_flag(IntentKind.FREEZE, 0)
-    with pytest.raises(InputError, match=r"renews its plans, .* cut off site"):
+    with pytest.raises(InputError, match=r"is frozen and gets no new plans, .* cut off site"):
         cluster.check_drain(3)
 
 
@@ -473,8 +479,7 @@ def test_drain_is_checked_for_the_renewal_of_an_expired_plan(cluster, stopped_no
         if stopped_node == "controller":
             cluster.expired_routings[3] = routing
         else:
-            headend = estimate_frozen_headend(deployment, 3, routing, deployment.network)
-            cluster.frozen_headends[3] = headend
+            cluster.controller_plans[3] = routing
 
     topology = circuits.set_capacity(TOPOLOGY, "4", 50)
     topology = circuits.add_circuit(topology, "X-7", ["s3", "s2"], 1, 400)
@@ -491,7 +496,7 @@ def test_drain_is_checked_for_the_renewal_of_an_expired_plan(cluster, stopped_no
     set_expired_paths(["s3", "s0"])
     cluster.check_drain(3)  # The controller would replace that plan.
     set_expired_paths(["s3", "s0"], ["s3", "s1", "s0"])
-    with pytest.raises(InputError, match=r"(renews its|no new) plans, this would lose 2\d\."):
+    with pytest.raises(InputError, match=r"no new plans, this would lose 2\d\."):
         cluster.check_drain(3)
 
 
@@ -499,8 +504,7 @@ def test_link_drain_needs_the_frozen_plan_of_a_stopped_router(cluster):
     cluster.write_flag(IntentKind.FREEZE, 0)
     del cluster.states[3]
     cluster.fail_links(3, 4)
-    cluster.frozen_headends[3] = None
-    with pytest.raises(InputError, match="router-3 does not respond, and no controller has its"):
+    with pytest.raises(InputError, match="the frozen plan of router-3 is unknown"):
         cluster.check_drain(4)
     cluster.check_change(Change(sites=frozenset([3])))
     cluster.check_change(cluster.build_migration(circuits.set_capacity(TOPOLOGY, "4", 400)))
@@ -525,14 +529,7 @@ def test_lower_segment_depth_removes_the_long_paths_of_a_frozen_plan(cluster, de
         cluster.check_change(change)
 
 
-STOPPED_SLICE_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(pytest.fail.Exception, match="DID NOT RAISE"),
-    reason="a frozen slice whose routers are all down is predicted to get new plans",
-)
-
-
-@pytest.mark.parametrize("frozen_sites", [[2, 3], pytest.param([3], marks=STOPPED_SLICE_BUG)])
+@pytest.mark.parametrize("frozen_sites", [[2, 3], [3]])
 def test_drain_is_checked_for_the_return_of_a_whole_frozen_slice(cluster, frozen_sites):
     topology = circuits.set_capacity(TOPOLOGY, "4", 50)
     topology = circuits.add_circuit(topology, "X-7", ["s3", "s2"], 1, 400)
@@ -545,7 +542,7 @@ def test_drain_is_checked_for_the_return_of_a_whole_frozen_slice(cluster, frozen
     arcs = [[topology.find_arc(*hop) for hop in pairwise(sites)] for sites in site_lists]
     policies = PolicyTable.from_flows(np.int32([0]), PathSet.from_lists([arcs]), np.full(2, 50.0))
     routing = Routing(policies, Allowance.from_dense(deployment.share[1]))
-    cluster.frozen_headends[3] = estimate_frozen_headend(deployment, 3, routing, network)
+    cluster.controller_plans[3] = routing
     del cluster.states[3]
     cluster.fail_links(3, 4, 7)
     cluster.check_drain(3)
@@ -561,5 +558,6 @@ def test_drain_is_checked_for_the_return_of_a_whole_frozen_slice(cluster, frozen
 def test_a_rollout_of_one_second_is_no_missed_cycle(cluster, cycle_s, age_s, expected_reaction):
     state = cluster.build_router_state(3)
     state.status.safe_at_s = LEASE_CYCLES * cycle_s - age_s
-    models = build_models(cluster.deployments, replace(SETTINGS, cycle_s=cycle_s), [state], [0])
-    assert models["old"].headends[3].reaction is expected_reaction
+    settings = replace(SETTINGS, cycle_s=cycle_s)
+    snapshot = Snapshot(cluster.deployments, settings, {3: state}, [3], {})
+    assert snapshot.find_reaction(3, snapshot.faults) is expected_reaction

@@ -11,6 +11,7 @@ from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, PolicyTable, Routing
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import TrafficSeries
+from geltrun.ops.operations.circuits import replace_topology, set_capacity
 from geltrun.ops.operations.impact import (
     ClusterModel,
     Headend,
@@ -58,7 +59,7 @@ def build_model(deployment, reaction):
 )
 def test_only_a_new_plan_has_new_paths(deployment, reaction, links, sites, expected_gbps):
     before = build_model(deployment, reaction)
-    loss = Loss.from_models(before, before.add_drains(links, sites))
+    loss = Loss.from_models([(before, before.add_drains(links, sites))])
     assert [loss.total_gbps, loss.interactive_gbps] == pytest.approx(expected_gbps)
 
 
@@ -67,8 +68,9 @@ def test_without_classes_each_class_loses_the_same_fraction(deployment, reaction
     history = TrafficSeries(0 * ENDPOINTS[:1], ENDPOINTS[:1], np.array([[40.0]]), 0.0, 300.0)
     target = provision_deployment(RING, history, ProvisionSettings(slice_count=1))
     before, after = build_model(deployment, reaction), build_model(target, reaction)
-    assert Loss.from_models(before, after) == Loss(40.0, 0.0, 0.0)
-    loss = Loss.from_models(before, after.limit_capacity({0: 10.0, 3: 10.0}))
+    assert Loss.from_models([(before, after)]) == Loss(40.0, 0.0, 0.0)
+    target = replace_topology(target, set_capacity(set_capacity(RING, "0", 10.0), "3", 10.0))
+    loss = Loss.from_models([(before, build_model(target, reaction))])
     assert loss.total_gbps == pytest.approx(20, rel=0.1)  # A safe plan leaves some capacity unused.
     assert loss.interactive_gbps == pytest.approx(loss.total_gbps / 40)
 

@@ -2,7 +2,6 @@
 
 import asyncio
 from argparse import Namespace
-from contextlib import nullcontext
 from dataclasses import replace
 from unittest.mock import AsyncMock, patch
 
@@ -10,16 +9,13 @@ import numpy as np
 import pytest
 
 from checking.contended_network import build_contended_network
-from geltrun.cli import circuit_command
 from geltrun.cli.circuit_command import _select_deployments
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import Intent, OperationalState, Version, select_latest
 from geltrun.model.migration import LoadedDeployments, Step
 from geltrun.model.node import NodeId, Role
-from geltrun.ops.operations.ballot import DeploymentChangedError
 from geltrun.ops.operations.circuits import replace_topology, set_capacity
 from geltrun.ops.operations.commands import collect_intent
-from geltrun.ops.operations.drain import PendingChange, find_pending_change
 from geltrun.ops.operations.migrate import Migration, find_lagging_nodes
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.selection import DeploymentCatalog
@@ -119,25 +115,6 @@ def test_check_is_repeated_before_the_commit_of_each_slice(client):
     assert [each.active_id for each in collect_intent(client.states).selections] == [NEW_ID, OLD_ID]
 
 
-def test_a_freeze_sees_a_commit_from_before_its_checks_until_its_end(client):
-    def find_change():
-        return find_pending_change(OLD.network, 1, client.states, client.states)
-
-    async def refuse_second_slice():
-        changes.append(find_change())
-        if len(changes) == 2:
-            raise InputError("refused")
-
-    changes = []
-    asyncio.run(client.apply_steps(Step.PREPARE))
-    assert find_change() is None
-    with pytest.raises(InputError, match="refused"):
-        asyncio.run(client.apply_steps(Step.COMMIT, check=refuse_second_slice))
-    assert changes == [PendingChange(frozenset([OLD_ID]), NEW_ID, frozenset())] * 2
-    assert find_change() is None
-    asyncio.run(client.apply_steps(Step.COMMIT, Step.FINISH))
-
-
 def test_superseded_command_caches_the_latest_selection(client):
     client.unplanned_slices, client.later_steps = [0], [Step.COMMIT, Step.FINISH]
     with pytest.raises(RunError, match="slice 0 is committed, but"):
@@ -197,17 +174,3 @@ def test_circuit_command_resumes_only_its_own_migration():
     for other in resize_link(resized, "1"), replace(resized, share=resized.share / 2):
         with pytest.raises(InputError, match="a migration is open"):
             _select_deployments(arguments, [OLD, other])
-
-
-def test_force_does_not_cover_the_migration_of_an_earlier_command(client):
-    asyncio.run(client.apply_steps(Step.PREPARE))
-    client.fetch_quorum, run_migration = AsyncMock(return_value=client.states), AsyncMock()
-    with patch.multiple(
-        circuit_command,
-        open_client=lambda _: nullcontext(client),
-        can_take_over=lambda *_: True,
-        _change_circuit=AsyncMock(side_effect=[DeploymentChangedError("changed"), None]),
-        _run_migration=run_migration,
-    ):
-        asyncio.run(circuit_command.run_command(Namespace(force=True)))
-    assert not run_migration.call_args.args[1].force

@@ -4,19 +4,17 @@ import asyncio
 import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
 from dataclasses import replace
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock
 
 import pytest
 
-from geltrun.model.errors import InputError, RunError
-from geltrun.model.events import IntentChanged
+from geltrun.cli.change_preview import Preview
+from geltrun.model.errors import InputError
 from geltrun.model.migration import Step
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
-from geltrun.ops.operations import client, drain
+from geltrun.ops.operations import client, turn
 from geltrun.ops.operations.circuits import set_capacity
-from geltrun.ops.operations.commands import Proposal
 from geltrun.ops.operations.migrate import Migration
 from geltrun.storage.deployment import read_deployment, write_deployment
 from geltrun.storage.selection import DeploymentCatalog
@@ -81,68 +79,66 @@ def test_commit_and_going_back_are_limited_unless_prepare_was_forced(
     run_operation(f"migrate finish CLUSTER --to {source}")
 
 
-def test_retire_is_undone_if_an_undrain_has_hidden_it_from_a_drain(run_operation, monkeypatch):
+def test_retire_is_undone_if_a_forced_drain_precedes_its_commit(run_operation, monkeypatch):
     async def drain_and_acquire(migration, *arguments):
         monkeypatch.undo()
-        with ThreadPoolExecutor(1) as executor:
-            for command in "undrain CLUSTER --link 0", "drain CLUSTER --link 2":
-                executor.submit(run_operation, command).result()
+        await asyncio.to_thread(run_operation, "drain CLUSTER --link 2 --force")
         return await migration._acquire_ballot(*arguments)
 
     monkeypatch.setattr(Migration, "_acquire_ballot", drain_and_acquire)
-    output = run_operation("circuit retire CLUSTER 0", expected_status=2)
-    assert "another command is removing link 2" in output
+    assert "would lose 40.0" in run_operation("circuit retire CLUSTER 0", expected_status=2)
     assert "prepared" not in run_operation("migrate status CLUSTER")
     run_operation("undrain CLUSTER --link 2")
 
 
-@pytest.mark.parametrize(
-    ("earlier_method", "later_method", "capacity_gbps"),
-    [
-        (None, "_acquire_ballot", 401),
-        ("_commit_slices", "_acquire_ballot", 402),
-        ("_commit_slices", "_supply_nodes", 403),
-        ("_end_commit", "_supply_nodes", 404),
-    ],
-)
-def test_later_resize_takes_over_from_one_that_overtook_it(
-    cluster, catalog, monkeypatch, earlier_method, later_method, capacity_gbps
-):
-    """While the later command is at its method, the earlier one runs up to its own, or ends."""
+@pytest.fixture
+def overlap_resizes(cluster, monkeypatch):
+    def run_commands(owner, name, earlier, later):
+        """Pause the earlier at that function until the later waits or ends. Return the statuses."""
 
-    def start_resize(gbps):
-        command = "circuit", "resize", cluster.directory, "3", "--capacity-gbps", gbps
-        return executor.submit(run_command, *command)
-
-    def add_breakpoint(method_name):
-        """Pause the method's next call. Return the events for reaching it and for resuming it."""
+        def start_resize(link, gbps):
+            command = "circuit", "resize", cluster.directory, link, "--capacity-gbps", gbps
+            return executor.submit(run_command, *command)
 
         async def pause_call(*arguments):
-            monkeypatch.setattr(Migration, method_name, method)
+            monkeypatch.setattr(owner, name, function)
             is_reached.set()
             assert await asyncio.to_thread(may_resume.wait, 300)
-            return await method(*arguments)
+            return await function(*arguments)
 
-        method = getattr(Migration, method_name)
+        function = getattr(owner, name)
         is_reached, may_resume = threading.Event(), threading.Event()
-        monkeypatch.setattr(Migration, method_name, pause_call)
-        stack.callback(may_resume.set)
-        return is_reached, may_resume
+        monkeypatch.setattr(owner, name, pause_call)
+        monkeypatch.setattr(turn, "print", lambda *_, **__: may_resume.set(), raising=False)
+        with ThreadPoolExecutor(2) as executor:
+            first = start_resize(*earlier)
+            assert is_reached.wait(300)
+            second = start_resize(*later)
+            second.add_done_callback(lambda _: may_resume.set())
+            return first.result(), second.result()
 
-    with ThreadPoolExecutor(2) as executor, ExitStack() as stack:
-        has_earlier_started, may_earlier_resume = add_breakpoint("apply_all_steps")
-        earlier = start_resize(800)
-        assert has_earlier_started.wait(300)
-        has_later_started, may_later_resume = add_breakpoint(later_method)
-        later = start_resize(capacity_gbps)
-        assert has_later_started.wait(300)
-        wait_for_earlier = add_breakpoint(earlier_method)[0].wait if earlier_method else None
-        may_earlier_resume.set()
-        (wait_for_earlier or earlier.result)(300)
-        may_later_resume.set()
-        assert later.result() == 0
-    assert earlier.result() == (3 if earlier_method else 0)
+    return run_commands
+
+
+@pytest.mark.parametrize(
+    ("owner", "name", "capacity_gbps", "earlier_status"),
+    [
+        (turn, "_wait_for_release", 401, 3),
+        (Preview, "check_change", 402, 0),
+        (Migration, "_supply_nodes", 403, 0),
+        (Migration, "_commit_slices", 404, 0),
+    ],
+)
+def test_later_resize_of_a_circuit_stays_in_force(
+    catalog, overlap_resizes, owner, name, capacity_gbps, earlier_status
+):
+    assert overlap_resizes(owner, name, (3, 800), (3, capacity_gbps)) == (earlier_status, 0)
     assert catalog.read_active_network().topology.link_capacity_gbps[3] == capacity_gbps
+
+
+def test_resize_follows_that_of_another_circuit_which_started_later(catalog, overlap_resizes):
+    assert overlap_resizes(turn, "_wait_for_release", (3, 405), (1, 406)) == (0, 0)
+    assert catalog.read_active_network().topology.link_capacity_gbps[[3, 1]].tolist() == [405, 406]
 
 
 def test_cancelled_deployment_does_not_count_as_going_back(
@@ -154,18 +150,6 @@ def test_cancelled_deployment_does_not_count_as_going_back(
     run_operation("circuit add CLUSTER X-1 s2 s3 --capacity-gbps 50 --latency-ms 1")
     output = run_operation(f"migrate prepare CLUSTER --to {target}", expected_status=2)
     assert "lacks circuit X-1" in output
-
-
-def test_repeat_of_a_killed_prepare_withdraws_its_proposals(
-    catalog, provision_target, run_operation, monkeypatch
-):
-    source, target = catalog.find_active_directory(), provision_target("0", 0)
-    with monkeypatch.context() as patch:
-        patch.setattr(Proposal, "withdraw_records", Mock(side_effect=RunError("killed")))
-        run_operation(f"migrate prepare CLUSTER --to {target}")
-    run_operation(f"migrate prepare CLUSTER --to {target}")
-    run_operation(f"migrate finish CLUSTER --to {source}")
-    run_operation("drain CLUSTER --link 2 --dry-run")
 
 
 def test_directory_from_before_a_migration_can_drain(cluster, run_operation, tmp_path):
@@ -186,30 +170,8 @@ def test_restored_directory_refuses_a_deployment_that_predates_a_resize(
     directory = shutil.copytree(cluster.directory, tmp_path / "restored", ignore=ignore)
     command = f"migrate prepare {directory} --to {target}"
     assert "lacks the last change of link 3" in run_operation(command, expected_status=2)
-    # As with mirrors of version 0.4.0, which refuse the operator.
     monkeypatch.setattr(client, "download_deployment", AsyncMock(side_effect=InputError("refused")))
     assert "lacks the last change of link 1" in run_operation(command, expected_status=2)
-
-
-def test_drain_of_release_4_stays_with_a_circuit_that_is_added_again(
-    cluster, catalog, run_operation, monkeypatch
-):
-    def add_circuit(name):
-        """Return the IDs of the drained circuits."""
-        run_operation(f"circuit add CLUSTER {name} s0 s1 --capacity-gbps 50 --latency-ms 1")
-        links = cluster.list_events(0, IntentChanged)[-1].drained_links
-        return [catalog.read_active_network().topology.get_link_name(link) for link in links]
-
-    source = catalog.find_active_directory()
-    add_circuit("X-3")
-    with monkeypatch.context() as patch:
-        patch.setattr(drain, "_compute_name_checksum", lambda *_: 0)
-        run_operation("drain CLUSTER --link X-3")
-    for step in "prepare", "commit", "finish":
-        run_operation(f"migrate {step} CLUSTER --to {source}")
-        cluster.wait_for_plans()
-    assert add_circuit("X-4") == []
-    assert add_circuit("X-3") == ["X-3"]
 
 
 @pytest.mark.parametrize("has_base", [True, False])

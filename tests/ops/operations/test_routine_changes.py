@@ -1,5 +1,6 @@
 """Drains and circuit changes on a cluster in which the test starts every node itself."""
 
+import asyncio
 import json
 import re
 import shutil
@@ -9,13 +10,14 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from functools import partial
+from itertools import count
 
 import numpy as np
 import pytest
 
 from geltrun.cli.change_preview import Preview
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
-from geltrun.model.errors import InputError, RunError
+from geltrun.model.errors import InputError
 from geltrun.model.events import (
     ForwardingChanged,
     IntentChanged,
@@ -27,10 +29,9 @@ from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import TrafficSeries
 from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
-from geltrun.ops.operations import drain, impact
+from geltrun.ops.operations import impact, turn
 from geltrun.ops.operations.circuits import set_capacity
 from geltrun.ops.operations.client import OperatorClient
-from geltrun.ops.operations.commands import Proposal
 from geltrun.storage.deployment import read_network
 from geltrun.storage.selection import DeploymentCatalog
 from tests.commands import list_events, read_view, run_command, start_command, wait_until
@@ -176,57 +177,83 @@ def test_forced_drain_of_repeated_links_cuts_a_site_off(cluster, run_operation):
         ("drain CLUSTER --link 5", 4, "cut off site 's4'"),
         ("circuit retire CLUSTER 5", 4, "cut off site 's4'"),
         # Without links 0 and 2, the halves of the ring share only the link of 2 Gbps.
-        ("drain CLUSTER --link 2", 0, "together with it, this would lose 40.0"),
+        ("drain CLUSTER --link 2", 0, "this would lose 40.0"),
     ],
 )
 def test_change_is_refused_if_a_drain_has_overtaken_its_check(
     run_operation, monkeypatch, command, other_link, expected_text
 ):
-    def review_and_drain(preview, arguments):
+    async def check_and_drain(preview):
         monkeypatch.undo()
-        assert preview.review_change(arguments)
-        with ThreadPoolExecutor(1) as executor:
-            executor.submit(run_operation, f"drain CLUSTER --link {other_link} --force").result()
-        return True
+        await preview.check_change()
+        await asyncio.to_thread(run_operation, f"drain CLUSTER --link {other_link} --force")
 
-    monkeypatch.setattr(Preview, "review_change", review_and_drain)
+    monkeypatch.setattr(Preview, "check_change", check_and_drain)
     output = run_operation(command, expected_status=2)
     run_operation(f"undrain CLUSTER --link {other_link}")
-    assert f"another command is removing link {other_link}" in output
     assert expected_text in output
 
 
 def test_concurrent_drains_never_cut_a_site_off(cluster, run_operation, monkeypatch):
-    def review_together(preview, arguments):
-        is_applied = review_change(preview, arguments)
-        barrier.wait(60)
-        return is_applied
+    """Both commands read that the turn is free before either claims it."""
 
-    review_change, barrier = Preview.review_change, threading.Barrier(2)
-    monkeypatch.setattr(Preview, "review_change", review_together)
+    async def claim_together(*arguments):
+        if next(call_counts) < 2:
+            await asyncio.to_thread(barrier.wait, 60)
+        return await hold_turn(*arguments)
+
+    hold_turn, barrier, call_counts = turn._hold_turn, threading.Barrier(2), count()
+    monkeypatch.setattr(turn, "_hold_turn", claim_together)
     monkeypatch.setattr(impact, "MAX_UNFORCED_LOSS_FRACTION", 1.0)
     since_index = len(cluster.list_events(0, IntentChanged))
     with ThreadPoolExecutor(2) as executor:
         drain_link = partial(run_command, "drain", cluster.directory, "--timeout", 30, "--link")
-        assert sorted(executor.map(drain_link, [4, 5])) in ([0, 2], [2, 2])
+        assert sorted(executor.map(drain_link, [4, 5])) == [0, 2]
     changes = cluster.list_events(0, IntentChanged)[since_index:]
     assert all(len(change.drained_links) < 2 for change in changes)
     run_operation("undrain CLUSTER --link 4 5")
 
 
-def test_undrain_withdraws_the_proposal_of_a_killed_drain(run_operation, monkeypatch):
-    def fail_write(*_):
-        raise RunError("killed")
+@pytest.mark.parametrize("method_name", ["check_change", "repeat_check"])
+def test_suspended_drain_loses_its_turn_and_is_checked_again(
+    cluster, run_operation, monkeypatch, method_name
+):
+    """It blocks its event loop after that method, and so renews its turn no longer."""
 
-    with monkeypatch.context() as patch:
-        patch.setattr(drain, "write_flags", fail_write)
-        patch.setattr(Proposal, "withdraw_records", fail_write)
-        run_operation("drain CLUSTER --link 4 --force", expected_status=3)
-    for options in "--dry-run", "":
-        output = run_operation(f"drain CLUSTER --link 5 {options}", expected_status=2)
-        assert "removing link 4" in output
-    for command in "undrain CLUSTER --link 4", "drain CLUSTER --link 5", "undrain CLUSTER --link 5":
-        run_operation(command)
+    async def call_and_block(preview):
+        monkeypatch.setattr(Preview, method_name, method)
+        await method(preview)
+        with ThreadPoolExecutor(1) as executor:
+            outputs.append(executor.submit(run_operation, "drain CLUSTER --link 5").result())
+
+    method, outputs = getattr(Preview, method_name), []
+    monkeypatch.setattr(Preview, method_name, call_and_block)
+    monkeypatch.setattr(turn, "TURN_TIMEOUT_S", 1.0)
+    monkeypatch.setattr(impact, "MAX_UNFORCED_LOSS_FRACTION", 1.0)
+    since_index = len(cluster.list_events(0, IntentChanged))
+    assert "cut off site 's4'" in run_operation("drain CLUSTER --link 4", expected_status=2)
+    run_operation("undrain CLUSTER --link 5")
+    assert "Waiting for another command" in outputs[0]
+    changes = cluster.list_events(0, IntentChanged)[since_index:]
+    assert all(4 not in change.drained_links for change in changes)
+
+
+def test_undrain_and_forced_commands_take_no_turn(run_operation, monkeypatch):
+    async def run_others(preview):
+        monkeypatch.undo()
+        for command in (
+            "drain CLUSTER --link 2 --dry-run",
+            "drain CLUSTER --link 2 --force",
+            "undrain CLUSTER --link 2",
+            "freeze CLUSTER --slice 0 --force",
+            "unfreeze CLUSTER --slice 0",
+        ):
+            assert "Waiting" not in await asyncio.to_thread(run_operation, command)
+        await preview.check_change()
+
+    monkeypatch.setattr(Preview, "check_change", run_others)
+    run_operation("drain CLUSTER --link 5")
+    run_operation("undrain CLUSTER --link 5")
 
 
 def test_paused_drained_router_does_not_fail_another_drain(cluster, run_operation):

@@ -5,9 +5,6 @@ ballots, and their replies hold every value that such a ballot wrote. The comman
 value again under its own version, which supersedes a copy on any router that it could not reach.
 Then it writes its steps. Every write is a barrier: it is on every router's disk and in force before
 the next one starts. So at most two values are in force, and they are one step apart.
-
-A command that commits numbers its writes from ``FIRST_COMMITTING_STEP``. So other commands can tell
-its prepared slices, which are about to commit, from those of a confirmed ``migrate prepare``.
 """
 
 from collections.abc import Callable, Collection
@@ -34,21 +31,12 @@ from geltrun.ops.operations.commands import (
     raise_version,
     read_states,
     wait_for_routers,
-    withdraw_proposals,
 )
-
-FIRST_COMMITTING_STEP = 2**30
-_TAKEOVER_MESSAGE = "a later command has taken over; see `geltrun migrate status`"
-
-
-class DeploymentChangedError(InputError):
-    """Another command has loaded a deployment since this one chose its source."""
 
 
 class Ballot:
-    def __init__(self, site_slice: list[int], is_committing: bool = False) -> None:
+    def __init__(self, site_slice: list[int]) -> None:
         """The barriers cover the sites of ``site_slice``."""
-        self._first_step = FIRST_COMMITTING_STEP * is_committing
         self._site_slice = site_slice
         self._sites = range(len(site_slice))
         self._version: Version | None = None
@@ -56,19 +44,6 @@ class Ballot:
         self.selections: tuple[LoadedDeployments, ...] = ()  # by slice
         self._policed_id = ""
         self.is_forced = False  # the last ``prepare`` had ``--force``
-
-    def announce_version(
-        self, version: Version, start_states: States, check_command: Callable[[], None]
-    ) -> Command[None]:
-        """If ``read_states`` will wait for a router, first supersede other waiting commands."""
-        if find_missing_sites(self._sites, start_states):
-            sites = start_states.keys() & self._sites
-            self.states = {site: start_states[site] for site in sites}
-            self.states |= yield from read_states(sites)
-            self._read_values()
-            check_command()
-            write = IntentWrite((_build_ballot(start_states, version),))
-            yield Round(dict.fromkeys(self.states, write), lambda _: ())
 
     def read_states(self) -> Command[None]:
         yield from self._run_barrier(IntentWrite(), lambda *_: True)
@@ -83,19 +58,14 @@ class Ballot:
     ) -> Command[None]:
         """Must follow ``read_states``. ``start_states`` is from before that call's wait."""
         ballot = _build_ballot(start_states or self.states, version)
-        self._version = ballot.version._replace(step=self._first_step)
+        self._version = ballot.version
         write = IntentWrite((ballot,), required_deployment_id=required_deployment_id)
         yield from self._run_barrier(write, lambda _, state: ballot in state.records)
         self._read_values()
         check_command()
-        # A command that has completed another's migration continues after those steps.
+        # A command that starts over in a new turn continues after its earlier steps.
         self._version = _find_ballot_step(self.states) or self._version
         yield from self.write_step(self.selections)
-
-    def end_commit(self) -> Command[None]:
-        """Tell later commands that this one will not commit the slices that are still prepared."""
-        if self._version and any(each.is_prepared for each in self.selections):
-            yield from withdraw_proposals(self.states, [IntentRecord(BALLOT_KEY, self._version)])
 
     def write_step(self, selections: tuple[LoadedDeployments, ...]) -> Command[None]:
         """If ``selections`` need the other deployment's policers, switch those first."""
@@ -154,7 +124,7 @@ class Ballot:
         writes = {site: replace(write, boot_nonce=nonces.get(site, 0)) for site in self._sites}
         self.states = yield Round(writes, find_pending_sites)
         if self._is_superseded(self.states):
-            raise RunError(_TAKEOVER_MESSAGE)
+            raise RunError("a later command has taken over; see `geltrun migrate status`")
         if sites := find_missing_sites(self._sites, self.states):
             raise RunError(
                 f"no response from {format_routers(sites)}; "
@@ -176,11 +146,6 @@ def is_migration_forced(states: States) -> bool:
     return record is not None and record.is_set
 
 
-def is_commit_running(states: States) -> bool:
-    """A command that was killed counts until the next ballot."""
-    return (_find_ballot_step(states) or Version()).step >= FIRST_COMMITTING_STEP
-
-
 def _find_ballot_step(states: States) -> Version | None:
     """Return the version of the last step, if the current ballot wrote it."""
     ballot, record = map(collect_records(states).get, (BALLOT_KEY, DEPLOYMENT_KEY))
@@ -189,12 +154,10 @@ def _find_ballot_step(states: States) -> Version | None:
     return None
 
 
-def can_take_over(states: States, start_states: States, version: Version) -> bool:
-    """Return whether the last step is of a command that commits. Raise if that is a later one."""
+def has_later_step(states: States, start_states: States, version: Version) -> bool:
+    """Return whether a command that started after this one has written a step."""
     record = collect_records(states).get(DEPLOYMENT_KEY)
-    if record and record.version[:2] > _build_ballot(start_states, version).version[:2]:
-        raise RunError(_TAKEOVER_MESSAGE)
-    return record is not None and record.version.step >= FIRST_COMMITTING_STEP
+    return bool(record and record.version[:2] > _build_ballot(start_states, version).version[:2])
 
 
 def _build_ballot(start_states: States, version: Version) -> IntentRecord:
@@ -264,9 +227,7 @@ def check_step(step: Step, source_id: str, target_id: str, ballot: Ballot) -> No
     failure = f"cannot {step} deployment {target_id}"
     for index, selection in enumerate(ballot.selections):
         if other_ids := {selection.active_id, selection.other_id} - {"", source_id, target_id}:
-            raise DeploymentChangedError(
-                f"{failure}: slice {index} has since loaded {min(other_ids)}"
-            )
+            raise InputError(f"{failure}: slice {index} has since loaded {min(other_ids)}")
         if step is Step.COMMIT and not selection.is_ready_for(target_id):
             raise InputError(f"{failure}: slice {index} is not prepared; prepare every slice first")
         if step is Step.FINISH and selection.active_id != target_id:

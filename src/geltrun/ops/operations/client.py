@@ -15,7 +15,13 @@ import grpc
 
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError, RunError
-from geltrun.model.intent import IntentWrite, OperationalState, Version
+from geltrun.model.intent import (
+    IntentRecord,
+    IntentWrite,
+    OperationalState,
+    Version,
+    has_later_turn,
+)
 from geltrun.model.messages import ControllerState, RouterState
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Routing
@@ -57,6 +63,10 @@ _NO_RESPONSE_CODES = (
 Response = TypeVar("Response")
 
 
+class TurnLostError(RunError):
+    """Another command has taken the turn."""
+
+
 class OperatorClient:
     """A call raises ``InputError`` if a node refuses it, and ``RunError`` if it fails.
 
@@ -79,6 +89,8 @@ class OperatorClient:
         self.version = create_version()
         # Of the first ``fetch_quorum``, without the records of commands that started later.
         self.start_states: States = {}
+        # While this is set, every write carries it, and every round fails if it is superseded.
+        self.turn_record: IntentRecord | None = None
         self._first_response_at_ms: dict[int, int] = {}  # by site
 
     def find_active_directory(self, states: States) -> Path:
@@ -192,13 +204,23 @@ class OperatorClient:
     async def fetch_frozen_routings(
         self, node: NodeId, sites: Collection[int]
     ) -> dict[int, Routing]:
-        """Return by site those that the controller knows. Version 0.4.0 lacks the call."""
+        """Return by site those that the controller knows."""
         with suppress(InputError, grpc.aio.AioRpcError):
             stub = ControllerOperationsStub(self._get_channel(node))
             request = operations_pb2.GetFrozenPlansRequest(sites=sites)
             response = await stub.GetFrozenPlans(request, timeout=self.timeout_s)
             return decode_routings(response.plans)
         return {}
+
+    async def probe_routers(self, node: NodeId, sites: Collection[int]) -> Collection[int]:
+        """Return those that the controller reaches. One of version 0.5.0 counts as reaching all."""
+        stub = ControllerOperationsStub(self._get_channel(node))
+        try:
+            request = operations_pb2.Sites(sites=sites)
+            response = await stub.ProbeRouters(request, timeout=self.timeout_s)
+        except grpc.aio.AioRpcError as error:
+            return sites if error.code() is grpc.StatusCode.UNIMPLEMENTED else ()
+        return list(response.sites)
 
     async def send_deployment(
         self, node: NodeId, deployment_id: str, added_routers: Inventory | None = None
@@ -246,6 +268,8 @@ class OperatorClient:
                     except (InputError, RunError) as error:
                         state, errors[site] = None, error
                     if state:
+                        if self.turn_record and has_later_turn(state.records, self.turn_record):
+                            raise TurnLostError("another command has taken the turn")
                         responded_at_s = responded_at_s if site in states else time.monotonic()
                         states[site] = state
                         self._first_response_at_ms.setdefault(site, int(time.time() * 1000))
@@ -270,6 +294,8 @@ class OperatorClient:
         node = NodeId(Role.ROUTER, site)
         stub = RouterOperationsStub(self._get_channel(node))
         if write.records:
+            if self.turn_record:
+                write = replace(write, records=(self.turn_record, *write.records))
             call = stub.WriteIntent(encode_intent_write(write), timeout=self.timeout_s)
         else:
             request = operations_pb2.GetOperationalStateRequest()

@@ -15,7 +15,6 @@ from geltrun.model.intent import (
     SHARE_MODE_KEY,
     Intent,
     IntentKey,
-    IntentKind,
     IntentRecord,
     IntentWrite,
     OperationalState,
@@ -101,22 +100,23 @@ def change_share_mode(
     version = raise_version(states, version, [SHARE_MODE_KEY])
     if mode is ShareMode.DYNAMIC:
         states = yield from read_states(sites, lambda replies: set(sites) - replies.keys())
-        if missing_sites := set(sites) - states.keys():  # They could return with version 0.3.0.
+        if missing_sites := set(sites) - states.keys():  # They may have another version.
             raise RunError(f"no response from {format_routers(missing_sites)}; all must respond")
-        _check_lending_versions(states)
+        _check_equal_versions(states)
         previous = collect_records(states).get(SHARE_MODE_KEY)
         if previous is None or previous.share_mode is mode:
             version = version._replace(step=compute_repeat_step(previous))
     yield from _write_records(states, (IntentRecord(SHARE_MODE_KEY, version, share_mode=mode),))
 
 
-def _check_lending_versions(states: States) -> None:
-    if sites := [site for site, state in states.items() if state.software_version == "0.3.0"]:
-        raise InputError(f"upgrade {format_routers(sites)} first: 0.3.0 makes no loans")
-    sites = [site for site, state in states.items() if state.software_version == "0.4.0"]
-    if 0 < len(sites) < len(states):
+def _check_equal_versions(states: States) -> None:
+    """The share protocol can differ between versions."""
+    versions = sorted({state.software_version for state in states.values()})
+    if len(versions) > 1:
+        sites = [site for site, state in states.items() if state.software_version == versions[0]]
         raise InputError(
-            f"upgrade {format_routers(sites)} first: 0.4.0 uses shares that later versions lend"
+            f"upgrade {format_routers(sites)} first: dynamic shares need one version on all "
+            f"routers, not {' and '.join(versions)}"
         )
 
 
@@ -133,15 +133,16 @@ def enforce_drains(states: States, records: tuple[IntentRecord, ...]) -> Command
 
 
 def _write_records(states: States, records: tuple[IntentRecord, ...]) -> Command[States]:
-    replies = yield from _store_records(states, records)
+    replies = yield from store_records(states, records)
     if keys := _find_reversed_keys(replies, records):
         raise RunError(f"a later command has reversed {keys[0].kind} {keys[0].target}")
     return replies
 
 
-def _store_records(
+def store_records(
     states: States, records: tuple[IntentRecord, ...], min_copy_count: int = 0
 ) -> Command[States]:
+    """Return once enough routers have ``records``, or later ones of their keys, on disk."""
     sites, keys = set(states), {record.key for record in records}
     required_count = max(min(COPY_COUNT, len(sites)), min_copy_count)
 
@@ -169,43 +170,6 @@ def _store_records(
 def _find_reversed_keys(states: States, records: tuple[IntentRecord, ...]) -> list[IntentKey]:
     latest = collect_records(states)
     return [e.key for e in records if replace(latest.get(e.key, e), version=e.version) != e]
-
-
-class Proposal:
-    """The records by which a command announces its reductions to other commands (see ``guard``)."""
-
-    def __init__(self, remaining_mbps: Mapping[IntentKey, int]) -> None:
-        self._remaining_mbps = remaining_mbps
-        self._records: tuple[IntentRecord, ...] = ()
-
-    def write_records(self, states: States, version: Version, copy_count: int) -> Command[States]:
-        """Store them on at least ``copy_count`` routers, and return the states afterwards."""
-        while True:  # Another command may have withdrawn the same key since ``states`` was read.
-            raised = raise_version(states, version, self._remaining_mbps)
-            self._records = tuple(
-                IntentRecord(key, raised._replace(step=remaining_mbps), is_set=True)
-                for key, remaining_mbps in self._remaining_mbps.items()
-            )
-            states = {**states, **(yield from _store_records(states, self._records, copy_count))}
-            if not _find_reversed_keys(states, self._records):
-                return states
-
-    def withdraw_records(self, states: States) -> Command[None]:
-        return withdraw_proposals(states, self._records)
-
-
-def withdraw_proposals(states: States, proposals: Iterable[IntentRecord]) -> Command[None]:
-    """The version is the next possible one, so a later command's proposal stays set."""
-    records = tuple(
-        IntentRecord(each.key, Version(each.version.sequence, each.version.nonce + 1))
-        for each in proposals
-    )
-    yield from _store_records(states, records)
-
-
-def list_proposals(states: States) -> list[IntentRecord]:
-    kinds = IntentKind.LINK_PROPOSAL, IntentKind.SITE_PROPOSAL
-    return [e for e in collect_records(states).values() if e.is_set and e.key.kind in kinds]
 
 
 def find_missing_sites(sites: Collection[int], states: States) -> set[int]:

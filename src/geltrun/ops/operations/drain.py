@@ -2,13 +2,12 @@
 
 import asyncio
 import zlib
-from collections.abc import Awaitable, Callable, Collection, Mapping
+from collections.abc import Collection, Mapping
 from contextlib import suppress
 from dataclasses import replace
-from typing import NamedTuple
 
 from geltrun.model.deployment import Network
-from geltrun.model.errors import InputError, RunError
+from geltrun.model.errors import RunError
 from geltrun.model.intent import (
     MAX_STEP,
     Intent,
@@ -21,7 +20,6 @@ from geltrun.model.intent import (
 from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_COUNT
 from geltrun.model.migration import get_topology_size
 from geltrun.model.topology import Topology
-from geltrun.ops.operations.ballot import is_commit_running
 from geltrun.ops.operations.client import RETRY_DELAY_S, OperatorClient
 from geltrun.ops.operations.commands import (
     Command,
@@ -31,18 +29,13 @@ from geltrun.ops.operations.commands import (
     enforce_drains,
     find_missing_sites,
     format_routers,
-    list_proposals,
     read_states,
     supersede_records,
     wait_for_routers,
-    withdraw_proposals,
     write_flags,
 )
-from geltrun.storage.selection import DeploymentCatalog
 
-# Of a link, and of a site.
 _DRAIN_KINDS = IntentKind.LINK_DRAIN, IntentKind.SITE_DRAIN
-_PROPOSAL_KINDS = IntentKind.LINK_PROPOSAL, IntentKind.SITE_PROPOSAL
 
 
 def get_largest_topology(networks: Mapping[str, Network]) -> Topology:
@@ -72,47 +65,15 @@ def write_drains(
         return -checksum if key in enforced_keys else checksum
 
     intent = collect_intent({**states, **(yield from read_states(states.keys()))})
-    enforced_keys = _list_keys(_DRAIN_KINDS, intent.enforced_links, intent.enforced_sites)
-    keys = _list_keys(_DRAIN_KINDS, links, sites)
+    enforced_keys = _list_keys(intent.enforced_links, intent.enforced_sites)
+    keys = _list_keys(links, sites)
     return (yield from write_flags(states, keys, True, version, get_step))
 
 
 def write_undrains(
     states: States, links: Collection[int], sites: Collection[int], version: Version
 ) -> Command[None]:
-    """Also withdraw the proposals that a killed command has left."""
-    keys, records = _list_keys(_DRAIN_KINDS, links, sites), collect_records(states)
-    keys += records.keys() & _list_keys(_PROPOSAL_KINDS, links, sites)
-    yield from write_flags(states, keys, False, version)
-
-
-def add_name_checksums(
-    states: States, catalog: DeploymentCatalog, source: Topology, target: Topology
-) -> States:
-    """Return ``states`` with checksums in version 0.4.0's drains of removed links and sites.
-
-    That version applied a drain to every one that had its index. If several had it, the drain
-    belongs to one that ``target`` adds again.
-    """
-    latest, records = collect_records(states), []
-    sizes = get_topology_size(source), get_topology_size(target)
-    for axis, (kind, source_count, target_count) in enumerate(
-        zip(_DRAIN_KINDS, *sizes, strict=True)
-    ):
-        added_keys = (IntentKey(kind, index) for index in range(source_count, target_count))
-        added_checksums = {_compute_name_checksum(target, key) for key in added_keys}
-        for key, record in latest.items():
-            is_removed = key.kind is kind and key.target >= source_count
-            if is_removed and record.is_set and not record.version.step:
-                checksums = {
-                    _compute_name_checksum(network.topology, key)
-                    for network in catalog.read_committed_networks()
-                    if key.target < get_topology_size(network.topology)[axis]
-                }
-                checksum = min(checksums & added_checksums or checksums, default=0)
-                records.append(replace(record, version=record.version._replace(step=checksum)))
-    site, state = next(iter(states.items()))
-    return {**states, site: replace(state, records=(*state.records, *records))}
+    yield from write_flags(states, _list_keys(links, sites), False, version)
 
 
 def find_inherited_drains(states: States, source: Topology, target: Topology) -> Intent:
@@ -209,30 +170,15 @@ def wait_until_drained(
         yield from enforce_drains(states, records)
 
 
-class PendingChange(NamedTuple):
-    """What a slice's plans have yet to follow."""
-
-    source_ids: frozenset[str]  # the deployments of those plans
-    target_id: str  # the slice's active deployment, or the one that a command is committing
-    links: frozenset[int]  # drained
-
-
-def find_pending_change(
-    network: Network, slice_index: int, start_states: States, states: States
-) -> PendingChange | None:
-    """Compare the plans of ``start_states`` with ``states``. Any proposal is pending too."""
-    routers = [start_states[e] for e in network.find_slice_sites(slice_index) if e in start_states]
-    if not routers:
-        return None
-    intent, source_ids = collect_intent(states), frozenset(map(_get_plan_deployment_id, routers))
-    selection = intent.selections[slice_index] if intent.selections else routers[0].selection
-    links = intent.drained_links.intersection(range(network.topology.link_count))
-    links -= frozenset.intersection(*(each.avoided_links for each in routers))
-    is_committing = selection.is_prepared and is_commit_running(states)
-    target_id = selection.other_id if is_committing else selection.active_id
-    if links or source_ids != {target_id} or list_proposals(states):
-        return PendingChange(source_ids, target_id, links)
-    return None
+def awaits_new_plans(network: Network, slice_index: int, states: States) -> bool:
+    """Return whether a plan of the slice may predate a link's drain or the slice's commit."""
+    links = collect_intent(states).drained_links.intersection(range(network.topology.link_count))
+    for site in network.topology.linked_sites.intersection(network.find_slice_sites(slice_index)):
+        state = states.get(site)
+        avoided_links = state.avoided_links if state and not state.lacks_plan else frozenset()
+        if links - avoided_links or (state and state.has_foreign_lease):
+            return True
+    return False
 
 
 def _get_plan_deployment_id(state: OperationalState) -> str:
@@ -240,38 +186,16 @@ def _get_plan_deployment_id(state: OperationalState) -> str:
 
 
 async def set_freeze(
-    client: OperatorClient,
-    slice_index: int,
-    is_frozen: bool,
-    check_freeze: Callable[[PendingChange, States], Awaitable[None]] | None = None,
+    client: OperatorClient, states: States, slice_index: int, is_frozen: bool
 ) -> None:
-    """Return once the slice's leader follows the command, or must hear of it before it can lead.
-
-    If ``check_freeze`` raises ``InputError`` after the write, the freeze is withdrawn.
-    """
-
-    async def check_states(current: States) -> None:
-        if check_freeze and (pending := find_pending_change(network, slice_index, states, current)):
-            await check_freeze(pending, current)
-
-    network = client.catalog.read_active_network()
-    if slice_index >= network.slice_count:
-        raise InputError(f"slice is {slice_index}; expected 0 to {network.slice_count - 1}")
-    states, key = await client.fetch_quorum(), IntentKey(IntentKind.FREEZE, slice_index)
+    """Return once the slice's leader follows the command, or must hear of it before it can lead."""
+    network, key = client.catalog.read_active_network(), IntentKey(IntentKind.FREEZE, slice_index)
     previous, age_s = collect_records(client.start_states).get(key), 0
     if is_frozen and previous and previous.is_set:
         age_s = min(max(round(client.version.sequence / 1000 - previous.frozen_at_s), 0), MAX_STEP)
-        check_freeze = None
-    await check_states(states)
-    records = await client.run_command(
+    await client.run_command(
         write_flags(client.start_states, [key], is_frozen, client.version, lambda _: age_s)
     )
-    if check_freeze:
-        try:
-            await check_states({**states, **await client.run_command(read_states(states.keys()))})
-        except InputError:
-            await client.run_command(withdraw_proposals(states, records))
-            raise
     failure = f"the command is recorded, but may not have reached controller-{slice_index}"
     # The record floods to every router whose link to a responding one is up.
     reached_sites = set(states).union(*(state.live_neighbours for state in states.values()))
@@ -318,8 +242,6 @@ def _compute_name_checksum(topology: Topology, key: IntentKey) -> int:
     return zlib.crc32("\n".join(names).encode()) % MAX_STEP + 1
 
 
-def _list_keys(
-    kinds: tuple[IntentKind, IntentKind], links: Collection[int], sites: Collection[int]
-) -> list[IntentKey]:
-    targets_by_kind = zip(kinds, (links, sites), strict=True)
+def _list_keys(links: Collection[int], sites: Collection[int]) -> list[IntentKey]:
+    targets_by_kind = zip(_DRAIN_KINDS, (links, sites), strict=True)
     return [IntentKey(kind, target) for kind, targets in targets_by_kind for target in targets]

@@ -1,22 +1,19 @@
-"""The check that precedes every change which can reduce capacity. No I/O.
+"""The check that precedes every change which can lose traffic. No I/O.
 
-A command stores a *proposal* for each link and site that it reduces on a majority of the routers,
-then reads the cluster's state, and keeps the proposal until its change is recorded. So of any
-concurrent commands, the last to read sees each other one's proposal, drain or deployment. It limits
-their joint loss: from the state at its own start, to the state after all of them.
+One rule: a change is approved only if it is predicted, from known plans, to stay within the limits
+for every subset of the cluster's faults. Otherwise the error names the loss, or what is unknown.
 
-Shares and the segment depth have no proposal, and ``undrain`` can withdraw one. So a migration is
-checked again before each slice's commit, when every later command sees the prepared deployment.
+The subsets are searched by branch and bound. A link or router that returns only adds capacity, and
+a slice's plans only decide its own traffic. So one comparison bounds the loss in all subsets of the
+*undecided* faults: the cluster without them before the change, against that with them afterwards.
+If this bound exceeds a limit, the search decides the fault with the largest effect both ways.
 
-A freeze loses nothing by itself, but it withholds the plans on which such a check has counted. So
-it repeats the check of the changes that its slice has yet to follow, before and after its write.
-A commit counts among them from its ballot on, which precedes its own checks.
+The caller holds the turn (see ``turn``), so no other checked change is in progress.
 """
 
-from collections.abc import Collection, Mapping
-from dataclasses import dataclass, replace
-from enum import Enum
-from functools import cached_property
+from collections.abc import Callable, Collection, Iterator
+from dataclasses import dataclass, field
+from functools import cache, cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -24,70 +21,53 @@ import numpy as np
 from geltrun.model.arrays import resize_with_zeros
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
-from geltrun.model.intent import MAX_STEP, IntentKey, IntentKind
+from geltrun.model.intent import Intent
 from geltrun.model.shares import ShareMode
-from geltrun.ops.operations.commands import States, collect_intent, format_routers, list_proposals
-from geltrun.ops.operations.drain import PendingChange, find_inherited_drains, find_returning_drains
+from geltrun.ops.operations.commands import States, collect_intent, format_routers
+from geltrun.ops.operations.drain import find_inherited_drains, find_returning_drains
 from geltrun.ops.operations.impact import (
     ClusterModel,
-    Headend,
     Loss,
-    Reaction,
     check_connectivity,
-    check_unknown_plans,
-    estimate_headends,
     find_site_links,
     has_lower_share,
 )
 from geltrun.ops.operations.migrate import list_loaded_ids
+from geltrun.ops.operations.snapshot import Fault, FaultKind, Faults, Snapshot
 
-MBPS_PER_GBPS = 1000
-# Each combination of faults takes two predictions. Above this count, each kind ends together.
-MAX_SEPARATE_FAULT_COUNT = 3
-
-
-class _FaultKind(Enum):
-    ROUTER = "router-{} is down"
-    LINK = "link {} is down"
-    SLICE = "slice {} gets no new plans"
-
-
-class _Fault(NamedTuple):
-    kind: _FaultKind
-    target: int
+# Of one search. It suffices for all subsets of five faults that each lose traffic by themselves.
+MAX_BOUND_COUNT = 64
+MAX_NAMED_FAULT_COUNT = 5
+# In order, these remain of a slice that gets new plans, renews a frozen plan, or falls back.
+_PLAN_FAULT_KINDS = (), (FaultKind.FREEZE,), (FaultKind.FREEZE, FaultKind.CONTROLLER)
 
 
 class _Outcome(NamedTuple):
+    """One state in which the cluster can stay after the change."""
+
     before: ClusterModel
     after: ClusterModel
     context: str = ""  # the start of an error message
+    start: ClusterModel | None = None  # ``before``, without the changes since the command's start
 
 
 @dataclass(frozen=True, eq=False)
 class Change:
-    """A drain of ``links`` and ``sites``, or a ``migration`` from a source to a target."""
+    """A drain of ``links`` and ``sites``, a freeze, or a migration from a source to a target."""
 
     links: frozenset[int] = frozenset()
     sites: frozenset[int] = frozenset()
+    frozen_slice: int | None = None
     migration: tuple[Deployment, Deployment] | None = None
     migrated_sites: frozenset[int] = frozenset()  # whose slices already run the target
     deferred_slices: frozenset[int] = frozenset()  # they stay prepared after the command
 
-    @cached_property
-    def proposals(self) -> dict[IntentKey, int]:
-        """The remaining capacity in Mbps of each link and site that the change reduces."""
-        proposals = {IntentKey(IntentKind.LINK_PROPOSAL, link): 0 for link in self.links}
-        proposals |= {IntentKey(IntentKind.SITE_PROPOSAL, site): 0 for site in self.sites}
-        if self.migration:
-            old_gbps, new_gbps = (
-                e.network.topology.compute_link_capacity() for e in self.migration
-            )
-            new_gbps = resize_with_zeros(new_gbps.T, len(old_gbps)).T
-            remaining_gbps = np.where(new_gbps < old_gbps, new_gbps, np.inf).min(axis=1)
-            for link in np.flatnonzero(np.isfinite(remaining_gbps)).tolist():
-                remaining_mbps = min(int(remaining_gbps[link] * MBPS_PER_GBPS), MAX_STEP)
-                proposals[IntentKey(IntentKind.LINK_PROPOSAL, link)] = remaining_mbps
-        return proposals
+    @property
+    def removed_links(self) -> frozenset[int]:
+        if not self.migration:
+            return self.links
+        source, target = (each.network.topology for each in self.migration)
+        return target.retired_links.union(range(target.link_count, source.link_count))
 
     @property
     def added_sites(self) -> Collection[int]:
@@ -95,16 +75,18 @@ class Change:
             return ()
         return range(*(each.network.topology.site_count for each in self.migration))
 
-    @property
+    @cached_property
     def is_reduction(self) -> bool:
-        """Whether the change lowers a capacity, a share or the segment depth."""
-        if self.migration:
-            source, target = self.migration
-            if target.network.max_segment_depth < source.network.max_segment_depth:
-                return True
-            if has_lower_share(target, source):
-                return True
-        return bool(self.proposals)
+        """False for a migration that lowers no capacity, no share and not the segment depth."""
+        if not self.migration:
+            return True
+        source, target = self.migration
+        old_gbps, new_gbps = (e.network.topology.compute_link_capacity().T for e in self.migration)
+        return (
+            bool(np.any(resize_with_zeros(new_gbps, old_gbps.shape[1]) < old_gbps))
+            or target.network.max_segment_depth < source.network.max_segment_depth
+            or has_lower_share(target, source)
+        )
 
 
 @dataclass(frozen=True, eq=False)
@@ -112,270 +94,250 @@ class Guard:
     change: Change
     start_states: States  # at the command's start
     states: States
-    models: Mapping[str, ClusterModel]  # by ID, for each deployment that those three name
+    snapshot: Snapshot  # with each deployment that those three name
+    _outcomes: dict[Faults, list[_Outcome]] = field(default_factory=dict, init=False)
 
-    @cached_property
-    def model(self) -> ClusterModel:
-        """The cluster as it is, under the migration's source or the first loaded deployment."""
+    @property
+    def deployment(self) -> Deployment:
+        """The migration's source, or else the first loaded deployment."""
         if migration := self.change.migration:
-            return self.models[migration[0].deployment_id]
-        return self.models[list_loaded_ids(self.states)[0]]
+            return migration[0]
+        return self.snapshot.deployments[list_loaded_ids(self.states)[0]]
 
-    @cached_property
-    def inputs(self) -> object:
-        """What the result of ``check_change`` depends on, except for the offered traffic."""
-        reactions = {site: headend.reaction for site, headend in self.model.headends.items()}
-        cluster_state = self.model.link_state, self.model.settings.share_mode, reactions
+    @property
+    def silent_sites(self) -> frozenset[int]:
+        return self.snapshot.silent_sites & self.deployment.network.topology.linked_sites
+
+    @property
+    def operator_inputs(self) -> object:
+        """The part of the prediction's inputs that other commands can change."""
+        intent = self.snapshot.intent
         own_ids = (each.deployment_id for each in self.change.migration or ())
-        return cluster_state, {*list_loaded_ids(self.states), *own_ids}, self._concurrent_proposals
+        flags = intent.drained_links, intent.drained_sites, intent.frozen_slices, intent.share_mode
+        return flags, {*list_loaded_ids(self.states), *own_ids}
 
     def predict_loss(self) -> Loss:
-        """Return the change's own loss, under the loaded deployment in which it is highest."""
+        """Return the change's own loss with the present faults, in its worst outcome."""
         losses = (
-            Loss.from_models(before, after, self.change.migrated_sites)
-            for before, after, _ in self._outcomes + self._prepare_outcomes + self._partial_outcomes
+            Loss.from_models([(each.before, each.after)], self.change.migrated_sites)
+            for each in self._get_outcomes(self._transient_faults)
         )
         return max(losses, key=lambda loss: (loss.interactive_gbps, loss.total_gbps))
 
     def check_change(self) -> None:
         """Raise ``InputError`` if the change needs ``--force``."""
-        if self.change.is_reduction and len(self.headends) < self.majority_count:
-            raise InputError(
-                f"{len(self.headends)} routers respond; expected at least "
-                f"{self.majority_count} to rule out a conflicting command. "
-                f"No response from {format_routers(self.silent_sites)}"
-            )
-        self._check_outcomes()
-        for outcome in self._prepare_outcomes:
-            _check_outcome(*outcome, self.change.migrated_sites)
         if self.change.is_reduction:
-            self._check_recoveries()
-            self._check_renewal()
+            self._check_majority()
+        for check_bound in self._check_connectivity, self._check_loss:
+            check_bound(self._transient_faults, frozenset())
+        if self.change.is_reduction:
+            self._check_known_plans()
+            # The first search needs no solver, and quickly refuses too many stopped routers.
+            self._search_faults(self._check_connectivity, lambda e: e.find_routed_pairs().sum())
+            self._search_faults(self._check_loss, lambda each: each.delivered_gbps.sum())
 
-    def _check_renewal(self) -> None:
-        models = {name: each.renew_frozen_plans() for name, each in self.models.items()}
-        if models != self.models:
+    def _check_majority(self) -> None:
+        responding_count = len(self.snapshot.routers)
+        if responding_count <= len(self.silent_sites):
+            raise InputError(
+                f"{responding_count} routers respond; expected at least "
+                f"{(responding_count + len(self.silent_sites)) // 2 + 1} to rule out a conflicting "
+                f"command. No response from {format_routers(self.silent_sites)}"
+            )
+
+    def _check_known_plans(self) -> None:
+        """A frozen plan keeps crossing a drained site, so a site's drain does not depend on it."""
+        snapshot, change = self.snapshot, self.change
+        slices = set(snapshot.intent.frozen_slices)
+        if change.frozen_slice is not None:
+            slices = {change.frozen_slice}
+        elif not (change.migration or change.links - snapshot.intent.drained_links):
+            return
+        sites = self.deployment.network.topology.linked_sites - change.migrated_sites
+        for index in sorted(slices):
+            members = sites.intersection(snapshot.network.find_slice_sites(index))
+            if unknown_sites := [site for site in members if not snapshot.headends[site].routing]:
+                raise InputError(
+                    f"the frozen plan of {format_routers(unknown_sites)} is unknown, since neither "
+                    f"the router nor controller-{index} reports it; start both, or leave slice "
+                    f"{index} unfrozen"
+                )
+
+    def _search_faults(
+        self,
+        check_bound: Callable[[Faults, Faults], None],
+        measure_model: Callable[[ClusterModel], float],
+    ) -> None:
+        @cache
+        def rank_fault(fault: Fault) -> tuple[float, str, int]:
+            before = self._get_outcomes(self._transient_faults - {fault})[0].before
+            return -measure_model(before), fault.kind.name, fault.target
+
+        pending: list[tuple[Faults, Faults]] = [(frozenset(), self._transient_faults)]
+        for _ in range(MAX_BOUND_COUNT):
+            remaining, undecided = pending.pop()
             try:
-                replace(self, models=models).check_change()
+                check_bound(remaining, undecided)
             except InputError as error:
-                context = "once a frozen slice's controller renews its plans"
-                raise InputError(f"{context}, {error}") from error
-
-    def check_pending_change(self, pending: PendingChange) -> None:
-        """Raise ``InputError`` if ``pending`` and the proposals together exceed the limits."""
-        after = self.models[pending.target_id].renew_frozen_plans()
-        for source_id in sorted(pending.source_ids & self.models.keys()):
-            before = self.models[source_id].renew_frozen_plans().remove_drains(pending.links, ())
-            _check_outcome(before, after, "it has no plans yet for a drain or a migration, so ")
-            self._check_joint_outcome(before, after)
-
-    def _check_recoveries(self) -> None:
-        """A change outlasts the faults and freezes that hide its loss now. Any can end first."""
-        faults = self._list_faults()
-        groups = single_faults = [[each] for each in faults]
-        if len(faults) > MAX_SEPARATE_FAULT_COUNT:
-            groups = [[each for each in faults if each.kind is kind] for kind in _FaultKind]
-        # Whether to predict the loss, by remaining faults. Connectivity needs no solver.
-        recoveries: dict[tuple[_Fault, ...], bool] = {(): True}
-        for group in groups + single_faults:
-            for remaining in group, [each for each in faults if each not in group]:
-                if remaining != faults:
-                    recoveries.setdefault(tuple(remaining), group in groups)
-        for remaining_faults, predicts_loss in recoveries.items():
-            if (models := self._build_recovered_models(remaining_faults)) != self.models:
-                try:
-                    replace(self, models=models)._check_outcomes(predicts_loss)
-                except InputError as error:
-                    context = self._describe_recovery(remaining_faults)
-                    raise InputError(f"{context}, {error}") from error
-
-    def _list_faults(self) -> list[_Fault]:
-        """The links of a router that is down belong to its fault."""
-        network, state = self.model.deployment.network, self.model.link_state
-        sites = self.silent_sites.difference(self.model.headends)
-        links = state.down_links - self._find_links(sites) - self._removed_links
-        links -= state.drained_links | network.topology.retired_links
-        slices = {
-            int(network.site_slice[site])
-            for site, each in self.model.headends.items()
-            if each.reaction is not Reaction.NEW_PLAN and site < network.topology.site_count
-        }
-        targets_by_kind = zip(_FaultKind, (sites, links, slices), strict=True)
-        return [_Fault(kind, each) for kind, targets in targets_by_kind for each in sorted(targets)]
-
-    def _build_recovered_models(self, faults: Collection[_Fault]) -> dict[str, ClusterModel]:
-        """Return the cluster once only ``faults`` remain."""
-        deployment, network = self.model.deployment, self.model.deployment.network
-        down_sites, down_links, slices = (
-            {each.target for each in faults if each.kind is kind} for kind in _FaultKind
+                if not undecided:
+                    raise InputError(f"{self._describe_recovery(remaining)}, {error}") from error
+                decided = {min(undecided, key=rank_fault)}
+                undecided -= decided
+                pending += [(remaining | decided, undecided), (remaining, undecided)]
+            if not pending:
+                return
+        raise InputError(
+            f"the loss is unknown: {len(self._transient_faults)} faults can end in too many "
+            f"combinations to predict ({self._describe_faults(self._transient_faults)})"
         )
-        site_count = min(e.deployment.network.topology.site_count for e in self.models.values())
-        sites = [site for site in self.silent_sites - down_sites if site < site_count]
-        headends = estimate_headends(deployment, sites, set(range(network.slice_count)) - slices)
-        failed_links = self._removed_links | self._find_links(down_sites) | down_links
-        unplanned_sites = {site for index in slices for site in network.find_slice_sites(index)}
-        return {
-            name: each.end_faults(headends, failed_links, unplanned_sites)
-            for name, each in self.models.items()
-        }
 
-    def _describe_recovery(self, faults: tuple[_Fault, ...]) -> str:
-        if not faults:
+    def _describe_recovery(self, remaining: Faults) -> str:
+        if not remaining:
             return "once every router, link and controller works and no slice is frozen"
-        (kind, target), topology = faults[0], self.model.deployment.network.topology
-        name = topology.get_link_name(target) if kind is _FaultKind.LINK else target
-        return f"if other faults end while {kind.value.format(name)}"
+        return f"if other faults end while {self._describe_faults(remaining)}"
 
-    @cached_property
-    def _removed_links(self) -> frozenset[int]:
-        """Those between responding routers that the change removes. A failed one stays down."""
-        links = frozenset(
-            target
-            for (kind, target), remaining_mbps in self.change.proposals.items()
-            if kind is IntentKind.LINK_PROPOSAL and not remaining_mbps
+    def _describe_faults(self, faults: Faults) -> str:
+        ordered = sorted(faults, key=lambda each: ([*FaultKind].index(each.kind), each.target))
+        texts = map(self.snapshot.describe_fault, ordered[:MAX_NAMED_FAULT_COUNT])
+        return " and ".join(texts) + " and others" * (len(faults) > MAX_NAMED_FAULT_COUNT)
+
+    def _check_connectivity(self, remaining: Faults, undecided: Faults) -> None:
+        for variants in self._bound_outcomes(remaining, undecided):
+            for each in variants:
+                check_connectivity(each.before, each.after, each.context)
+
+    def _check_loss(self, remaining: Faults, undecided: Faults) -> None:
+        """A change that loses anything also answers for the changes since its command's start."""
+        sites = self.change.migrated_sites
+        for variants in self._bound_outcomes(remaining, undecided):
+            loss = Loss.from_models([(each.before, each.after) for each in variants], sites)
+            loss.check_limits(variants[0].context)
+            if loss.total_gbps and variants[0].start:
+                models = [(each.start or each.before, each.after) for each in variants]
+                context = "together with the changes of other commands since its start, "
+                Loss.from_models(models, sites).check_limits(context)
+
+    def _bound_outcomes(self, remaining: Faults, undecided: Faults) -> Iterator[list[_Outcome]]:
+        """Yield each outcome, in one variant for each kind of plan that a slice can have."""
+        failures = {each for each in undecided if each.kind not in _PLAN_FAULT_KINDS[-1]}
+        fault_sets = dict.fromkeys(
+            remaining | {each for each in undecided if each.kind in kinds}
+            for kinds in _PLAN_FAULT_KINDS
         )
-        return links - self._find_links(self.silent_sites)
-
-    def _find_links(self, sites: Collection[int]) -> frozenset[int]:
-        return find_site_links(self.model.deployment.network.topology, sites)
-
-    def _check_outcomes(self, predicts_loss: bool = True) -> None:
-        for before, after, context in self._outcomes:
-            if not predicts_loss:
-                check_connectivity(before, after)
-                continue
-            if self.change.is_reduction:
-                self._check_joint_outcome(before, after)
-            _check_outcome(before, after, context, self.change.migrated_sites)
-            check_unknown_plans(before, after, self.change.migrated_sites)
-        for outcome in self._partial_outcomes if predicts_loss else ():
-            _check_outcome(*outcome, self.change.migrated_sites)
+        for index in range(len(self._get_outcomes(remaining))):
+            yield [
+                self._get_outcomes(faults)[index]._replace(
+                    after=self._get_outcomes(faults | failures)[index].after
+                )
+                for faults in fault_sets
+            ]
 
     @cached_property
-    def headends(self) -> dict[int, Headend]:
-        """By site, of the routers that have responded."""
-        return {site: each for site, each in self.model.headends.items() if each.has_responded}
+    def _transient_faults(self) -> Faults:
+        """A failed link that the change removes stays down. A migration starts or stops a site."""
+        counts = sorted(e.network.topology.site_count for e in self.change.migration or ())
+        faults = {Fault(FaultKind.LINK, link) for link in self.change.removed_links}
+        faults |= {Fault(FaultKind.ROUTER, site) for site in range(*counts or [0])}
+        return self.snapshot.faults - faults
 
-    @property
-    def silent_sites(self) -> frozenset[int]:
-        return self.model.deployment.network.topology.linked_sites.difference(self.headends)
+    def _get_outcomes(self, transient_faults: Faults) -> list[_Outcome]:
+        """The outcomes and their order do not depend on the faults."""
+        if transient_faults not in self._outcomes:
+            faults = self.snapshot.faults - self._transient_faults | transient_faults
+            if self.change.migration:
+                outcomes = self._build_migration_outcomes(*self.change.migration, faults)
+            elif self.change.frozen_slice is not None:
+                outcomes = self._build_freeze_outcomes(self.change.frozen_slice, faults)
+            else:
+                outcomes = self._build_drain_outcomes(faults)
+            self._outcomes[transient_faults] = outcomes
+        return self._outcomes[transient_faults]
 
-    @property
-    def majority_count(self) -> int:
-        return (len(self.headends) + len(self.silent_sites)) // 2 + 1
+    def _build_freeze_outcomes(self, index: int, faults: Faults) -> list[_Outcome]:
+        selections = self.snapshot.intent.selections
+        deployment_id = selections[index].active_id if selections else self.deployment.deployment_id
+        before, after = (
+            self.snapshot.build_model(deployment_id, each)
+            for each in (faults, faults | {Fault(FaultKind.FREEZE, index)})
+        )
+        return [_Outcome(before, after, "it has no plans yet for a drain or a migration, so ")]
 
-    @cached_property
-    def _outcomes(self) -> list[_Outcome]:
-        """The cluster before the change, and in each state in which it can stay afterwards."""
-        change = self.change
-        if change.migration:
-            source, target = change.migration
-            topologies = source.network.topology, target.network.topology
-            ended = find_inherited_drains(self.states, *topologies)
-            before, after = self.models[source.deployment_id], self.models[target.deployment_id]
-            after = after.remove_drains(ended.drained_links, ended.drained_sites)
-            moved = find_returning_drains(self.states, *topologies)
-            after = after.add_drains(moved.drained_links, moved.drained_sites)
-            outcome = _Outcome(before, after.start_routers(change.added_sites))
-            return [outcome, *self._list_unstarted_outcomes(before, after)]
-        models = [self.models[each] for each in list_loaded_ids(self.states)]
-        for selection in sorted(
-            {e for e in collect_intent(self.states).selections if e.is_prepared}
-        ):
-            target = self.models[selection.other_id].deployment
-            models.append(self.models[selection.active_id].prepare_slices(target))
+    def _build_drain_outcomes(self, faults: Faults) -> list[_Outcome]:
+        """In an open migration, the drain applies to both deployments and the prepared shares."""
+        change, start, deployments = self.change, self._start_intent, self.snapshot.deployments
+        # An attempt that lost its turn can have left the drain in force.
+        added = change.links - start.drained_links, change.sites - start.drained_sites
+        models = {
+            each: self.snapshot.build_model(each, faults).remove_drains(*added)
+            for each in list_loaded_ids(self.states)
+        }
+        prepared_models = [
+            models[each.active_id].prepare_slices(deployments[each.other_id])
+            for each in sorted(set(collect_intent(self.states).selections))
+            if each.is_prepared
+        ]
         context = "in deployment {} of the open migration, " * (len(models) > 1)
-        return [
-            _Outcome(
+        outcomes = {
+            each: _Outcome(
                 each,
                 each.add_drains(change.links, change.sites),
                 context.format(each.deployment.deployment_id),
+                self._build_start_model(each, faults),
             )
-            for each in dict.fromkeys(models)
-        ]
+            for each in (*models.values(), *prepared_models)
+        }
+        return [outcomes[each] for each in (*models.values(), *prepared_models)]
 
-    def _list_unstarted_outcomes(self, before: ClusterModel, after: ClusterModel) -> list[_Outcome]:
-        """An added router starts only after its commit."""
-        live_sites = set(self.states).union(*(e.live_neighbours for e in self.states.values()))
-        if not (sites := [site for site in self.change.added_sites if site not in live_sites]):
-            return []
-        context = (
-            f"until the start of {format_routers(sites)}, which an earlier migration can add, "
-        )
-        return [_Outcome(before, after.stop_routers(sites), context)]
+    def _build_migration_outcomes(
+        self, source: Deployment, target: Deployment, faults: Faults
+    ) -> list[_Outcome]:
+        change, states = self.change, self.states
+        before = self.snapshot.build_model(source.deployment_id, faults)
+        after = self.snapshot.build_model(target.deployment_id, faults)
+        start = self._build_start_model(before, faults)
+        topologies = source.network.topology, target.network.topology
+        ended = find_inherited_drains(states, *topologies)
+        moved = find_returning_drains(states, *topologies)
+        after = after.remove_drains(ended.drained_links, ended.drained_sites)
+        after = after.add_drains(moved.drained_links, moved.drained_sites)
+        is_prepared = all(e.selection.is_ready_for(target.deployment_id) for e in states.values())
+        if not is_prepared:  # An added link is down until both of its routers have loaded it.
+            after = after.heal_links(range(*(each.link_count for each in topologies)))
+        # An added router starts only after its commit.
+        site_links = find_site_links(target.network.topology, change.added_sites)
+        outcomes = [_Outcome(before, after.heal_links(site_links), "", start)]
+        if sites := self.snapshot.stopped_sites.intersection(change.added_sites):
+            routers = format_routers(sites)
+            context = f"until the start of {routers}, which an earlier migration can add, "
+            outcomes.append(_Outcome(before, after.stop_routers(sites), context, start))
+        # The gains of the slices that stay prepared do not offset the loss of ``commit --slice``.
+        if change.deferred_slices and change.is_reduction:
+            outcomes += [
+                _Outcome(
+                    before.prepare_slices(target),
+                    each.after.defer_slices(before, change.deferred_slices),
+                    f"until the other slices commit, {each.context}",
+                )
+                for each in outcomes
+            ]
+        if has_lower_share(target, source) and not is_prepared:
+            if before.settings.share_mode is ShareMode.STATIC:  # No controller plans for a prepare.
+                before = before.keep_plans()
+            context = "on the smaller of the old and new shares until the commit, "
+            outcomes.append(_Outcome(before, before.prepare_slices(target), context))
+        return outcomes
 
     @cached_property
-    def _prepare_outcomes(self) -> list[_Outcome]:
-        """The cluster before and after a migration's ``prepare``, if that can lose traffic."""
-        if not self.change.migration:
-            return []
-        source, target = self.change.migration
-        before = self.models[source.deployment_id]
-        if before.settings.share_mode is ShareMode.STATIC:  # No controller plans for a prepare.
-            before = before.keep_plans(before.headends)
-        after = before.prepare_slices(target)
-        selections = (state.selection for state in self.states.values())
-        is_prepared = all(each.is_ready_for(target.deployment_id) for each in selections)
-        context = "on the smaller of the old and new shares until the commit, "
-        return [] if is_prepared or after is before else [_Outcome(before, after, context)]
+    def _start_intent(self) -> Intent:
+        return collect_intent(self.start_states)
 
-    @cached_property
-    def _partial_outcomes(self) -> list[_Outcome]:
-        """Those of ``commit --slice``, whose loss the gains of the other slices do not offset."""
-        if not (slices := self.change.deferred_slices) or not self.change.is_reduction:
-            return []
-        return [
-            _Outcome(
-                before.prepare_slices(after.deployment),
-                after.defer_slices(before, slices),
-                f"until the other slices commit, {context}",
-            )
-            for before, after, context in self._outcomes
-        ]
-
-    @cached_property
-    def _concurrent_proposals(self) -> dict[IntentKey, int]:
-        """Those of other commands, including the drains that are newer than this command."""
-        start, intent = collect_intent(self.start_states), collect_intent(self.states)
-        # A model has only the drains of its own deployment's links and sites.
-        link_states = [each.link_state for each in self.models.values()]
-        links = frozenset(link for each in link_states for link in each.drained_links)
-        sites = frozenset(site for each in link_states for site in each.drained_sites)
-        proposals = {each.key: each.version.step for each in list_proposals(self.states)}
-        proposals |= Change(intent.drained_links | links, intent.drained_sites | sites).proposals
-        earlier_drains = Change(start.drained_links & links, start.drained_sites & sites)
-        known_keys = {*self.change.proposals, *earlier_drains.proposals}
-        return {key: proposals[key] for key in sorted(proposals.keys() - known_keys)}
-
-    def _check_joint_outcome(self, before: ClusterModel, after: ClusterModel) -> None:
-        topology, descriptions = after.deployment.network.topology, []
-        limits_gbps, sites = {}, set()
-        for (kind, target), remaining_mbps in self._concurrent_proposals.items():
-            if kind is IntentKind.LINK_PROPOSAL and target < topology.link_count:
-                limits_gbps[target] = remaining_mbps / MBPS_PER_GBPS
-                verb = "reducing" if remaining_mbps else "removing"
-                descriptions.append(f"{verb} link {topology.get_link_name(target)}")
-            elif kind is IntentKind.SITE_PROPOSAL and target < topology.site_count:
-                sites.add(target)
-                descriptions.append(f"removing site {topology.site_names[target]!r}")
-        start_ids = list_loaded_ids(self.start_states)
+    def _build_start_model(self, before: ClusterModel, faults: Faults) -> ClusterModel | None:
+        """Return None if no drain and no deployment is newer than the command."""
+        model, start, start_ids = before, self._start_intent, list_loaded_ids(self.start_states)
         if before.deployment.deployment_id not in start_ids:
-            descriptions.append(f"migrating to deployment {before.deployment.deployment_id}")
-            before = self.models[start_ids[0]]
-        if descriptions:
-            _check_outcome(
-                before.remove_drains(limits_gbps, sites),
-                after.limit_capacity(limits_gbps).add_drains((), sites),
-                f"another command is {', '.join(descriptions)} (if it was killed, "
-                "`geltrun undrain` withdraws its proposal); together with it, ",
-            )
-
-
-def _check_outcome(
-    before: ClusterModel, after: ClusterModel, context: str, unchanged_sites: Collection[int] = ()
-) -> None:
-    try:
-        check_connectivity(before, after)
-        Loss.from_models(before, after, unchanged_sites).check_limits()
-    except InputError as error:
-        raise InputError(f"{context}{error}") from error
+            model = self.snapshot.build_model(start_ids[0], faults)
+        state = model.link_state
+        model = model.remove_drains(
+            state.drained_links - start.drained_links, state.drained_sites - start.drained_sites
+        )
+        return None if model is before else model

@@ -4,8 +4,8 @@ Only a router whose controller plans gets new paths. Any other router fits the p
 has, so its traffic is predicted with the router's own fitting function.
 """
 
-from collections.abc import Collection, Mapping
-from dataclasses import dataclass, field, replace
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, replace
 from enum import Enum, auto
 from functools import cached_property
 
@@ -19,27 +19,21 @@ from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_SITE_COUNT
-from geltrun.model.link_state import LinkState, LinkStateDatabase
-from geltrun.model.messages import RouterState
-from geltrun.model.migration import get_topology_size
-from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, Routing
-from geltrun.model.settings import LEASE_CYCLES, ClusterSettings, Mode
-from geltrun.model.shares import ShareMode, decode_granted_share
+from geltrun.model.link_state import LinkState
+from geltrun.model.plan import Routing
+from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.model.shares import ShareMode
 from geltrun.model.topology import Topology, compute_utilization
 from geltrun.model.traffic import Demands
 from geltrun.router.headend import fit_policies
 from geltrun.router.migration import compute_safe_allowance, rescale_allowance
 from geltrun.te.offline.prediction import Predictor
-from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 
 # Fractions of the offered traffic. A smaller loss than the minimum is the solver's tolerance.
 MIN_LOSS_FRACTION = 1e-4
 MAX_UNFORCED_LOSS_FRACTION = 0.01
 # Of the interactive traffic, which is routed first and therefore exactly.
 MIN_INTERACTIVE_LOSS_FRACTION = 1e-6
-# A controller has missed a cycle once its plan is this old. The half cycle is for the rollout.
-MAX_PLAN_AGE_CYCLES = 1.5
-MIN_ROLLOUT_TIMEOUT_S = 3.0  # A compressed cycle does not shorten a rollout.
 
 
 class Reaction(Enum):
@@ -54,10 +48,9 @@ class Reaction(Enum):
 class Headend:
     offered_gbps: FloatArray  # [class, site], without the traffic to its own site
     reaction: Reaction
-    routing: Routing  # of its plan, with the allowance as a fraction of its slice's share
+    # Of its last plan, with the allowance as a fraction of its slice's share; None if unknown.
+    routing: Routing | None
     network: Network | None = None  # the largest that is loaded, if ``routing`` may need it
-    has_responded: bool = True  # otherwise the other fields are estimates
-    awaits_renewal: bool = False  # it has a frozen plan, but no controller that renews it
     is_expired: bool = False  # that plan is no longer in force
 
 
@@ -68,13 +61,11 @@ class ClusterModel:
     deployment: Deployment
     settings: ClusterSettings  # with the share mode in force
     link_state: LinkState
-    headends: Mapping[int, Headend]  # by site, of the routers that responded or have a link up
+    headends: Mapping[int, Headend]  # by site, of the routers that are up
     held_share: FloatArray | None = None  # [slice, arc], the current shares of the frozen slices
     prepared_target: Deployment | None = None  # whose safe allowances limit every router too
     usable_share: FloatArray | None = None  # [slice, arc], if a migration limits the deployment's
     prepared_models: Mapping[int, "ClusterModel"] | None = None  # by site, if it has yet to commit
-    # By site, of the frozen slices' routers that do not respond. None if the plan is unknown.
-    frozen_headends: Mapping[int, Headend | None] = field(default_factory=dict)
 
     @property
     def usable_topology(self) -> Topology:
@@ -90,7 +81,7 @@ class ClusterModel:
             drained_links=state.drained_links.union(e for e in links if e < topology.link_count),
             drained_sites=state.drained_sites.union(e for e in sites if e < topology.site_count),
         )
-        return replace(self, link_state=link_state)
+        return self if link_state == state else replace(self, link_state=link_state)
 
     def remove_drains(self, links: Collection[int], sites: Collection[int]) -> "ClusterModel":
         link_state = replace(
@@ -100,59 +91,21 @@ class ClusterModel:
         )
         return self if link_state == self.link_state else replace(self, link_state=link_state)
 
-    def start_routers(self, sites: Collection[int]) -> "ClusterModel":
-        """Take the links of ``sites`` as up. An added router starts only after its commit."""
-        topology, state = self.deployment.network.topology, self.link_state
-        down_links = state.down_links - find_site_links(topology, sites)
-        return replace(self, link_state=replace(state, down_links=down_links)) if sites else self
+    def heal_links(self, links: Collection[int]) -> "ClusterModel":
+        link_state = replace(self.link_state, down_links=self.link_state.down_links - set(links))
+        return self if link_state == self.link_state else replace(self, link_state=link_state)
 
     def stop_routers(self, sites: Collection[int]) -> "ClusterModel":
         topology, state = self.deployment.network.topology, self.link_state
         down_links = state.down_links | find_site_links(topology, sites)
         return replace(self, link_state=replace(state, down_links=down_links))
 
-    def end_faults(
-        self,
-        added_headends: Mapping[int, Headend],
-        failed_links: frozenset[int],
-        unplanned_sites: Collection[int],
-    ) -> "ClusterModel":
-        """Return the cluster once only those links are down, and only those sites get no plans."""
-        added_headends = {s: self.frozen_headends.get(s) or e for s, e in added_headends.items()}
-        headends = {
-            site: each
-            if each.reaction is Reaction.NEW_PLAN or site in unplanned_sites
-            else replace(each, reaction=Reaction.NEW_PLAN)
-            for site, each in {**added_headends, **self.headends}.items()
-        }
-        link_state = replace(self.link_state, down_links=self.link_state.down_links & failed_links)
-        is_unchanged = headends == self.headends and link_state == self.link_state
-        return self if is_unchanged else replace(self, link_state=link_state, headends=headends)
-
-    def add_frozen_headends(self, frozen_headends: Mapping[int, Headend | None]) -> "ClusterModel":
-        """The plan of a router whose links are up is still in force."""
-        headends = dict(self.headends) | {
-            site: replace(each, is_expired=False)
-            for site, each in frozen_headends.items()
-            if each and site in self.headends
-        }
-        return replace(self, headends=headends, frozen_headends=frozen_headends)
-
-    def renew_frozen_plans(self) -> "ClusterModel":
-        """Return the cluster once the controllers of the frozen slices have returned."""
-        headends = {
-            site: replace(each, reaction=Reaction.FROZEN_PLAN, awaits_renewal=False)
-            for site, each in self.headends.items()
-            if each.awaits_renewal
-        }
-        return replace(self, headends={**self.headends, **headends}) if headends else self
-
-    def keep_plans(self, sites: Collection[int]) -> "ClusterModel":
-        """Return the cluster in which the routers of ``sites`` fit the plans that they have."""
+    def keep_plans(self) -> "ClusterModel":
+        """Return the cluster in which the routers fit the plans that they have in force."""
         headends = {
             site: replace(each, reaction=Reaction.FROZEN_PLAN)
             for site, each in self.headends.items()
-            if site in sites and each.has_responded and each.reaction is Reaction.NEW_PLAN
+            if each.reaction is Reaction.NEW_PLAN and each.routing and not each.is_expired
         }
         return replace(self, headends={**self.headends, **headends})
 
@@ -164,27 +117,18 @@ class ClusterModel:
         has_safe_plans = any(e.reaction is Reaction.SAFE_PLAN for e in self.headends.values())
         is_limited = self.settings.share_mode is ShareMode.STATIC or has_safe_plans
         is_limited &= has_lower_share(target, self.deployment)
-        share = _limit_shares(self.deployment, target)
+        share = limit_shares(self.deployment, target)
         return replace(self, prepared_target=target, usable_share=share) if is_limited else self
 
     def defer_slices(self, source: "ClusterModel", slices: Collection[int]) -> "ClusterModel":
         """Return the cluster in which ``slices`` still run ``source``, prepared for this one."""
         old, new = source.deployment, self.deployment
         is_deferred = np.isin(np.arange(len(new.share)), list(slices))[:, None]
-        share = np.where(is_deferred, _limit_shares(new, old), new.share)
+        share = np.where(is_deferred, limit_shares(new, old), new.share)
         old_share = resize_with_zeros(share, old.share.shape[1])
         prepared = replace(source, prepared_target=new, usable_share=old_share)
         sites = (site for index in slices for site in old.network.find_slice_sites(index))
         return replace(self, usable_share=share, prepared_models=dict.fromkeys(sites, prepared))
-
-    def limit_capacity(self, limits_gbps: Mapping[int, float]) -> "ClusterModel":
-        """Lower both directions of each link to at most ``limits_gbps[link]``."""
-        network = self.deployment.network
-        capacity_gbps = network.topology.compute_link_capacity()
-        for link, limit_gbps in limits_gbps.items():
-            capacity_gbps[link] = np.minimum(capacity_gbps[link], limit_gbps)
-        network = replace(network, topology=network.topology.replace_capacity(capacity_gbps))
-        return replace(self, deployment=replace(self.deployment, network=network))
 
     @cached_property
     def delivered_gbps(self) -> FloatArray:
@@ -234,7 +178,7 @@ class ClusterModel:
     def _find_plan_routing(self, site: int) -> Routing | None:
         """Return None for the safe plan, which also stands for a controller's candidate paths."""
         headend, network = self.headends[site], self.deployment.network
-        if headend.reaction is Reaction.SAFE_PLAN:
+        if headend.reaction is Reaction.SAFE_PLAN or headend.routing is None:
             return None
         hop_count = np.diff(headend.routing.policies.paths.path_offset).max(initial=0)
         if not headend.is_expired and hop_count <= network.max_segment_depth:
@@ -304,143 +248,14 @@ def find_site_links(topology: Topology, sites: Collection[int]) -> frozenset[int
 
 
 def has_lower_share(target: Deployment, source: Deployment) -> bool:
-    return bool(np.any(_limit_shares(source, target) < source.share))
+    return bool(np.any(limit_shares(source, target) < source.share))
 
 
-def _limit_shares(source: Deployment, target: Deployment) -> FloatArray:
+def limit_shares(source: Deployment, target: Deployment) -> FloatArray:
     """Return ``[slice, arc]``: the shares of slices that are prepared for ``target``."""
     share: FloatArray = np.minimum(
         source.share, resize_with_zeros(target.share, source.share.shape[1])
     )
-    return share
-
-
-def get_largest_network(deployments: Mapping[str, Deployment]) -> Network:
-    networks = (each.network for each in deployments.values())
-    return max(networks, key=lambda each: get_topology_size(each.topology))
-
-
-def build_models(
-    deployments: Mapping[str, Deployment],
-    settings: ClusterSettings,
-    states: Collection[RouterState],
-    controlled_slices: Collection[int],
-    frozen_slices: frozenset[int] | None = None,
-) -> dict[str, ClusterModel]:
-    """Return the cluster under each of ``deployments``, which include all that routers have loaded.
-
-    ``controlled_slices`` are those whose controller responds. ``frozen_slices`` overrides the
-    routers' records.
-    """
-    network = get_largest_network(deployments)
-    database, headends, models = LinkStateDatabase(network.topology), {}, {}
-    database.merge_advertisements(each for s in states for each in s.status.advertisements)
-    intent, held_share = (
-        database.intent,
-        np.zeros((network.slice_count, network.topology.arc_count)),
-    )
-    if frozen_slices is not None:
-        intent = replace(intent, frozen_slices=frozen_slices)
-    for state in states:
-        active = deployments[state.status.deployment_id]
-        slice_index = int(active.network.site_slice[state.status.site])
-        if slice_index not in controlled_slices or not _has_current_plan(state, settings):
-            reaction = Reaction.SAFE_PLAN
-        elif slice_index in intent.frozen_slices:
-            reaction = Reaction.FROZEN_PLAN
-        else:
-            reaction = Reaction.NEW_PLAN
-        share = active.share[slice_index]
-        selection = dict(enumerate(intent.selections)).get(slice_index)
-        if selection and selection.is_prepared and (other := deployments.get(selection.other_id)):
-            share = _limit_shares(active, other)[slice_index]
-        offered_gbps = _read_offered_rates(state, network.topology.site_count)
-        if not (state.offered_gbps.any() or state.offered_byte_count.any()):
-            # A restarted router reports no traffic until its first measurement.
-            (estimate,) = estimate_headends(active, [state.status.site], ()).values()
-            offered_gbps = resize_with_zeros(estimate.offered_gbps, network.topology.site_count)
-        share = _read_share(state, share)
-        if slice_index in intent.frozen_slices:
-            slice_share = held_share[slice_index, : len(share)]
-            np.maximum(slice_share, share, out=slice_share)
-        routing = _divide_allowance(Routing(state.policies, state.allowance), share)
-        headend = Headend(offered_gbps, reaction, routing, network)
-        if reaction is Reaction.SAFE_PLAN and slice_index in intent.frozen_slices:
-            headend = _add_renewal(headend, state, active.share[slice_index])
-        headends[state.status.site] = headend
-    if states:
-        database.set_topology(active.network.topology)
-        live_sites = database.topology.fail_links(database.link_state.down_links).linked_sites
-        planned_slices = set(controlled_slices) - intent.frozen_slices
-        headends |= estimate_headends(active, live_sites.difference(headends), planned_slices)
-    settings = replace(settings, share_mode=intent.share_mode or settings.share_mode)
-    for deployment_id, deployment in deployments.items():
-        database.set_topology(deployment.network.topology)
-        share = resize_with_zeros(held_share, deployment.network.topology.arc_count)
-        models[deployment_id] = ClusterModel(
-            deployment, settings, database.link_state, headends, share
-        )
-    return models
-
-
-def _add_renewal(headend: Headend, state: RouterState, provisioned_share: FloatArray) -> Headend:
-    """For a frozen slice without a controller. Version 0.4.0 reports no expired plan."""
-    if (routing := state.expired_routing) is None:
-        return replace(headend, awaits_renewal=state.status.kind is ForwardingKind.PLAN)
-    routing = _divide_allowance(routing, provisioned_share)
-    return replace(headend, routing=routing, awaits_renewal=True, is_expired=True)
-
-
-def _divide_allowance(routing: Routing, share: FloatArray) -> Routing:
-    allowance = rescale_allowance(routing.allowance, share, np.ones(len(share)))
-    return Routing(routing.policies, allowance)
-
-
-def estimate_frozen_headend(
-    deployment: Deployment, site: int, routing: Routing, network: Network
-) -> Headend:
-    """For a router that is down, and to which its controller will send ``routing`` again."""
-    offered_gbps = estimate_headends(deployment, [site], ())[site].offered_gbps
-    routing = _divide_allowance(routing, deployment.share[deployment.network.site_slice[site]])
-    return Headend(
-        offered_gbps, Reaction.FROZEN_PLAN, routing, network, has_responded=False, is_expired=True
-    )
-
-
-def estimate_headends(
-    deployment: Deployment, sites: Collection[int], planned_slices: Collection[int]
-) -> dict[int, Headend]:
-    """A router that forwards but does not respond counts with the peak of its traffic history."""
-    network, headends = deployment.network, {}
-    for site in sites:
-        demands = deployment.planning_model.build_estimate().demands
-        demands, index = demands.select_pairs(demands.source == site), network.site_slice[site]
-        offered_gbps = np.zeros((CLASS_COUNT, network.topology.site_count))
-        offered_gbps[demands.pair_class, demands.target] = demands.rate_gbps
-        reaction = Reaction.NEW_PLAN if index in planned_slices else Reaction.SAFE_PLAN
-        routing = Routing(NO_POLICIES, NO_ALLOWANCE)
-        headends[site] = Headend(offered_gbps, reaction, routing, has_responded=False)
-    return headends
-
-
-def _has_current_plan(state: RouterState, settings: ClusterSettings) -> bool:
-    age_cycles = LEASE_CYCLES - (state.status.safe_at_s - state.time_s) / settings.cycle_s
-    max_age_cycles = max(MAX_PLAN_AGE_CYCLES, 1 + MIN_ROLLOUT_TIMEOUT_S / settings.cycle_s)
-    return state.status.kind is ForwardingKind.PLAN and age_cycles <= max_age_cycles
-
-
-def _read_offered_rates(state: RouterState, site_count: int) -> FloatArray:
-    offered_gbps = np.zeros((CLASS_COUNT, site_count))
-    classes = slice(None) if state.offered_gbps.ndim == 2 else TrafficClass.DEFAULT
-    offered_gbps[classes] = resize_with_zeros(state.offered_gbps, site_count)
-    offered_gbps[:, state.status.site] = 0.0
-    return offered_gbps
-
-
-def _read_share(state: RouterState, provisioned_share: FloatArray) -> FloatArray:
-    share = provisioned_share
-    if units := state.status.granted_units:
-        share = np.maximum(decode_granted_share(units, len(share)), MIN_SHARE_FRACTION * share)
     return share
 
 
@@ -452,19 +267,27 @@ class Loss:
 
     @classmethod
     def from_models(
-        cls, before: ClusterModel, after: ClusterModel, unchanged_sites: Collection[int] = ()
+        cls,
+        variants: Sequence[tuple[ClusterModel, ClusterModel]],
+        unchanged_sites: Collection[int] = (),
     ) -> "Loss":
-        """The routers of ``unchanged_sites`` already run ``after``, so they lose nothing more."""
-        rates_gbps = (headend.offered_gbps.sum(axis=1) for headend in before.headends.values())
+        """Each slice counts with its highest loss in any variant of the cluster before and after.
+
+        The routers of ``unchanged_sites`` already run the change, so they lose nothing more.
+        """
+        rates_gbps = (each.offered_gbps.sum(axis=1) for each in variants[0][0].headends.values())
         offered_gbps = sum(rates_gbps, np.zeros(CLASS_COUNT))
-        site_count = max(len(before.delivered_gbps), len(after.delivered_gbps))
-        old_gbps, new_gbps = (
-            resize_with_zeros(each.delivered_gbps.T, site_count) for each in (before, after)
+        site_slice = max((each.deployment.network.site_slice for each in variants[0]), key=len)
+        delivered_gbps = np.array(  # [variant, before or after, class, site]
+            [[resize_with_zeros(e.delivered_gbps.T, len(site_slice)) for e in v] for v in variants]
         )
-        is_changed = ~np.isin(np.arange(site_count), list(unchanged_sites))
-        losses_gbps = old_gbps - new_gbps, (old_gbps - new_gbps) * is_changed
-        total_gbps = min(each.sum() for each in losses_gbps)
-        interactive_gbps = min(each[TrafficClass.INTERACTIVE].sum() for each in losses_gbps)
+        lost_gbps = delivered_gbps[:, 0] - delivered_gbps[:, 1]
+        is_member = site_slice[:, None] == np.unique(site_slice)
+        is_changed = ~np.isin(np.arange(len(site_slice)), list(unchanged_sites))
+        total_gbps, interactive_gbps = (
+            min(((gbps * mask) @ is_member).max(axis=0).sum() for mask in (True, is_changed))
+            for gbps in (lost_gbps.sum(axis=1), lost_gbps[:, TrafficClass.INTERACTIVE])
+        )
         tolerance_gbps = MIN_INTERACTIVE_LOSS_FRACTION * offered_gbps[TrafficClass.INTERACTIVE]
         interactive_gbps *= interactive_gbps > tolerance_gbps
         total_gbps *= total_gbps > MIN_LOSS_FRACTION * offered_gbps.sum()
@@ -479,16 +302,16 @@ class Loss:
             text += f", of which {self.interactive_gbps:,.6g} Gbps are interactive"
         return text
 
-    def check_limits(self) -> None:
+    def check_limits(self, context: str = "") -> None:
         """Raise ``InputError`` if the change needs ``--force``."""
         if self.interactive_gbps:
             raise InputError(
-                f"this would lose {self.interactive_gbps:,.6g} Gbps of interactive traffic"
+                f"{context}this would lose {self.interactive_gbps:,.6g} Gbps of interactive traffic"
             )
         if self.total_gbps > MAX_UNFORCED_LOSS_FRACTION * self.offered_gbps:
             raise InputError(
-                f"this would lose {self.total_gbps / self.offered_gbps:.2%} of all traffic, "
-                f"which is over {MAX_UNFORCED_LOSS_FRACTION:.0%}"
+                f"{context}this would lose {self.total_gbps / self.offered_gbps:.2%} "
+                f"of all traffic, which is over {MAX_UNFORCED_LOSS_FRACTION:.0%}"
             )
 
 
@@ -507,7 +330,7 @@ def find_connected_pairs(
     return is_connected
 
 
-def check_connectivity(before: ClusterModel, after: ClusterModel) -> None:
+def check_connectivity(before: ClusterModel, after: ClusterModel, context: str = "") -> None:
     """Raise ``InputError`` if any pair of sites would lose its last path."""
     was_connected, is_connected = before.find_routed_pairs(), after.find_routed_pairs()
     common = slice(min(len(was_connected), len(is_connected)))
@@ -516,30 +339,6 @@ def check_connectivity(before: ClusterModel, after: ClusterModel) -> None:
     if lost_count.any():
         site_name = before.deployment.network.topology.site_names[lost_count.argmax()]
         raise InputError(
-            f"this would cut off site {site_name!r} from {lost_count.max()} sites, "
+            f"{context}this would cut off site {site_name!r} from {lost_count.max()} sites, "
             f"and {lost_count.sum() // 2} pairs of sites in all"
         )
-
-
-def check_unknown_plans(
-    before: ClusterModel, after: ClusterModel, unchanged_sites: Collection[int]
-) -> None:
-    """A frozen router whose plan is unknown can lose any of its traffic if a bundle shrinks."""
-    sites = {site for site, each in before.frozen_headends.items() if each is None}
-    sites = sites.intersection(before.headends).difference(unchanged_sites)
-    if not sites:
-        return
-    old_gbps, new_gbps = (each.usable_topology.compute_arc_capacity() for each in (before, after))
-    is_reduced = np.any(resize_with_zeros(new_gbps, len(old_gbps)) < old_gbps)
-    if is_reduced or has_lower_share(after.deployment, before.deployment):
-        class_gbps = np.sum([before.headends[s].offered_gbps.sum(axis=1) for s in sites], axis=0)
-        offered_gbps = sum(each.offered_gbps.sum() for each in before.headends.values())
-        try:
-            Loss(
-                offered_gbps, class_gbps.sum(), class_gbps[TrafficClass.INTERACTIVE]
-            ).check_limits()
-        except InputError as error:
-            raise InputError(
-                f"router-{min(sites)} does not respond, and no controller has its frozen plan, so "
-                f"at worst {error}; start it or unfreeze its slice"
-            ) from error

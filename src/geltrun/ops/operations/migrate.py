@@ -4,7 +4,6 @@ import asyncio
 import logging
 import statistics
 from collections.abc import Awaitable, Callable, Collection, Mapping
-from contextlib import suppress
 from functools import partial
 from itertools import compress
 
@@ -29,7 +28,7 @@ from geltrun.ops.operations.commands import (
     format_routers,
     read_states,
 )
-from geltrun.ops.operations.drain import add_name_checksums, end_inherited_drains
+from geltrun.ops.operations.drain import end_inherited_drains
 from geltrun.storage.deployment import read_network
 
 logger = logging.getLogger(__name__)
@@ -63,17 +62,24 @@ def find_lagging_nodes(
         for site in states.keys() & network.find_slice_sites(index):
             if states[site].selection != selection:
                 lagging_nodes[NodeId(Role.ROUTER, site)] = selection.active_id
-        for node, state in controllers.items():  # A controller of 0.3.0 reports no deployment.
-            if node.index == index and state.deployment_id not in ("", selection.active_id):
+        for node, state in controllers.items():
+            if node.index == index and state.deployment_id != selection.active_id:
                 lagging_nodes[node] = selection.active_id
     return lagging_nodes
 
 
 class Migration:
     def __init__(
-        self, client: OperatorClient, source_id: str, target: Deployment, is_forced: bool = False
+        self,
+        client: OperatorClient,
+        source_id: str,
+        target: Deployment,
+        is_forced: bool = False,
+        start_states: States | None = None,
     ) -> None:
+        """The ballot supersedes those of ``start_states``; by default, of the command's start."""
         self._client = client
+        self._start_states = start_states or client.start_states
         self._is_forced = is_forced
         self._source_id = source_id
         self._source = source = read_network(client.catalog.get_directory(source_id))
@@ -104,14 +110,10 @@ class Migration:
         # A slice that gains a site plans only once that router has started, so it is the last.
         added_slices = [self._all_slices[site] for site in self._added_sites]
         slices = slices or sorted(range(self._source.slice_count), key=added_slices.count)
-        self._ballot = Ballot(self._common_slices, is_committing=step is Step.COMMIT)
         controlled_slices = await self._acquire_ballot(step, slices, inventory)
         ids = self._source_id, self._target.deployment_id
         if step is Step.COMMIT:
-            try:
-                await self._commit_slices(slices, controlled_slices, repeat_check)
-            finally:
-                await self._end_commit()
+            await self._commit_slices(slices, controlled_slices, repeat_check)
         await self._run_steps(
             apply_migration_step(
                 self._ballot, step, *ids, slices, controlled_slices, added_slices, self._is_forced
@@ -120,7 +122,6 @@ class Migration:
 
     async def apply_all_steps(self, repeat_check: Check | None) -> None:
         """If ``repeat_check`` raises ``InputError`` before the first commit, undo the prepare."""
-        self._ballot = Ballot(self._common_slices, is_committing=True)
         controlled_slices = await self._acquire_ballot(Step.PREPARE)
         ballot, ids = self._ballot, (self._source_id, self._target.deployment_id)
         await self._run_steps(
@@ -133,8 +134,6 @@ class Migration:
             if not self._list_committed_slices():
                 await self._run_steps(apply_migration_step(ballot, Step.FINISH, *ids[::-1], ()))
             raise
-        finally:
-            await self._end_commit()
         await self._run_steps(complete_migration(ballot, *ids, controlled_slices))
 
     async def _commit_slices(
@@ -157,11 +156,6 @@ class Migration:
                 raise InputError(f"{context if committed_slices else ''}{error}") from error
             await self._run_steps(apply_migration_step(ballot, Step.COMMIT, *ids, [index]))
 
-    async def _end_commit(self) -> None:
-        """If this fails, ``freeze`` only refuses more, until the next step."""
-        with suppress(InputError, RunError):
-            await self._client.run_command(self._ballot.end_commit())
-
     def _list_committed_slices(self) -> list[int]:
         selections = enumerate(self._ballot.selections)
         return [index for index, each in selections if each.active_id == self._target.deployment_id]
@@ -178,9 +172,6 @@ class Migration:
         """Send the nodes their files first. Return the slices whose controllers have them."""
         client, ballot, target_id = self._client, self._ballot, self._target.deployment_id
         check_command = partial(check_step, step, self._source_id, target_id, ballot)
-        await client.run_command(
-            ballot.announce_version(client.version, client.start_states, check_command)
-        )
         await client.run_command(ballot.read_states())
         # The step is checked again under the ballot. A refusal here disturbs no other command.
         check_command()
@@ -196,8 +187,8 @@ class Migration:
         self.skipped_nodes = sorted({*client.list_controllers(), *routers} - supplied_nodes)
         if target_id not in list_loaded_ids(ballot.states):
             topologies = self._source.topology, self._target.network.topology
-            states = add_name_checksums(ballot.states, client.catalog, *topologies)
-            await client.run_command(end_inherited_drains(states, *topologies, client.version))
+            command = end_inherited_drains(ballot.states, *topologies, client.version)
+            await client.run_command(command)
         return sorted({node.index for node in controllers.keys() - self.skipped_nodes})
 
     async def _supply_nodes(
@@ -220,7 +211,7 @@ class Migration:
         while True:
             try:
                 await client.run_command(
-                    ballot.acquire(client.version, target_id, client.start_states, check_command)
+                    ballot.acquire(client.version, target_id, self._start_states, check_command)
                 )
                 return supplied_nodes
             except InputError:  # A router refuses the ballot if it was down during the transfer.

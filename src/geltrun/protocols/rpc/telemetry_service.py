@@ -51,4 +51,4 @@ class TelemetryService:
         code = grpc.StatusCode.FAILED_PRECONDITION if error else grpc.StatusCode.UNIMPLEMENTED
         await call.abort(code, error or "a replayer has no freeze")
 
-    GetFrozenPlans = GetFreeze
+    GetFrozenPlans = ProbeRouters = GetFreeze

@@ -83,7 +83,7 @@ class ShareInputs(NamedTuple):
             database.resets,
             database.share_records,
             database.get_link_advertisement(config.site).down_links,
-            database.intent_records,
+            database.command_records,
             is_synchronized,
         )
 

@@ -3,6 +3,7 @@
 Two slices share one link, with static shares. A committed migration has lowered the share of
 slice 1 from a half to a quarter. Its controller then gives each of its three sources that whole
 share, as the scenario event ``controller_rogue`` does. --control finishes the migration first.
+With --canary only slice 0 commits, and slice 1 stays prepared.
 """
 
 import shutil
@@ -59,6 +60,7 @@ def send_faulty_plan(cluster, site, config):
 
 
 def run_test(is_control):
+    is_canary = "--canary" in sys.argv and not is_control
     options = {"cycle_s": 30, "configure_options": ["--shares=static"], "start_delay_s": 20}
     with build_cluster(LINKS, HISTORY_GBPS, TRAFFIC_GBPS, **options) as cluster:
 
@@ -72,14 +74,16 @@ def run_test(is_control):
         for step in "prepare", "commit", *["finish"] * is_control:
             # The link is full, so prepare and commit predict that slice 1 loses traffic.
             arguments = "cluster", "--to=target", *["--force"] * (step != "finish")
+            arguments += ("--slice=0",) * (is_canary and step == "commit")
             run_command(GELTRUN, "migrate", step, *arguments, cwd=cluster.root)
         require_condition(
             lambda: read_delivered_gbps() > 0.999 * HEALTHY_GBPS, 30, "slice 0 loses nothing"
         )
         cluster.kill_node("controller-1")
         time.sleep(1)
+        directory = cluster.root / ("cluster/deployment" if is_canary else "target")
         for site in FAULTY_SOURCES:
-            send_faulty_plan(cluster, site, read_controller_config(cluster.root / "target", 1))
+            send_faulty_plan(cluster, site, read_controller_config(directory, 1))
         samples_gbps = []
         for _ in range(5):
             time.sleep(4)

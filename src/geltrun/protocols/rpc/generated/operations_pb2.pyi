@@ -88,6 +88,12 @@ class GetFrozenPlansRequest(_message.Message):
     sites: _containers.RepeatedScalarFieldContainer[int]
     def __init__(self, sites: _Optional[_Iterable[int]] = ...) -> None: ...
 
+class Sites(_message.Message):
+    __slots__ = ("sites",)
+    SITES_FIELD_NUMBER: _ClassVar[int]
+    sites: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, sites: _Optional[_Iterable[int]] = ...) -> None: ...
+
 class FrozenPlans(_message.Message):
     __slots__ = ("plans",)
     PLANS_FIELD_NUMBER: _ClassVar[int]

@@ -56,8 +56,8 @@ class RouterOperationsServicer(object):
         raise NotImplementedError('Method not implemented!')
 
     def WriteIntent(self, request, context):
-        """Merges, floods and starts to save the records, except for those that a later ballot fences.
-        The reply lists the records on disk, so the caller repeats the call until they include its own.
+        """Merges, floods and starts to save the records, except for those that a later ballot or turn
+        fences. The reply lists the records on disk, so the caller repeats the call until it has its own.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -161,6 +161,11 @@ class ControllerOperationsStub(object):
                 request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.GetFrozenPlansRequest.SerializeToString,
                 response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.FrozenPlans.FromString,
                 _registered_method=True)
+        self.ProbeRouters = channel.unary_unary(
+                '/geltrun.v1.ControllerOperations/ProbeRouters',
+                request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Sites.SerializeToString,
+                response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Sites.FromString,
+                _registered_method=True)
 
 
 class ControllerOperationsServicer(object):
@@ -173,7 +178,14 @@ class ControllerOperationsServicer(object):
         raise NotImplementedError('Method not implemented!')
 
     def GetFrozenPlans(self, request, context):
-        """Returns the plans that a frozen leader would renew on these routers, as far as it knows them.
+        """Returns the plans that the leader would renew on these routers in a freeze, if it knows them.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+    def ProbeRouters(self, request, context):
+        """Calls these routers of the slice, and returns those that reply within 3 s.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -191,6 +203,11 @@ def add_ControllerOperationsServicer_to_server(servicer, server):
                     servicer.GetFrozenPlans,
                     request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.GetFrozenPlansRequest.FromString,
                     response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.FrozenPlans.SerializeToString,
+            ),
+            'ProbeRouters': grpc.unary_unary_rpc_method_handler(
+                    servicer.ProbeRouters,
+                    request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Sites.FromString,
+                    response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Sites.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -247,6 +264,33 @@ class ControllerOperations(object):
             '/geltrun.v1.ControllerOperations/GetFrozenPlans',
             geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.GetFrozenPlansRequest.SerializeToString,
             geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.FrozenPlans.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ProbeRouters(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/geltrun.v1.ControllerOperations/ProbeRouters',
+            geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Sites.SerializeToString,
+            geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Sites.FromString,
             options,
             channel_credentials,
             insecure,

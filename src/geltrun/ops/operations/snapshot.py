@@ -1,0 +1,249 @@
+"""What an operator's command has read from a cluster, and the faults in it. No I/O.
+
+A change outlasts the faults beside it, and they can end in any order. So a snapshot builds the
+model of the cluster for any subset of its faults.
+"""
+
+from collections.abc import Collection, Mapping
+from dataclasses import dataclass, replace
+from enum import Enum
+from functools import cached_property
+from typing import NamedTuple
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.classes import CLASS_COUNT, TrafficClass
+from geltrun.model.deployment import Deployment, Network
+from geltrun.model.intent import Intent
+from geltrun.model.link_state import LinkState, LinkStateDatabase
+from geltrun.model.messages import RouterState
+from geltrun.model.migration import get_topology_size
+from geltrun.model.plan import ForwardingKind, Routing
+from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
+from geltrun.model.shares import decode_granted_share
+from geltrun.ops.operations.impact import (
+    ClusterModel,
+    Headend,
+    Reaction,
+    find_site_links,
+    limit_shares,
+)
+from geltrun.router.migration import rescale_allowance
+from geltrun.te.shares.settings import MIN_SHARE_FRACTION
+
+# A controller has missed a cycle once its plan is this old. The half cycle is for the rollout.
+MAX_PLAN_AGE_CYCLES = 1.5
+MIN_ROLLOUT_TIMEOUT_S = 3.0  # A compressed cycle does not shorten a rollout.
+
+
+class FaultKind(Enum):
+    ROUTER = "router-{} is down"
+    LINK = "link {} is down"
+    CONTROLLER = "slice {} has no working controller"
+    FREEZE = "slice {} is frozen and gets no new plans"
+
+
+class Fault(NamedTuple):
+    kind: FaultKind
+    target: int
+
+
+Faults = frozenset[Fault]
+
+
+class ControllerPlan(NamedTuple):
+    """The routing that a controller would send to a router of its slice if that is frozen."""
+
+    deployment_id: str
+    routing: Routing
+
+
+@dataclass(frozen=True, eq=False)
+class Snapshot:
+    deployments: Mapping[str, Deployment]  # by ID, with all that routers have loaded
+    settings: ClusterSettings
+    routers: Mapping[int, RouterState]  # by site, of those that respond
+    served_sites: Collection[int]  # those whose controller responds, and is not cut off from them
+    controller_plans: Mapping[int, ControllerPlan]  # by site
+
+    @cached_property
+    def network(self) -> Network:
+        """The largest one, whose indexes are valid in every deployment that has them."""
+        networks = (each.network for each in self.deployments.values())
+        return max(networks, key=lambda each: get_topology_size(each.topology))
+
+    @property
+    def intent(self) -> Intent:
+        return self._database.intent
+
+    @cached_property
+    def silent_sites(self) -> frozenset[int]:
+        sites = (each.network.topology.linked_sites for each in self.deployments.values())
+        return frozenset[int]().union(*sites).difference(self.routers)
+
+    @cached_property
+    def stopped_sites(self) -> frozenset[int]:
+        """The silent sites whose links are all down. Any other may still forward."""
+        sites = self.silent_sites
+        for name in {state.status.deployment_id for state in self.routers.values()}:
+            topology = self.deployments[name].network.topology
+            sites -= topology.fail_links(self.link_states[name].down_links).linked_sites
+        return sites
+
+    @cached_property
+    def link_states(self) -> dict[str, LinkState]:
+        """By deployment ID."""
+        link_states = {}
+        for deployment_id, deployment in self.deployments.items():
+            self._database.set_topology(deployment.network.topology)
+            link_states[deployment_id] = self._database.link_state
+        return link_states
+
+    @cached_property
+    def faults(self) -> Faults:
+        links = {
+            link
+            for name, state in self.link_states.items()
+            for link in state.down_links - state.drained_links
+            if link not in self.deployments[name].network.topology.retired_links
+        }
+        targets = {
+            FaultKind.ROUTER: self.stopped_sites,
+            FaultKind.LINK: links - find_site_links(self.network.topology, self.stopped_sites),
+            FaultKind.CONTROLLER: map(self._get_slice, self._unplanned_sites),
+            FaultKind.FREEZE: self.intent.frozen_slices,
+        }
+        return frozenset(Fault(kind, each) for kind in FaultKind for each in targets[kind])
+
+    @cached_property
+    def headends(self) -> dict[int, Headend]:
+        """By site, as they are without any fault."""
+        sites = sorted(self.silent_sites.union(self.routers))
+        return {site: self._build_headend(site) for site in sites}
+
+    def build_model(self, deployment_id: str, faults: Faults) -> ClusterModel:
+        """Return the cluster under that deployment, once only ``faults`` remain."""
+
+        def select_targets(kind: FaultKind, selected: Faults = faults) -> set[int]:
+            return {each.target for each in selected if each.kind is kind}
+
+        deployment, link_state = self.deployments[deployment_id], self.link_states[deployment_id]
+        topology, stopped_sites = self.network.topology, select_targets(FaultKind.ROUTER)
+        healed_links = select_targets(FaultKind.LINK, self.faults - faults)
+        healed_links |= find_site_links(topology, self.stopped_sites)
+        healed_links -= find_site_links(topology, stopped_sites)
+        headends = {
+            site: replace(each, reaction=self.find_reaction(site, faults))
+            for site, each in self.headends.items()
+            if site not in stopped_sites
+        }
+        held_share = np.zeros_like(deployment.share)
+        for site, headend in headends.items():
+            index, share = self._get_slice(site), self._shares.get(site)
+            if headend.reaction is Reaction.FROZEN_PLAN and share is not None:
+                share = resize_with_zeros(share, held_share.shape[1])
+                np.maximum(held_share[index], share, out=held_share[index])
+        return ClusterModel(
+            deployment,
+            replace(self.settings, share_mode=self.intent.share_mode or self.settings.share_mode),
+            replace(link_state, down_links=link_state.down_links - healed_links),
+            headends,
+            held_share,
+        )
+
+    def find_reaction(self, site: int, faults: Faults) -> Reaction:
+        index = self._get_slice(site)
+        is_unplanned = site in self._unplanned_sites or site not in self.routers
+        if is_unplanned and Fault(FaultKind.CONTROLLER, index) in faults:
+            return Reaction.SAFE_PLAN
+        return (
+            Reaction.FROZEN_PLAN if Fault(FaultKind.FREEZE, index) in faults else Reaction.NEW_PLAN
+        )
+
+    def describe_fault(self, fault: Fault) -> str:
+        kind, target = fault
+        name = self.network.topology.get_link_name(target) if kind is FaultKind.LINK else target
+        return kind.value.format(name)
+
+    @cached_property
+    def _database(self) -> LinkStateDatabase:
+        database = LinkStateDatabase(self.network.topology)
+        for state in self.routers.values():
+            database.merge_advertisements(state.status.advertisements)
+        return database
+
+    @cached_property
+    def _unplanned_sites(self) -> set[int]:
+        """A silent router counts only if its controller serves no router."""
+        served_slices = set(map(self._get_slice, self.served_sites))
+        return {e for e in self.silent_sites if self._get_slice(e) not in served_slices} | {
+            site
+            for site, state in self.routers.items()
+            if site not in self.served_sites or not _has_current_plan(state, self.settings)
+        }
+
+    @cached_property
+    def _shares(self) -> dict[int, FloatArray]:
+        """By site, the ``share[arc]`` that each responding router has now."""
+        shares = {}
+        for site, state in self.routers.items():
+            index, active = self._get_slice(site), self.deployments[state.status.deployment_id]
+            share, selections = active.share[index], self.intent.selections
+            if selections and selections[index].is_prepared:
+                other = self.deployments.get(selections[index].other_id, active)
+                share = limit_shares(active, other)[index]
+            if units := state.status.granted_units:
+                granted_share = decode_granted_share(units, len(share))
+                share = np.maximum(granted_share, MIN_SHARE_FRACTION * share)
+            shares[site] = share
+        return shares
+
+    def _get_slice(self, site: int) -> int:
+        return int(self.network.site_slice[site])
+
+    def _build_headend(self, site: int) -> Headend:
+        state, index = self.routers.get(site), self._get_slice(site)
+        offered_gbps, plan = self._find_offered_rates(site), self.controller_plans.get(site)
+        if state and state.status.kind is ForwardingKind.PLAN:
+            routing = _divide_allowance(
+                Routing(state.policies, state.allowance), self._shares[site]
+            )
+            return Headend(offered_gbps, Reaction.NEW_PLAN, routing, self.network)
+        if not plan and state and state.expired_routing:
+            plan = ControllerPlan(state.status.deployment_id, state.expired_routing)
+        return Headend(
+            offered_gbps,
+            Reaction.NEW_PLAN,
+            _divide_allowance(plan.routing, self.deployments[plan.deployment_id].share[index])
+            if plan
+            else None,
+            self.network,
+            is_expired=state is not None or site in self.stopped_sites,
+        )
+
+    def _find_offered_rates(self, site: int) -> FloatArray:
+        """A router that is silent, or has measured nothing since its start, has its forecast."""
+        site_count, state = self.network.topology.site_count, self.routers.get(site)
+        offered_gbps = np.zeros((CLASS_COUNT, site_count))
+        if state and (state.offered_gbps.any() or state.offered_byte_count.any()):
+            classes = slice(None) if state.offered_gbps.ndim == 2 else TrafficClass.DEFAULT
+            offered_gbps[classes] = resize_with_zeros(state.offered_gbps, site_count)
+            offered_gbps[:, site] = 0.0
+            return offered_gbps
+        active_id = (state or next(iter(self.routers.values()))).status.deployment_id
+        demands = self.deployments[active_id].planning_model.build_estimate().demands
+        demands = demands.select_pairs(demands.source == site)
+        offered_gbps[demands.pair_class, demands.target] = demands.rate_gbps
+        return offered_gbps
+
+
+def _divide_allowance(routing: Routing, share: FloatArray) -> Routing:
+    allowance = rescale_allowance(routing.allowance, share, np.ones(len(share)))
+    return Routing(routing.policies, allowance)
+
+
+def _has_current_plan(state: RouterState, settings: ClusterSettings) -> bool:
+    age_cycles = LEASE_CYCLES - (state.status.safe_at_s - state.time_s) / settings.cycle_s
+    max_age_cycles = max(MAX_PLAN_AGE_CYCLES, 1 + MIN_ROLLOUT_TIMEOUT_S / settings.cycle_s)
+    return state.status.kind is ForwardingKind.PLAN and age_cycles <= max_age_cycles
