@@ -51,6 +51,7 @@ class ContainmentChecker:
         for site, router in cluster.routers.items():
             peer_sites = returning_sites.intersection(cluster.slice_sites[router.slice_index])
             is_unset = router.synchronizer.clocks.state is ClockState.UNSET
+            is_unset &= not router.core.is_first_start
             if (
                 any(_holds_allowance(cluster.routers[each], router) for each in peer_sites)
                 or len(component) < len(linked_sites)

@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from geltrun.lab.simulation.cluster import SimulatedCluster
-from geltrun.model.clock import ClockVoting
+from geltrun.model.clock import ClockState, ClockVoting
 from geltrun.model.events import ClockStepped
 from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.node import NodeId, Role
@@ -211,8 +211,14 @@ def test_a_short_stop_leaves_no_bundle_down_between_skewed_clocks(stop_s, stops_
     assert not ring.routers[0].synchronizer.database.link_state.down_links
 
 
+def build_holdover_clock():
+    clocks = ClockVoting(1.0, TOPOLOGY, 1, is_first_start=False)
+    clocks.state = ClockState.HOLDOVER
+    return clocks
+
+
 def test_a_short_stop_is_corrected_although_no_clock_was_confirmed_at_the_resume():
-    clocks = ClockVoting(1.0, TOPOLOGY, 1, is_first_start=True)
+    clocks = build_holdover_clock()
     clocks.detect_wall_step(1.8, 0.0)
     response = LinkStateUpdate(
         clock_s=2.8, is_clock_provisional=True, clock_voters=frozenset(SITES)
@@ -227,7 +233,7 @@ def test_a_short_stop_is_corrected_although_no_clock_was_confirmed_at_the_resume
 
 
 def test_a_router_in_holdover_hears_all_neighbours_before_it_takes_an_earlier_time():
-    clocks = ClockVoting(1.0, TOPOLOGY, 1, is_first_start=True)
+    clocks = build_holdover_clock()
     for neighbour, clock_s in (0, -100.0), (2, 0.0):
         clocks.record_sample(neighbour, LinkStateUpdate(clock_s=clock_s), 0.02, 0.01)
         clocks.select_time(2, is_starting=False)
@@ -346,11 +352,6 @@ def test_a_router_with_the_right_time_admits_traffic_beside_a_group_with_a_wrong
     assert ring.routers[2].core.admits_traffic
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a router whose clock is about 4 s from another's of its slice gets no plans",
-)
 def test_a_controller_serves_routers_whose_clocks_are_4_seconds_apart():
     cluster = build_cluster(3)
     for site, error_s in (2, 2.05), (3, -2.05):
@@ -379,7 +380,7 @@ def test_a_vote_does_not_count_for_a_time_that_the_voter_would_not_tolerate():
     clocks.select_time(2, is_starting=False)
     clocks.correction_s = 2.07
     clocks.record_correction()
-    assert 0 not in clocks.voters
+    assert 0 not in clocks.get_votes(0).voters
 
 
 def test_a_step_to_a_neighbours_time_counts_the_voters_that_it_has_already_sent():
@@ -387,10 +388,10 @@ def test_a_step_to_a_neighbours_time_counts_the_voters_that_it_has_already_sent(
     voters = frozenset([2, 3, 4])
     response = LinkStateUpdate(clock_s=102.0, is_clock_provisional=True, clock_voters=voters)
     clocks.record_sample(2, response, 0.01, 100.0)
-    assert not clocks.voters
+    assert not clocks.get_votes(0).voters
     clocks.correction_s = 2.0
     clocks.record_correction()
-    assert clocks.voters == voters
+    assert clocks.get_votes(0).voters == voters
 
 
 def restart_on_corrected_clocks(groups):
@@ -519,11 +520,6 @@ def test_a_controller_that_is_ahead_of_its_routers_sends_no_interim_plan_of_the_
     assert (cluster.routers[2].status.kind, cluster.routers[2].status.safe_at_s) == ("plan", 2400.0)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="routers that first connect as cycle 0 begins keep a clock error of up to 2 s",
-)
 def test_a_first_start_at_cycle_0_corrects_a_clock_that_only_its_neighbours_would_tolerate():
     ring = Ring([1.8, 0.0, -0.8], epoch_s=1.9)
     ring.run_for(20)

@@ -14,7 +14,7 @@ from collections.abc import Set
 from dataclasses import dataclass, field, replace
 
 from geltrun.model.arrays import BoolArray
-from geltrun.model.clock import PeerClocks
+from geltrun.model.clock import MIN_CORRECTION_FRACTION, PeerClocks
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.messages import Fence, RouterReply, RouterStatus
 from geltrun.model.node import Instance
@@ -27,7 +27,7 @@ MIN_POLL_INTERVAL_S = 0.5
 POLL_TIMEOUT_S = 1.0
 MAX_POLL_TIMEOUT_S = 15.0  # for a router whose last reply was late
 MAX_TIMED_POLL_COUNT = 32  # more than can be in flight
-MIN_CORRECTION_FRACTION = 0.125  # of the tolerated difference of two clocks
+MAX_MEDIAN_OFFSET_FRACTION = 0.25  # of the tolerated difference of two clocks
 # The reason for a takeover must last this long.
 # By instance: each has time to see an earlier one's takeover. Further ones use the last value.
 TAKEOVER_DELAYS_S = (1.0, 1.75, 2.5, 3.25)
@@ -182,13 +182,14 @@ class RouterMonitor:
         return polls
 
     def compute_clock_correction(self) -> float:
-        """If a router's clock disagrees with this one, return the step to the routers' median."""
+        """Return the step to the routers' median, if that is far off or a router disagrees."""
         sites, clocks = self.answering_sites, self.clocks
-        is_polling = any(self._contacts[site].timeout_at_s < math.inf for site in sites)
-        if is_polling or all(map(clocks.agrees_with, sites)):
+        if any(self._contacts[site].timeout_at_s < math.inf for site in sites):
             return 0.0
+        is_tolerated = all(map(clocks.agrees_with, sites))
+        fraction = MAX_MEDIAN_OFFSET_FRACTION if is_tolerated else MIN_CORRECTION_FRACTION
         step_s = clocks.compute_correction()
-        return step_s if abs(step_s) > MIN_CORRECTION_FRACTION * clocks.tolerance_s else 0.0
+        return step_s if abs(step_s) > fraction * clocks.tolerance_s else 0.0
 
     def get_next_deadline(self) -> float:
         return min(

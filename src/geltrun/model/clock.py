@@ -16,6 +16,7 @@ from collections.abc import Callable, Iterable
 from enum import Enum, auto
 from typing import NamedTuple
 
+from geltrun.model.clock_votes import NO_VOTES, VOTE_RESOLUTION_S, Votes, VoteTable
 from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.topology import Topology
 
@@ -27,10 +28,13 @@ MAX_WALL_OFFSET_S = 1.0
 MAX_MESSAGE_DELAY_S = 1.0
 MAX_LATENCY_S = 0.15  # of a path; the rest of a longer exchange was spent before the response
 MIN_STEP_S = 0.25  # a smaller change of a wall clock is left to slewing
-VOTE_RESOLUTION_S = 0.005  # a smaller change of a wall clock is not announced
 # Neighbours tolerate the error that slewing adds. The margin of a bridge covers twice this much.
 SLEW_MARGIN = 1 + 1 / 16
+# Of a vote, in clock errors. The rest of that margin covers the error of measuring the votes.
+VOTE_RADIUS = 1 + 1 / 32
+MAX_UPDATE_ERROR_S = 0.1  # An update whose clock is further off is checked before its votes count.
 ANNOUNCEMENT_INTERVAL_S = 0.1
+MIN_CORRECTION_FRACTION = 0.125  # of the tolerated difference of two clocks
 # An update whose clock is behind may only be late, so it is checked this rarely.
 CHECK_INTERVAL_S = 30.0
 
@@ -144,16 +148,16 @@ class PeerClocks:
         self._slewed_s += change_s
 
     def compute_correction(self) -> float:
-        """Return the step to the middle of the largest group of clocks, if that is a majority."""
+        """Return the step to the median of the largest group of clocks, if that is a majority.
+
+        The step deviates from the median only as far as the clocks of that group need to agree.
+        """
         offsets_s = sorted(sample.estimate_offset() for sample in self._samples.values())
-        if offsets_s and offsets_s[-1] - offsets_s[0] <= 2 * self.tolerance_s - MIN_STEP_S:
-            return (offsets_s[0] + offsets_s[-1]) / 2
-        # The second is the widest group with whose middle every clock still agrees.
-        for width_s in self.tolerance_s + MIN_STEP_S, 2 * self.tolerance_s:
-            groups = ([e for e in offsets_s if 0 <= e - low <= width_s] for low in offsets_s)
-            if 2 * len(group := max(groups, key=len, default=[])) > len(offsets_s):
-                return (group[0] + group[-1]) / 2
-        return 0.0
+        radius_s = self.tolerance_s * (1 - MIN_CORRECTION_FRACTION / 2)
+        groups = ([e for e in offsets_s if 0 <= e - low <= 2 * radius_s] for low in offsets_s)
+        if 2 * len(group := max(groups, key=len, default=[])) <= len(offsets_s):
+            return 0.0
+        return min(max(statistics.median(group), group[-1] - radius_s), group[0] + radius_s)
 
     def compute_slew(self, wall_offset_s: float) -> float:
         """Return the part of ``wall_offset_s`` that most peers vote for too.
@@ -190,12 +194,14 @@ class ClockState(Enum):
 class ClockVoting(PeerClocks):
     """Decides a router's time. Each router *votes* with its wall clock.
 
-    A time is *confirmed* once most routers of the whole network have voted for it. To count them,
-    neighbours with the same time exchange the sets of its voters. A confirmed time passes from
-    neighbour to neighbour without a new vote, so no region with one error can hold out against it.
+    Neighbours exchange the votes that they know (see ``clock_votes``). The median vote is *elected*
+    once most routers of the whole network support it. A router that has an elected time calls it
+    *confirmed*, and passes it on without a new vote, so no region with one error can hold out.
 
     A router takes the confirmed time, its own or a neighbour's, that is nearest to the median of
-    their votes. If there is none, it takes that median. The states::
+    their votes. If there is none, it takes the elected time, or else that median. It takes that
+    time exactly, with two exceptions that spare a running router a step: a clock in holdover may
+    differ by the tolerance, and a first start keeps a time that a majority supports. The states::
 
         UNSET, HOLDOVER --most routers vote for it, or a neighbour has it confirmed--> CONFIRMED
         CONFIRMED --the wall clock steps, or the process was paused--> HOLDOVER
@@ -206,14 +212,12 @@ class ClockVoting(PeerClocks):
         self, clock_error_s: float, topology: Topology, site: int, is_first_start: bool
     ) -> None:
         super().__init__(SLEW_MARGIN * clock_error_s)
-        self.state = ClockState.HOLDOVER if is_first_start else ClockState.UNSET
-        self.voters: frozenset[int] = frozenset()  # for this clock, while it is provisional
+        self.state = ClockState.UNSET
         self.correction_s = 0.0  # to apply to the clock; then call ``record_correction``
-        # Before cycle 0 a step costs nothing, so a first start corrects half the tolerance.
-        self._is_before_epoch = False
+        self.table = VoteTable(VOTE_RADIUS * clock_error_s)
+        self._is_first_start = is_first_start  # until a correction or a holdover
         self._site = site
-        # By peer: its last voters, and the offset of the time that they voted for.
-        self._peer_voters: dict[int, tuple[frozenset[int], float]] = {}
+        self._provisional_peers: set[int] = set()  # by their last updates
         self._retried_peers: set[int] = set()  # their next response counts even if it is slow
         # By source of the last step: how far behind it this clock is if the response was read late.
         self._max_lags_s: dict[int, float] = {}
@@ -242,18 +246,18 @@ class ClockVoting(PeerClocks):
             for arc in topology.find_outgoing_arcs(self._site)
         }
 
-    def set_before_epoch(self, is_before_epoch: bool) -> None:
-        was_before_epoch, self._is_before_epoch = self._is_before_epoch, is_before_epoch
-        for entry in self._peer_voters.values() if was_before_epoch > is_before_epoch else ():
-            self._merge_voters(*entry)
+    def get_votes(self, peer: int) -> Votes:
+        """A confirmed clock has votes only at a first start, for neighbours that still count."""
+        is_needed = self.is_provisional or peer in self._provisional_peers
+        return self.table.encode_votes() if is_needed else NO_VOTES
 
     def get_announcement_time(self) -> float:
         """Return when the neighbours are due an update with this router's votes."""
-        is_announced = (self.state, self.voters, self.vote_s) == self._announced_votes
+        is_announced = (self.state, self.table.version, self.vote_s) == self._announced_votes
         return math.inf if is_announced else self._announce_at_s
 
     def record_announcement(self, now_s: float) -> None:
-        self._announced_votes = self.state, self.voters, self.vote_s
+        self._announced_votes = self.state, self.table.version, self.vote_s
         self._announce_at_s = now_s + ANNOUNCEMENT_INTERVAL_S
 
     def detect_wall_step(self, wall_offset_s: float, now_s: float) -> bool:
@@ -269,12 +273,14 @@ class ClockVoting(PeerClocks):
     def start_holdover(self) -> None:
         """The boot clock may have stopped or jumped."""
         self.state = self.state if self.is_provisional else ClockState.HOLDOVER
-        self.voters, self._samples, self._peer_voters = frozenset(), {}, {}
+        self._is_first_start &= self.state is ClockState.UNSET
+        self._samples = {}
+        self.table.clear_votes()
         self._max_lags_s, self._lag_s = {}, 0.0
 
     def discard_peer(self, peer: int) -> None:
         super().discard_peer(peer)
-        self._peer_voters.pop(peer, None)
+        self.table.discard_peer(peer)
         self._retried_peers.discard(peer)
         self._max_lags_s.pop(peer, None)
 
@@ -282,8 +288,7 @@ class ClockVoting(PeerClocks):
         """Return whether ``update`` must be checked by a response, whose delay is known."""
         offset_s = update.clock_s - now_s
         self._record_vote(peer, offset_s + update.clock_vote_s, self.latencies_s[peer])
-        self._peer_voters[peer] = update.clock_voters, offset_s
-        self._merge_voters(*self._peer_voters[peer])
+        has_unknown_offset = not self._merge_votes(peer, update, offset_s)
         self._lag_check_until_s = min(self._lag_check_until_s, now_s + CHECK_INTERVAL_S)
         max_lag_s = self._max_lags_s.get(peer, 0.0) if now_s < self._lag_check_until_s else 0.0
         if MIN_STEP_S < offset_s <= max_lag_s:
@@ -296,8 +301,7 @@ class ClockVoting(PeerClocks):
         may_be_behind = self._wall_offset_s > MIN_STEP_S and offset_s > MIN_STEP_S
         needs_sample = may_be_behind and self._samples.get(peer, _Sample()).is_provisional
         can_confirm = (self.is_provisional or needs_sample) and not update.is_clock_provisional
-        needs_vote = self._is_before_epoch and self.is_provisional and peer not in self._samples
-        return can_confirm or abs(offset_s) > self.tolerance_s / (2 if needs_vote else 1)
+        return can_confirm or has_unknown_offset or abs(offset_s) > self.tolerance_s
 
     def record_sample(
         self, peer: int, response: LinkStateUpdate, round_trip_s: float, now_s: float
@@ -312,8 +316,7 @@ class ClockVoting(PeerClocks):
             return False
         self._samples[peer] = sample
         self._record_vote(peer, offset_s + vote_s, latency_s)
-        self._peer_voters[peer] = response.clock_voters, offset_s
-        self._merge_voters(*self._peer_voters[peer])
+        self._merge_votes(peer, response, offset_s)
         return True
 
     def select_time(self, live_peer_count: int, is_starting: bool) -> None:
@@ -322,16 +325,20 @@ class ClockVoting(PeerClocks):
             peer: sample.estimate_offset(sample.vote_offset_s)
             for peer, sample in self._samples.items()
         }
-        direct_votes_s = votes_s | {self._site: self.vote_s}
-        self._merge_voters(s for s, each in direct_votes_s.items() if abs(each) <= self.tolerance_s)
+        if self.is_provisional:
+            self.table.set_direct_votes(votes_s | {self._site: self.vote_s})
         voter_count = max(live_peer_count, 1) + 1  # A router's own vote is never a majority.
         median_s = _find_majority_offset([*votes_s.values(), self._wall_offset_s], voter_count)
         samples = [*self._samples.values(), _Sample(is_provisional=self.is_provisional)]
         confirmed_s = [each.estimate_offset() for each in samples if not each.is_provisional]
         offset_s = min(confirmed_s, key=lambda each: abs(each - median_s), default=median_s)
+        elected_s = None if confirmed_s else self._find_elected_offset()
+        if self._keeps_first_time():
+            offset_s = elected_s = 0.0
+        elif elected_s is not None:
+            offset_s = elected_s
         # During a start, a confirmed time may still be on its way.
-        has_majority = 2 * len(self.voters) > self._site_count and not is_starting
-        is_final = bool(confirmed_s) or has_majority
+        is_final = bool(confirmed_s) or (elected_s is not None and not is_starting)
         # A short stop of the boot clock puts the wall clock and the confirmed time ahead alike.
         stop_s = min(offset_s, self._wall_offset_s - VOTE_RESOLUTION_S) if confirmed_s else 0.0
         # An earlier time may be that of a stopped machine. No fault puts a confirmed clock ahead.
@@ -339,23 +346,26 @@ class ClockVoting(PeerClocks):
         if offset_s < -self.tolerance_s and not (is_starting or may_step_back):
             self.correction_s = 0.0
             return
-        if abs(offset_s) > self._get_step_threshold(is_final, bool(confirmed_s), is_starting):
+        if abs(offset_s) > self._get_step_threshold(is_final, is_starting):
             self.correction_s = offset_s
         elif VOTE_RESOLUTION_S < median_s <= self.tolerance_s < max(confirmed_s, default=0.0):
             self.correction_s = median_s  # towards a neighbour whose bundle would stay down
         else:
             self.correction_s = stop_s if stop_s > MIN_STEP_S else self._lag_s
         if is_final and not self.correction_s:
-            self.state, self.voters = ClockState.CONFIRMED, frozenset()
+            if self.is_provisional and not self._is_first_start:
+                self.table.clear_votes()
+            self.state = ClockState.CONFIRMED
 
     def record_correction(self) -> None:
-        """The clock has stepped by ``correction_s``. Its voters voted for another time."""
-        step_s, self.correction_s, self.voters = self.correction_s, 0.0, frozenset()
+        """The clock has stepped by ``correction_s``."""
+        step_s, self.correction_s, self._is_first_start = self.correction_s, 0.0, False
+        if self.is_provisional:
+            self.table.record_step(step_s)
+        else:
+            self.table.clear_votes()
         if abs(step_s) > self.tolerance_s:
             self.state = ClockState.UNSET
-        for peer, (voters, offset_s) in self._peer_voters.items():
-            self._peer_voters[peer] = voters, offset_s - step_s
-            self._merge_voters(*self._peer_voters[peer])
         self._max_lags_s, self._lag_s, self._lag_check_until_s = {}, 0.0, math.inf
         for peer, sample in self._samples.items():
             if sample.estimate_offset() == step_s:
@@ -375,22 +385,48 @@ class ClockVoting(PeerClocks):
         (self._retried_peers.add if is_due else self._retried_peers.discard)(peer)
         return is_due
 
-    def _get_step_threshold(self, is_final: bool, has_source: bool, is_starting: bool) -> float:
+    def _get_step_threshold(self, is_final: bool, is_starting: bool) -> float:
         """A step interrupts the traffic of a running router, unless it is short and forward."""
         if is_starting:
             return VOTE_RESOLUTION_S
         if self.state is ClockState.UNSET and is_final:
-            return min(self.tolerance_s / 2, MIN_STEP_S if has_source else math.inf)
-        if self._is_before_epoch and self.is_provisional and is_final:
-            return self.tolerance_s / 2
+            return min(self.table.radius_s / 2, MIN_STEP_S)
         return self.tolerance_s
 
-    def _merge_voters(self, sites: Iterable[int], offset_s: float = 0.0) -> None:
-        """Count the voters of the time at ``offset_s``, if that is close to this router's."""
-        is_unset = self.state is ClockState.UNSET or self._is_before_epoch
-        max_offset_s = self.tolerance_s / 2 if is_unset else self.tolerance_s
-        if self.is_provisional and abs(offset_s) <= max_offset_s:
-            self.voters = self.voters.union(sites)
+    def _keeps_first_time(self) -> bool:
+        if not (self._is_first_start and self.is_provisional):
+            return False
+        return self.table.has_majority(0.0, self.table.radius_s, self._site_count)
+
+    def _find_elected_offset(self) -> float | None:
+        table, site_count = self.table, self._site_count
+        is_holdover = self.state is ClockState.HOLDOVER
+        if is_holdover and table.has_majority(0.0, self.tolerance_s, site_count):
+            return 0.0
+        offset_s = table.find_elected_offset(site_count)
+        # The median moves with each measurement, and each step back would repeat a start.
+        is_near = offset_s is not None and abs(offset_s) <= min(table.radius_s / 2, MIN_STEP_S)
+        return 0.0 if is_near else offset_s
+
+    def _merge_votes(self, peer: int, update: LinkStateUpdate, min_offset_s: float) -> bool:
+        """Return False if only a response can show the offset of the peer's clock.
+
+        ``min_offset_s`` includes the unknown delay of ``update``, which must not move the votes.
+        So they are placed by the peer's own vote in its last response, which no step changes.
+        """
+        is_provisional = update.is_clock_provisional
+        (self._provisional_peers.add if is_provisional else self._provisional_peers.discard)(peer)
+        if not (self.is_provisional and (is_provisional or self._is_first_start)):
+            return True
+        offset_s, max_delay_s = 0.0, self.latencies_s.get(peer, 0.0) + MAX_UPDATE_ERROR_S
+        if sample := self._samples.get(peer):
+            offset_s = sample.estimate_offset(sample.vote_offset_s) - update.clock_vote_s
+            max_delay_s = self.tolerance_s + sample.round_trip_s
+        if not -max_delay_s <= min_offset_s - offset_s <= MAX_UPDATE_ERROR_S:
+            return False
+        votes = Votes(update.clock_voters, update.clock_vote_offsets_s)
+        self.table.merge_votes(peer, votes, offset_s)
+        return True
 
 
 def _find_majority_offset(offsets_s: Iterable[float], voter_count: int) -> float:

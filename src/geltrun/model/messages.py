@@ -1,7 +1,8 @@
 """Messages between a controller and its routers, and between neighbouring routers."""
 
 import math
-from dataclasses import dataclass
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from enum import StrEnum
 
 from geltrun.model.arrays import FloatArray, IntArray
@@ -128,9 +129,11 @@ class LinkStateUpdate:
     is_clock_provisional: bool = False  # see ``model.clock``
     is_overloaded: bool = False  # the sender sends, and asks for, fewer hellos
     clock_vote_s: float = 0.0  # how far the time that the sender votes for is ahead of clock_s
-    clock_voters: frozenset[int] = frozenset()  # of a provisional clock_s
+    clock_voters: frozenset[int] = frozenset()  # the sites whose votes support clock_s
     is_signal_unknown: bool = False  # the sender's data plane has yet to report its links' signal
     settle_duration_s: float = 0.0  # how long the sender still waits after a skipped migration step
+    # By site, how far its vote is ahead of clock_s; see ``model.clock_votes``.
+    clock_vote_offsets_s: Mapping[int, float] = field(default_factory=dict)
     lost_sequence: int = 0  # of a write that a restored image lacks; see ``router.recovery``
     # Of a synchronization (see ``router.adjacency``), or 0:
     request_id: int = 0

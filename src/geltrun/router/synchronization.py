@@ -86,7 +86,6 @@ class Synchronizer:
         self.written_at_s = -math.inf  # a lower bound of the time of the router's last write
         self.slice_index: int | None = None  # whose generation the router never discards
         self._site = site
-        self._settings, self._is_first_start = settings, is_first_start
         self._has_live_link = False  # up at both ends, at the last ``advance``
         self._discards_generations = False  # until the next response
         # By neighbour, then by slice: those ignored or discarded since its last response.
@@ -174,7 +173,6 @@ class Synchronizer:
         self._desynchronize(self.state if self.is_starting else SynchronizationState.RESUMING)
 
     def compare_wall_clock(self, wall_offset_s: float, now_s: float) -> None:
-        self.clocks.set_before_epoch(self._is_first_start and self._settings.is_before_epoch(now_s))
         if self.clocks.detect_wall_step(wall_offset_s, now_s):
             self._change_adjacencies(AdjacencyState.UP, AdjacencyState.PENDING)
 
@@ -337,6 +335,7 @@ class Synchronizer:
         """Without ``advertisements``, the update holds the whole database."""
         if advertisements is None:
             advertisements = self.database.advertisements.values()
+        votes = self.clocks.get_votes(neighbour)
         return LinkStateUpdate(
             tuple(advertisements),
             self.witnesses.sequence if self.is_synchronized else 0,
@@ -346,7 +345,8 @@ class Synchronizer:
             now_s,
             self.clocks.is_provisional,
             clock_vote_s=self.clocks.vote_s,
-            clock_voters=self.clocks.voters,
+            clock_voters=votes.voters,
+            clock_vote_offsets_s=votes.offsets_s,
             is_signal_unknown=self.is_signal_unknown,
             settle_duration_s=max(self.settle_at_s - now_s, 0.0),
             lost_sequence=self.witnesses.lost_sequence,

@@ -80,11 +80,13 @@ def decode_link_state(message: forwarding_pb2.LinkStateUpdate) -> LinkStateUpdat
     link_end_count = sum(len(entry.down_links) for entry in message.advertisements)
     check_count("the update", "down links", link_end_count, 0, 2 * MAX_LINK_COUNT)
     check_count("the update", "clock voters", len(message.clock_voters), 0, MAX_SITE_COUNT)
+    check_count("the update", "clock votes", len(message.clock_vote_offsets_s), 0, MAX_SITE_COUNT)
     sequences = message.record_sequence, message.witnessed_sequence
     if min(sequences) < 0 or max(sequences) > MAX_SEQUENCE:
         raise InputError(f"the record sequences are {sequences}; expected 0 to {MAX_SEQUENCE}")
     entries, voters = decode_advertisements(message), frozenset(message.clock_voters)
-    return decode_fields(message, LinkStateUpdate, advertisements=entries, clock_voters=voters)
+    votes = {"clock_voters": voters, "clock_vote_offsets_s": dict(message.clock_vote_offsets_s)}
+    return decode_fields(message, LinkStateUpdate, advertisements=entries, **votes)
 
 
 def encode_conditions(conditions: SiteConditions) -> forwarding_pb2.SiteConditions:

@@ -21,7 +21,14 @@ class FlowUpdate(_message.Message):
     def __init__(self, header: _Optional[bytes] = ..., rate_gbps: _Optional[bytes] = ..., segment: _Optional[bytes] = ..., min_generation: _Optional[bytes] = ..., site_count: _Optional[int] = ...) -> None: ...
 
 class LinkStateUpdate(_message.Message):
-    __slots__ = ("advertisements", "record_sequence", "witnessed_sequence", "needs_confirmation", "intent", "clock_s", "generations", "loan_revocations", "grant_resets", "frozen_shares", "share_records", "is_clock_provisional", "is_overloaded", "clock_vote_s", "clock_voters", "is_signal_unknown", "settle_duration_s", "lost_sequence", "request_id", "response_id", "responds_in_stream")
+    __slots__ = ("advertisements", "record_sequence", "witnessed_sequence", "needs_confirmation", "intent", "clock_s", "generations", "loan_revocations", "grant_resets", "frozen_shares", "share_records", "is_clock_provisional", "is_overloaded", "clock_vote_s", "clock_voters", "is_signal_unknown", "settle_duration_s", "clock_vote_offsets_s", "lost_sequence", "request_id", "response_id", "responds_in_stream")
+    class ClockVoteOffsetsSEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: float
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[float] = ...) -> None: ...
     ADVERTISEMENTS_FIELD_NUMBER: _ClassVar[int]
     RECORD_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     WITNESSED_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
@@ -39,6 +46,7 @@ class LinkStateUpdate(_message.Message):
     CLOCK_VOTERS_FIELD_NUMBER: _ClassVar[int]
     IS_SIGNAL_UNKNOWN_FIELD_NUMBER: _ClassVar[int]
     SETTLE_DURATION_S_FIELD_NUMBER: _ClassVar[int]
+    CLOCK_VOTE_OFFSETS_S_FIELD_NUMBER: _ClassVar[int]
     LOST_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     RESPONSE_ID_FIELD_NUMBER: _ClassVar[int]
@@ -60,11 +68,12 @@ class LinkStateUpdate(_message.Message):
     clock_voters: _containers.RepeatedScalarFieldContainer[int]
     is_signal_unknown: bool
     settle_duration_s: float
+    clock_vote_offsets_s: _containers.ScalarMap[int, float]
     lost_sequence: int
     request_id: int
     response_id: int
     responds_in_stream: bool
-    def __init__(self, advertisements: _Optional[_Iterable[_Union[_control_pb2.LinkAdvertisement, _Mapping]]] = ..., record_sequence: _Optional[int] = ..., witnessed_sequence: _Optional[int] = ..., needs_confirmation: bool = ..., intent: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ..., clock_s: _Optional[float] = ..., generations: _Optional[_Iterable[_Union[_control_pb2.Generation, _Mapping]]] = ..., loan_revocations: _Optional[_Iterable[_Union[_control_pb2.LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[_control_pb2.GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[_control_pb2.FrozenShares, _Mapping]]] = ..., share_records: _Optional[_Iterable[_Union[_control_pb2.ShareRecord, _Mapping]]] = ..., is_clock_provisional: bool = ..., is_overloaded: bool = ..., clock_vote_s: _Optional[float] = ..., clock_voters: _Optional[_Iterable[int]] = ..., is_signal_unknown: bool = ..., settle_duration_s: _Optional[float] = ..., lost_sequence: _Optional[int] = ..., request_id: _Optional[int] = ..., response_id: _Optional[int] = ..., responds_in_stream: bool = ...) -> None: ...
+    def __init__(self, advertisements: _Optional[_Iterable[_Union[_control_pb2.LinkAdvertisement, _Mapping]]] = ..., record_sequence: _Optional[int] = ..., witnessed_sequence: _Optional[int] = ..., needs_confirmation: bool = ..., intent: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ..., clock_s: _Optional[float] = ..., generations: _Optional[_Iterable[_Union[_control_pb2.Generation, _Mapping]]] = ..., loan_revocations: _Optional[_Iterable[_Union[_control_pb2.LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[_control_pb2.GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[_control_pb2.FrozenShares, _Mapping]]] = ..., share_records: _Optional[_Iterable[_Union[_control_pb2.ShareRecord, _Mapping]]] = ..., is_clock_provisional: bool = ..., is_overloaded: bool = ..., clock_vote_s: _Optional[float] = ..., clock_voters: _Optional[_Iterable[int]] = ..., is_signal_unknown: bool = ..., settle_duration_s: _Optional[float] = ..., clock_vote_offsets_s: _Optional[_Mapping[int, float]] = ..., lost_sequence: _Optional[int] = ..., request_id: _Optional[int] = ..., response_id: _Optional[int] = ..., responds_in_stream: bool = ...) -> None: ...
 
 class SiteConditions(_message.Message):
     __slots__ = ("effective_at_s", "offered_gbps", "down_links", "site_count", "has_classes", "reading_time_s", "reading_gbps", "short_reading_time_s", "short_reading_gbps", "share_faults")

@@ -1,0 +1,119 @@
+"""Whatever the order of their starts, routers with a minority of wrong clocks agree on one time."""
+
+import random
+from dataclasses import replace
+from functools import cache
+
+import numpy as np
+import pytest
+
+from geltrun.lab.simulation.cluster import SimulatedCluster
+from geltrun.model.messages import LinkStateUpdate
+from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import Scenario
+from geltrun.model.settings import ClusterSettings
+from geltrun.model.traffic import TrafficSeries
+from geltrun.protocols.rpc.forwarding_messages import decode_link_state, encode_link_state
+from geltrun.router.synchronization import Synchronizer
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from tests.router.test_clocks import SITES, Ring
+from tests.topologies import build_topology
+
+NETWORKS = {
+    "star": [(0, 3), (1, 3), (2, 3), (5, 3), (2, 4)],
+    "chain": [(site, site + 1) for site in range(6)],
+    "grid": [(s, s + 1) for s in range(9) if s % 3 < 2] + [(s, s + 3) for s in range(6)],
+}
+EPOCH_S = 10.0
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
+
+
+@cache
+def provision_network(name):
+    topology = build_topology([(*ends, 100, 10) for ends in NETWORKS[name]])
+    sites = np.arange(topology.site_count, dtype=np.int32)
+    traffic = TrafficSeries(sites, np.roll(sites, 1), np.full((4, len(sites)), 5.0), 0, 300)
+    settings = ProvisionSettings(1, training_sample_count=0, worker_count=1)
+    scenario = Scenario(topology, traffic, traffic, 1)
+    return scenario, provision_deployment(topology, traffic, settings)
+
+
+def run_first_start(name, errors_s, start_times_s):
+    """Both are by site. The controller starts first, and cycle 0 begins at ``EPOCH_S``."""
+    settings = ClusterSettings(epoch_s=EPOCH_S)
+    cluster = SimulatedCluster(*provision_network(name), settings, [0], lambda _: lambda _: None)
+    cluster.scheduler.now_s = 0.0
+    cluster.start_controller(cluster.machines[NodeId(Role.CONTROLLER, 0)])
+    for site, start_s in sorted(enumerate(start_times_s), key=lambda each: each[1]):
+        cluster.scheduler.run_until(start_s)
+        cluster.step_wall_clock(NodeId(Role.ROUTER, site), error_s := errors_s.get(site, 0.0))
+        speaker = cluster._create_speaker(site, settings.is_before_epoch(start_s + error_s))
+        cluster.link_layer.attach_speakers({site: speaker})
+    cluster.scheduler.run_until(EPOCH_S + 110)
+    return cluster
+
+
+def assert_one_time(cluster):
+    processes = [*cluster.routers.values(), *cluster.controllers[0]]
+    errors_s = [process.read_clock() - cluster.scheduler.now_s for process in processes]
+    assert errors_s == pytest.approx([0] * len(processes), abs=0.5)
+    for router in cluster.routers.values():
+        assert not router.synchronizer.clocks.is_provisional
+        assert not router.synchronizer.database.link_state.down_links
+
+
+@pytest.mark.parametrize("late_start_s", [5.0, EPOCH_S - 1.9, EPOCH_S, EPOCH_S + 1])
+def test_two_opposite_errors_on_the_first_routers_do_not_split_the_network(late_start_s):
+    start_times_s = [0.0 if site in (1, 2) else late_start_s for site in range(6)]
+    assert_one_time(run_first_start("star", {1: 1.8, 2: -1.8}, start_times_s))
+
+
+@pytest.mark.parametrize("error_s", [-3.4, 2.2, 2.9, 3.4, 3.9])
+def test_a_controller_follows_the_median_after_a_wrong_first_router(error_s):
+    assert_one_time(run_first_start("grid", {4: error_s}, [5.0] * 4 + [0.0] + [5.0] * 4))
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_no_order_of_starts_leaves_a_minority_of_wrong_clocks_in_force(seed):
+    generator = random.Random(seed)
+    name = generator.choice(list(NETWORKS))
+    site_count = provision_network(name)[0].topology.site_count
+    sites = generator.sample(range(site_count), generator.randint(1, (site_count - 1) // 2))
+    errors_s = {site: generator.choice([-1, 1]) * generator.uniform(2.1, 4.5) for site in sites}
+    start_times_s = [generator.choice([0.0, 8.1, 10.0, 13.0]) for _ in range(site_count)]
+    assert_one_time(run_first_start(name, errors_s, start_times_s))
+
+
+def test_routers_of_release_5_that_send_no_offsets_count_as_voters(monkeypatch):
+    def build_old_update(synchronizer, *arguments):
+        update = build_update(synchronizer, *arguments)
+        return replace(update, clock_vote_offsets_s={}) if synchronizer._site % 2 else update
+
+    build_update = Synchronizer.build_update
+    monkeypatch.setattr(Synchronizer, "build_update", build_old_update)
+    ring = Ring()
+    ring.stop_routers(SITES)
+    ring.step_wall_clocks([2, 3], 1.8)
+    ring.start_routers(SITES)
+    ring.assert_recovered()
+
+
+def test_the_offsets_of_votes_cross_the_wire():
+    update = LinkStateUpdate(clock_voters=frozenset([1]), clock_vote_offsets_s={2: -1.8})
+    assert decode_link_state(encode_link_state(update)) == update
+
+
+@pytest.mark.parametrize("error_s", [2.0, 1000.0])
+def test_requests_that_the_neighbours_read_late_leave_no_clock_ahead(error_s):
+    """The starting router measures the same as if it had read the responses late."""
+    ring = Ring()
+    ring.stop_routers([1])
+    ring.step_wall_clocks([1], error_s)
+    ring.start_router(1)
+    router, receive_response = ring.routers[1], ring.routers[1].receive_response
+    router.receive_response = lambda neighbour, response, sent_at_s: receive_response(
+        neighbour, response, sent_at_s - 0.6
+    )
+    ring.run_for(5)
+    ring.assert_recovered()
