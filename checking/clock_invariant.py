@@ -11,7 +11,8 @@ A router cannot know its error in the following cases (see docs/design/time.md).
   could then be the faulty ones. A stop of its clocks removes it until its wall clock is set.
   A starting router becomes a source after at most one round trip to the farthest connected router.
 - It was connected to a faulty router while it had no source. A right wall clock votes for any time
-  within twice ``clock_error_s`` of itself, so the tolerance grows by that much.
+  within ``VOTE_RADIUS`` clock errors of itself, and a running router leaves ``MIN_STEP_S``
+  uncorrected, so the tolerance grows by their sum.
 - A wall clock is wrong by less than the latency of a link, which no neighbour can measure.
 - A clock drifts. The tolerance grows by the oscillator's error, and at ``SLEW_RATE`` for as long as
   most neighbours of some router have wrong wall clocks.
@@ -22,7 +23,7 @@ import math
 from checking.invariants import TIMER_TOLERANCE_S, CheckedCluster, InvariantError
 from geltrun.lab.simulation.flooding import HOP_PROCESSING_S
 from geltrun.lab.simulation.processes import RouterProcess
-from geltrun.model.clock import MIN_STEP_S, SLEW_RATE
+from geltrun.model.clock import MIN_STEP_S, SLEW_RATE, VOTE_RADIUS
 from geltrun.model.node import NodeId, Role
 
 # After a router has gained a time source. A source that starts first waits 1 s for its neighbours.
@@ -92,7 +93,8 @@ class ClockChecker:
             if (has_fault and not has_source) or site in self._stopped_sites & faulty_sites:
                 self._deadlines_s[site] = math.inf
                 if len(sites) > 1:
-                    self._election_error_s = 2 * self._cluster.settings.clock_error_s
+                    radius_s = VOTE_RADIUS * self._cluster.settings.clock_error_s
+                    self._election_error_s = radius_s + MIN_STEP_S
             elif self._deadlines_s.setdefault(site, now_s) == math.inf:
                 self._deadlines_s[site] = now_s + CORRECTION_DEADLINE_S
             elif has_source and now_s >= self._deadlines_s[site]:

@@ -9,4 +9,6 @@
 **A failed attempt.** Counting the silence only after a whole cycle passes the expected failure, but then `test_a_controller_whose_heartbeats_have_stopped_is_down`
 fails: a real kill in the last cycle is missed. Routers would have to log every instance's polls, which is a new record and was not tried.
 
-**Test.** The expected failure is `test_a_controller_whose_log_was_copied_early_is_not_down`.
+**Fix.** [The silence is unknown](verdicts-from-recorded-facts.md) unless another record explains it.
+
+**Test.** `test_a_controller_whose_log_was_copied_early_is_not_down`.

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from geltrun.lab.simulation.cluster import SimulatedCluster
+from geltrun.model.events import ClockOffsetMeasured
 from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
@@ -117,3 +118,10 @@ def test_requests_that_the_neighbours_read_late_leave_no_clock_ahead(error_s):
     )
     ring.run_for(5)
     ring.assert_recovered()
+
+
+@pytest.mark.parametrize("error_s", [0.0, -0.5, 0.5])
+def test_routers_log_a_tolerated_difference_of_their_clocks(error_s):
+    ring = Ring([error_s])
+    offsets_s = [each.min_offset_s for each in ring.events if isinstance(each, ClockOffsetMeasured)]
+    assert max(offsets_s, default=0.0) == pytest.approx(abs(error_s), abs=0.02)

@@ -226,6 +226,8 @@ class ClockVoting(PeerClocks):
         self._wall_offset_s = 0.0
         self._wall_step = _WallStep(-math.inf, 0.0)  # the last one
         self._check_at_s = self._announce_at_s = -math.inf  # the earliest times of the next ones
+        self._report_at_s = -math.inf  # likewise
+        self._unlogged_offset_s = 0.0
         self._announced_votes: object = None
         self.set_topology(topology)
 
@@ -250,6 +252,11 @@ class ClockVoting(PeerClocks):
         """A confirmed clock has votes only at a first start, for neighbours that still count."""
         is_needed = self.is_provisional or peer in self._provisional_peers
         return self.table.encode_votes() if is_needed else NO_VOTES
+
+    def take_unlogged_offset(self) -> float:
+        """Return the least by which a neighbour is ahead, if that is due to be logged; else 0."""
+        offset_s, self._unlogged_offset_s = self._unlogged_offset_s, 0.0
+        return offset_s
 
     def get_announcement_time(self) -> float:
         """Return when the neighbours are due an update with this router's votes."""
@@ -288,6 +295,8 @@ class ClockVoting(PeerClocks):
         """Return whether ``update`` must be checked by a response, whose delay is known."""
         offset_s = update.clock_s - now_s
         self._record_vote(peer, offset_s + update.clock_vote_s, self.latencies_s[peer])
+        if offset_s > MAX_UPDATE_ERROR_S and now_s >= self._report_at_s:
+            self._unlogged_offset_s, self._report_at_s = offset_s, now_s + CHECK_INTERVAL_S
         has_unknown_offset = not self._merge_votes(peer, update, offset_s)
         self._lag_check_until_s = min(self._lag_check_until_s, now_s + CHECK_INTERVAL_S)
         max_lag_s = self._max_lags_s.get(peer, 0.0) if now_s < self._lag_check_until_s else 0.0
@@ -374,7 +383,7 @@ class ClockVoting(PeerClocks):
         time_s, wall_offset_s = self._wall_step
         self._wall_step = _WallStep(time_s + step_s, wall_offset_s - step_s)
         self._wall_offset_s -= step_s
-        self._check_at_s = self._announce_at_s = -math.inf
+        self._check_at_s = self._announce_at_s = self._report_at_s = -math.inf
         self.record_slew(step_s)
 
     def _start_retry(self, peer: int, sample: _Sample) -> bool:

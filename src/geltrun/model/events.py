@@ -140,6 +140,12 @@ class ClockStepped(Event, frozen=True):
     step_s: float
 
 
+class ClockOffsetMeasured(Event, frozen=True):
+    """A neighbour's message was dated in this router's future. It is logged at most every 30 s."""
+
+    min_offset_s: float  # by which the neighbour's clock is ahead
+
+
 class LinkLoadChanged(Event, frozen=True):
     """A router process's own measurement of its outgoing arcs."""
 

@@ -545,6 +545,8 @@ class Router:
         synchronizer.advance(now_s)
         for link in sorted(synchronizer.down_links ^ down_links):
             self._log(events.LinkStatusChanged(now_s, link, link in down_links))
+        if offset_s := synchronizer.clocks.take_unlogged_offset():
+            self._log(events.ClockOffsetMeasured(now_s, offset_s))
         if was_starting and not synchronizer.is_starting:
             self._recovery.start_quarantine(now_s)
             self._flood_stored_generation(not synchronizer.clocks.is_provisional)

@@ -449,6 +449,13 @@ def test_a_plan_of_an_unloaded_deployment_gives_no_policies(run, has_migrated, e
     assert check_durability(build_history(run)).status == expected_status
 
 
+def test_a_migration_excuses_no_other_paths_than_the_plans(run):
+    run.install_plan(0, 10, 40, paths_digest=compute_digest(SAFE_TABLES[0].paths))
+    run.log_router(0, events.MigrationStepApplied(61, "test"))
+    run.change_table(0, 61, build_table(0, (0, 3)), ForwardingKind.PLAN)
+    assert_violated(check_durability(build_history(run)), "on paths other than version 2's")
+
+
 @pytest.mark.parametrize(
     ("boot_id", "file_id", "write_age_s", "expected_status"),
     [

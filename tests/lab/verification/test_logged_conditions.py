@@ -12,11 +12,12 @@ from pytest import approx
 
 from geltrun.lab.evaluation.report import EvaluationOptions, check_run
 from geltrun.model import events
+from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.ops.history.node_logs import NodeLog
 from geltrun.ops.history.reading import has_stopped
-from geltrun.ops.inspection.recording import Recording
+from geltrun.ops.inspection.recording import NO_RECORDS, Recording
 from geltrun.ops.inspection.snapshot import Cluster
 from geltrun.ops.inspection.timeline import list_timeline
 from geltrun.storage.event_log import EventLogWriter
@@ -139,40 +140,69 @@ def test_a_controllers_logged_pause_excludes_its_cycle(tmp_path):
     assert not run.compute_report().cycles[0].are_controllers_up
 
 
-def test_a_controller_whose_heartbeats_have_stopped_is_down(tmp_path):
-    run = build_run(tmp_path, 1)
+@pytest.mark.parametrize("evidence", ["exit", "missed rollout", "takeover"])
+def test_a_controller_whose_heartbeats_have_stopped_is_down(tmp_path, evidence):
+    run = build_run(tmp_path, 2 if evidence == "missed rollout" else 1)
     run.log_estimate(0, 0, [20, 20])
     run.events["controller-0"] += map(events.Heartbeat, range(5, 55, 5))
+    if evidence == "exit":
+        run.events["controller-0"].append(events.ProcessExited(51))
+    elif evidence == "takeover":
+        run.events["controller-0-1"].append(events.LeadershipChanged(55, is_standby=False))
+    else:
+        run.log_router(0, events.Heartbeat(150))
     assert (50, math.inf) in list_periods(run, FaultKind.CONTROLLER_KILL)
 
 
-EARLY_COPY_BUG = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a log that was copied over 10 s early shows a kill"
-)
-
-
-@pytest.mark.parametrize("copied_at_s", [95, pytest.param(80, marks=EARLY_COPY_BUG)])
+@pytest.mark.parametrize("copied_at_s", [95, 80, 10])
 def test_a_controller_whose_log_was_copied_early_is_not_down(tmp_path, copied_at_s):
     run = build_run(tmp_path, 1)
     run.log_estimate(0, 0, [20, 20])
+    run.install_plan(0, 1, 20)
     run.events["controller-0"] += map(events.Heartbeat, range(5, copied_at_s + 1, 5))
     assert (copied_at_s, math.inf) not in list_periods(run, FaultKind.CONTROLLER_KILL)
+    error = read_recording(run).read_snapshot(99).node_errors.get(NodeId(Role.CONTROLLER, 0))
+    assert error == (None if copied_at_s == 95 else NO_RECORDS)
 
 
-CLOCK_SKEW_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="0 of 2 cycles above 100%"),
-    reason="on several machines, rate limits are exempt for 3 s after a failure",
+@pytest.mark.parametrize(
+    ("limit_gbps", "logged_until_s", "expected_status"),
+    [(20, 50, "held"), (10, 50, "not_exercised"), (10, 100, "violated")],
 )
+def test_a_miss_beside_a_silent_controller_is_unknown(
+    tmp_path, limit_gbps, logged_until_s, expected_status
+):
+    run = build_run(tmp_path, 1)
+    for index in 0, 1:
+        run.log_estimate(index, 0, [20, 20])
+        run.install_plan(index, 1, limit_gbps)
+    run.events["controller-0"] += map(events.Heartbeat, range(5, logged_until_s + 1, 5))
+    assert check_promises(run)["throughput"].status == expected_status
 
 
-@pytest.mark.parametrize("delay_s", [3.5, pytest.param(2.5, marks=CLOCK_SKEW_BUG)])
-def test_a_repair_after_over_one_second_is_an_overload_on_several_machines(tmp_path, delay_s):
+@pytest.mark.parametrize(
+    ("delay_s", "has_offset", "expected_status"),
+    [
+        (0.9, False, "held"),
+        (1.2, False, "not_exercised"),
+        (1.3, False, "violated"),
+        (2.5, False, "violated"),
+        (3.5, False, "violated"),
+        (0.9, True, "held"),
+        (2.5, True, "not_exercised"),
+        (3.5, True, "violated"),
+    ],
+)
+def test_a_repair_after_over_one_second_is_an_overload_on_several_machines(
+    tmp_path, delay_s, has_offset, expected_status
+):
     run = build_run(tmp_path, 2, rate_gbps=30, faults=(Fault(FaultKind.LINK_DOWN, 3, 1),))
+    if has_offset:
+        run.log_router(2, events.ClockOffsetMeasured(90, 0.9))
     for site in 0, 1:
         run.change_table(site, 100 + delay_s, build_table(25, (site, 2, 3)))
     verdict = check_promises(run)["overload"]
-    assert verdict.status == "violated", verdict.detail
+    assert verdict.status == expected_status, verdict.detail
 
 
 def test_a_router_that_is_down_does_not_fall_back(tmp_path):

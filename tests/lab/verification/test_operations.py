@@ -9,6 +9,7 @@ from geltrun.lab.verification.operations import check_drains, check_freezes
 from geltrun.model import events
 from geltrun.model.plan import ForwardingKind
 from geltrun.ops.history.history import History
+from geltrun.ops.history.migrations import CapacityChange
 from geltrun.ops.history.node_logs import NodeLog, NodeLogs
 from tests.commands import run_command
 from tests.recorded_runs import RecordedRun, build_history, build_table
@@ -135,6 +136,20 @@ def test_a_drain_changes_revoked_frozen_paths_only_if_they_are_unusable(
     run.change_table(0, 150, build_table(0, (0, 2, 3)), ForwardingKind.REPAIR)
     roll_out(run, 151, 20, paths_digest="b")
     assert check_freezes(build_history(run)).status == expected_status
+
+
+@pytest.mark.parametrize(("restored_at_s", "expected_status"), [(5, "violated"), (200, "held")])
+def test_a_circuit_that_was_retired_earlier_excuses_no_new_frozen_paths(
+    run, restored_at_s, expected_status
+):
+    run.log_router(0, events.IntentChanged(10, (), (), (0,)))
+    for time_s in 21, 101:
+        roll_out(run, time_s, 20, paths_digest="a")
+    run.change_table(0, 150, build_table(0, (0, 2, 3)), ForwardingKind.REPAIR)
+    roll_out(run, 151, 20, paths_digest="b")
+    changes = [CapacityChange(1, 0, np.zeros(2)), CapacityChange(restored_at_s, 0, np.ones(2))]
+    history = replace(build_history(run), capacity_changes=changes)
+    assert check_freezes(history).status == expected_status
 
 
 @pytest.mark.parametrize("commit_times_s", [[], [150]])

@@ -49,12 +49,13 @@ _ARC = np.dtype(  # Rates are in Gbps. The peaks count since the conditions last
 
 
 class Peaks(NamedTuple):
-    """Fractions of capacity. Only one of them includes a bundle's first second after a failure."""
+    """Fractions of capacity. Only two of them include a bundle's first second after a failure."""
 
     utilization: FloatArray  # [arc], before drops, except for those of a rogue slice's policer
     first_second_utilization: float = 0.0
     share_excess: float = 0.0  # of one healthy slice's rate limits
     total_excess: float = 0.0  # the overload that demand could cause if all filled their shares
+    skewed_utilization: float = 0.0  # of load or rate limits, where ``is_skewed``
 
     def compute_maximum(self, other: "Peaks") -> "Peaks":
         utilization = np.maximum(self.utilization, other.utilization)
@@ -78,6 +79,7 @@ class ArcLoads:
         self._changed_arcs, self._changed_count = np.zeros(arc_count + 1, np.uint32), 0
         self._state = entries, self._arcs, self._slices, self._changed_arcs
         self._peaks = Peaks(np.zeros(arc_count))  # until the conditions last changed
+        self._is_skewed = conditions.is_skewed
         self.excess_gbps = 0.0  # load above capacity, summed over the arcs
         self.is_overloaded = False  # whether any arc drops traffic that its policer has passed
         self.set_conditions(conditions)
@@ -96,7 +98,7 @@ class ArcLoads:
         arcs[:] = self.policed_arc_count[:] = 0
         arcs["capacity"], self._slices["is_rogue"] = conditions.capacity_gbps, conditions.is_rogue
         arcs["is_share_unknown"] = conditions.is_share_unknown
-        arcs["is_first_second"] = conditions.is_first_second
+        arcs["is_first_second"], self._is_skewed = conditions.is_first_second, conditions.is_skewed
         self.excess_gbps, self.is_overloaded = 0.0, False
         self._changed_count = _sum_entries(*self._state)
 
@@ -120,7 +122,10 @@ class ArcLoads:
         # Across a migration each slice is checked against its largest share, and those sum above 1.
         total_excess, is_exempt = np.maximum(limit - 1, excess), self._arcs["is_first_second"]
         fractions = utilization[is_exempt], slice_excess[~is_exempt], total_excess[~is_exempt]
-        peaks = Peaks(utilization * ~is_exempt, *(float(f.max(initial=0.0)) for f in fractions))
+        skewed = np.where(total_excess > 0, 1 + total_excess, 0.0).clip(min=utilization)
+        skewed *= self._is_skewed
+        maxima = (float(each.max(initial=0.0)) for each in (*fractions, skewed))
+        peaks = Peaks(utilization * ~is_exempt, *maxima)
         return peaks.compute_maximum(self._peaks)
 
 

@@ -43,6 +43,9 @@ class Checks:
             min(get_start(cycles[-1].cycle + 1), history.end_s),
         )
         duration_s = sum(min(get_start(c.cycle + 1), end_s) - get_start(c.cycle) for c in cycles)
+        silent_cycles = {
+            each.cycle for each in cycles if history.may_lack_controller(get_start(each.cycle + 1))
+        }
         return cls(
             cycles,
             {
@@ -50,7 +53,7 @@ class Checks:
                 "durability": check_durability(history),
                 "overload": check_overload(cycles, duration_s),
                 "fallback": check_fallback(history, cycles),
-                "throughput": check_throughput(complete_cycles),
+                "throughput": check_throughput(complete_cycles, silent_cycles),
             },
             {"drains": check_drains(history), "freezes": check_freezes(history)},
             dict(Counter(writer for writer, log in logs for _ in log.select_events(LogGap))),

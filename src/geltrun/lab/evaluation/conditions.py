@@ -53,6 +53,8 @@ class NetworkConditions:
     is_unknown: BoolArray  # [site], it loads no link: its log lacks this time, or it is isolated
     is_share_unknown: BoolArray  # [arc], of a site without records; only its capacity limits it
     has_restarted: BoolArray  # [arc], its owner has just started, and is still revoking its loans
+    # [arc], the part of ``is_first_second`` that only a difference of the clocks could explain
+    is_skewed: BoolArray | bool = False
 
 
 @dataclass(frozen=True, eq=False)
@@ -81,6 +83,7 @@ class RunContext:
     # By link, when it carried nothing because one end had briefly timed it out.
     refused_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
     numbering: Numbering = IDENTITY_NUMBERING
+    failure_skew_s: float = 0.0
 
     @classmethod
     def from_history(cls, history: History, share: FloatArray) -> "RunContext":
@@ -116,6 +119,7 @@ class RunContext:
             {site: _list_unmeasured_periods(history, site) for site in history.states},
             refused_periods,
             history.numbering,
+            history.failure_skew_s,
         )
 
     @property
@@ -144,6 +148,8 @@ class RunContext:
         times_s.update(each.since_s for each in self.capacity_changes)
         for fault in self.faults:
             times_s.update((fault.start_s, fault.end_s), *self._list_exempt_intervals(fault))
+            if fault.kind is FaultKind.LINK_DOWN:
+                times_s.add(fault.start_s + FIRST_SECOND_S)
             if fault.kind in ROUTER_CRASHES:
                 times_s.add(fault.end_s + self._exempt_s)
         return sorted(time_s for time_s in times_s if start_s <= time_s < end_s)
@@ -183,12 +189,13 @@ class RunContext:
     ) -> NetworkConditions:
         topology = apply_capacity_changes(self.network.topology, self.capacity_changes, time_s)
         down_links = list(unused_links)
-        is_first_second = np.zeros(topology.arc_count // 2, bool)
+        is_first_second, is_certain = np.zeros((2, topology.arc_count // 2), bool)
         is_down, has_restarted = np.zeros((2, topology.site_count), bool)
         is_rogue = np.zeros(self.network.slice_count, bool)
         for fault in self.faults:
             if any(start <= time_s < end for start, end in self._list_exempt_intervals(fault)):
-                is_first_second[topology.link_bundle[fault.target]] = True
+                is_first_second[bundle := topology.link_bundle[fault.target]] = True
+                is_certain[bundle] |= time_s < fault.start_s + FIRST_SECOND_S
             if (
                 fault.end_s <= time_s < fault.end_s + self._exempt_s
                 and fault.kind in ROUTER_CRASHES
@@ -223,6 +230,7 @@ class RunContext:
             is_unknown | is_isolated,
             is_unknown[topology.arc_tail],
             has_restarted[topology.arc_tail],
+            np.repeat(is_first_second & ~is_certain, 2),
         )
 
     def _list_exempt_intervals(self, fault: FaultInterval) -> list[tuple[float, float]]:
@@ -230,8 +238,8 @@ class RunContext:
         if fault.kind is not FaultKind.LINK_DOWN:
             return []
         return [
-            (fault.start_s, fault.start_s + self._exempt_s),
-            (max(fault.end_s - self.skew_s, fault.start_s), fault.end_s),
+            (fault.start_s, fault.start_s + FIRST_SECOND_S + self.failure_skew_s),
+            (max(fault.end_s - self.failure_skew_s, fault.start_s), fault.end_s),
         ]
 
 

@@ -293,6 +293,7 @@ class _CycleEvaluation:
             rogue_policer_drop_gbps=rates.rogue_policer_drop,
             max_priority_utilization=max_utilization,
             max_first_second_utilization=replay.peaks.first_second_utilization,
+            max_skewed_utilization=replay.peaks.skewed_utilization,
             latency_stretch=compute_ratio(replay.pair_delay_gbps_ms.sum(), shortest_gbps_ms),
             pair_satisfaction_p1=float(np.percentile(satisfaction, 1)) if len(pairs) else 1.0,
             min_pair_satisfaction=float(satisfaction.min(initial=1.0)),

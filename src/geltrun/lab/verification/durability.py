@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from enum import StrEnum
 
 from geltrun.lab.verification.verdict import Verdict, build_verdict
+from geltrun.model.codec import compute_digest
 from geltrun.model.events import (
     Event,
     FenceAccepted,
@@ -24,12 +25,14 @@ from geltrun.model.events import (
     RouterStarted,
     StoreOpened,
 )
-from geltrun.model.plan import ForwardingKind
+from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.model.scenario import FaultKind
 from geltrun.ops.history.history import History
 from geltrun.ops.history.interruptions import NO_RESTART
 from geltrun.ops.history.node_logs import ForwardingState, NodeLog
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
+
+_NO_PATHS_DIGEST = compute_digest(NO_POLICIES.paths)
 
 
 class _StoreFault(StrEnum):
@@ -120,7 +123,7 @@ def _check_writes(log: NodeLog) -> Iterator[tuple[float, str]]:
 def _check_installed_paths(log: NodeLog) -> Iterator[tuple[float, str]]:
     """Under a lease the segment lists are all those of the plan. Repairs change only rates."""
     expected_digests: dict[int, str] = {}
-    is_outdated = False  # The plan may be for a deployment that the router has left.
+    is_outdated = False  # The plan may be for a deployment that the router has unloaded.
     for event in log.events:
         if isinstance(event, PlanAccepted):
             expected_digests[event.version], is_outdated = event.paths_digest, False
@@ -132,8 +135,9 @@ def _check_installed_paths(log: NodeLog) -> Iterator[tuple[float, str]]:
             if not event.has_valid_paths:
                 yield event.time_s, "forwarded on a path that does not lead to its endpoint"
             expected_digest = expected_digests.get(event.version)
-            is_in_use = event.is_leased and (event.admits_traffic or not is_outdated)
-            if is_in_use and expected_digest and event.paths_digest != expected_digest:
+            is_unloaded = is_outdated and event.paths_digest == _NO_PATHS_DIGEST
+            is_other = expected_digest and event.paths_digest != expected_digest
+            if event.is_leased and is_other and not is_unloaded:
                 yield event.time_s, f"forwarded on paths other than version {event.version}'s"
 
 

@@ -132,7 +132,8 @@ def _list_frozen_renewals(
             intents.append(find_intent(history.intent_changes, accepted_at_s))
             since_s = max(frozen_at_s, migrated_at_s) if has_network_change else frozen_at_s
             is_changed = is_frozen and event.paths_digest != digest
-            if is_changed and _has_unusable_paths(history, site, policy_paths, intents):
+            period_s = accepted_at_s, until_s
+            if is_changed and _has_unusable_paths(history, site, policy_paths, intents, period_s):
                 since_s = max(since_s, interrupted_at_s)
             if digest and is_frozen and rollouts.has_applied(site, since_s, event.time_s):
                 yield event, digest
@@ -146,14 +147,25 @@ def _list_frozen_renewals(
 
 
 def _has_unusable_paths(
-    history: History, site: int, policy_paths: list[list[list[int]]], intents: list[LoggedIntent]
+    history: History,
+    site: int,
+    policy_paths: list[list[list[int]]],
+    intents: list[LoggedIntent],
+    period_s: tuple[float, float],
 ) -> bool:
-    """Return whether a path crosses a drained site, or all of a policy's are drained or retired."""
+    """Return whether a path crosses a drained site, or all of a policy's are drained or retired.
+
+    Only ``period_s`` counts, which lasts from the plan with those paths to the next.
+    """
     topology = history.network.topology
     sites = {each for intent in intents for each in intent.sites} - {site}
     links = {each for intent in intents for each in intent.links if each < topology.link_count}
-    links |= {each.link for each in history.capacity_changes if not each.capacity_gbps.all()}
-    links |= {each.target for each in history.absences if each.kind is FaultKind.LINK_DOWN}
+    changes = [each for each in history.capacity_changes if each.since_s < period_s[1]]
+    first_changes = {each.link: each for each in changes if each.since_s <= period_s[0]}
+    changes = [*first_changes.values(), *(each for each in changes if each.since_s > period_s[0])]
+    links |= {each.link for each in changes if not each.capacity_gbps.all()}
+    absences = (each for each in history.absences if each.compute_overlap(*period_s) > 0)
+    links |= {each.target for each in absences if each.kind is FaultKind.LINK_DOWN}
     capacity_gbps = topology.compute_arc_capacity(links)
     return any(
         any(sites.intersection(topology.arc_tail[arcs]) for arcs in paths)

@@ -1,7 +1,7 @@
 """Promises 3 and 5, which are checked on the replay of true demand through the logged policies."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 
 from geltrun.lab.verification.verdict import Verdict, build_verdict
@@ -59,6 +59,8 @@ class CycleSummary:
     unknown_gbps: float = 0.0  # offered to those routers meanwhile, so its delivery is an estimate
     healthy_slices_central_gbps: float | None = None  # since format 4
     max_unmeasured_gbps: float = 0.0  # what the links of unreadable drivers could have carried
+    # Of load or rate limits, when a failure is in its first second only if the clocks differ.
+    max_skewed_utilization: float = 0.0
 
     @property
     def is_overloaded(self) -> bool:
@@ -113,7 +115,10 @@ def find_worst_cycle(cycles: Sequence[CycleSummary]) -> tuple[float, int] | None
 
 
 def check_overload(cycles: Sequence[CycleSummary], duration_s: float = math.inf) -> Verdict:
-    """The promise is not exercised if some router's state is unknown for all of ``duration_s``."""
+    """The promise is not exercised if some router's state is unknown for all of ``duration_s``.
+
+    Nor is it if only a difference of the clocks would keep it from being violated.
+    """
     peak = max(cycles, key=lambda cycle: cycle.max_utilization)
     overloaded_count = sum(cycle.is_overloaded for cycle in cycles)
     evidence = (
@@ -130,19 +135,40 @@ def check_overload(cycles: Sequence[CycleSummary], duration_s: float = math.inf)
         evidence += f"; unknown for {unknown_s:.2f} s in {_describe_cycles(unknown)}"
     # The promise covers the worst pattern of demand, which fills every rate limit and share.
     peaks = [max(cycle.max_utilization, 1 + cycle.max_total_excess) for cycle in cycles]
-    failed_count = sum(each > 1 + UTILIZATION_TOLERANCE for each in peaks)
     known_count = len(peaks) * max(1 - unknown_s / duration_s, 0.0) if unknown_s else len(peaks)
-    is_violated = max(peaks) > MAX_UTILIZATION or failed_count > MAX_OVERLOADED_FRACTION * round(
-        known_count
-    )
+    skewed_peaks = list(map(max, peaks, (cycle.max_skewed_utilization for cycle in cycles)))
+    skewed = max(cycles, key=lambda cycle: cycle.max_skewed_utilization)
+    if skewed.max_skewed_utilization > 1 + UTILIZATION_TOLERANCE:
+        evidence += (
+            f"; unknown whether {skewed.max_skewed_utilization:.1%} in cycle {skewed.cycle} was"
+            " in a failure's first second, because the clocks may differ"
+        )
+    is_violated = _exceeds_limits(peaks, round(known_count))
     is_exercised = not math.isclose(unknown_s, duration_s, rel_tol=1e-6)
+    is_exercised &= not _exceeds_limits(skewed_peaks, round(known_count))
     return build_verdict([evidence] if is_violated else [], evidence, is_exercised)
 
 
-def check_throughput(cycles: Sequence[CycleSummary]) -> Verdict:
-    """While a controller is down, the promise is judged on the other slices' traffic."""
-    unknown = [cycle for cycle in cycles if cycle.is_throughput_unknown]
-    cycles = [cycle for cycle in cycles if not cycle.is_throughput_unknown]
+def _exceeds_limits(peaks: Sequence[float], cycle_count: int) -> bool:
+    failed_count = sum(each > 1 + UTILIZATION_TOLERANCE for each in peaks)
+    return max(peaks) > MAX_UTILIZATION or failed_count > MAX_OVERLOADED_FRACTION * cycle_count
+
+
+def check_throughput(
+    cycles: Sequence[CycleSummary], silent_cycles: Collection[int] = ()
+) -> Verdict:
+    """While a controller is down, the promise is judged on the other slices' traffic.
+
+    One may have been down in ``silent_cycles``. A miss in those leaves the promise not exercised.
+    """
+    missed_cycles = {
+        cycle.cycle
+        for cycle in cycles
+        if cycle.cycle in silent_cycles and (ratio := cycle.promised_ratio) is not None
+        if ratio < MIN_THROUGHPUT_VS_CENTRAL
+    }
+    unknown = [c for c in cycles if c.is_throughput_unknown or c.cycle in missed_cycles]
+    cycles = [c for c in cycles if not (c.is_throughput_unknown or c.cycle in missed_cycles)]
     included = [cycle for cycle in cycles if cycle.are_controllers_up]
     excluded = [cycle for cycle in cycles if not cycle.are_controllers_up]
     ratios = [ratio for c in included if (ratio := c.promised_ratio) is not None]
@@ -160,9 +186,13 @@ def check_throughput(cycles: Sequence[CycleSummary]) -> Verdict:
         details.append(f"worst of all {worst[0]:.1%} in cycle {worst[1]}")
     if unknown:
         details = [*details * bool(cycles), f"unknown in {_describe_cycles(unknown)}"]
+    if missed_cycles:
+        details.append("a controller's log ends early, and it may have been down")
     evidence, ratios = "; ".join(details), ratios + other_ratios
     is_violated = any(ratio < MIN_THROUGHPUT_VS_CENTRAL for ratio in ratios)
-    return build_verdict([evidence] if is_violated else [], evidence, bool(ratios))
+    return build_verdict(
+        [evidence] if is_violated else [], evidence, bool(ratios) and not missed_cycles
+    )
 
 
 def _describe_cycles(cycles: Sequence[CycleSummary]) -> str:

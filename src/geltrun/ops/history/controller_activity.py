@@ -13,6 +13,7 @@ from geltrun.model.events import (
     PlanAccepted,
     PlanAcknowledged,
     PlanSent,
+    ProcessExited,
     TimerDelayed,
 )
 from geltrun.model.node import NodeId
@@ -88,7 +89,8 @@ class ControllerActivity:
     def list_outages(self, node: NodeId, until_s: float) -> Iterator[tuple[float, float]]:
         """Yield when ``node`` was paused, or lacks heartbeats.
 
-        A silence that ended counts if it lasted a cycle, or if another instance took over.
+        A silence counts if another instance took over. One that ended also counts if it lasted a
+        cycle. A copy of a log ends early too, so the last one needs an exit or a missed rollout.
         """
         log, settings = self._logs.get_log(node), self._settings
         if not log.event_counts[Heartbeat]:  # Release 0.3 logs none.
@@ -103,10 +105,28 @@ class ControllerActivity:
             if any(start_s < resumed_s and paused_s < end_s for paused_s, resumed_s in pauses):
                 continue
             was_replaced = any(start_s < e.time_s < end_s and not e.is_standby for e in changes)
-            is_last = event.time_s == math.inf
-            is_outage = was_replaced or is_last or end_s - start_s >= settings.cycle_s
+            if event.time_s < math.inf:
+                is_outage = was_replaced or end_s - start_s >= settings.cycle_s
+            else:
+                has_exited = isinstance(last, ProcessExited)
+                is_outage = was_replaced or has_exited or self._has_missed_rollout(start_s, end_s)
             if is_outage and not self.has_unlogged_plan(start_s + MAX_RECORD_INTERVAL_S, end_s):
                 yield start_s, event.time_s
+
+    def find_last_activity(self, node: NodeId) -> float:
+        """Return the last time at which ``node`` provably ran; inf if it logs no heartbeats."""
+        if not (log := self._logs.get_log(node)).event_counts[Heartbeat]:
+            return math.inf
+        return max([log.last_record_s, *self._unlogged_plan_times_s])
+
+    def _has_missed_rollout(self, start_s: float, end_s: float) -> bool:
+        """Return whether a running router got no plan by the middle of a cycle in that time."""
+        settings = self._settings
+        last_records_s = [self._logs.get_router_log(site).last_record_s for site in self._sites]
+        end_s = min(end_s, max(last_records_s, default=-math.inf))
+        last_plan_s = max([start_s, *self._plan_times_s])
+        next_cycle_s = settings.get_cycle_start(settings.get_cycle(last_plan_s) + 1)
+        return next_cycle_s + settings.cycle_s / 2 <= end_s
 
     @cached_property
     def _plan_times_s(self) -> list[float]:

@@ -7,8 +7,10 @@ from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 
+from geltrun.model.clock import MIN_STEP_S
 from geltrun.model.deployment import Network
 from geltrun.model.events import (
+    ClockOffsetMeasured,
     ControllerIdle,
     Heartbeat,
     LogGap,
@@ -18,9 +20,11 @@ from geltrun.model.events import (
     PlanAcknowledged,
     RouterStarted,
 )
+from geltrun.model.node import NodeId
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import LEASE_CYCLES, TIME_TOLERANCE_S
 from geltrun.ops.history.clocks import AlignedStates, align_forwarding_states
+from geltrun.ops.history.controller_activity import MAX_RECORD_INTERVAL_S, ControllerActivity
 from geltrun.ops.history.faults import (
     CONTROLLER_FAULTS,
     ROUTER_FAULTS,
@@ -77,6 +81,7 @@ class History:
     numbering: Numbering = IDENTITY_NUMBERING  # of ``network``, ``logs`` and the faults
     # By site, when its index belonged to a site of another slice, which going back removed.
     replaced_periods: Mapping[int, list[LogGap]] = field(default_factory=dict)
+    has_clock_offsets: bool = False  # some record shows that two nodes' clocks differed
 
     @classmethod
     def from_logs(
@@ -101,11 +106,12 @@ class History:
         corrected_s: dict[int, dict[int, float]] = {}
         # Only `geltrun run`, which keeps every node on one machine, has a log of this name.
         has_one_clock = manifest.is_simulated or RUN_SUPERVISOR_NAME in logs.by_writer
+        has_offsets = any(log.event_counts[ClockOffsetMeasured] for log in logs.by_writer.values())
         for index in range(network.slice_count):
             routers = {site: logs.get_router_log(site) for site in network.find_slice_sites(index)}
             alignment = align_forwarding_states(logs.get_controller_log(index), routers, error_s)
             corrected_s |= alignment.corrected_s
-            has_one_clock &= not alignment.has_offsets
+            has_offsets |= alignment.has_offsets
         first_sites = range(next(iter(networks.values())).topology.site_count)
         due_at_s = dict.fromkeys(
             () if manifest.is_simulated else first_sites, manifest.settings.epoch_s
@@ -118,7 +124,7 @@ class History:
         absences = list(find_absences(sizes, logs))
         faults = exclude_absences(faults, absences, end_s)
         changes = find_capacity_changes(topologies, network.topology, logs)
-        skew_s = 0.0 if has_one_clock else 2 * error_s
+        skew_s = 0.0 if has_one_clock and not has_offsets else 2 * error_s
         states = AlignedStates(logs, corrected_s)
         unknown = _find_unknown_periods(
             manifest, logs, interruptions, faults + absences, end_s, read_at_s == math.inf
@@ -141,7 +147,40 @@ class History:
             len({each.max_segment_depth for each in networks.values()}) > 1,
             numbering=numbering,
             replaced_periods=replaced,
+            has_clock_offsets=has_offsets,
         )
+
+    @property
+    def failure_skew_s(self) -> float:
+        """Like ``skew_s``, but without a recorded offset only what routers leave uncorrected."""
+        return self.skew_s if self.has_clock_offsets else min(self.skew_s, MIN_STEP_S)
+
+    @cached_property
+    def silent_controllers(self) -> dict[NodeId, float]:
+        """Since when each instance may be down, if its log ends early and no record shows why."""
+        times_s, settings = {}, self.manifest.settings
+        for index in range(0 if self.manifest.is_simulated else self.network.slice_count):
+            sites = self.network.find_slice_sites(index)
+            activity = ControllerActivity(self.logs, index, sites, settings)
+            faults = [f for f in self.find_controller_faults(index) if f.end_s == math.inf]
+            for node in self.logs.list_controllers(index):
+                since_s = activity.find_last_activity(node)
+                is_down = any(fault.instance in (node.instance, None) for fault in faults)
+                if since_s < self.end_s - MAX_RECORD_INTERVAL_S and not is_down:
+                    times_s[node] = since_s
+        return times_s
+
+    def may_lack_controller(self, time_s: float) -> bool:
+        """Return whether all of a slice's instances are down or silent, and at least one silent."""
+
+        def may_be_down(node: NodeId) -> bool:
+            return self.silent_controllers.get(node, math.inf) < time_s or any(
+                fault.instance in (node.instance, None) and fault.covers_time(time_s)
+                for fault in self.find_controller_faults(node.index)
+            )
+
+        indexes = {node.index for node, at_s in self.silent_controllers.items() if at_s < time_s}
+        return any(all(map(may_be_down, self.logs.list_controllers(index))) for index in indexes)
 
     @property
     def complete_cycle_count(self) -> int:

@@ -21,7 +21,7 @@ from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.policer import police_load
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import Mode
-from geltrun.ops.history.controller_activity import list_terms
+from geltrun.ops.history.controller_activity import MAX_RECORD_INTERVAL_S, list_terms
 from geltrun.ops.history.driver_traffic import add_unmeasured_periods
 from geltrun.ops.history.faults import CONTROLLER_FAULTS, ROUTER_FAULTS, FaultInterval
 from geltrun.ops.history.history import History
@@ -41,7 +41,7 @@ from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot, o
 from geltrun.ops.inspection.times import Calendar
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 
-NO_RECORDS = "log_gap"  # the error of a router whose log lacks that time
+NO_RECORDS = "log_gap"  # the error of a node whose log lacks that time
 NOT_DEPLOYED = "not deployed"
 _SAMPLED_TYPES = (
     events.ForwardingChanged,
@@ -176,6 +176,9 @@ class Recording:
         for site in range(topology.site_count):
             if any(gap.since_s < time_s < gap.time_s for gap in self._list_gaps(site)):
                 node_errors.setdefault(NodeId(Role.ROUTER, site), NO_RECORDS)
+        for node, since_s in history.silent_controllers.items():
+            if since_s + MAX_RECORD_INTERVAL_S < time_s:
+                node_errors.setdefault(node, NO_RECORDS)
         controllers = self._find_controllers(cluster, time_s, node_errors)
         leaders = {node.index: node for node, state in controllers.items() if not state.is_standby}
         merged = apply_capacity_changes(history.network.topology, history.capacity_changes, time_s)
@@ -332,6 +335,11 @@ class Recording:
         return next((each for each in reversed(changes) if each.time_s <= time_s), default)
 
 
+def lacks_router_records(snapshot: Snapshot) -> bool:
+    errors = snapshot.node_errors.items()
+    return any(node.role is Role.ROUTER and error == NO_RECORDS for node, error in errors)
+
+
 def _add_router_load(
     snapshot: Snapshot, site: int, router: RouterSnapshot, share: FloatArray | None
 ) -> None:
@@ -353,7 +361,7 @@ def _finish_snapshot(snapshot: Snapshot, measured: dict[int, events.LinkLoadChan
         arcs = snapshot.topology.find_outgoing_arcs(site)
         load_gbps[:, arcs] = resize_with_zeros(measurement.slice_load_gbps, len(arcs))
         drop_gbps[:, arcs] = resize_with_zeros(measurement.policer_drop_gbps, len(arcs))
-    if not measured or NO_RECORDS in snapshot.node_errors.values():
+    if not measured or lacks_router_records(snapshot):
         return snapshot
     gbps = sum(each.delivered_gbps for each in measured.values())
     return replace(

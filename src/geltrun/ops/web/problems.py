@@ -71,6 +71,7 @@ def _list_node_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[P
         sites = names[node.index : node.index + 1] or None  # a migration may add a site later
         if error == NO_RECORDS:
             detail = f"the log of {node} lacks this instant"
+            sites = sites if node.role is Role.ROUTER else None
             yield Problem(Severity.WARNING, "state_unknown", detail, sites=sites)
         elif node.role is Role.ROUTER and node.index in snapshot.unreadable_routers:
             detail = f"{node} cannot read its device: {error}"
