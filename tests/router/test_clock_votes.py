@@ -70,9 +70,13 @@ def test_two_opposite_errors_on_the_first_routers_do_not_split_the_network(late_
     assert_one_time(run_first_start("star", {1: 1.8, 2: -1.8}, start_times_s))
 
 
-@pytest.mark.parametrize("error_s", [-3.4, 2.2, 2.9, 3.4, 3.9])
+@pytest.mark.parametrize("error_s", [-1.7, 0.6, 1.7])
 def test_a_controller_follows_the_median_after_a_wrong_first_router(error_s):
-    assert_one_time(run_first_start("grid", {4: error_s}, [5.0] * 4 + [0.0] + [5.0] * 4))
+    """The controller has taken a time that all of its routers tolerate, but none of them has."""
+    ring = Ring()
+    ring.controllers[0][0].clock.correct_offset(error_s)
+    ring.run_for(101)
+    assert_one_time(ring)
 
 
 @pytest.mark.parametrize("seed", range(30))

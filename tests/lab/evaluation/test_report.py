@@ -129,7 +129,7 @@ def test_the_excesses_of_slices_on_one_link_add_up(tmp_path):
 @pytest.mark.parametrize(
     ("supervisor_name", "repaired_at_s", "restored_at_s", "expected_status"),
     [
-        ("supervisor-router-0", 102.5, 198.5, "held"),
+        ("supervisor-router-0", 102.5, 198.5, "not_exercised"),
         ("supervisor-router-0", 103.5, 200, "violated"),
         ("supervisor-router-0", 100, 197.5, "violated"),
         ("supervisor", 101.5, 200, "violated"),
@@ -142,6 +142,8 @@ def test_a_repair_may_be_off_by_the_clock_error_between_machines(
     faults = (Fault(FaultKind.LINK_DOWN, 2, 1, 2),)
     run = RecordedRun(tmp_path, [[30, 30]] * 3, faults=faults, is_simulated=False)
     run.events[supervisor_name] = run.events.pop("supervisor-router-0")
+    if supervisor_name != "supervisor":
+        run.log_router(2, events.ClockOffsetMeasured(90, 1.5))
     for site in 0, 1:
         run.change_table(site, repaired_at_s, build_table(25, (site, 2, 3)))
         run.change_table(site, restored_at_s, SAFE_TABLES[site])

@@ -123,21 +123,24 @@ def _check_writes(log: NodeLog) -> Iterator[tuple[float, str]]:
 def _check_installed_paths(log: NodeLog) -> Iterator[tuple[float, str]]:
     """Under a lease the segment lists are all those of the plan. Repairs change only rates."""
     expected_digests: dict[int, str] = {}
-    is_outdated = False  # The plan may be for a deployment that the router has unloaded.
+    # An older store can hold another plan of the same version, if a lost store allowed a repeat.
+    is_older = has_migrated = False
     for event in log.events:
         if isinstance(event, PlanAccepted):
-            expected_digests[event.version], is_outdated = event.paths_digest, False
+            expected_digests[event.version] = event.paths_digest
+            is_older = has_migrated = False
         elif isinstance(event, RouterStarted):
-            is_outdated |= event.version < max(expected_digests, default=0)
+            is_older |= event.version < max(expected_digests, default=0)
         elif isinstance(event, MigrationStepApplied):
-            is_outdated = True
+            has_migrated = True
         elif isinstance(event, ForwardingState):
             if not event.has_valid_paths:
                 yield event.time_s, "forwarded on a path that does not lead to its endpoint"
             expected_digest = expected_digests.get(event.version)
-            is_unloaded = is_outdated and event.paths_digest == _NO_PATHS_DIGEST
+            is_excused = has_migrated and event.paths_digest == _NO_PATHS_DIGEST
+            is_excused |= is_older and not event.admits_traffic
             is_other = expected_digest and event.paths_digest != expected_digest
-            if event.is_leased and is_other and not is_unloaded:
+            if event.is_leased and is_other and not is_excused:
                 yield event.time_s, f"forwarded on paths other than version {event.version}'s"
 
 

@@ -1,0 +1,43 @@
+"""How far apart the node clocks end after first starts with a minority of wrong wall clocks.
+
+    uv run python -m experiments.first_start_clocks [FIRST_SEED] [COUNT]
+
+Each start draws a network, errors of 1.1 to 4.5 s and the routers' start times. To compare with
+another release, put its ``src`` first in ``PYTHONPATH``. See journal/electing-one-time.md.
+"""
+
+import logging
+import random
+import sys
+from collections import Counter
+
+from tests.router.test_clock_votes import NETWORKS, provision_network, run_first_start
+
+
+def count_outcomes(seeds: range) -> Counter[str]:
+    counts = Counter[str]()
+    for seed in seeds:
+        generator = random.Random(seed)
+        name = generator.choice(list(NETWORKS))
+        site_count = provision_network(name)[0].topology.site_count
+        sites = generator.sample(range(site_count), generator.randint(1, (site_count - 1) // 2))
+        errors_s = {site: generator.choice([-1, 1]) * generator.uniform(1.1, 4.5) for site in sites}
+        start_times_s = [generator.choice([0.0, 8.1, 10.0, 13.0]) for _ in range(site_count)]
+        cluster = run_first_start(name, errors_s, start_times_s)
+        routers, now_s = cluster.routers.values(), cluster.scheduler.now_s
+        counts["starts"] += 1
+        counts["a router over 1 s off"] += any(abs(r.read_clock() - now_s) > 1 for r in routers)
+        counts["a router over 0.25 s off"] += any(
+            abs(router.read_clock() - now_s) > 0.25 for router in routers
+        )
+        counts["the controller over 1 s off"] += (
+            abs(cluster.controllers[0][0].read_clock() - now_s) > 1
+        )
+        counts["a bundle down"] += any(router.synchronizer.down_links for router in routers)
+    return counts
+
+
+if __name__ == "__main__":
+    logging.disable()
+    first_seed, count = map(int, sys.argv[1:] or (1000, 300))
+    print(dict(count_outcomes(range(first_seed, first_seed + count))))
