@@ -7,7 +7,8 @@ from geltrun.cli import shadow_command
 from geltrun.model.errors import InputError
 from geltrun.model.settings import ClusterSettings
 from geltrun.shadow.prometheus.client import CounterQuery
-from geltrun.shadow.prometheus.matrix import LabelMapping, build_demands
+from geltrun.shadow.prometheus.labels import LabelMapping
+from geltrun.shadow.prometheus.matrix import build_demands
 from geltrun.shadow.prometheus.source import TrafficSource
 from geltrun.storage.run_directory import RunDirectory, RunManifest, write_json
 from tests.commands import run_command

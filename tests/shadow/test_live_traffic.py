@@ -18,7 +18,7 @@ def estimate_traffic(polled_rates):
         rate_gbps, cycle = np.full((4, 4), np.nan), SETTINGS.get_cycle(index * POLL_S)
         for pair, gbps in rates.items():
             rate_gbps[pair] = gbps
-        traffic.add_poll(rate_gbps, index * POLL_S)
+        traffic.add_poll(rate_gbps, np.zeros((4, 4)), index * POLL_S)
         estimator.update(traffic.list_reads(cycle)[-1])
     return estimator.compute_estimate(cycle).demands.to_dense(4), traffic
 

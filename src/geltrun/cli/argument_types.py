@@ -28,6 +28,7 @@ def build_range_parser(minimum: Number, maximum: Number) -> Callable[[str], Numb
     return parse_number
 
 
+parse_cache_seconds = build_range_parser(0.0, 600.0)
 parse_count = build_range_parser(1, MAX_VALUE)
 parse_cycle_seconds = build_range_parser(0.1, MAX_VALUE)
 parse_index = build_range_parser(0, 2**63 - 1)

@@ -5,7 +5,7 @@ import re
 from os.path import abspath
 from pathlib import Path
 
-from geltrun.cli.argument_types import parse_positive_number
+from geltrun.cli.argument_types import parse_cache_seconds, parse_positive_number
 from geltrun.cli.import_options import build_mapping
 from geltrun.cli.parser import REPEATABLE, Options
 from geltrun.model.classes import TrafficClass
@@ -16,7 +16,7 @@ from geltrun.ops.formats.table import read_table
 from geltrun.ops.formats.topology_csv import index_names
 from geltrun.ops.formats.traffic_samples import index_class_labels
 from geltrun.shadow.prometheus.client import CounterQuery
-from geltrun.shadow.prometheus.matrix import LabelMapping
+from geltrun.shadow.prometheus.labels import LabelMapping
 from geltrun.shadow.prometheus.source import TrafficSource
 from geltrun.shadow.site_limits import compute_site_limits
 from geltrun.storage.identifiers import IdentifierTables
@@ -33,6 +33,8 @@ def add_prometheus_options(parser: argparse.ArgumentParser) -> None:
     add("--source-label LABEL", default="source")
     add("--target-label LABEL", default="target")
     add("--class-label LABEL", str, "default: the traffic has no classes")
+    add("--sum-label LABEL", str, "series that differ in it add up", **REPEATABLE)
+    add("--replica-label LABEL", str, "series that differ in it count once", **REPEATABLE)
     add("--site-labels FILE", Path, "CSV with label,site for other names")
     add("--authorization-file FILE", abspath, "holds, e.g., 'Bearer TOKEN'")
     add("--header HEADER", _parse_header, "of each query, as in 'X-Scope-OrgID: a'", **REPEATABLE)
@@ -41,6 +43,11 @@ def add_prometheus_options(parser: argparse.ArgumentParser) -> None:
         "--poll-seconds S",
         parse_positive_number,
         f"at least the scrape interval (default: {DEFAULT_POLL_S:g}, at most a cycle)",
+    )
+    add(
+        "--counter-cache-seconds S",
+        parse_cache_seconds,
+        "the greatest age of a sample's value; a counter that is unchanged for longer is idle",
     )
 
 
@@ -58,6 +65,9 @@ def build_traffic_source(
         raise InputError(
             f"the source, target and class labels are {labels}; expected distinct names"
         )
+    sum_labels, replica_labels = set(arguments.sum_label), set(arguments.replica_label)
+    if conflicts := sorted(replica_labels & {*labels, *sum_labels}):
+        raise InputError(f"--replica-label {conflicts[0]} names a label whose series add up")
     site_index = index_names(identifiers.addresses if identifiers else ())
     site_index |= index_names(topology.site_names)
     if arguments.site_labels:
@@ -73,8 +83,11 @@ def build_traffic_source(
         arguments.ca_file,
     )
     max_gbps = tuple(compute_site_limits(topology).tolist())
-    mapping = LabelMapping(*labels, topology.site_count, site_index, class_index, max_gbps)
-    return TrafficSource(query, mapping, poll_s)
+    declared = tuple(sorted(sum_labels)), tuple(sorted(replica_labels))
+    mapping = LabelMapping(
+        *labels, topology.site_count, site_index, class_index, max_gbps, *declared
+    )
+    return TrafficSource(query, mapping, poll_s, cache_s=arguments.counter_cache_seconds)
 
 
 def _parse_header(text: str) -> tuple[str, str]:

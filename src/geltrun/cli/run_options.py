@@ -8,7 +8,7 @@ from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from geltrun.cli.argument_types import SHARE_MODES, parse_count, parse_port
+from geltrun.cli.argument_types import SHARE_MODES, parse_cache_seconds, parse_count, parse_port
 from geltrun.cli.parser import Options
 from geltrun.lab.evaluation.report import write_slices
 from geltrun.lab.generator.presets import generate_scenario
@@ -69,6 +69,7 @@ def add_run_arguments(parser: argparse.ArgumentParser) -> None:
     add_deployment_argument(parser)
     parser.set_defaults(
         gnmi_reads=False,
+        gnmi_cache_seconds=ClusterSettings.gnmi_cache_s,
         gnmi_max_updates=ClusterSettings.gnmi_max_updates,
         gobgp_port=None,
         identifiers=None,
@@ -82,6 +83,11 @@ def add_deployment_argument(parser: argparse.ArgumentParser) -> None:
 def add_integration_arguments(parser: argparse.ArgumentParser) -> None:
     add = Options(parser).add
     add("--gnmi-reads", bool, "read the routers' counters over gNMI, not the scenario's telemetry")
+    add(
+        "--gnmi-cache-seconds S",
+        parse_cache_seconds,
+        "how much older than its timestamp a counter's value may be (default: %(default)g)",
+    )
     add(
         "--gnmi-max-updates N",
         parse_count,
@@ -156,6 +162,7 @@ def prepare_run(
         Mode(arguments.mode),
         interval_s=interval_s,
         has_gnmi_reads=arguments.gnmi_reads,
+        gnmi_cache_s=arguments.gnmi_cache_seconds,
         gnmi_max_updates=arguments.gnmi_max_updates,
         gobgp_port=arguments.gobgp_port,
         share_mode=ShareMode(arguments.shares if arguments.mode == Mode.BUDGETED else "static"),

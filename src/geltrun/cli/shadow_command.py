@@ -119,8 +119,8 @@ def _build_settings(arguments: argparse.Namespace) -> ClusterSettings:
 
 def _check_measurement(measurement: Measurement, is_new_query: bool = True) -> None:
     """A running cluster only leaves out a bad series; at the start it means a wrong query."""
-    if measurement.errors:
-        raise InputError(measurement.errors[0])
+    if errors := measurement.label_errors + measurement.errors:
+        raise InputError(errors[0])
     if is_new_query and measurement.is_partial:
         raise InputError(f"{measurement.warnings[0]}; the first result of --query must be complete")
     for warning in measurement.warnings:
@@ -193,9 +193,10 @@ def _check_resumed_source(directory: RunDirectory, source: TrafficSource) -> Non
     )
     if not is_new_query:
         source.series_count = stored.series_count
+    measurement = None
     try:
-        _check_measurement(asyncio.run(source.measure_traffic()), is_new_query)
+        _check_measurement(measurement := asyncio.run(source.measure_traffic()), is_new_query)
     except (InputError, RunError) as error:
-        if source != stored:
+        if source != stored or (measurement and measurement.label_errors):
             raise
         logger.warning("%s", error)

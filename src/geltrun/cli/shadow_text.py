@@ -52,11 +52,12 @@ def print_shadow_report(directory: RunDirectory, arguments: argparse.Namespace) 
             f"{directory.root} has no sample {'in that period' if has_period else 'yet'}"
         )
     total = summarize_rows(rows, settings)
-    period_s = (total.last_cycle + 1 - total.first_cycle) * settings.cycle_s
+    unknown_fraction = total.unknown_s / (total.unknown_s + total.sampled_s)
     print(
         f"Cycles {total.first_cycle} to {total.last_cycle}, from {total.since} to {total.until}\n"
-        f"Samples cover {min(total.sampled_s / period_s, 1):.0%} of that time,"
+        f"Samples cover {1 - unknown_fraction:.0%} of that time,"
         f" with a mean of {format_number(total.offered_gbps)} Gbps offered.\n"
+        f"The traffic of the other {unknown_fraction:.0%} is unknown, and no figure includes it.\n"
     )
     columns = {name: _format_figures(each) for name, each in _name_routings(total).items()}
     table = [[key, *(column[key] for column in columns.values())] for key in columns["geltrun"]]

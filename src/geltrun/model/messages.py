@@ -230,7 +230,9 @@ class RouterState:
     delivered_gbps: float  # traffic whose endpoint is this router
     policer_share: FloatArray | None = None  # [slice, outgoing arc]; None for the provisioned ones
     ungranted_arc_count: int = 0  # see RouterShares
-    offered_counted_at_s: float | None = None  # the router sets it, for gNMI; None for time_s
+    # When counters were collected, by their field's name. The router sets it, for gNMI, and omits
+    # the fields whose counters are all as of time_s.
+    counted_at_s: dict[str, FloatArray] = field(default_factory=dict)
     # Of a plan that is not in force, but that the controller of its frozen slice would renew.
     expired_routing: Routing | None = None
     data_plane_error: str = ""  # if not empty, the rates and counters are no measurements

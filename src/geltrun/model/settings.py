@@ -54,6 +54,7 @@ class ClusterSettings:
     # because the reads then lack the scenario's noise, losses and history. Enable it to exercise
     # the read path of a real network. See journal/gnmi-and-bgp.md.
     has_gnmi_reads: bool = False
+    gnmi_cache_s: Seconds = 0.0  # how much older than its timestamp a counter's value may be
     gnmi_max_updates: Annotated[int, Meta(ge=1)] = 128  # per notification of a subscription
     gobgp_port: int | None = None  # of the API of the GoBGP on each controller's machine
     share_mode: ShareMode = ShareMode.STATIC  # until an operator selects another

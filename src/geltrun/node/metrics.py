@@ -62,7 +62,7 @@ class Metric(Enum):
         "The Unix time of the last poll of Prometheus that gave traffic."
     )
     SHADOW_SERIES = "Series of that poll: used, no_rate, local or unknown_site.", "state"
-    SHADOW_HELD_PAIRS = "Pairs that keep their last rate because their series are missing."
+    SHADOW_HELD_PAIRS = "Pairs that keep their last rate because their counters give none."
 
     def __init__(self, description: str, *label_names: str) -> None:
         self.description = description

@@ -11,6 +11,8 @@ from geltrun.model.limits import MAX_RATE_GBPS
 from geltrun.model.messages import RouterState
 from geltrun.router.counter_refreshes import RefreshTracker
 
+COUNTER_FIELDS = "offered_byte_count", "admitted_byte_count", "sent_byte_count"
+
 
 class StateReader:
     def __init__(
@@ -22,7 +24,7 @@ class StateReader:
         self._get_state = get_state
         self._get_control_state = get_control_state
         self._measures_deliveries = measures_deliveries
-        self._refreshes = RefreshTracker()
+        self._refreshes = {name: RefreshTracker() for name in COUNTER_FIELDS}
 
     def read_measurements(self) -> RouterState:
         """A link reading that is no rate is NaN. So is ``delivered_gbps`` until a driver reports
@@ -31,13 +33,17 @@ class StateReader:
         state = self._get_state()
         delivered_gbps = float(_mask_invalid_rates(np.array(state.delivered_gbps)))
         self._measures_deliveries |= delivered_gbps > 0
+        times_s = {
+            name: refreshes.update(getattr(state, name), state.time_s)
+            for name, refreshes in self._refreshes.items()
+        }
         return replace(
             state,
             capacity_gbps=_mask_invalid_rates(state.capacity_gbps),
             slice_load_gbps=_mask_invalid_rates(state.slice_load_gbps),
             policer_drop_gbps=_mask_invalid_rates(state.policer_drop_gbps),
             delivered_gbps=delivered_gbps if self._measures_deliveries else math.nan,
-            offered_counted_at_s=self._refreshes.update(state.offered_byte_count, state.time_s),
+            counted_at_s={name: t for name, t in times_s.items() if (t < state.time_s).any()},
         )
 
     def read_state(self) -> RouterState:

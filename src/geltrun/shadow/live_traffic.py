@@ -26,24 +26,24 @@ class LiveTraffic:
         self._poll_s = poll_s
         self.polled_at_s = -math.inf
         self.offered_gbps: FloatArray = np.zeros(shape)
-        self._is_held = np.zeros(shape, np.bool_)
+        self.held_gbps: FloatArray = np.zeros(shape)  # the part that no counter confirms
         self._measured_at_s = np.full(shape, -math.inf)
         self._byte_count = np.zeros(shape, np.uint64)  # over scenario seconds
         self._reads = deque[CounterReads](maxlen=2)
 
     @property
     def held_pair_count(self) -> int:
-        return int(self._is_held.sum())
+        return int(np.count_nonzero(self.held_gbps))
 
-    def add_poll(self, rate_gbps: FloatArray, now_s: float) -> None:
-        """``rate_gbps`` is NaN for a pair that was not measured."""
+    def add_poll(self, rate_gbps: FloatArray, held_gbps: FloatArray, now_s: float) -> None:
+        """The rates are those of a ``Measurement``."""
         settings, is_measured = self._settings, ~np.isnan(rate_gbps)
         if not self._reads or now_s <= self.polled_at_s:
             self._append_read(rate_gbps, now_s - self._poll_s)
         self._measured_at_s[is_measured] = now_s
         is_recent = now_s - self._measured_at_s <= HOLD_CYCLES * settings.cycle_s
-        self._is_held = is_recent & ~is_measured
-        self.offered_gbps = np.where(is_measured, rate_gbps, self.offered_gbps * self._is_held)
+        self.offered_gbps = np.where(is_measured, rate_gbps, self.offered_gbps * is_recent)
+        self.held_gbps = np.where(is_measured, held_gbps, self.offered_gbps)
         elapsed_s = (now_s - self.polled_at_s) * settings.interval_s / settings.cycle_s
         increment = np.minimum(self.offered_gbps * elapsed_s * BYTES_PER_GIGABIT, 2.0**63)
         self._byte_count += increment.astype(np.uint64)

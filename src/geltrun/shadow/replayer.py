@@ -7,7 +7,7 @@ plans then expire, as they would in a deployment without telemetry.
 import asyncio
 import logging
 import math
-from collections.abc import AsyncGenerator, Iterator
+from collections.abc import AsyncGenerator, Iterator, Sequence
 from pathlib import Path
 
 import numpy as np
@@ -31,6 +31,8 @@ from geltrun.storage.run_directory import read_json, write_json
 
 # Traffic is stale after this many poll intervals, even if no query has timed out yet.
 STALE_POLL_COUNT = 3
+# While more of the offered traffic is held, the traffic is unknown and the report omits it.
+MAX_HELD_FRACTION = 0.05
 
 logger = logging.getLogger(__name__)
 
@@ -38,8 +40,9 @@ logger = logging.getLogger(__name__)
 async def serve_live_replayer(context: NodeContext, source_path: Path) -> None:
     """Run the replayer until the task is cancelled."""
     source = read_json(source_path, TrafficSource)
-    sites = read_emulated_network(context.cluster_directory).find_slice_sites(context.node.index)
-    replayer = _LiveReplayer(context, source, sites)
+    network = read_emulated_network(context.cluster_directory)
+    sites = network.find_slice_sites(context.node.index)
+    replayer = _LiveReplayer(context, source, sites, network.topology.site_names)
     context.sample_sources.append(replayer.collect_samples)
     service = TelemetryService(context, replayer.read_counters, replayer.get_error)
     async with context.serve(service.add_to_server), asyncio.TaskGroup() as tasks:
@@ -49,7 +52,14 @@ async def serve_live_replayer(context: NodeContext, source_path: Path) -> None:
 
 
 class _LiveReplayer:
-    def __init__(self, context: NodeContext, source: TrafficSource, sites: list[int]) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        source: TrafficSource,
+        sites: list[int],
+        site_names: Sequence[str],
+    ) -> None:
+        self._site_names = site_names
         self._context = context
         self._source = source
         self._stored_series_count = source.series_count
@@ -70,7 +80,7 @@ class _LiveReplayer:
                 measurement = await self._source.measure_traffic()
                 await asyncio.to_thread(self._store_series_count)
                 self._record_poll(measurement)
-                self._error = None
+                self._error = next(iter(measurement.label_errors), None)
             except (InputError, RunError) as error:
                 logger.warning("%s", error)
                 self._error = str(error)
@@ -85,7 +95,18 @@ class _LiveReplayer:
         age_s = node_clock.read_time() - self._traffic.polled_at_s
         if self._error is None and age_s > STALE_POLL_COUNT * self._source.poll_s:
             return f"Prometheus has not responded for {age_s:.0f} s"
-        return self._error
+        return self._error or self._describe_held_traffic()
+
+    def _describe_held_traffic(self) -> str | None:
+        held_gbps, offered_gbps = self._traffic.held_gbps, self._traffic.offered_gbps.sum()
+        if held_gbps.sum() <= MAX_HELD_FRACTION * offered_gbps:
+            return None
+        source, *_, target = map(int, np.unravel_index(held_gbps.argmax(), held_gbps.shape))
+        return (
+            f"{held_gbps.sum() / offered_gbps:.0%} of the traffic is unknown and keeps its last"
+            f" rate, most of all {self._site_names[source]} > {self._site_names[target]}:"
+            " a counter is unchanged, missing or invalid"
+        )
 
     async def read_counters(
         self, first_cycle: int, last_cycle: int, offset_s: float, _reader: str
@@ -137,12 +158,12 @@ class _LiveReplayer:
                 logger.warning("cannot store the number of series: %s", error)
 
     def _record_poll(self, measurement: Measurement) -> None:
-        warnings = measurement.warnings + measurement.errors
+        warnings = measurement.messages
         for warning in warnings:
             if warning not in self._warnings:
                 logger.warning("%s", warning)
         self._series_counts, self._warnings = measurement.series_counts, warnings
-        self._traffic.add_poll(measurement.rate_gbps, node_clock.read_time())
+        self._traffic.add_poll(measurement.rate_gbps, measurement.held_gbps, node_clock.read_time())
         own_gbps = np.zeros(measurement.rate_gbps.shape, np.float32)
         own_gbps[self._sites] = self._traffic.offered_gbps[self._sites]
         demands = build_demands(np.where(own_gbps > 0, own_gbps, np.nan))

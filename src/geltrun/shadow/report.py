@@ -30,6 +30,7 @@ class PeriodFigures:
     since: str
     until: str
     sampled_s: float
+    unknown_s: float  # without a sample: counters were held, a poll failed or a node was down
     offered_gbps: float
     geltrun: RoutingFigures
     shortest_path: RoutingFigures
@@ -45,6 +46,7 @@ def summarize_rows(rows: Sequence[ArchiveRow], settings: ClusterSettings) -> Per
         Calendar().format_time(settings.get_cycle_start(first_cycle)),
         Calendar().format_time(settings.get_cycle_start(last_cycle + 1)),
         total.duration_s,
+        max((last_cycle + 1 - first_cycle) * settings.cycle_s - total.duration_s, 0.0),
         float(total.offered_gigabits.sum()) / total.duration_s,
         _summarize_outcome(total, total.geltrun, compute_ratio(*total.delay.tolist())),
         _summarize_outcome(total, total.shortest_path, latency_stretch=1.0),

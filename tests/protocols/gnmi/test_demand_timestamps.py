@@ -1,32 +1,96 @@
-"""A Get of the demands has the time at which the driver refreshed their counters."""
+"""Each counter has the time at which the driver refreshed it (gNMI specification, 3.5.2.3)."""
 
 import math
 from dataclasses import replace
 
+import numpy as np
 import pytest
+from pygnmi.create_gnmi_path import gnmi_path_degenerator, gnmi_path_generator
+from pygnmi.spec.v080 import gnmi_pb2
 
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import PolicyTable
+from geltrun.protocols.gnmi.counter_samples import decode_sample
 from geltrun.protocols.gnmi.reader import DEMANDS_REQUEST
 from geltrun.protocols.gnmi.service import GnmiService
+from geltrun.protocols.gnmi.subscription import Subscription
 from geltrun.router.data_plane import DataPlane
 from geltrun.router.service import RouterService
-from geltrun.router.state_reader import StateReader
+from geltrun.router.state_reader import COUNTER_FIELDS, StateReader
+from tests.protocols.gnmi.test_subscription import generate_no_requests
 from tests.router.loopback_cluster import LoopbackCluster, run_in_event_loop
 
+NOW_S = 3.375
 
-@pytest.mark.parametrize(("last_change_s", "expected_s"), [(math.inf, 3.0), (1.5, 3.375)])
-@run_in_event_loop
-async def test_cached_demands_are_dated_until_they_stop(tmp_path, last_change_s, expected_s):
+
+def build_service(tmp_path, last_change_s=math.inf, class_shape=()):
+    """The driver refreshes its counters at 2 Hz; those of index 2 are a quarter second later."""
+
     def get_state():
-        state = runtime.get_state()
-        byte_count = state.offered_byte_count + 1 + int(2 * min(now_s, last_change_s))
-        return replace(state, time_s=now_s, offered_byte_count=byte_count)
+        state = replace(runtime.get_state(), policies=policies)
+        shapes = (*class_shape, 4), (*class_shape, 4), state.sent_byte_count.shape
+        delays_s = (np.broadcast_to(0.25 * (np.arange(s[-1]) == 2), s) for s in shapes)
+        counts = (np.uint64(2 * (min(now_s, last_change_s) - d) + 1) for d in delays_s)
+        return replace(state, time_s=now_s, **dict(zip(COUNTER_FIELDS, counts, strict=True)))
 
     context = LoopbackCluster(tmp_path, [])._build_context("router-0")
     runtime = RouterService(context, math.inf, DataPlane)._runtime
+    paths = PathSet.from_lists([[[0]]])
+    policies = PolicyTable(np.int32([2]), np.ones(1), paths, np.uint32([1]))
     states = StateReader(get_state, runtime.get_control_state, measures_deliveries=False)
     for index in range(28):
         now_s = index / 8
         states.read_measurements()
-    service = GnmiService(context, lambda: runtime.data_plane.config, states.read_state)
-    response = await service._build_get_response(DEMANDS_REQUEST)
-    assert response.notification[0].timestamp == expected_s * 1e9
+    return GnmiService(context, lambda: runtime.data_plane.config, states.read_state)
+
+
+@pytest.mark.parametrize("class_shape", [(), (3,)])
+@pytest.mark.parametrize(
+    ("last_change_s", "expected_ages_s"), [(math.inf, [0.375, 0.375, 0.125, 0.375]), (1.5, [0] * 4)]
+)
+@run_in_event_loop
+async def test_cached_demands_are_dated_until_they_stop(
+    tmp_path, last_change_s, expected_ages_s, class_shape
+):
+    service = build_service(tmp_path, last_change_s, class_shape)
+    sample = decode_sample(await service._build_get_response(DEMANDS_REQUEST), 4)
+    assert sample.time_s == NOW_S
+    assert sample.age_s.tolist() == np.repeat(expected_ages_s, math.prod(class_shape)).tolist()
+
+
+async def list_notifications(service, path, mode):
+    path, encoding = gnmi_path_generator(path), gnmi_pb2.PROTO
+    if mode == "Get":
+        request = gnmi_pb2.GetRequest(path=[path], encoding=encoding)
+        return (await service._build_get_response(request)).notification
+    request = gnmi_pb2.SubscriptionList(subscription=[{"path": path}], mode=mode, encoding=encoding)
+    subscription, notifications = Subscription(service._columns, service._get_state, request), []
+    async for response in subscription.generate_responses(generate_no_requests()):
+        if response.sync_response:
+            break
+        notifications.append(response.update)
+    return notifications
+
+
+@pytest.mark.parametrize("mode", ["Get", "ONCE", "POLL", "STREAM"])
+@pytest.mark.parametrize(
+    ("path", "leaf", "expected_s"),
+    [
+        ("geltrun/demands/demand[site=2]/offered-octets", "offered-octets", {3.25}),
+        ("geltrun", "offered-octets", {3.0, 3.25}),
+        ("geltrun", "version", {NOW_S}),
+        ("geltrun/policies/policy[site=2]", "admitted-octets", {3.25}),
+        ("network-instances/.../te-policy[endpoint=10.0.0.3]", "in-octets", {3.25}),
+        ("interfaces/interface[name=router-1]", "out-octets", {3.0}),
+        ("interfaces", "oper-status", {NOW_S}),
+    ],
+)
+@run_in_event_loop
+async def test_each_leaf_has_the_time_of_its_collection(tmp_path, mode, path, leaf, expected_s):
+    times_s = {
+        notification.timestamp / 1e9
+        for notification in await list_notifications(build_service(tmp_path), path, mode)
+        for update in notification.update
+        if gnmi_path_degenerator(update.path).endswith(f"/{leaf}")
+    }
+    assert times_s == expected_s

@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import math
 from types import SimpleNamespace
 
 import numpy as np
@@ -20,6 +21,7 @@ EPOCH_S = 1.8e9
 UPTIME_S = 1e5
 RATES_GBPS = {2: 5, 3: 20}  # by target
 EXPECTED_GBPS = list(RATES_GBPS.values())
+CLOCK_UPDATE = {"path": reader.DEMANDS_REQUEST.path[1], "val": {"json_val": b"1"}}
 
 
 def count_bytes(time_s):
@@ -31,11 +33,14 @@ def build_update(counters):
     return {"val": {"json_val": json.dumps({"demand": entries}).encode()}}
 
 
-def build_response(time_s, counters=None, updates=None, units_per_s=1e9):
-    """``updates`` has one list per notification."""
+def build_response(time_s, counters=None, updates=None, units_per_s=1e9, now_s=None):
+    """``updates`` has one list per notification. ``now_s`` is later than dated counters."""
     updates = updates or [[build_update((counters or count_bytes(time_s)).items())]]
     timestamp = int((EPOCH_S + time_s) * units_per_s)
     notifications = [{"timestamp": timestamp, "update": each} for each in updates]
+    if now_s is not None:
+        timestamp = int((EPOCH_S + now_s) * units_per_s)
+        notifications.append({"timestamp": timestamp, "update": [CLOCK_UPDATE]})
     return gnmi_pb2.GetResponse(notification=notifications)
 
 
@@ -63,12 +68,13 @@ def estimate_rates(request, monkeypatch):
         channel.unary_unary = channel.stream_stream = lambda *_, **__: call_get
         return channel
 
-    async def read_router(get_response, get_other_response=None):
+    async def read_router(get_response, get_other_response=None, cache_s=0.0):
         channels = [
             build_channel(get_response),
             *[build_channel(get_other_response or get_response)] * 3,
         ]
-        gnmi_reader = reader.GnmiReader(channels, ClusterSettings(epoch_s=EPOCH_S))
+        settings = ClusterSettings(epoch_s=EPOCH_S, gnmi_cache_s=cache_s)
+        gnmi_reader = reader.GnmiReader(channels, settings)
         estimator, rows = Estimator(DEPLOYMENT.build_controller_config(0), 300.0), []
         for time_s in range(0, 1801, request.param):
             clock.now_s, cycle = float(time_s), time_s // 300
@@ -77,7 +83,7 @@ def estimate_rates(request, monkeypatch):
             rows.append(estimator.compute_estimate(cycle).demands.to_dense(4)[0, 2:])
         return np.array(rows)
 
-    return lambda *responders: asyncio.run(read_router(*responders))
+    return lambda *responders, **options: asyncio.run(read_router(*responders, **options))
 
 
 def build_entry_update(site, byte_count):
@@ -141,19 +147,28 @@ def test_a_stray_value_gives_no_wrong_rate(estimate_rates, factor, start_s, dura
     assert "gNMI reads" in caplog.text or not (start_s and duration_s == 0.3)
 
 
+def estimate_cached_rates(estimate_rates, cache_s, has_cache_timestamp, first_age_s, *others):
+    """A cache without its timestamp is declared."""
+
+    def get_response(time_s):
+        cached_at_s = time_s - (time_s + first_age_s) % cache_s
+        timestamp_s = cached_at_s if has_cache_timestamp else time_s
+        return build_response(timestamp_s, count_bytes(cached_at_s), now_s=time_s)
+
+    return estimate_rates(get_response, *others, cache_s=0 if has_cache_timestamp else cache_s)[
+        :, 1
+    ]
+
+
 @pytest.mark.parametrize("cache_s", [3, 7, 9.7])
 @pytest.mark.parametrize("has_cache_timestamp", [False, True])
-def test_cached_counters_give_no_wrong_rate(estimate_rates, cache_s, has_cache_timestamp, caplog):
-    def get_response(time_s):
-        cached_at_s = time_s - (time_s - 0.3) % cache_s
-        timestamp_s = cached_at_s if has_cache_timestamp else time_s
-        return build_response(timestamp_s, count_bytes(cached_at_s))
-
-    rate_gbps = estimate_rates(get_response)[:, 1]
-    is_forecast = rate_gbps == OFFERED_GBPS
-    assert np.allclose(rate_gbps[~is_forecast], 20, 0.05)
-    assert not is_forecast[len(rate_gbps) // 3 :].any()
-    assert "is cached" in caplog.text
+def test_cached_counters_give_no_wrong_rate(estimate_rates, cache_s, has_cache_timestamp):
+    rate_gbps = estimate_cached_rates(estimate_rates, cache_s, has_cache_timestamp, -0.3)
+    settled_index = math.ceil(len(rate_gbps) / 9)  # after 200 s
+    assert np.allclose(
+        rate_gbps[rate_gbps != OFFERED_GBPS], 20, 0.05 if has_cache_timestamp else 0.2
+    )
+    assert np.allclose(rate_gbps[settled_index:], 20, 0.05)
 
 
 @pytest.mark.parametrize(("old_gbps", "new_gbps"), [(0, 7), (2, 50), (50, 2), (7, 0)])
@@ -222,18 +237,10 @@ def test_a_baseline_still_gives_a_rate_after_a_lost_read(estimate_rates):
 @pytest.mark.parametrize("has_cache_timestamp", [False, True])
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
 def test_a_long_lived_cache_is_not_idle(estimate_rates, cache_s, first_age_s, has_cache_timestamp):
-    """Without its timestamp, a cache looks like an idle pair until it has changed once."""
-
-    def get_response(time_s):
-        cached_at_s = time_s - (time_s + first_age_s) % cache_s
-        timestamp_s = cached_at_s if has_cache_timestamp else time_s
-        return build_response(timestamp_s, count_bytes(cached_at_s))
-
-    rate_gbps = estimate_rates(get_response)[:, 1]
+    rate_gbps = estimate_cached_rates(estimate_rates, cache_s, has_cache_timestamp, first_age_s)
     is_forecast = rate_gbps == OFFERED_GBPS
-    is_unknown = (rate_gbps == 0) & (first_age_s > 0 and not has_cache_timestamp)
-    assert np.allclose(rate_gbps[~is_forecast & ~is_unknown], 20, 0.05)
-    assert not (is_forecast | is_unknown)[len(rate_gbps) // 2 :].any()
+    assert np.allclose(rate_gbps[~is_forecast], 20, 0.05 if has_cache_timestamp else 0.2)
+    assert np.allclose(rate_gbps[len(rate_gbps) // 2 :], 20, 0.05)
 
 
 def test_a_router_without_counters_loses_its_forecast(estimate_rates):
@@ -248,17 +255,16 @@ def test_a_counter_for_an_added_site_leaves_the_others_measured(estimate_rates):
 
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
 def test_a_cache_without_timestamps_is_not_idle_before_its_first_change(estimate_rates):
-    rate_gbps = estimate_rates(lambda t: build_response(t, count_bytes(t // 120 * 120)))
+    rate_gbps = estimate_rates(
+        lambda t: build_response(t, count_bytes(t // 120 * 120)), cache_s=120
+    )
     assert rate_gbps[:, 1].all()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a cached counter has its forecast for over 200 s"
-)
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
 def test_a_cached_counter_is_measured_within_200_s(estimate_rates):
-    rate_gbps = estimate_rates(lambda t: build_response(t, count_bytes(t // 5 * 5)))
-    assert rate_gbps[19, 1] != OFFERED_GBPS
+    rate_gbps = estimate_rates(lambda t: build_response(t, count_bytes(t // 5 * 5)), cache_s=5)
+    assert np.allclose(rate_gbps[3:, 1], 20, 0.05)
 
 
 @pytest.mark.parametrize("stop_s", [599.99, 600.01])
@@ -276,8 +282,8 @@ def test_a_router_that_starts_to_cache_regains_its_rates(estimate_rates, cache_s
         age_s = (time_s - 600.5) % cache_s if time_s > 600.5 else 0
         return build_response(time_s, count_bytes(time_s - age_s))
 
-    rate_gbps = estimate_rates(get_response)[:, 1]
-    assert np.count_nonzero(rate_gbps < 9) <= 1  # At first, it looks like a stop.
+    rate_gbps = estimate_rates(get_response, cache_s=cache_s)[:, 1]
+    assert rate_gbps.min() > 9
     assert np.allclose(rate_gbps[81:], 20, 0.05)
 
 
@@ -297,19 +303,19 @@ def test_a_cached_counter_has_its_rate_after_one_window(estimate_rates, cache_s)
     def get_response(time_s):
         return build_response(time_s, count_bytes(time_s - (time_s - 0.3) % cache_s))
 
-    assert np.allclose(estimate_rates(get_response)[22:], EXPECTED_GBPS, 0.05)
+    assert np.allclose(estimate_rates(get_response, cache_s=cache_s)[22:], EXPECTED_GBPS, 0.05)
 
 
 @pytest.mark.parametrize("cache_s", [12, 15, 25, 60, 120])
 @pytest.mark.parametrize("start_s", [600.5, 607])
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
-def test_a_new_cache_looks_like_a_stop_for_one_lifetime_only(estimate_rates, cache_s, start_s):
+def test_a_new_cache_never_looks_like_a_stop(estimate_rates, cache_s, start_s):
     def get_response(time_s):
         age_s = (time_s - start_s) % cache_s if time_s > start_s else 0
         return build_response(time_s, count_bytes(time_s - age_s))
 
-    rate_gbps = estimate_rates(get_response)[:, 1]
-    assert np.count_nonzero(rate_gbps < 9) <= np.ceil(cache_s / 10)
+    rate_gbps = estimate_rates(get_response, cache_s=cache_s)[:, 1]
+    assert rate_gbps.min() > 9
     assert np.allclose(rate_gbps[150:], 20, 0.05)
 
 
@@ -338,38 +344,31 @@ def test_an_idle_router_beside_live_ones_never_has_its_forecast(estimate_rates, 
 @pytest.mark.parametrize("cache_s", [3, 7, 9.7, 60])
 @pytest.mark.parametrize("has_cache_timestamp", [False, True])
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
-def test_a_cache_beside_live_routers_looks_idle_for_one_lifetime_only(
-    estimate_rates, cache_s, has_cache_timestamp
-):
-    def get_response(time_s):
-        cached_at_s = time_s // cache_s * cache_s
-        timestamp_s = cached_at_s if has_cache_timestamp else time_s
-        return build_response(timestamp_s, count_bytes(cached_at_s))
-
-    rate_gbps = estimate_rates(get_response, build_response)[:, 1]
-    assert np.count_nonzero(rate_gbps < 9) <= (0 if has_cache_timestamp else np.ceil(cache_s / 10))
+def test_a_cache_beside_live_routers_never_looks_idle(estimate_rates, cache_s, has_cache_timestamp):
+    options = cache_s, has_cache_timestamp, 0, build_response
+    rate_gbps = estimate_cached_rates(estimate_rates, *options)
+    assert rate_gbps.min() > 9
     assert np.allclose(rate_gbps[90:], 20, 0.05)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="beside live routers, a cache first reads as idle"
-)
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
 def test_a_short_cache_beside_live_routers_never_looks_idle(estimate_rates):
-    rate_gbps = estimate_rates(lambda t: build_response(t, count_bytes(t // 7 * 7)), build_response)
+    rate_gbps = estimate_rates(
+        lambda t: build_response(t, count_bytes(t // 7 * 7)), build_response, cache_s=7
+    )
     assert rate_gbps[:, 1].min() >= 9
 
 
 @pytest.mark.parametrize("cache_s", [35, 60, 280, 300])
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
-def test_an_unchanged_counter_is_idle_only_after_its_cache_has_changed(estimate_rates, cache_s):
+def test_an_unchanged_counter_is_idle_only_after_its_cache_period(estimate_rates, cache_s):
     def get_response(time_s):
         return build_response(time_s, count_bytes(time_s // cache_s * cache_s) | idle_counters)
 
     idle_counters = {}
-    assert estimate_rates(get_response)[:, 1].min() >= 19
+    assert estimate_rates(get_response, cache_s=cache_s)[:, 1].min() >= 19
     idle_counters = {3: 10**12}
-    assert not estimate_rates(get_response)[cache_s // 10 + 1 :, 1].any()
+    assert not estimate_rates(get_response, cache_s=cache_s)[max(cache_s, 50) // 10 + 1 :, 1].any()
 
 
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
@@ -390,7 +389,7 @@ def test_the_first_traffic_of_an_idle_network_is_measured_at_once(estimate_rates
 def build_cached_response(time_s, cache_s, get_counters=count_bytes, offset_s=0, units_per_s=1e9):
     cached_at_s = time_s - (time_s - 0.3) % cache_s
     counters = get_counters(cached_at_s)
-    return build_response(cached_at_s + offset_s, counters, units_per_s=units_per_s)
+    return build_response(cached_at_s + offset_s, counters, None, units_per_s, time_s + offset_s)
 
 
 @pytest.mark.parametrize("cache_s", [1, 3, 5, 7, 9.7, 10, 30, 60])
@@ -408,14 +407,10 @@ def test_a_cache_with_timestamps_is_measured_after_two_steps(estimate_rates, cac
             for step_s in (-3600, -5, -0.5, 0.5, 5, 3600)
         ),
         *(
-            lambda t, units=units: build_cached_response(t, 7, units_per_s=units)
-            for units in (0, 1, 1e3, 1e6)
-        ),
-        *(
             lambda t, stray_s=stray_s: build_cached_response(
                 t, 7, lambda cached_at_s: count_bytes(cached_at_s + stray_s * (15 < t < 25))
             )
-            for stray_s in (-UPTIME_S, -1000, -3, 3, 1000)
+            for stray_s in (-UPTIME_S, -1000, 1000)
         ),
     ],
 )
@@ -426,28 +421,45 @@ def test_a_cache_with_wrong_timestamps_or_values_gives_no_wrong_rate(estimate_ra
     assert OFFERED_GBPS not in rate_gbps[45:]
 
 
+@pytest.mark.parametrize("stray_s", [-3, 3])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_plausible_wrong_value_has_a_small_and_brief_effect(estimate_rates, stray_s):
+    def get_counters(time_s):
+        return count_bytes(time_s + stray_s * (15 < time_s < 25))
+
+    rate_gbps = estimate_rates(lambda t: build_cached_response(t, 7, get_counters))[:, 1]
+    assert np.allclose(rate_gbps, 20, 0.15)
+    assert np.allclose(rate_gbps[7:], 20, 0.05)
+
+
+@pytest.mark.parametrize("units_per_s", [0, 1, 1e3, 1e6])
 @pytest.mark.parametrize("cache_s", [3, 7, 8, 9.7, 35])
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
-def test_a_rounded_timestamp_is_not_that_of_the_cache(estimate_rates, cache_s):
+def test_a_declared_cache_needs_no_valid_timestamp(estimate_rates, cache_s, units_per_s):
     def get_response(time_s):
-        return build_response(int(time_s), count_bytes(time_s - (time_s - 0.3) % cache_s))
+        return build_cached_response(time_s, cache_s, units_per_s=units_per_s)
 
-    rate_gbps = estimate_rates(get_response)[:, 1]
-    assert np.allclose(rate_gbps[rate_gbps != OFFERED_GBPS], 20, 0.05)
+    assert np.allclose(estimate_rates(get_response, cache_s=cache_s)[22:, 1], 20, 0.05)
 
 
-def build_driver_responder(get_counters):
+def build_driver_responder(get_counters, end_s=700):
     """Respond like a router that polls its driver's ``get_counters(time_s)`` every 50 ms."""
-    refreshes, polls = RefreshTracker(), SimpleNamespace(next_index=-400)
+    refreshes, polls = RefreshTracker(), SimpleNamespace(next_index=-1200)
 
     def poll_driver(time_s):
         return refreshes.update(np.array(list(get_counters(time_s).values())), time_s)
 
     def get_response(time_s):
-        while (poll_s := 0.050137 * polls.next_index) < min(time_s, 700):
+        if time_s >= end_s:
+            return None
+        while (poll_s := 0.050137 * polls.next_index) < time_s:
             poll_driver(poll_s)
             polls.next_index += 1
-        return build_response(poll_driver(time_s), get_counters(time_s)) if time_s < 700 else None
+        response = build_response(time_s, updates=[[CLOCK_UPDATE]])
+        counters = get_counters(time_s).items()
+        for counted_at_s, (site, count) in zip(poll_driver(time_s), counters, strict=True):
+            response.MergeFrom(build_response(counted_at_s, {site: count}))
+        return response
 
     return get_response
 
@@ -466,14 +478,15 @@ def test_a_step_is_followed_behind_a_drivers_cache(estimate_rates, cache_s, read
     assert np.allclose(rate_gbps[35 + read_count : 70], 20 * factor, 0.15)
 
 
+@pytest.mark.parametrize("cache_s", [7, 25])
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
-def test_a_driver_may_refresh_its_counters_in_turn(estimate_rates):
+def test_a_driver_may_refresh_its_counters_in_turn(estimate_rates, cache_s):
     def get_counters(time_s):
-        return {s: count_bytes(time_s - (time_s + 3 * s) % 7)[s] for s in RATES_GBPS}
+        return {s: count_bytes(time_s - (time_s + 3 * s) % cache_s)[s] for s in RATES_GBPS}
 
     rate_gbps = estimate_rates(build_driver_responder(get_counters))[:70, 1]
     assert np.allclose(rate_gbps[rate_gbps != OFFERED_GBPS], 20, 0.05)
-    assert OFFERED_GBPS not in rate_gbps[22:]
+    assert OFFERED_GBPS not in rate_gbps[3:]
 
 
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
@@ -497,11 +510,14 @@ def test_a_ramp_is_followed_behind_a_drivers_cache(estimate_rates, cache_s):
     assert np.allclose(rate_gbps, 20 * np.exp(np.arange(20) / 10), 0.3)
 
 
-@pytest.mark.parametrize(("update_s", "tolerance"), [(3, 0.05), (4, 0.05), (7, 0.1)])
+@pytest.mark.parametrize("update_s", [3, 4, 7])
+@pytest.mark.parametrize(("cache_s", "tolerance"), [(5, 0.05), (0, 0.2)])
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
-def test_a_driver_may_poll_a_device_that_caches(estimate_rates, update_s, tolerance):
+def test_a_driver_may_poll_a_device_that_caches(estimate_rates, update_s, cache_s, tolerance):
     get_response = build_driver_responder(lambda t: count_bytes(t // 5 * 5 // update_s * update_s))
-    assert np.allclose(estimate_rates(get_response)[22:70, 1], 20, tolerance)
+    rate_gbps = estimate_rates(get_response, cache_s=cache_s)[22:70, 1]
+    assert np.allclose(rate_gbps, 20, tolerance)
+    assert rate_gbps.mean() == pytest.approx(20, 0.05)
 
 
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)

@@ -28,7 +28,9 @@ def stream_demands(state, max_update_count=128, **fields):
 
 @run_in_event_loop
 async def test_a_stream_sends_heartbeats_and_deletions():
-    state = SimpleNamespace(time_s=1.0, offered_byte_count=np.uint64([0, 5, 2**64 - 1]))
+    state = SimpleNamespace(
+        time_s=1.0, counted_at_s={}, offered_byte_count=np.uint64([0, 5, 2**64 - 1])
+    )
     responses = stream_demands(state, heartbeat_interval=10**9)
     assert len((await anext(responses)).update.update) == 2
     assert (await anext(responses)).sync_response
@@ -41,7 +43,9 @@ async def test_a_stream_sends_heartbeats_and_deletions():
 
 @run_in_event_loop
 async def test_a_stream_of_too_many_leaves_is_refused():
-    state = SimpleNamespace(time_s=1.0, offered_byte_count=np.ones(MAX_STREAMED_LEAF_COUNT + 1))
+    state = SimpleNamespace(
+        time_s=1.0, counted_at_s={}, offered_byte_count=np.ones(MAX_STREAMED_LEAF_COUNT + 1)
+    )
     with pytest.raises(RequestError, match="use mode POLL"):
         async for response in stream_demands(state):
             assert not response.sync_response
@@ -49,7 +53,7 @@ async def test_a_stream_of_too_many_leaves_is_refused():
 
 @run_in_event_loop
 async def test_bundling_can_be_disabled():
-    state = SimpleNamespace(time_s=1.0, offered_byte_count=np.uint64([0, 5, 7]))
+    state = SimpleNamespace(time_s=1.0, counted_at_s={}, offered_byte_count=np.uint64([0, 5, 7]))
     responses = stream_demands(state, max_update_count=1)
     assert [len((await anext(responses)).update.update) for _ in range(3)] == [1, 1, 0]
 
@@ -59,7 +63,11 @@ async def test_an_inactive_policy_reports_why_each_segment_list_is_invalid():
     paths = PathSet.from_lists([[[0], [2, 5]], [[0, 4], [2]]])
     policies = PolicyTable(np.int32([1, 2]), np.ones(2), paths, np.uint32([1, 0, 0, 0]))
     state = SimpleNamespace(
-        time_s=1.0, policies=policies, outgoing_arc=np.int32([0, 2]), capacity_gbps=np.array([9, 0])
+        time_s=1.0,
+        counted_at_s={},
+        policies=policies,
+        outgoing_arc=np.int32([0, 2]),
+        capacity_gbps=np.array([9, 0]),
     )
     subscriptions = [{"path": gnmi_path_generator(".../invalid-reason")}]
     request = gnmi_pb2.SubscriptionList(subscription=subscriptions, mode="ONCE", encoding="PROTO")

@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+import itertools
 import json
 import math
 import ssl
@@ -24,15 +25,19 @@ VALUES = [[time_s, str(5e9 * time_s)] for time_s in range(1, 6)]  # 40 Gbps
 
 @contextmanager
 def serve_response(values=VALUES, status=200, tls_context=None, **fields):
-    """Yield the server's URL, and the list of its requests' headers."""
+    """Yield the server's URL, and the list of its requests' headers.
+
+    ``status`` may list the first responses' statuses, after which it is 200.
+    """
     series = {"metric": {"source": "A", "target": "B", "color": "50"}, "values": values}
     body, requests = {"data": {"resultType": "matrix", "result": [series]}} | fields, []
+    statuses = iter(status) if isinstance(status, list) else itertools.repeat(status)
 
     class Handler(BaseHTTPRequestHandler):
         def do_POST(self):
             requests.append(self.headers)
             self.rfile.read(int(self.headers["Content-Length"]))
-            self.send_response(status)
+            self.send_response(next(statuses, 200))
             self.send_header("Location", "/other")
             self.send_header("Content-Length", str(len(json.dumps(body))))
             self.end_headers()
@@ -107,3 +112,27 @@ def test_a_default_color_is_a_class_label(measure_traffic):
         rate_gbps = measure_traffic(url, "--class-label", "color").rate_gbps
     assert rate_gbps[0, TrafficClass.BULK, 1] == pytest.approx(40)
     assert math.isnan(rate_gbps[0, TrafficClass.DEFAULT, 1])
+
+
+@pytest.mark.parametrize("statuses", [[503], [429, 502], [200, 200, 500]])
+def test_a_transient_error_of_any_query_is_retried(measure_traffic, monkeypatch, statuses):
+    monkeypatch.setattr("geltrun.shadow.prometheus.client.RETRY_DELAYS_S", (0, 0))
+    with serve_response(status=statuses) as (url, _):
+        assert measure_traffic(url).rate_gbps[0, 1] == pytest.approx(40)
+
+
+@pytest.mark.parametrize(("status", "request_count"), [(503, 3), (401, 1), (422, 1)])
+def test_a_lasting_error_names_its_status(measure_traffic, monkeypatch, status, request_count):
+    monkeypatch.setattr("geltrun.shadow.prometheus.client.RETRY_DELAYS_S", (0, 0))
+    with (
+        serve_response(status=status) as (url, requests),
+        pytest.raises(RunError, match=str(status)),
+    ):
+        measure_traffic(url)
+    assert len(requests) == request_count
+
+
+@pytest.mark.parametrize("options", [["--sum-label", "zone"], ["--class-label", "zone"]])
+def test_a_label_cannot_both_add_up_and_name_replicas(measure_traffic, options):
+    with serve_response() as (url, _), pytest.raises(InputError, match="--replica-label zone"):
+        measure_traffic(url, "--replica-label", "zone", *options)

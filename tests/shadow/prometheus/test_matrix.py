@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
@@ -12,10 +13,12 @@ from geltrun.cli import shadow_command
 from geltrun.model.errors import InputError
 from geltrun.model.traffic import BYTES_PER_GIGABIT
 from geltrun.shadow.prometheus.client import Series
-from geltrun.shadow.prometheus.matrix import LabelMapping, measure_matrix
+from geltrun.shadow.prometheus.labels import LabelMapping
 from geltrun.shadow.prometheus.source import TooFewSamplesError, TrafficSource
 
-MAPPING = LabelMapping("from", "to", None, 2, {"A": 0, "B": 1}, {}, (250.0, 250.0))
+MAPPING = LabelMapping(
+    "from", "to", None, 2, {"A": 0, "B": 1}, {}, (250.0, 250.0), (), ("instance",)
+)
 INITIAL_BYTES = 10**15
 FAULT_TIME_S = 60
 POLL_TIMES_S = range(50, 130)
@@ -42,14 +45,15 @@ def build_faulty_series(get_faulty_value, duration_s, **labels):
     return build_series(get_value, **labels)
 
 
-def build_source(list_series, poll_s=1, warnings=()):
+def build_source(list_series, poll_s=1, warnings=(), cache_s=None, **labels):
     async def fetch_series(window_s, time_s):
         return list_series(window_s, time_s), warnings
 
-    return TrafficSource(SimpleNamespace(fetch_series=fetch_series, selector="m"), MAPPING, poll_s)
+    query = SimpleNamespace(fetch_series=fetch_series, selector="m")
+    return TrafficSource(query, replace(MAPPING, **labels), poll_s, cache_s=cache_s)
 
 
-def measure_traffic(all_series, time_s):
+def measure_traffic(all_series, time_s, **options):
     def list_series(window_s, end_s):
         return [
             Series(series.metric, samples)
@@ -57,15 +61,15 @@ def measure_traffic(all_series, time_s):
             if (samples := [each for each in series.values if 0 <= end_s - each[0] < window_s])
         ]
 
-    return asyncio.run(build_source(list_series).measure_traffic(time_s))
+    return asyncio.run(build_source(list_series, **options).measure_traffic(time_s))
 
 
-def list_polled_rates(*all_series):
-    return [measure_traffic(all_series, time_s).rate_gbps[0, 1] for time_s in POLL_TIMES_S]
+def list_polled_rates(*all_series, **options):
+    return [measure_traffic(all_series, t, **options).rate_gbps[0, 1] for t in POLL_TIMES_S]
 
 
-def assert_true_rate(*all_series, tolerance=1e-6):
-    np.testing.assert_allclose(list_polled_rates(*all_series), 40, rtol=tolerance)
+def assert_true_rate(*all_series, tolerance=1e-6, **options):
+    np.testing.assert_allclose(list_polled_rates(*all_series, **options), 40, rtol=tolerance)
 
 
 @pytest.mark.parametrize("duration_s", [1, 2])
@@ -144,7 +148,7 @@ def test_a_true_change_is_followed(new_gbps, delay_s):
         ([build_series(lambda t: 8 * count_bytes(t))], "expected a count of bytes"),
         ([build_series(policy=str(index)) for index in range(7)], "'A' sum to more than"),
         ([build_series(lambda _: INITIAL_BYTES)], "no counter is increasing"),
-        ([build_series(lambda t: count_bytes(t // 30 * 30))], "--poll-seconds"),
+        ([build_series(lambda t: count_bytes(t // 130 * 130))], "--poll-seconds"),
     ],
 )
 def test_series_that_give_no_true_rate_are_refused_with_the_cause(all_series, message):
@@ -162,7 +166,7 @@ def test_a_bad_series_leaves_the_other_pairs_measured():
 
 def test_a_start_waits_for_the_samples_of_a_new_server():
     def list_series(window_s, time_s):
-        return [build_series(times_s=range(next(sample_counts)))]
+        return [] if time_s is not None else [build_series(times_s=range(next(sample_counts)))]
 
     sample_counts, source = iter([1, 1, 2, 2, 3, 3, 4]), build_source(list_series, poll_s=0.001)
     with pytest.raises(TooFewSamplesError):
@@ -170,21 +174,12 @@ def test_a_start_waits_for_the_samples_of_a_new_server():
     assert asyncio.run(source.wait_for_traffic()).rate_gbps[0, 1] == pytest.approx(40)
 
 
-def test_the_history_omits_outages_and_fills_missing_pairs():
-    def list_series(window_s, time_s):
-        return responses.pop(0) if responses else []
-
-    reverse = build_series(lambda time_s: count_bytes(time_s, 7), **{"from": "B", "to": "A"})
-    responses = [[build_series(lambda time_s: count_bytes(time_s, 2)), reverse]]
-    latest = measure_matrix([build_series()], MAPPING, 1)
-    history = asyncio.run(build_source(list_series).fetch_history(latest, 3600))
-    np.testing.assert_allclose(history.rate_gbps, [[2, 7], [40, 7]])
-
-
 def test_a_partial_result_is_no_sample_while_series_are_missing():
     both, warnings = [build_series(count_half, router=name) for name in ("a1", "a2")], []
     responses = iter([both, both[:1], both[:1], both])
-    source = build_source(lambda *_: next(responses), warnings=warnings)
+    source = build_source(
+        lambda _, time_s: next(responses) if time_s is None else [], warnings=warnings
+    )
     assert asyncio.run(source.measure_traffic()).rate_gbps[0, 1] == pytest.approx(40)
     warnings.append("remote_read: refused")
     for _ in range(2):
@@ -197,13 +192,40 @@ def test_replicas_that_differ_in_another_label_count_once():
     assert_true_rate(build_series(instance="collector-1"), build_series(instance="collector-2"))
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a stopped counter counts for 7 more updates"
-)
 def test_a_stop_is_followed_as_soon_as_any_other_change():
     stopped = build_series(lambda time_s: count_bytes(min(time_s, FAULT_TIME_S)))
     reverse = build_series(**{"from": "B", "to": "A"})
-    assert measure_traffic([stopped, reverse], FAULT_TIME_S + 3).rate_gbps[0, 1] == 0
+    assert measure_traffic([stopped, reverse], FAULT_TIME_S + 2, cache_s=0).rate_gbps[0, 1] == 0
+
+
+def test_without_a_declared_cache_a_stopped_rate_is_held_from_the_first_repeated_value():
+    stopped = build_series(lambda time_s: count_bytes(min(time_s, FAULT_TIME_S)))
+    reverse = build_series(**{"from": "B", "to": "A"})
+    for time_s in POLL_TIMES_S:
+        result = measure_traffic([stopped, reverse], time_s)
+        assert (result.rate_gbps - result.held_gbps)[0, 1] == pytest.approx(40 * (time_s <= 60))
+        assert result.held_gbps[1, 0] == 0
+
+
+def test_a_declared_cache_that_is_shorter_than_a_scrape_is_averaged():
+    cached = build_series(lambda time_s: count_bytes(time_s // 0.7 * 0.7))
+    reverse = build_series(**{"from": "B", "to": "A"})
+    source_rates_gbps = list_polled_rates(cached, reverse, cache_s=0.7)
+    np.testing.assert_allclose(source_rates_gbps, 40, rtol=0.05)
+
+
+@pytest.mark.parametrize("period_s", [3, 5, 10])
+def test_a_counter_that_is_often_reset_has_its_rate(period_s):
+    assert_true_rate(build_series(lambda t: count_bytes(t % period_s + 0.4) - INITIAL_BYTES))
+
+
+@pytest.mark.parametrize("value", [0, -5, math.nan, 2**64 - 1])
+def test_a_few_impossible_samples_are_reported_and_skipped(value):
+    series = build_series(lambda t: value if t in (51, 54, 57) else count_bytes(t))
+    result = measure_traffic([series], 61)
+    assert result.rate_gbps[0, 1] == pytest.approx(40)
+    assert not result.errors
+    assert "skipped impossible samples of 1 series, such as {'from': 'A'" in result.warnings[0]
 
 
 def test_a_stop_and_a_stall_have_the_same_samples_until_the_stall_ends():
@@ -215,7 +237,7 @@ def test_a_stop_and_a_stall_have_the_same_samples_until_the_stall_ends():
 
 def test_two_scraped_routers_that_share_a_load_evenly_both_count():
     second = build_series(lambda time_s: count_half(time_s) * 1.001 - 2.5e6 * time_s, instance="a2")
-    assert_true_rate(build_series(count_half, instance="a1"), second)
+    assert_true_rate(build_series(count_half, instance="a1"), second, sum_labels=("instance",))
 
 
 def test_a_partial_first_result_is_refused():
@@ -224,9 +246,11 @@ def test_a_partial_first_result_is_refused():
         shadow_command._load_deployment(SimpleNamespace(), None, source)
 
 
-def test_a_large_long_window_is_read_in_several_queries(monkeypatch):
-    monkeypatch.setattr("geltrun.shadow.prometheus.source.MAX_QUERY_SAMPLE_COUNT", 20)
-    assert_true_rate(build_series(lambda time_s: count_bytes(time_s // 15 * 15)))
+def test_the_long_window_is_read_in_queries_of_the_usual_size():
+    windows_s = []
+    source = build_source(lambda window_s, _: windows_s.append(window_s) or [build_series()])
+    asyncio.run(source.measure_traffic())
+    assert windows_s == [12] * 4
 
 
 @pytest.mark.parametrize("label", ["replica", "instance"])

@@ -16,6 +16,8 @@ from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.classes import CLASS_COUNT, CLASS_NAMES, TrafficClass
 
 DEMANDS_PATH = ("geltrun", "demands")
+# Its notification has the router's present time, which gives the age of each counter.
+CLOCK_PATH = ("geltrun", "plan", "version")
 
 _Octets = Annotated[int, msgspec.Meta(ge=0)]
 
@@ -42,8 +44,7 @@ class CounterSample:
     time_s: float
     key: IntArray  # [counter], int32, ascending: target * CLASS_COUNT + class
     byte_count: FloatArray  # [counter]
-    has_old_timestamp: bool = False  # the router gave it the time of its previous sample
-    cached_at_s: float = np.nan  # the router's timestamp, if that may be the time of a cache
+    age_s: FloatArray  # [counter], from its collection to ``time_s``
 
 
 def decode_sample(response: gnmi_pb2.GetResponse | None, site_count: int) -> CounterSample:
@@ -54,13 +55,14 @@ def decode_sample(response: gnmi_pb2.GetResponse | None, site_count: int) -> Cou
     if response is None or not response.notification:
         raise ValueError("the message is not a GetResponse with a notification")
     try:
-        demands = [
-            demand
-            for notification in response.notification
-            for update in notification.update
-            for demand in _decode_update([*notification.prefix.elem, *update.path.elem], update.val)
-        ]
-        key, byte_count = _list_counters(demands)
+        demands, timestamps = [], list[int]()
+        for notification in response.notification:
+            for update in notification.update:
+                path = [*notification.prefix.elem, *update.path.elem]
+                if tuple(element.name for element in path) != CLOCK_PATH:
+                    demands += _decode_update(path, update.val)
+            timestamps += [notification.timestamp] * (len(demands) - len(timestamps))
+        key, byte_count, demand_index = _list_counters(demands)
     except (OverflowError, TypeError, RecursionError, msgspec.DecodeError) as error:
         raise ValueError(str(error)) from error
     order = np.argsort(key)
@@ -70,8 +72,9 @@ def decode_sample(response: gnmi_pb2.GetResponse | None, site_count: int) -> Cou
     if len(order) and key[order[0]] >= site_count * CLASS_COUNT:
         raise ValueError(f"no site has an index below {site_count}")
     order = order[key[order] < site_count * CLASS_COUNT]
-    time_s = max(notification.timestamp for notification in response.notification) / 1e9
-    return CounterSample(time_s, key[order], byte_count[order].astype(np.float64))
+    timestamp = max(notification.timestamp for notification in response.notification)
+    age_s = (timestamp - np.array(timestamps, np.int64)[demand_index[order]]) / 1e9
+    return CounterSample(timestamp / 1e9, key[order], byte_count[order].astype(np.float64), age_s)
 
 
 def _decode_update(path: Sequence[gnmi_pb2.PathElem], value: gnmi_pb2.TypedValue) -> list[_Demand]:
@@ -87,8 +90,8 @@ def _decode_update(path: Sequence[gnmi_pb2.PathElem], value: gnmi_pb2.TypedValue
     return msgspec.convert(tree, _Demands, strict=False).demand
 
 
-def _list_counters(demands: list[_Demand]) -> tuple[IntArray, IntArray]:
-    """Return the keys and values of the classes' counters or, without any, of the sites'."""
+def _list_counters(demands: list[_Demand]) -> tuple[IntArray, IntArray, IntArray]:
+    """Return the key, value and demand of the classes' counters or, without any, of the sites'."""
     keys = [
         demand.site * CLASS_COUNT + CLASS_NAMES.index(counter.name)
         for demand in demands
@@ -96,8 +99,10 @@ def _list_counters(demands: list[_Demand]) -> tuple[IntArray, IntArray]:
     ]
     if keys:
         byte_counts = [counter.offered_octets for demand in demands for counter in demand.classes]
+        index = np.repeat(np.arange(len(demands)), [len(demand.classes) for demand in demands])
     else:
+        index = np.arange(len(demands))
         default_class = int(TrafficClass.DEFAULT)
         keys = [demand.site * CLASS_COUNT + default_class for demand in demands]
         byte_counts = [demand.offered_octets for demand in demands]
-    return np.array(keys, np.int32), np.array(byte_counts, np.uint64)
+    return np.array(keys, np.int32), np.array(byte_counts, np.uint64), index

@@ -16,7 +16,6 @@ from geltrun.model.node import NodeId, Role, strip_instance
 from geltrun.node.call_errors import RequestError
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.transport import OBSERVER, OPERATOR
-from geltrun.protocols.gnmi.counter_samples import DEMANDS_PATH
 from geltrun.protocols.gnmi.notifications import ENCODINGS, NotificationBuilder, check_encoding
 from geltrun.protocols.gnmi.selection import select_paths
 from geltrun.protocols.gnmi.subscription import Subscription
@@ -137,10 +136,7 @@ class GnmiService:
         paths = request.path or [gnmi_pb2.Path()]
         state, response, leaf_count = self._get_state(), gnmi_pb2.GetResponse(), 0
         for index, selections in enumerate(select_paths(self._columns, request, paths)):
-            notification = response.notification.add()
-            names = tuple(each.name for each in (*request.prefix.elem, *paths[index].elem))
-            counted_at_s = state.offered_counted_at_s if names == DEMANDS_PATH else None
-            builder = NotificationBuilder(notification, request, counted_at_s or state.time_s)
+            builders: dict[float, NotificationBuilder] = {}  # by the time of their values
             # The whole tree is operational state.
             for selection in [] if request.type == gnmi_pb2.GetRequest.CONFIG else selections:
                 async for rows in selection.read_batches(state):
@@ -148,10 +144,15 @@ class GnmiService:
                     if leaf_count > MAX_GET_LEAF_COUNT:
                         detail = f"the paths have over {MAX_GET_LEAF_COUNT} leaves; use Subscribe"
                         raise RequestError(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)
-                    builder.add_subtrees(selection, rows)
-            if not notification.update:
+                    for time_s, group in selection.column.group_by_time(state, rows).items():
+                        if time_s not in builders:
+                            notification = response.notification.add()
+                            builders[time_s] = NotificationBuilder(notification, request, time_s)
+                        builders[time_s].add_subtrees(selection, group)
+            if not builders:
                 raise RequestError(grpc.StatusCode.NOT_FOUND, f"path[{index}] has no data")
-            builder.finish()
+            for builder in builders.values():
+                builder.finish()
         return response
 
 

@@ -85,7 +85,8 @@ class Subscription:
         for selections in [] if is_initial and self._request.updates_only else self._selections:
             for selection in selections:
                 async for rows in selection.read_batches(state, self._batch_size):
-                    yield self._build_response(state, selection.column, rows, [])
+                    for time_s, group in selection.column.group_by_time(state, rows).items():
+                        yield self._build_response(time_s, selection.column, group, [])
         yield gnmi_pb2.SubscribeResponse(sync_response=True)
 
     async def _serve_polls(self, requests: AsyncIterator[gnmi_pb2.SubscribeRequest]) -> Responses:
@@ -137,18 +138,19 @@ class Subscription:
                 if changed := [
                     row for row in rows if is_heartbeat or previous.get(row[0]) != row[1]
                 ]:
-                    yield self._build_response(state, column, changed, [])
+                    for time_s, group in column.group_by_time(state, changed).items():
+                        yield self._build_response(time_s, column, group, [])
             deleted = [keys for keys in previous if keys not in sampler.values]
             for start in range(0, len(deleted), self._batch_size):
                 yield self._build_response(
-                    state, column, [], deleted[start : start + self._batch_size]
+                    state.time_s, column, [], deleted[start : start + self._batch_size]
                 )
 
     def _build_response(
-        self, state: RouterState, column: Column, rows: list[Row], deleted_keys: list[Keys]
+        self, time_s: float, column: Column, rows: list[Row], deleted_keys: list[Keys]
     ) -> gnmi_pb2.SubscribeResponse:
         response = gnmi_pb2.SubscribeResponse()
-        builder = NotificationBuilder(response.update, self._request, state.time_s)
+        builder = NotificationBuilder(response.update, self._request, time_s)
         builder.add_leaves(column, rows)
         builder.add_deletes(column, deleted_keys)
         return response

@@ -8,7 +8,7 @@ import itertools
 import math
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from functools import cached_property, partial
+from functools import cache, cached_property, partial
 
 import numpy as np
 
@@ -21,6 +21,7 @@ from geltrun.model.topology import Topology
 Scalar = bool | int | str
 Keys = tuple[Scalar, ...]  # the values of all list keys along a path
 Row = tuple[Keys, Scalar]
+_Index = tuple[int | slice | BoolArray, ...]
 
 MODULE_BY_ROOT = {
     "interfaces": "openconfig-interfaces",
@@ -53,6 +54,20 @@ class Column:
     path: str  # each list is followed by its key names in brackets
     read_rows: Callable[[RouterState], Iterable[Row]]
     is_64_bit: bool = False
+    # Of a counter: its field of RouterState, and a row's index or indexes into that array.
+    counter_field: str = ""
+    find_index: Callable[[RouterState, Keys], _Index] = lambda _state, _keys: ()
+
+    def group_by_time(self, state: RouterState, rows: list[Row]) -> dict[float, list[Row]]:
+        """Return ``rows`` by the time of their collection (gNMI specification, 3.5.2.3)."""
+        if self.counter_field not in state.counted_at_s:
+            return {state.time_s: rows}
+        counted_at_s = np.atleast_2d(state.counted_at_s[self.counter_field])
+        groups: dict[float, list[Row]] = {}
+        for row in rows:
+            time_s = counted_at_s[self.find_index(state, row[0])].min()
+            groups.setdefault(float(time_s), []).append(row)
+        return groups
 
     @cached_property
     def elements(self) -> list[tuple[str, dict[str, int]]]:
@@ -85,12 +100,16 @@ def build_columns(
 def _build_interface_columns(topology: Topology) -> list[Column]:
     """An interface is the bundle to one neighbour, and has the neighbour's node name."""
 
+    def find_arc(state: RouterState, keys: Keys) -> _Index:
+        return 0, topology.arc_head[state.outgoing_arc] == int(str(keys[0]).removeprefix("router-"))
+
     def build_column(leaf: str, read_values: Callable[[RouterState], Iterable[Scalar]]) -> Column:
         def read_rows(state: RouterState) -> Iterable[Row]:
             keys = [(f"router-{site}",) for site in topology.arc_head[state.outgoing_arc]]
             return zip(keys, read_values(state), strict=True)
 
-        return Column(f"{_INTERFACE}/{leaf}", read_rows, is_64_bit=leaf.endswith("octets"))
+        counter = (True, "sent_byte_count", find_arc) if leaf.endswith("octets") else ()
+        return Column(f"{_INTERFACE}/{leaf}", read_rows, *counter)
 
     def read_site_names(state: RouterState) -> list[str]:
         return [topology.site_names[site] for site in topology.arc_head[state.outgoing_arc]]
@@ -121,10 +140,20 @@ def _build_policy_columns(topology: Topology, identifiers: Identifiers) -> list[
         byte_count = state.policies.select_rates(state.offered_byte_count)
         return zip(_list_policy_keys(identifiers, state), byte_count.tolist(), strict=True)
 
+    def find_policy(state: RouterState, keys: Keys) -> _Index:
+        policy_class = identifiers.colors.index(int(keys[1]))
+        return policy_class * (state.offered_byte_count.ndim - 1), get_sites()[str(keys[2])]
+
+    @cache
+    def get_sites() -> dict[str, int]:
+        return {str(identifiers.get_address(site)): site for site in range(topology.site_count)}
+
     return [
         Column(f"{_POLICY}/state/name", read_names),
         Column(f"{_POLICY}/state/active", read_active_flags),
-        Column(f"{_POLICY}/state/in-octets", read_counters, is_64_bit=True),
+        Column(
+            f"{_POLICY}/state/in-octets", read_counters, True, "offered_byte_count", find_policy
+        ),
         Column(f"{_SEGMENT_LIST}/state/weight", partial(_read_weights, identifiers)),
         Column(
             f"{_SEGMENT_LIST}/state/invalid-reason", partial(_read_invalid_reasons, identifiers)
@@ -152,7 +181,16 @@ def _build_native_columns() -> list[Column]:
         "policies/policy[site]/class[name]/admitted-octets": _read_class_admitted_counters,
         "policies/policy[site]/class[name]/rate-limit-bps": _read_class_rate_limits,
     }
-    return [Column(f"geltrun/{path}", reader, is_64_bit=True) for path, reader in readers.items()]
+    fields = {"offered-octets": "offered_byte_count", "admitted-octets": "admitted_byte_count"}
+    return [
+        Column(f"geltrun/{path}", reader, True, fields.get(path.split("/")[-1], ""), _find_site)
+        for path, reader in readers.items()
+    ]
+
+
+def _find_site(_: RouterState, keys: Keys) -> _Index:
+    site, *class_name = keys
+    return CLASS_NAMES.index(str(class_name[0])) if class_name else slice(None), int(site)
 
 
 def _list_policy_keys(identifiers: Identifiers, state: RouterState) -> list[Keys]:

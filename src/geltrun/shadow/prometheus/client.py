@@ -4,7 +4,9 @@ A range selector returns each sample with the time of its scrape. An instant que
 time of the query instead, and ``rate()`` takes the recovery from a stray zero for traffic.
 """
 
+import asyncio
 import ssl
+from contextlib import suppress
 from dataclasses import dataclass, field
 from http import HTTPStatus
 from pathlib import Path
@@ -20,11 +22,16 @@ from geltrun.storage.files import read_file
 
 QUERY_TIMEOUT_S = 30.0
 MAX_AUTHORIZATION_BYTES = 16 * 2**10
+RETRY_DELAYS_S = (0.5, 2.0)  # after a transient error
+
+
+class _TransientError(RunError):
+    """No response, or status 429 or 5xx."""
 
 
 class Series(msgspec.Struct, gc=False):
     metric: dict[str, str]  # the labels
-    values: list[tuple[float, float]]  # (Unix time, value), oldest first
+    values: list[tuple[float, float]] = []  # (Unix time, value), oldest first
 
 
 class _Matrix(msgspec.Struct, rename="camel"):
@@ -72,6 +79,13 @@ class CounterQuery:
         parameters = {"query": f"{self.selector}[{round(window_s * 1000)}ms]"}
         if time_s is not None:
             parameters["time"] = f"{time_s:.3f}"
+        for delay_s in RETRY_DELAYS_S:
+            with suppress(_TransientError):
+                return await self._send_query(parameters)
+            await asyncio.sleep(delay_s)
+        return await self._send_query(parameters)
+
+    async def _send_query(self, parameters: dict[str, str]) -> tuple[list[Series], list[str]]:
         client = AsyncHTTPClient(max_buffer_size=MAX_FILE_BYTES)
         try:
             response = await client.fetch(
@@ -90,14 +104,16 @@ class CounterQuery:
                 reply = msgspec.json.decode(body, type=_Response, strict=False)
                 return reply.data.result, ["isPartial"] if reply.is_partial else reply.warnings
         except (OSError, HTTPClientError, msgspec.DecodeError) as error:
-            raise RunError(f"cannot query Prometheus at {self.url}: {error}") from error
+            raise _TransientError(f"cannot query Prometheus at {self.url}: {error}") from error
         detail = ascii(shorten_message(response.body.decode(errors="replace").strip()))
         if response.code == HTTPStatus.BAD_REQUEST:
             raise InputError(
                 f"Prometheus refused {parameters['query']!r}: {detail};"
                 ' expected --query to be a series selector, such as name{job="routers"}'
             )
-        raise RunError(f"Prometheus at {self.url} returned status {response.code}: {detail}")
+        is_transient = response.code in (HTTPStatus.TOO_MANY_REQUESTS, *range(500, 600))
+        error_type = _TransientError if is_transient else RunError
+        raise error_type(f"Prometheus at {self.url} returned status {response.code}: {detail}")
 
     def _read_authorization(self) -> dict[str, str]:
         """The file is read for each query, so that a token can be rotated."""

@@ -2,9 +2,8 @@
 
 import asyncio
 import logging
-import math
 import time
-from contextlib import suppress
+from collections import Counter
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 from itertools import pairwise
@@ -13,40 +12,37 @@ from typing import Literal
 
 import numpy as np
 
-from geltrun.model.errors import InputError, shorten_message
+from geltrun.model.errors import InputError, RunError, shorten_message
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats.columns import format_names
 from geltrun.shadow.prometheus.client import CounterQuery, Series
-from geltrun.shadow.prometheus.matrix import (
-    WINDOW_POLL_COUNT,
-    LabelMapping,
-    Measurement,
-    SeriesHistory,
-    build_demands,
-    find_last_sample_time,
-    measure_matrix,
-)
-from geltrun.shadow.prometheus.retention import RetainedSamples
+from geltrun.shadow.prometheus.labels import LabelMapping, format_labels
+from geltrun.shadow.prometheus.matrix import Measurement, build_demands, measure_matrix
+from geltrun.shadow.prometheus.samples import WINDOW_POLL_COUNT, SampleStore
 from geltrun.te.progress import ProgressBar
 
 # In poll intervals. With the default poll, the long window holds four updates of a five-minute
-# collector.
+# collector, and the samples of a router whose clock is 20 minutes late. It is read once per window.
 LONG_WINDOW_POLL_COUNT = 48
-MAX_QUERY_SAMPLE_COUNT = 4_000_000  # about half of the largest accepted response
 HISTORY_ROW_COUNT = 48
+MAX_FAILED_ROW_COUNT = 3
 
 logger = logging.getLogger(__name__)
 
 
-class TooFewSamplesError(InputError):
+class NoTrafficError(InputError):
+    """The query is valid, but its result gives no rate."""
+
+
+class TooFewSamplesError(NoTrafficError):
     """The series may be valid, but have not changed often enough to give a rate."""
 
 
 @dataclass
 class _PollState:
-    last_sample_s: float = -math.inf
-    retained: RetainedSamples = field(default_factory=RetainedSamples)
-    history: SeriesHistory = field(default_factory=SeriesHistory)
+    store: SampleStore
+    polls_until_long_window: int = 0
+    polls_with_late_series: int = 0  # for which the long window is still read in every poll
 
 
 @dataclass
@@ -57,11 +53,12 @@ class TrafficSource:
     # With classes, a cluster of version 1 was provisioned and run on unsorted pairs.
     format_version: Literal[1, 2] = field(default=2, compare=False)
     series_count: int = field(default=0, compare=False)  # of the last usable poll
+    cache_s: float | None = None  # the greatest age of a sample's value, if that is declared
 
     @cached_property
     def _live_state(self) -> _PollState:
         """Not a field, because the fields are stored."""
-        return _PollState()
+        return _PollState(SampleStore(self.poll_s))
 
     def check_results(self, cluster_directory: Path) -> None:
         """Raise ``InputError`` if the cluster that stored this source has wrong results."""
@@ -74,41 +71,28 @@ class TrafficSource:
 
     async def measure_traffic(self, time_s: float | None = None) -> Measurement:
         """Raise ``InputError`` or ``RunError`` unless some pair has traffic."""
-        prefix = f"query {self.query.selector!r} gives no rate between two sites"
-        state = self._live_state if time_s is None else _PollState()
-        window_s = WINDOW_POLL_COUNT * self.poll_s
-        series, warnings = await self._fetch_series(window_s, time_s)
-        if not series:
-            raise InputError(f"{prefix}: it matches no sample of the last {window_s:g} s")
+        state = self._live_state if time_s is None else _PollState(SampleStore(self.poll_s))
+        series, warnings = await self._fetch_series(WINDOW_POLL_COUNT * self.poll_s, time_s)
+        # A store that is down may hold none of these series, as one for old data does.
+        if warnings and len(series) < max(self.series_count, 1):
+            missing_count = self.series_count - len(series) or "all"
+            raise NoTrafficError(f"{missing_count} series are missing; {warnings[0]}")
         if time_s is None:
-            self.series_count = len(series)
-        last_sample_s = find_last_sample_time(series)
-        is_continued = 0 <= last_sample_s - state.last_sample_s < window_s
-        # A series that has ended delays its pair's span, which may then precede the window.
-        ended_s = last_sample_s - window_s / 3
-        if not is_continued and any(
-            _may_be_slow(each) or find_last_sample_time([each]) < ended_s for each in series
-        ):
-            series = await self._fetch_long_window(series, time_s)
-
-        def measure_series() -> Measurement:
-            extended = state.retained.extend_series(series)
-            result = measure_matrix(extended, self.mapping, self.poll_s, state.history)
-            state.retained = RetainedSamples(result.irregular_series)
-            state.last_sample_s = last_sample_s
-            return replace(result, irregular_series=[])
-
-        result = await asyncio.to_thread(measure_series)
-        if not result.is_empty:
-            return replace(result, warnings=warnings + result.warnings, is_partial=bool(warnings))
-        if result.series_counts["no_rate"] + result.series_counts["used"] and not result.errors:
-            raise TooFewSamplesError(
-                f"{prefix}: no counter is increasing, with 3 valid updates"
-                f" in the last {LONG_WINDOW_POLL_COUNT * self.poll_s:g} s"
-                f" ({LONG_WINDOW_POLL_COUNT} times --poll-seconds)"
-            )
-        labels = f"its series have the labels {format_names(series[0].metric)}"
-        raise InputError(f"{prefix}: {'; '.join(result.errors or [labels, *result.warnings])}")
+            self.series_count = len(series) or self.series_count
+            is_long = state.polls_until_long_window <= 0 or state.polls_with_late_series > 0
+        else:
+            is_long = any(map(_has_repeated_value, series))
+        earlier, earlier_warnings = (
+            await self._fetch_earlier(series, time_s) if is_long else ([], [])
+        )
+        state.polls_until_long_window = (
+            WINDOW_POLL_COUNT if is_long else state.polls_until_long_window - 1
+        )
+        result = await asyncio.to_thread(self._measure_series, state, earlier + series)
+        if result.is_empty or not (series or state.polls_with_late_series):
+            raise self._explain_absence(result, series)
+        all_warnings = dict.fromkeys([*warnings, *earlier_warnings, *result.warnings])
+        return replace(result, warnings=list(all_warnings), is_partial=bool(warnings))
 
     async def wait_for_traffic(self) -> Measurement:
         """Like ``measure_traffic``, but give new series the time to fill the long window."""
@@ -121,55 +105,90 @@ class TrafficSource:
         return await self.measure_traffic()
 
     async def fetch_history(self, latest: Measurement, duration_s: float) -> TrafficSeries:
-        """Return evenly spaced matrices that end with ``latest``, without the times of no data."""
-        now_s, step_s, rows = time.time(), duration_s / HISTORY_ROW_COUNT, []
+        """Return evenly spaced matrices that end with ``latest``. Warn of the omitted ones."""
+        now_s, step_s = time.time(), duration_s / HISTORY_ROW_COUNT
+        matrices_gbps, failures, warnings = [], list[Exception](), dict[str, None]()
         ages = range(HISTORY_ROW_COUNT - 1, 0, -1)
         for age in ProgressBar(ages, "Reading the history", leave=False, disable=None):
-            with suppress(InputError):
+            try:
                 measurement = await self.measure_traffic(now_s - age * step_s)
-                rows.append(build_demands(measurement.rate_gbps))
-        rows.append(build_demands(latest.rate_gbps))
-        total_gbps, row_count = np.zeros((2, *self.mapping.shape))
-        for row in rows:
-            total_gbps[row.dense_index] += row.rate_gbps
-            row_count[row.dense_index] += 1
-        # A pair that a row lacks has its mean rate there.
-        mean = build_demands(total_gbps / np.where(row_count > 0, row_count, np.nan))
-        rate_gbps = np.tile(mean.rate_gbps, (len(rows), 1))
-        for index, row in enumerate(rows):
-            rate_gbps[index, row.find_pairs_in(mean)] = row.rate_gbps
+            except (NoTrafficError, RunError) as error:
+                failures.append(error)
+                if sum(isinstance(each, RunError) for each in failures) > MAX_FAILED_ROW_COUNT:
+                    raise RunError(
+                        f"cannot read the history of {age * step_s / 3600:.1f} hours ago: {error};"
+                        " pass a shorter --history-hours, or --traffic"
+                    ) from error
+                continue
+            matrices_gbps.append(measurement.rate_gbps)
+            warnings |= dict.fromkeys(measurement.messages)
+        for cause, count in Counter(map(str, failures)).items():
+            logger.warning("omitting %d of the history's matrices: %s", count, cause)
+        for warning in warnings:
+            if warning not in latest.messages:
+                logger.warning("in the history, %s", warning)
+        rate_gbps = np.array([*matrices_gbps, latest.rate_gbps])
+        # A pair that a matrix lacks has its mean rate there.
+        row_count = np.count_nonzero(~np.isnan(rate_gbps), axis=0)
+        mean = build_demands(np.nansum(rate_gbps, axis=0) / np.where(row_count, row_count, np.nan))
+        rate_gbps = np.array([matrix_gbps[mean.dense_index] for matrix_gbps in rate_gbps])
+        rate_gbps = np.where(np.isnan(rate_gbps), mean.rate_gbps, rate_gbps)
         return mean.build_series(rate_gbps, now_s - duration_s, step_s)
 
     async def _fetch_series(
         self, window_s: float, time_s: float | None
     ) -> tuple[list[Series], list[str]]:
-        """Raise ``InputError`` if a partial result has fewer series than the last usable one.
-
-        A store that is down may hold none of these series, as one for old data does.
-        """
         series, warnings = await self.query.fetch_series(window_s, time_s)
-        warnings = [shorten_message(f"the result is partial: {each!a}") for each in warnings]
-        if warnings and len(series) < self.series_count:
-            raise InputError(f"{self.series_count - len(series)} series are missing; {warnings[0]}")
-        return series, warnings
+        return series, [shorten_message(f"the result is partial: {text!a}") for text in warnings]
 
-    async def _fetch_long_window(self, series: list[Series], time_s: float | None) -> list[Series]:
-        """Return ``series`` with the long window's samples, from queries of bounded size."""
-        sample_count = sum(len(each.values) for each in series)
-        sample_count *= LONG_WINDOW_POLL_COUNT // WINDOW_POLL_COUNT
-        query_count = sample_count // MAX_QUERY_SAMPLE_COUNT + 1
-        window_s = LONG_WINDOW_POLL_COUNT * self.poll_s / query_count
-        end_s = find_last_sample_time(series) if time_s is None else time_s
-        for index in range(query_count):
-            earlier, _ = await self.query.fetch_series(window_s, end_s - index * window_s)
-            series = await asyncio.to_thread(_prepend_samples, earlier, series)
-        return series
+    async def _fetch_earlier(
+        self, series: list[Series], time_s: float | None
+    ) -> tuple[list[Series], list[str]]:
+        """Return the long window's samples before ``series``, from queries of the usual size."""
+        window_s, all_series, all_warnings = WINDOW_POLL_COUNT * self.poll_s, [], []
+        first_samples_s = (member.values[0][0] for member in series if member.values)
+        end_s = min(first_samples_s, default=(time_s or time.time()) - window_s)
+        for index in reversed(range(LONG_WINDOW_POLL_COUNT // WINDOW_POLL_COUNT - 1)):
+            earlier, warnings = await self._fetch_series(window_s, end_s - index * window_s)
+            all_series += earlier
+            all_warnings += warnings
+        return all_series, all_warnings
+
+    def _measure_series(self, state: _PollState, all_series: list[Series]) -> Measurement:
+        updated = state.store.add_poll(all_series)
+        result = measure_matrix(state.store, self.mapping, self.cache_s)
+        state.polls_with_late_series -= 1
+        since_s = state.store.now_s - WINDOW_POLL_COUNT * self.poll_s / 2
+        if late := [series.labels for series in updated if series.last_sample_s < since_s]:
+            state.polls_with_late_series = WINDOW_POLL_COUNT // 2
+            result.warnings.append(
+                f"{len(late)} series, such as {min(map(format_labels, late))}, have ended or their"
+                " clock is late; they count while new samples arrive"
+            )
+        if names := self.mapping.list_site_names(result.sites_without_series):
+            result.warnings.append(
+                f"no series of the last {LONG_WINDOW_POLL_COUNT * self.poll_s:g} s is from"
+                f" {format_names(names)}; if that site sends traffic, check its routers' clocks"
+            )
+        return result
+
+    def _explain_absence(self, result: Measurement, series: list[Series]) -> InputError:
+        prefix = f"query {self.query.selector!r} gives no rate between two sites"
+        if errors := result.label_errors + result.errors:
+            return NoTrafficError(f"{prefix}: {'; '.join(errors)}")
+        if not series:
+            return NoTrafficError(
+                f"{prefix}: it matches no sample of the last {WINDOW_POLL_COUNT * self.poll_s:g} s"
+            )
+        if result.series_counts["no_rate"] + result.series_counts["used"]:
+            return TooFewSamplesError(
+                f"{prefix}: no counter is increasing, with 2 valid updates"
+                f" in the last {LONG_WINDOW_POLL_COUNT * self.poll_s:g} s"
+                f" ({LONG_WINDOW_POLL_COUNT} times --poll-seconds)"
+            )
+        labels = f"its series have the labels {format_names(series[0].metric)}"
+        return NoTrafficError(f"{prefix}: {'; '.join([labels, *result.warnings])}")
 
 
-def _prepend_samples(earlier: list[Series], later: list[Series]) -> list[Series]:
-    return RetainedSamples(earlier).extend_series(later)
-
-
-def _may_be_slow(series: Series) -> bool:
-    """An unchanged counter may be idle, or its collector may have missed some updates."""
+def _has_repeated_value(series: Series) -> bool:
     return any(earlier[1] == later[1] for earlier, later in pairwise(series.values))

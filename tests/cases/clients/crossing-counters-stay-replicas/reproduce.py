@@ -14,6 +14,7 @@ import harness
 
 RATE_GBPS, INITIAL_GIGABITS, LEAD_GIGABITS, OVERTAKING_GBPS = 20, 60_000, 15, 1
 EXPORTER_OFFSET_GIGABITS = 1e15 / harness.BYTES_PER_GIGABIT
+OPTIONS = "--sum-label", "instance"
 
 
 def check_promise(workspace):
@@ -41,7 +42,7 @@ def check_promise(workspace):
     prometheus = harness.Prometheus(workspace, [{"job_name": "routers", "static_configs": targets}])
     query = "count_over_time(up[1m]) > 5"
     harness.wait_until(lambda: len(prometheus.run_query(query)) == 2, 60, "6 scrapes")
-    shadow = harness.Shadow(workspace, [("a", "b", 100)], prometheus)
+    shadow = harness.Shadow(workspace, [("a", "b", 100)], prometheus, options=OPTIONS)
     if (rate_gbps := measure_rate()) < 1.8 * RATE_GBPS:
         raise harness.HarnessError(f"the initial rate is {rate_gbps} Gbps")
     overtaking_at_s = min(overtaking_at_s, time.monotonic())

@@ -14,6 +14,7 @@ import harness
 
 RATE_GBPS, DELAY_S = 40, 0.5
 EXPORTER_OFFSET_GIGABITS = 1e15 / harness.BYTES_PER_GIGABIT
+OPTIONS = "--replica-label", "instance"
 
 
 def check_promise(workspace):
@@ -41,7 +42,7 @@ def check_promise(workspace):
     prometheus = harness.Prometheus(workspace, [{"job_name": "routers", "static_configs": targets}])
     query = "count_over_time(up[1m]) > 5"
     harness.wait_until(lambda: len(prometheus.run_query(query)) == 2, 60, "6 scrapes")
-    shadow = harness.Shadow(workspace, [("a", "b", 100)], prometheus)
+    shadow = harness.Shadow(workspace, [("a", "b", 100)], prometheus, options=OPTIONS)
     if abs((rate_gbps := measure_rate()) / RATE_GBPS - 1) > 0.2:
         raise harness.HarnessError(f"the rate before the reset is {rate_gbps} Gbps")
     if not harness.IS_CONTROL:

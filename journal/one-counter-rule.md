@@ -1,0 +1,58 @@
+# One rule from counters to rates
+
+## Problem
+
+Shadow mode and the gNMI reader each inferred from values what a counter meant: replicas by comparing values, relabelings by joining
+samples, probes and bursts by their sizes, caches by three Gets back to back. Each fix added a guess, and these remained wrong:
+
+- Two collectors that differed in `k8s.pod.name` gave 80 Gbps for 40, without a warning.
+- A stopped counter counted for 7 more updates, and the report took that for measured traffic.
+- An undated gNMI cache read as idle beside live routers, or kept the forecast for 200 s.
+- The history ignored partial results and status 400, and a router whose clock was 420 s late was omitted.
+- A counter that was reset every 5 scrapes read as 0.
+
+## Decisions
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Which series are copies | The labels' names: two lists of defaults, two options, and an error for the rest. `instance` is ambiguous, since it names a router under `snmp_exporter` and a collector under gnmic. | Adding undeclared series whose values are far apart. It keeps more setups working, but silently doubles collectors that count from their own start. Values now only refuse: copies by a default name must overlap. |
+| A stop or a stall | The rate is held, and a sample with over 5% held traffic is unknown. `--counter-cache-seconds` removes the doubt. | Reading a repeated value as 0 by default, which gives every slow collector a sawtooth. A fixed hold of 30 polls, which makes a stop unknown four times as long. Delaying the replay until stalls have ended, which needs minutes of delay. |
+| A cache behind gNMI | The router dates each counter by its own changes, and a second path in the Get carries the router's time, so ages need no common clock. Anything else is declared. | Keeping the probe of three Gets, which cannot tell a cache from an idle pair before its first change. |
+| A late clock | Read the long window every 13th poll, and in each poll while it brings new samples. | Always reading 48 polls, which is four times the load. |
+| GoBGP 4 | Name the needed version once. | Calling its API. It renames the service and refuses the default table type, and no build of it was available to test against. |
+| `controller/estimator.py` | Unchanged. It gets the integral of these rates. | Using the function there. The estimator keeps two reads per pair in a compiled loop, and decides between them by its filter's level, with wraps and retractions. The function needs five samples per pair and no level, so the estimator would lose accuracy on the main path or keep both. |
+
+## The function
+
+Two versions ran against the 252 existing tests of shadow mode's counters. The failures include about 20 that concern labels or options.
+
+| Version | Failures | What went wrong |
+| --- | --- | --- |
+| A mean per counter, with bounds; the pair keeps its last rate within their sum | 82 | Means over different spans counted a slow failover as 95 of 70 Gbps, and a catch-up as 119. |
+| One common span that avoids undated values, kept within the bounds of three steps | 69 | An idle backup never became known, because it inherited its primary's long idle time. |
+| The same, with a shorter idle time before a first change, and a pause before a recreated series | 49 | The rest needed a declaration, or are limits below. |
+
+An upper bound from the mean of three steps alone followed a fall beside sporadic series better (12 against 24 Gbps, for 11), but read a slow
+failover as 61 of 70. The bound now includes each step that lasts half an update.
+
+`python -m experiments.counter_faults 5000`, on seeds that were not used for tuning. A poll is wrong if it errs by over 12% and is not unknown.
+
+| Faults | Scrapes per update | Unknown polls | Wrong polls | Runs with one, of 60 |
+| --- | --- | --- | --- | --- |
+| 1 | 1 | 2.3% | 0 | 0 |
+| 1 | 2.7 | 3.1% | 0.07% | 2 |
+| 1 | 10 | 4.1% | 0 | 0 |
+| 2 | 1 | 3.9% | 0 | 0 |
+| 2 | 2.7 | 5.1% | 0.39% | 6 |
+| 2 | 10 | 5.8% | 0.66% | 5 |
+
+The earlier code (2586a361) has no wrong poll in these runs, and reports none as unknown. It was fitted to this generator, whose traffic never stops.
+So the rule is less exact on combined faults of slow collectors, and that is its price.
+
+## What stays open
+
+- A stall of an idle or new counter has the samples of an idle one. No rule can find the traffic before the stall ends; a declared period waits for it.
+- A slow counter that stalls while it is relabelled or fails over was wrong by a factor of 2 for about 50 polls, even with a declared period.
+  The earlier code joined such series by their values.
+- A driver that polls a caching device errs by up to 20% in single reads unless the cache is declared; the mean is within 5%.
+  The earlier code averaged rates that alternated.

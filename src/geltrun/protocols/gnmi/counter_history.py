@@ -1,0 +1,139 @@
+"""The recent samples of all routers' counters, and the totals that the estimator receives.
+
+The estimator gets the integral of each counter's rates, not the router's own values. It needs two
+values for a rate, so a counter's first rate comes with a 0 from one cycle earlier.
+"""
+
+import math
+from bisect import bisect_left
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
+from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
+from geltrun.model.counter_rates import (
+    BOUND_STEP_COUNT,
+    SPAN_ERRORS,
+    Samples,
+    parse_counters,
+    sum_rates,
+)
+from geltrun.model.limits import MAX_RATE_GBPS
+from geltrun.model.traffic import BYTES_PER_GIGABIT, CounterReads
+from geltrun.protocols.gnmi.counter_samples import CounterSample
+
+# A driver may poll a device that has a cache of its own, and then dates a value late by up to its
+# polling interval. The counter's greatest recent age stands for that, and sets the span of a rate.
+DATED_SPAN_AGES, MAX_DATED_SPAN_READS, AGE_DECAY = 10, 3, 0.98
+MAX_TIME_ERROR_S = 0.1  # between two reads of one dated value
+# In errors of a value's time: a counter has a rate once its samples span this, which errs by 20%.
+MIN_SPAN_ERRORS = 5
+# The estimator takes an omitted pair for idle and ignores a repeated read, so a counter without a
+# rate repeats its total. Until its first rate that is 1 byte at this time, and the 0 is a reset.
+_UNMEASURED_TIME_S = -1e9
+
+_Counters = np.ndarray[tuple[int, ...], np.dtype[np.void]]
+
+
+class CounterHistory:
+    def __init__(self, site_count: int, cache_s: float, read_interval_s: float) -> None:
+        self._cache_s, self._read_interval_s = cache_s, read_interval_s
+        error_s = min(cache_s, read_interval_s)
+        self._warm_up_s = max(MIN_SPAN_ERRORS * error_s, cache_s)
+        span_s = SPAN_ERRORS * error_s + BOUND_STEP_COUNT * cache_s
+        shape = (math.ceil(span_s / read_interval_s) + BOUND_STEP_COUNT + 2,)
+        self._dtype = np.dtype(
+            [
+                *((name, np.int32) for name in ("site", "key")),
+                *((name, float, shape) for name in ("time_s", "byte_count")),  # oldest first
+                *((name, bool) for name in ("has_new_sample", "is_idle")),
+                ("max_age_s", float),
+                *((name, float) for name in ("total_bytes", "total_time_s")),  # in scenario time
+            ]
+        )
+        self._counters: _Counters = np.zeros(0, self._dtype)  # ascending; every one ever listed
+        self._first_time_s, self._last_time_s = np.full((2, site_count), np.nan)  # [site]
+
+    def add_sample(self, site: int, sample: CounterSample) -> None:
+        """A counter that ``sample`` omits is 0."""
+        counters = self._register_counters(site, sample.key)
+        byte_count, age_s = np.zeros((2, len(counters)))
+        index = np.searchsorted(counters["key"], sample.key)
+        byte_count[index], age_s[index] = sample.byte_count, sample.age_s
+        counters["max_age_s"] = np.maximum(AGE_DECAY * counters["max_age_s"], age_s)
+        time_s, is_repeated = sample.time_s - age_s, byte_count == counters["byte_count"][:, -1]
+        is_new = ~(time_s <= counters["time_s"][:, -1] + MAX_TIME_ERROR_S * is_repeated)
+        for name, values in ("time_s", time_s), ("byte_count", byte_count):
+            counters[name][is_new] = np.column_stack([counters[name][:, 1:], values])[is_new]
+        counters["has_new_sample"] = is_new
+        self._first_time_s[site] = np.fmin(self._first_time_s[site], sample.time_s)
+        self._last_time_s[site] = sample.time_s
+
+    def measure_rates(self) -> tuple[FloatArray, list[int]]:
+        """Return each counter's Gbps or NaN, and the sites at which one has an impossible value."""
+        rows, count = self._counters, len(self._counters)
+        time_s, limit_gbps = rows["time_s"], np.full(count, MAX_RATE_GBPS)
+        started_at_s = np.fmin.reduce(time_s, axis=1)
+        samples = Samples(time_s, rows["byte_count"], np.arange(count), limit_gbps, started_at_s)
+        counters = parse_counters(samples, self._cache_s)
+        max_span_s = MAX_DATED_SPAN_READS * self._read_interval_s
+        min_span_s = np.clip(DATED_SPAN_AGES * rows["max_age_s"], 1e-3, max_span_s)
+        gbps, _ = sum_rates(counters, count, min_span_s)
+        is_measured = rows["has_new_sample"] & self.is_warmed_up[rows["site"]] & ~counters.is_held
+        fault_count = counters.reset_count + counters.decrease_count + counters.excess_count
+        is_faulty = rows["has_new_sample"] & counters.is_held & (fault_count > 0)
+        rows["has_new_sample"] = False
+        return np.where(is_measured, gbps, np.nan), np.unique(rows["site"][is_faulty]).tolist()
+
+    @property
+    def is_warmed_up(self) -> BoolArray:
+        """[site]: whether its samples span enough time for rates, despite the declared cache."""
+        is_warmed_up: BoolArray = self._last_time_s - self._first_time_s > self._warm_up_s
+        return is_warmed_up
+
+    def integrate_rates(
+        self, gbps: FloatArray, sites: list[int], cycle: int, time_s: float, interval_s: float
+    ) -> tuple[CounterReads, CounterReads]:
+        """Return some earlier reads, and the totals of ``sites`` at the scenario time ``time_s``.
+
+        A first rate needs a read of 0. The estimator accepts a stop after two equal reads.
+        """
+        rows, has_rate = self._counters, ~np.isnan(gbps)
+        total_bytes, total_time_s = rows["total_bytes"], rows["total_time_s"]
+        is_first = has_rate & (total_time_s == _UNMEASURED_TIME_S)
+        total_bytes[is_first], total_time_s[is_first] = 0.0, time_s - interval_s
+        has_stopped = (gbps == 0) & ~is_first & ~rows["is_idle"]
+        total_time_s[has_stopped] = (total_time_s[has_stopped] + time_s) / 2
+        earlier = _build_reads(cycle, rows[is_first | has_stopped])
+        rows["is_idle"][has_rate] = gbps[has_rate] == 0
+        total_bytes[has_rate] += (gbps * BYTES_PER_GIGABIT * (time_s - total_time_s))[has_rate]
+        total_time_s[has_rate] = time_s
+        is_listed = np.isin(rows["site"], sites) & (rows["byte_count"][:, -1] > 0)
+        return earlier, _build_reads(cycle, rows[is_listed])
+
+    def _register_counters(self, site: int, key: IntArray) -> _Counters:
+        """Return a view of the site's counters. A new one was 0 at the previous read."""
+        start, end = (bisect_left(self._counters["site"], index) for index in (site, site + 1))
+        known_key = self._counters["key"][start:end]
+        if np.array_equal(key, known_key):
+            return self._counters[start:end]
+        new_key = np.setdiff1d(key, known_key, assume_unique=True)
+        added = np.zeros(len(new_key), self._dtype)
+        added["site"], added["key"], added["time_s"] = site, new_key, np.nan
+        added["time_s"][:, -1] = self._last_time_s[site]
+        added["total_bytes"], added["total_time_s"] = 1.0, _UNMEASURED_TIME_S
+        position = start + np.searchsorted(known_key, new_key)
+        self._counters = np.insert(self._counters, position, added)
+        return self._counters[start : end + len(added)]
+
+
+def _build_reads(cycle: int, counters: _Counters) -> CounterReads:
+    pair_class = (counters["key"] % CLASS_COUNT).astype(np.int8)
+    return CounterReads(
+        cycle,
+        counters["site"].copy(),
+        counters["key"] // CLASS_COUNT,
+        (counters["total_bytes"] % 2.0**64).astype(np.uint64),
+        counters["total_time_s"].copy(),
+        pair_class if np.any(pair_class != TrafficClass.DEFAULT) else NO_CLASSES,
+    )
