@@ -5,6 +5,7 @@ from dataclasses import replace
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
+import grpc
 import numpy as np
 import pytest
 
@@ -292,3 +293,26 @@ def test_inherited_policies_of_a_drained_site_end_once_its_links_are_down(daemon
         link_state = LinkState(frozenset(down_links), drained_sites=frozenset(sites))
         restarted.set_link_state(link_state, Intent(drained_sites=frozenset(sites)))
         assert send_changes(restarted, daemons[0], is_connecting=True) == expected_count
+
+
+def test_the_api_of_another_version_is_named_once(monkeypatch, caplog):
+    class CallRecorder(grpc.GenericRpcHandler):
+        def service(self, details):
+            methods.append(details.method)
+
+    async def run_announcer():
+        server = grpc.aio.server(handlers=[CallRecorder()])
+        port = server.add_insecure_port("127.0.0.1:0")
+        await server.start()
+        task = asyncio.create_task(Announcer([0], 0.0).run_forever(port))
+        async with asyncio.timeout(60):
+            while methods.count("/apipb.GobgpApi/ListPath") < 4:
+                await asyncio.sleep(0.01)
+        task.cancel()
+        await server.stop(None)
+
+    methods = []
+    monkeypatch.setattr("geltrun.protocols.bgp.announcer.RETRY_DELAY_S", 0.0)
+    asyncio.run(run_announcer())
+    [record] = caplog.records
+    assert "run GoBGP 3, because GoBGP 2 and 4" in record.message

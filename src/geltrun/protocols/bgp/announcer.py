@@ -123,6 +123,8 @@ class Announcer:
         self._plans, self._inherited_until_s = {}, 0.0
 
     async def run_forever(self, api_port: int) -> None:
+        """A failure is logged once, until it changes or a call succeeds."""
+        last_failure = ""
         while True:
             async with open_api_channel(api_port) as channel:
                 stub = gobgp_pb2_grpc.GobgpApiStub(channel)
@@ -131,9 +133,12 @@ class Announcer:
                     await self.read_table(stub)
                     while not watch.done():
                         await self.send_changes(stub, node_clock.read_time())
+                        last_failure = ""
                         await asyncio.sleep(POLL_INTERVAL_S)
                 except grpc.aio.AioRpcError as error:
-                    logger.warning("call to GoBGP on port %d failed: %s", api_port, error.details())
+                    if (failure := _describe_failure(error)) != last_failure:
+                        logger.warning("call to GoBGP on port %d failed: %s", api_port, failure)
+                    last_failure = failure
                 except asyncio.CancelledError:
                     # grpc.aio also raises this for a streaming call that lost its connection.
                     if (task := asyncio.current_task()) and task.cancelling():
@@ -195,6 +200,15 @@ class Announcer:
 def open_api_channel(api_port: int) -> grpc.aio.Channel:
     """GoBGP 3.10 does not authenticate API clients, so its API belongs on loopback."""
     return grpc.aio.insecure_channel(f"127.0.0.1:{api_port}", [("grpc.enable_http_proxy", 0)])
+
+
+def _describe_failure(error: grpc.aio.AioRpcError) -> str:
+    if error.code() is not grpc.StatusCode.UNIMPLEMENTED:
+        return str(error.details())
+    return (
+        "it lacks the service apipb.GobgpApi of GoBGP 3, so no policy is announced;"
+        " run GoBGP 3, because GoBGP 2 and 4 have other APIs"
+    )
 
 
 async def _wait_for_exit(stub: gobgp_pb2_grpc.GobgpApiStub) -> None:
