@@ -221,7 +221,7 @@ def test_the_search_box_agrees_with_show_find(page, fault_url):
     layout = json.loads(msgspec.json.encode(build_layout(network)))
     page.goto(fault_url)
     queries = "new york", "link 74", "slice 1", "router-6", "São > NEW y", "strasse", "7", "o n"
-    for query in (*queries, "lodz aero"):
+    for query in (*queries, "lodz aero", "site tokyo", "link dallas seattle", "demand tok fra"):
         matches = page.evaluate("inputs => findMatches(...inputs)", [layout, query, 8])
         actual = [(each["subject"], tuple(each["sites"]), each.get("alias")) for each in matches]
         expected = [
@@ -231,11 +231,23 @@ def test_the_search_box_agrees_with_show_find(page, fault_url):
     for query, title in (
         ("slice 1", "slice 1"),
         ("router-2", f"site {C}"),
+        (f"link {B} {C}", f"link {B} → {C}"),
+        (f"site {D}", f"site {D}"),
         ("link 3", f"link {C} → {D}"),
     ):
         page.get_by_role("combobox").fill(query)
         page.keyboard.press("Enter")
         expect(page.locator("#detail h2")).to_have_text(title)
+
+
+def test_the_layer_of_the_map_survives_a_selection_and_a_reload(page, fault_url):
+    page.goto(fault_url)
+    page.get_by_role("button", name="Peak").click()
+    page.locator("#links a").first.click()
+    page.reload()
+    expect(page.locator("#detail h2")).to_contain_text("link")
+    expect(page.get_by_role("button", name="Peak")).to_have_attribute("aria-pressed", "true")
+    expect(page.locator("#network .heading")).to_contain_text("peak of cycles 0 to 7")
 
 
 def test_problems_and_details_are_in_view_at_any_window_size(page, fault_url):

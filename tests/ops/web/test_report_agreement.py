@@ -74,6 +74,23 @@ def test_a_paused_router_and_a_controller_outage_agree_with_the_report(page, tmp
         expect(page.locator("#costs")).to_contain_text(f"fail site {D}")
         assert read_traffic(page) == pytest.approx(expected_gbps, abs=0.051)
 
+    peak_cycle = max(report["cycles"], key=lambda figures: figures["max_utilization"])["cycle"]
+    failed_sites, costs = topology.get_link_sites(74), page.locator("#costs")
+    for link, title, cycle in (
+        (get_figure(page, "Worst link").locator("a"), f"link {' → '.join(sites)}", peak_cycle),
+        (
+            costs.get_by_text(f"fail link 74 ({' ↔ '.join(failed_sites)})"),
+            f"link {' → '.join(failed_sites)}",
+            9,
+        ),
+        (costs.get_by_text("start controller kill in slice 1"), "slice 1", 3),
+        (costs.get_by_text("fail site frankfurt, and 1 more"), "site frankfurt", 2),
+    ):
+        link.click()
+        expect(page.locator("#detail h2")).to_have_text(title)
+        expect(page.locator("#figures h2")).to_contain_text(f"cycle {cycle},")
+        expect(page.locator("#detail .banner")).to_have_count(0)
+
 
 def test_the_whole_run_has_the_worst_cycles_the_worst_link_and_each_cost(page, tmp_path):
     run_command("simulate", "--cycles", 12, "--output", tmp_path / "run")
@@ -95,8 +112,9 @@ def test_the_whole_run_has_the_worst_cycles_the_worst_link_and_each_cost(page, t
     sites = topology.get_link_sites(link)
     expect(get_figure(page, "Worst link").locator("a")).to_have_text(" ↔ ".join(sites))
     assert ["fail link 74"] in [event["changes"] for event in report["network_events"]]
-    for event in report["network_events"]:
-        cells = page.locator("#costs tr", has_text=event["changes"][0]).locator("td")
+    rows = page.locator("#costs tbody tr").all()
+    for event, row in zip(reversed(report["network_events"]), rows, strict=True):
+        cells = row.locator("td")
         _, cycle, loss, _, repair = cells.all_inner_texts()
         assert repair.startswith("not in") == (event["repair_s"] is None)
         repair_s = event["window_s"] if event["repair_s"] is None else event["repair_s"]

@@ -20,6 +20,7 @@ MAX_QUERY_LENGTH = 200
 ASCII_LETTERS = str.maketrans(
     {"Ł": "L", "Ø": "O", "Đ": "D", "Ð": "D", "Ħ": "H", "Æ": "AE", "Œ": "OE", "Þ": "TH", "ẞ": "SS"}
 )
+SUBJECT_WORDS = {"SITE": "router", "ROUTER": "router", "LINK": "link", "DEMAND": "demand"}
 
 
 @dataclass(frozen=True)
@@ -50,11 +51,21 @@ def list_named_matches(network: Network) -> Iterator[Match]:
 def find_matches(network: Network, query: str, row_count: int) -> list[Match]:
     """Return up to ``row_count`` each of sites, aliases, links and demands, the closest first.
 
-    ``query`` is part of one name, or parts of the names of a source and a target.
+    ``query`` is part of one name, or parts of the names of a source and a target. It may
+    start with the kind of its subject, as in ``site tokyo``.
     """
     if len(query) > MAX_QUERY_LENGTH:
         raise InputError(f"query has {len(query)} characters; expected at most {MAX_QUERY_LENGTH}")
-    named_matches, words = list(list_named_matches(network)), _split_words(query)
+    words = _split_words(query)
+    matches = _match_words(network, words, row_count)
+    if matches or not words or not (subject := SUBJECT_WORDS.get(words[0])):
+        return matches
+    matches = _match_words(network, words[1:], row_count)
+    return [match for match in matches if match.subject == subject]
+
+
+def _match_words(network: Network, words: list[str], row_count: int) -> list[Match]:
+    named_matches = list(list_named_matches(network))
     sites = [match for match in named_matches if match.alias is None]
     arcs = set(map(network.topology.get_arc_sites, range(network.topology.arc_count)))
 

@@ -21,10 +21,15 @@ function describeWorstCycle(report, baseline) {
   return `${all} in the worst cycle${suffix}`;
 }
 
-function WorstLink({ report: { link_peak_utilization: peaks }, layout }) {
-  const bundle = layout.link_bundle[peaks.indexOf(Math.max(...peaks))];
+/** It opens the link in the cycle of its peak. */
+function WorstLink({ report: { link_peak_utilization: peaks, cycles }, layout }) {
+  const findPeak = (values) => values.indexOf(values.reduce((a, b) => Math.max(a, b ?? 0), 0));
+  const bundle = layout.link_bundle[findPeak(peaks)];
   const sites = listBundleSites(layout)[bundle]?.map((site) => layout.site_names[site]);
-  return sites && html`<${SubjectLink} show="link" sites=${sites}>${sites.join(" ↔ ")}<//><br />`;
+  if (!sites) return null;
+  const cycle = cycles[findPeak(cycles.map((figures) => figures.max_utilization))]?.cycle;
+  const changes = { ...selectSubject("link", ...sites), ...selectCycle(cycle) };
+  return html`<${RouteLink} changes=${changes}>${sites.join(" ↔ ")}<//><br />`;
 }
 
 function listRunFigures(report, layout) {

@@ -42,7 +42,7 @@ function Dashboard({ state, route, isStale }) {
     <main key=${state.context_id}>
       <${Figures} state=${state} />
       <${AttentionPanel} state=${state} isStale=${isStale} />
-      <${NetworkPanel} state=${state} />
+      <${NetworkPanel} state=${state} layer=${route.layer} />
       <${TimelinePanel} state=${state} route=${route} />
       <${PromisePanel} state=${state} isStale=${isStale} />
       <${TrafficPanels} state=${state} />
@@ -63,7 +63,7 @@ async function fetchState(route) {
 
 function Page() {
   const route = useRoute();
-  const key = formatQuery(route);
+  const key = formatQuery({ ...route, layer: null });
   const response = usePolledValue(() => fetchState(route), key);
   const state = response.value ?? { phase: "waiting" };
   const ageS = useElapsedSeconds(response.receivedAtMs) + state.age_s;

@@ -151,15 +151,16 @@ function NetworkPanel({
     detail,
     route,
   },
+  layer,
 }) {
   const layerBuilders = {
     Utilization: () => buildUtilizationLayer(layout, overview),
     ...(report && { Peak: () => buildPeakLayer(layout, report) }),
     Slice: () => buildSliceLayer(layout, overview),
   };
-  const [chosenName, setLayerName] = useState();
-  const layerName = chosenName in layerBuilders ? chosenName : "Utilization";
-  const selectionKey = formatQuery({ ...route, ...LATEST });
+  const layerName =
+    Object.keys(layerBuilders).find((name) => name.toLowerCase() === layer) ?? "Utilization";
+  const selectionKey = formatQuery({ ...route, ...LATEST, layer: null });
   const scene = useMemo(
     () => ({
       ...layerBuilders[layerName](),
@@ -179,7 +180,7 @@ function NetworkPanel({
       ${Object.keys(layerBuilders).map(
         (name) => html`
         <button aria-pressed=${name === layerName}
-          onClick=${() => setLayerName(name)}>${name}</button>`,
+          onClick=${() => changeRoute({ layer: name.toLowerCase() }, true)}>${name}</button>`,
       )}
     </div>`;
   const note =

@@ -1,4 +1,5 @@
-// The URL's fragment holds the route: the instant (cycle or time) and the selection (show, site).
+// The URL's fragment holds the route: the instant (cycle or time), the selection (show, site)
+// and the map's layer.
 
 const LATEST = { cycle: null, time: null };
 const NO_SELECTION = { show: null, site: [], slice: null };
@@ -15,6 +16,7 @@ function readRoute() {
     show: fields.get("show"),
     site: fields.getAll("site"),
     slice: getIndex("slice"),
+    layer: fields.get("layer"),
   };
 }
 

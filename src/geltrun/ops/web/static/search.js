@@ -7,6 +7,7 @@ const ASCII_LETTERS = {
   Ł: "L", Ø: "O", Đ: "D", Ð: "D", Ħ: "H", Æ: "AE", Œ: "OE", Þ: "TH", ẞ: "SS",
 };
 const SUBJECT_LABELS = { router: "site", link: "link", demand: "demand", slice: "slice" };
+const SUBJECT_WORDS = { SITE: "router", ROUTER: "router", LINK: "link", DEMAND: "demand" };
 
 function splitWords(text) {
   const letters = [...text.toUpperCase().normalize("NFKD")];
@@ -25,8 +26,15 @@ function selectMatches(matches, words) {
 
 /** Return up to rowCount each of sites, aliases, links and demands, the closest match first. */
 function findMatches(layout, query, rowCount) {
-  const { named_matches: namedMatches, site_names: names, arc_tail: arcTail } = layout;
   const words = splitWords(query);
+  const matches = matchWords(layout, words, rowCount);
+  const subject = SUBJECT_WORDS[words[0]];
+  if (matches.length || !subject) return matches;
+  return matchWords(layout, words.slice(1), rowCount).filter((match) => match.subject === subject);
+}
+
+function matchWords(layout, words, rowCount) {
+  const { named_matches: namedMatches, site_names: names, arc_tail: arcTail } = layout;
   const sites = namedMatches.filter((match) => match.alias == null);
   const aliases = namedMatches.filter((match) => match.alias);
   const arcs = new Set(arcTail.map((site, arc) => `${names[site]}\n${names[arcTail[arc ^ 1]]}`));

@@ -92,12 +92,30 @@ function TimelinePanel({ state, route }) {
 const describeRepair = ({ repair_s: repairS, window_s: windowS }) =>
   repairS == null ? `not in ${formatSeconds(windowS)}` : formatSeconds(repairS);
 
+/** Return the route changes and the text for a report's change, such as "fail link 74". */
+function describeChange(change, { named_matches: matches }) {
+  const [, verb, kind, name] = change.match(/^(\S+) (\S+) (.*)$/s);
+  if (["site", "clock"].includes(kind)) return [selectSubject("router", name), change];
+  if (kind !== "link") {
+    return [selectSlice(Number(name)), `${verb} ${formatName(kind)} in slice ${name}`];
+  }
+  const links = matches.filter(({ subject }) => subject === "link");
+  const findLink = (text) => links.find(({ alias }) => alias === text);
+  const sites = (findLink(name) ?? findLink(`link ${name}`))?.sites;
+  return sites ? [selectSubject("link", ...sites), `${change} (${sites.join(" ↔ ")})`] : [{}, change];
+}
+
 function CostPanel({ state: { timeline, context } }) {
   const events = context.report?.network_events ?? [];
-  const renderChanges = ({ changes, cycle }) => html`
-    <${RouteLink} changes=${selectCycle(cycle)} title=${changes.join(", ")}>
-      ${changes[0]}${changes.length > 1 && `, and ${changes.length - 1} more`}
-    <//>`;
+  const renderChanges = ({ changes, cycle }) => {
+    const descriptions = changes.map((change) => describeChange(change, context.layout));
+    const [[subject, text]] = descriptions;
+    return html`
+      <${RouteLink} changes=${{ ...subject, ...selectCycle(cycle) }}
+        title=${descriptions.map(([, otherText]) => otherText).join(", ")}>
+        ${text}${changes.length > 1 && `, and ${changes.length - 1} more`}
+      <//>`;
+  };
   const columns = [
     ["change", renderChanges],
     ["cycle", (event) => event.cycle, "number"],
