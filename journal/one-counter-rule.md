@@ -52,7 +52,7 @@ So the rule is less exact on combined faults of slow collectors, and that is its
 ## What stays open
 
 - A stall of an idle or new counter has the samples of an idle one. No rule can find the traffic before the stall ends; a declared period waits for it.
-- A slow counter that stalls while it is relabelled or fails over was wrong by a factor of 2 for about 50 polls, even with a declared period.
+- A slow counter that stalls while it is relabelled or fails over was wrong by a factor of 2 for 20 to 50 polls, also with a declared period.
   The earlier code joined such series by their values.
 - A driver that polls a caching device errs by up to 20% in single reads unless the cache is declared; the mean is within 5%.
   The earlier code averaged rates that alternated.
