@@ -74,23 +74,6 @@ def test_a_paused_router_and_a_controller_outage_agree_with_the_report(page, tmp
         expect(page.locator("#costs")).to_contain_text(f"fail site {D}")
         assert read_traffic(page) == pytest.approx(expected_gbps, abs=0.051)
 
-    peak_cycle = max(report["cycles"], key=lambda figures: figures["max_utilization"])["cycle"]
-    failed_sites, costs = topology.get_link_sites(74), page.locator("#costs")
-    for link, title, cycle in (
-        (get_figure(page, "Worst link").locator("a"), f"link {' → '.join(sites)}", peak_cycle),
-        (
-            costs.get_by_text(f"fail link 74 ({' ↔ '.join(failed_sites)})"),
-            f"link {' → '.join(failed_sites)}",
-            9,
-        ),
-        (costs.get_by_text("start controller kill in slice 1"), "slice 1", 3),
-        (costs.get_by_text("fail site frankfurt, and 1 more"), "site frankfurt", 2),
-    ):
-        link.click()
-        expect(page.locator("#detail h2")).to_have_text(title)
-        expect(page.locator("#figures h2")).to_contain_text(f"cycle {cycle},")
-        expect(page.locator("#detail .banner")).to_have_count(0)
-
 
 def test_the_whole_run_has_the_worst_cycles_the_worst_link_and_each_cost(page, tmp_path):
     run_command("simulate", "--cycles", 12, "--output", tmp_path / "run")
@@ -121,6 +104,23 @@ def test_the_whole_run_has_the_worst_cycles_the_worst_link_and_each_cost(page, t
         values = [float(re.sub(r"[^\d.]", "", text)) for text in (cycle, loss, repair)]
         expected = [event["cycle"], event["avoidable_gigabits"], repair_s]
         assert values == pytest.approx(expected, rel=0.05, abs=0.051)
+
+    peak_cycle = max(report["cycles"], key=lambda figures: figures["max_utilization"])["cycle"]
+    failed_sites, costs = topology.get_link_sites(74), page.locator("#costs")
+    for link, title, cycle in (
+        (get_figure(page, "Worst link").locator("a"), f"link {' → '.join(sites)}", peak_cycle),
+        (
+            costs.get_by_text(f"fail link 74 ({' ↔ '.join(failed_sites)})"),
+            f"link {' → '.join(failed_sites)}",
+            9,
+        ),
+        (costs.get_by_text("start controller kill in slice 1"), "slice 1", 3),
+        (costs.get_by_text("fail site frankfurt, and 1 more"), "site frankfurt", 2),
+    ):
+        link.click()
+        expect(page.locator("#detail h2")).to_have_text(title)
+        expect(page.locator("#figures h2")).to_contain_text(f"cycle {cycle},")
+        expect(page.locator("#detail .banner")).to_have_count(0)
 
 
 def test_an_interval_without_records_is_unknown(page, tmp_path):
