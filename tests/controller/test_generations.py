@@ -6,7 +6,6 @@ from functools import partial
 import pytest
 
 from checking import contended_network
-from checking.invariants import InvariantError
 from geltrun.controller.election import NONCE_BITS
 from geltrun.lab.simulation.environment import WriteOutcome
 from geltrun.model.codec import compute_digest
@@ -65,17 +64,12 @@ def test_router_whose_links_return_a_moment_after_those_of_a_member_is_not_revok
     assert list_kinds(cluster, [3]) == ["plan"]
 
 
-SLOW_FLOODING_BUG = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(InvariantError, match="share"),
-    reason="a slice exceeds its share at a heal if link state takes over 1 s to flood",
-)
-
-
 @pytest.mark.parametrize(
-    ("delay_s", "cut_s"), [(0.9, 0.7), pytest.param(3.0, 2.5, marks=SLOW_FLOODING_BUG)]
+    ("delay_s", "cut_s", "is_revoked"), [(0.9, 0.7, False), (3.0, 2.5, True), (5.0, 4.0, True)]
 )
-def test_router_behind_a_cut_hears_of_the_cut_before_its_allowance_is_given_away(delay_s, cut_s):
+def test_router_behind_a_cut_hears_of_the_cut_before_its_allowance_is_given_away(
+    delay_s, cut_s, is_revoked
+):
     """Flooding from hub 1 to router 4 takes ``delay_s``. The hubs are cut apart for ``cut_s``."""
     cluster = start_cluster()
     set_links_failed(cluster, [get_link(2, 1), get_link(3, 1), get_link(4, 0)], True)
@@ -84,10 +78,11 @@ def test_router_behind_a_cut_hears_of_the_cut_before_its_allowance_is_given_away
     run_cycles(cluster, 0.4)
     cluster.link_layer._delay_s[1, 4] = delay_s
     cluster.extra_checks.append(partial(cluster._check_share, 0))
-    for is_failed, duration_s in (True, cut_s), (False, 5):
+    for is_failed, duration_s in (True, cut_s), (False, 5 + delay_s):
         set_links_failed(cluster, [0, 1], is_failed)
         run_seconds(cluster, duration_s)
-    assert not list_events(cluster, RoutersRevoked)
+    assert bool(list_events(cluster, RoutersRevoked)) == is_revoked
+    assert not {0, 1} & cluster.routers[2].synchronizer.database.link_state.down_links
 
 
 def test_delayed_status_of_an_earlier_start_revives_no_generation():

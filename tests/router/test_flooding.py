@@ -6,7 +6,7 @@ import pytest
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord, Version
 from geltrun.model.link_state import LinkStateDatabase
-from geltrun.model.messages import LinkAdvertisement
+from geltrun.model.messages import Generation, LinkAdvertisement
 from geltrun.router.flooding import (
     BACKOFF_DOUBLING_COUNT,
     MAX_MERGE_INTERVAL_S,
@@ -20,7 +20,7 @@ from tests.topologies import build_topology
 
 # Links 0 and 1 form one bundle.
 TOPOLOGY = build_topology([(0, 1, 100, 1), (0, 1, 100, 1), (1, 2, 100, 1)])
-STORM = [LinkAdvertisement(2, sequence, (2,)) for sequence in range(50)]
+STORM = [Generation(0, generation_id) for generation_id in range(1, 50)]
 # The flooding topology has the bundles of the root, site 0.
 MESH = build_topology([(low, high, 100, 1) for high in range(5) for low in range(high)])
 
@@ -36,7 +36,7 @@ def start_storm():
     """Return the flooder, and the advertisements that it has merged."""
     (flooder, _), merged = build_flooder(), []
     for index, advertisement in enumerate(STORM):
-        flooder.receive_advertisements(2, [advertisement])
+        flooder.receive_advertisements(2, [advertisement], 100.0)
         flooder.merge_advertisements(batch := flooder.take_batch(100 + index * 1e-4))
         merged += batch
     return flooder, merged
@@ -51,7 +51,7 @@ def test_a_storm_is_merged_in_batches_that_keep_the_newest_version():
     assert merged == STORM[:1]
     flooder.merge_advertisements(batch := flooder.take_batch(flooder.get_merge_deadline()))
     assert batch == STORM[-1:]
-    flooder.receive_advertisements(0, STORM)
+    flooder.receive_advertisements(0, STORM, 0.0)
     assert flooder.get_merge_deadline() == math.inf
 
 
@@ -67,10 +67,10 @@ def test_an_advertisement_is_forwarded_once_and_before_it_is_merged():
 )
 def test_a_partial_failure_or_a_command_is_never_delayed(urgent):
     flooder, _ = start_storm()
-    flooder.receive_advertisements(0, [LinkAdvertisement(1, 1, (0, 1, 99))])
+    flooder.receive_advertisements(0, [LinkAdvertisement(1, 1, (0, 1, 99))], 0.0)
     assert not flooder.take_batch(100.01)
     take_updates(flooder, 100.01)
-    flooder.receive_advertisements(0, [urgent])
+    flooder.receive_advertisements(0, [urgent], 0.0)
     assert urgent in flooder.take_batch(100.01)
     assert take_updates(flooder, 100.01) == {0: [], 2: [urgent]}
 
@@ -86,7 +86,7 @@ def test_an_overloaded_router_merges_less_often(factor):
     (flooder, _), batch_count = build_flooder(), 0
     flooder.is_overloaded = factor > 1
     for index in range(10_000):
-        flooder.receive_advertisements(2, [LinkAdvertisement(2, index + 1, (2,))])
+        flooder.receive_advertisements(2, [Generation(0, index + 1)], index / 1000)
         batch_count += bool(flooder.take_batch(index / 1000))
     expected_count = BACKOFF_DOUBLING_COUNT + 10 / (factor * MAX_MERGE_INTERVAL_S)
     assert batch_count == pytest.approx(expected_count, abs=1)
@@ -94,9 +94,9 @@ def test_an_overloaded_router_merges_less_often(factor):
 
 def test_other_neighbours_later_get_what_they_have_not_sent():
     (flooder, _), advertisement = build_flooder(MESH, 1), LinkAdvertisement(2, 1, ())
-    flooder.receive_advertisements(2, [advertisement])
+    flooder.receive_advertisements(2, [advertisement], 0.0)
     assert take_updates(flooder, 0.0) == {0: [advertisement]}
-    flooder.receive_advertisements(3, [advertisement])
+    flooder.receive_advertisements(3, [advertisement], 0.0)
     assert flooder.get_send_deadline() == REPAIR_DELAY_S
     assert take_updates(flooder, REPAIR_DELAY_S) == {4: [advertisement]}
 
@@ -104,9 +104,9 @@ def test_other_neighbours_later_get_what_they_have_not_sent():
 def test_an_isolated_failure_reaches_all_neighbours_with_what_preceded_it():
     flooder, _ = build_flooder(MESH, 1)
     advertisements = [LinkAdvertisement(2, 1, ()), LinkAdvertisement(0, 1, (0,))]
-    flooder.receive_advertisements(2, advertisements[:1])
+    flooder.receive_advertisements(2, advertisements[:1], 0.0)
     take_updates(flooder, 0.0)
-    flooder.receive_advertisements(0, advertisements[1:])
+    flooder.receive_advertisements(0, advertisements[1:], 0.0)
     expected = {2: advertisements[1:], 3: advertisements, 4: advertisements}
     assert take_updates(flooder, 0.1) == expected
 
@@ -124,3 +124,13 @@ def test_the_flooding_topology_is_sparse_and_connects_every_component(down_fract
     for site in sites:
         expected = topology.find_reachable_sites([site], is_live)
         assert np.array_equal(topology.find_reachable_sites([site], is_flooded), expected)
+
+
+@pytest.mark.parametrize(("gap_s", "expected_count"), [(0.5, 12), (0.04, 1), (0.09, 2)])
+def test_heals_that_follow_each_other_cost_few_merges(gap_s, expected_count):
+    (flooder, _), batch_count = build_flooder(), 0
+    for index in range(12):
+        flooder.receive_advertisements(2, [LinkAdvertisement(2, index, ())], index * gap_s)
+        if (deadline_s := flooder.get_merge_deadline()) < (index + 1) * gap_s or index == 11:
+            batch_count += bool(flooder.take_batch(deadline_s))
+    assert batch_count == expected_count

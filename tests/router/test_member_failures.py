@@ -178,14 +178,10 @@ def test_router_that_restarts_during_its_probe_accepts_nothing_from_the_paused_o
     run_seconds(cluster, 5)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(InvariantError, match="limits"),
-    reason="a paused headend that has missed a bundle's failure overloads its first healed member",
-)
 def test_partial_heal_of_a_bundle_is_not_overloaded_by_a_paused_router():
     cluster = start_cluster()
     cluster.set_process_paused(cluster.routers[3], True, extra_hold_time_s=11.0)
     for links, is_failed in ([0, 1], True), ([0], False):
         set_links_failed(cluster, links, is_failed)
         run_seconds(cluster, 2)
+    assert get_down_links(cluster) == {1, get_link(3, 0), get_link(3, 1)}

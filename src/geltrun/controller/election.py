@@ -330,7 +330,9 @@ class Election:
             is_settled = now_s >= max(self.revocable_at_s, self._heal_timeout_at_s)
             if is_settled and all(each.is_fenced for each in members.values()):
                 until_s = self._settings.compute_lease_bound(now_s)
-                generation = Generation(self._config.slice_index, self.election_id, until_s)
+                generation = Generation(
+                    self._config.slice_index, self.election_id, until_s, tuple(sorted(sites))
+                )
                 self._generation = self._reported_generation = generation
                 self._announced = self.take_stamp(now_s)
             return

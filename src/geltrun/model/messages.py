@@ -21,10 +21,11 @@ class LinkAdvertisement:
     origin: int
     sequence: int
     down_links: tuple[int, ...]
-    # Of every generation that the origin knows, while one of its links is down.
+    # Of those that revoke the origin, and of all that it knows while one of its links is down.
     generation_ids: tuple[int, ...] = ()
     # Members of unknown signal. In each direction, their bundle counts as the smallest of them.
     unverified_links: tuple[int, ...] = ()
+    healing_links: tuple[int, ...] = ()  # down links that come up after a round of probes
 
     @property
     def key(self) -> int:
@@ -38,6 +39,7 @@ class Generation:
     slice_index: int
     generation_id: int = 0  # 0 before the first revocation
     until_s: float = 0.0  # a revoked router without a new plan admits nothing before this time
+    revoked_sites: tuple[int, ...] = field(default=(), compare=False)  # 0.5.0 drops them
 
     @property
     def key(self) -> tuple[str, int]:

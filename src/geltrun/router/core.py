@@ -554,7 +554,8 @@ class Router:
         self._recovery.limit_quarantine(not synchronizer.clocks.is_provisional, now_s)
         is_revoking = self._generation is not None and now_s < self._generation.until_s
         is_member = self._record.is_member(self._generation) and not was_starting
-        self._reconnection.advance(is_revoking and is_member and self.admits_traffic, now_s)
+        may_hold_revoked_allowance = is_revoking and is_member and self.admits_traffic
+        self._reconnection.advance(self._generation if may_hold_revoked_allowance else None, now_s)
         self._witnesses.sequence = self._record.sequence
         self._update_forwarding()
 

@@ -11,29 +11,44 @@ are timed. Only the timing differs, as in RFC 9667:
 
 An advertisement is forwarded before it is merged, since a merge costs a local repair, a log record
 and a status push. During a storm both are batched (RFC 8405), and only the shorter delay adds up at
-every hop. Advertisements that must take effect within a second are merged and sent to all
-neighbours at once: the failure of part of a bundle, and an operator's command.
+every hop. Its ``Priority`` decides when it is merged, together with all that have arrived.
 
 See journal/flooding.md.
 """
 
 import math
 from collections.abc import Collection, Hashable, Iterable
+from enum import IntEnum
 
 import numpy as np
 
+from geltrun.model.arrays import BoolArray
 from geltrun.model.intent import DEPLOYMENT_KEY, IntentRecord
 from geltrun.model.link_state import LinkStateDatabase, is_later_version
-from geltrun.model.messages import Advertisement, Generation, LinkAdvertisement
+from geltrun.model.messages import Advertisement, Generation, GrantReset, LinkAdvertisement
 from geltrun.model.topology import Topology
 
 MAX_SEND_INTERVAL_S = 0.025
 MAX_MERGE_INTERVAL_S = 0.2
 REPAIR_DELAY_S = 0.3
-OVERLOAD_FACTOR = 3  # of those three, while the router is short of CPU time
+QUIET_TIME_S = 0.1
+MAX_DEFERRAL_S = 0.6
+OVERLOAD_FACTOR = 3  # of those five, while the router is short of CPU time
 BACKOFF_DOUBLING_COUNT = 4
 HOP_COST_MS = 10.0  # it keeps the flooding topology shallow
 UPLINK_COUNT = 2
+
+
+class Priority(IntEnum):
+    NONE = 0
+    # A heal, or the state of an unreachable router. It waits until no other has arrived for
+    # QUIET_TIME_S, up to MAX_DEFERRAL_S, so that a router's return costs the others one merge.
+    DEFERRED = 1
+    NORMAL = 2  # it waits only during a storm
+    FAILURE = 3  # likewise
+    # The failure or heal of part of a bundle, or an operator's command, must take effect within a
+    # second. It is merged and sent to all neighbours at once.
+    URGENT = 4
 
 
 class Backoff:
@@ -44,9 +59,12 @@ class Backoff:
         self._interval_s = 0.0
         self.ready_at_s = -math.inf
 
-    def is_ready(self, now_s: float) -> bool:
-        # The minimum bounds the wait after a backward step of the clock.
+    def limit_wait(self, now_s: float) -> None:
+        """Bound the wait after a backward step of the clock."""
         self.ready_at_s = min(self.ready_at_s, now_s + self._interval_s)
+
+    def is_ready(self, now_s: float) -> bool:
+        self.limit_wait(now_s)
         return now_s >= self.ready_at_s
 
     def record_event(self, now_s: float, factor: float = 1.0) -> None:
@@ -61,6 +79,9 @@ class Backoff:
 class Flooder:
     def __init__(self, site: int, database: LinkStateDatabase) -> None:
         self.is_overloaded = False  # set by the adapter
+        # A starting router first awaits their databases, which have most of what it would send.
+        self.unheard_neighbours: set[int] = set()
+        self.has_partial_heal = False  # among those merged; the caller resets it
         self._site = site
         self._database = database
         self._backlogs: dict[int, dict[Hashable, Advertisement]] = {}  # by neighbour, then by key
@@ -68,15 +89,17 @@ class Flooder:
         self._batch: dict[Hashable, Advertisement] = {}  # the last one that was taken of those
         self._merge_backoff = Backoff(MAX_MERGE_INTERVAL_S)
         self._send_backoff = Backoff(MAX_SEND_INTERVAL_S)
-        self._is_merge_urgent = False
-        # Since the last send: whether there is an advertisement, a failure, and one for everybody.
-        self._has_changes = self._has_failure = self._is_for_all = False
+        self._merge_priority = self._send_priority = Priority.NONE  # the highest that awaits it
+        self._quiet_at_s = self._deferred_until_s = math.inf
         self._repair_at_s, self._broadcast_at_s = math.inf, -math.inf
-        self._flooding_neighbours: tuple[object, frozenset[int]] = None, frozenset()  # with its key
+        # Both follow from these down links:
+        self._viewed_links: frozenset[int] | None = None
+        self._is_reachable: BoolArray = np.zeros(0, bool)  # [site]
+        self._flooding_neighbours: frozenset[int] | None = None
 
     def set_neighbours(self, neighbours: Iterable[int]) -> None:
         self._backlogs = {neighbour: self._backlogs.get(neighbour, {}) for neighbour in neighbours}
-        self._flooding_neighbours = None, frozenset()
+        self._viewed_links = None
 
     def reset_backlog(self, neighbour: int) -> None:
         """Call this when a stream starts: ``neighbour`` may have lost updates, or restarted."""
@@ -92,35 +115,51 @@ class Flooder:
         backlog.clear()
         return advertisements
 
-    def receive_advertisements(self, sender: int, advertisements: Iterable[Advertisement]) -> None:
+    def receive_advertisements(
+        self, sender: int, advertisements: Iterable[Advertisement], now_s: float
+    ) -> None:
         backlog, known = self._backlogs.get(sender, {}), self._database.advertisements
         for advertisement in advertisements:
             key = advertisement.key
             if (
                 advertisement is not known.get(key)
-                and is_later_version(advertisement, self._unmerged.get(key))
+                and advertisement is not (unmerged := self._unmerged.get(key))
+                and is_later_version(advertisement, unmerged)
                 and self._database.is_newer(advertisement)
             ):
+                priority = self._queue_advertisement(advertisement)
                 self._unmerged[key] = advertisement
-                self._is_merge_urgent |= self._queue_advertisement(advertisement)
+                self._merge_priority = max(self._merge_priority, priority)
+                self._quiet_at_s = now_s + self._get_factor() * QUIET_TIME_S
+                deferred_until_s = now_s + self._get_factor() * MAX_DEFERRAL_S
+                self._deferred_until_s = min(self._deferred_until_s, deferred_until_s)
             if (queued := backlog.get(key)) is advertisement or queued == advertisement:
                 del backlog[key]
+        if sender in self.unheard_neighbours:
+            self.unheard_neighbours.remove(sender)
+            self._send_priority = max(self._send_priority, Priority.DEFERRED)
 
     def get_next_deadline(self) -> float:
         return min(self.get_merge_deadline(), self.get_send_deadline())
 
     def get_merge_deadline(self) -> float:
-        if self._is_merge_urgent:
-            return -math.inf
-        return self._merge_backoff.ready_at_s if self._unmerged else math.inf
+        if self._merge_priority <= Priority.DEFERRED:
+            return min(self._quiet_at_s, self._deferred_until_s)
+        is_urgent = self._merge_priority is Priority.URGENT
+        return -math.inf if is_urgent else self._merge_backoff.ready_at_s
 
     def take_batch(self, now_s: float, is_forced: bool = False) -> list[Advertisement]:
         """Return the advertisements to merge now, if any."""
-        is_due = self._merge_backoff.is_ready(now_s) or self._is_merge_urgent or is_forced
-        if not (self._unmerged and is_due):
+        if self._merge_priority is Priority.NONE:
+            return []
+        # The clock may have stepped back.
+        self._merge_backoff.limit_wait(now_s)
+        self._quiet_at_s = min(self._quiet_at_s, now_s + self._get_factor() * QUIET_TIME_S)
+        if now_s < self.get_merge_deadline() and not is_forced:
             return []
         self._merge_backoff.record_event(now_s, self._get_factor())
-        self._batch, self._unmerged, self._is_merge_urgent = self._unmerged, {}, False
+        self._batch, self._unmerged, self._merge_priority = self._unmerged, {}, Priority.NONE
+        self._quiet_at_s = self._deferred_until_s = math.inf
         return list(self._batch.values())
 
     def merge_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
@@ -129,7 +168,9 @@ class Flooder:
         for advertisement in advertisements:
             if advertisement is not self._batch.get(advertisement.key):
                 self._queue_advertisement(advertisement)
-                self._is_for_all |= advertisement.key == self._site
+                if advertisement.key == self._site:
+                    self._send_priority = Priority.URGENT
+            self.has_partial_heal |= self._starts_partial_heal(advertisement)
         self._batch = {}
         self._database.merge_advertisements(advertisements)
 
@@ -138,9 +179,9 @@ class Flooder:
             advertisements.pop(key, None)
 
     def get_send_deadline(self) -> float:
-        if self._is_for_all:
+        if self._send_priority is Priority.URGENT:
             return -math.inf
-        send_at_s = self._send_backoff.ready_at_s if self._has_changes else math.inf
+        send_at_s = self._send_backoff.ready_at_s if self._send_priority else math.inf
         return min(send_at_s, self._repair_at_s)
 
     def take_receivers(self, now_s: float) -> Collection[int]:
@@ -148,39 +189,65 @@ class Flooder:
         delay_s = self._get_factor() * REPAIR_DELAY_S
         if self._repair_at_s < math.inf:  # The clock may have stepped back.
             self._repair_at_s = min(self._repair_at_s, now_s + delay_s)
-        is_due = self._has_changes and self._send_backoff.is_ready(now_s)
-        is_isolated_failure = self._has_failure and abs(now_s - self._broadcast_at_s) > delay_s
-        if self._is_for_all:
+        priority, is_quiet = self._send_priority, abs(now_s - self._broadcast_at_s) > delay_s
+        if priority is Priority.URGENT:
             receivers = list(self._backlogs)  # An empty update still answers a probe.
-        elif is_isolated_failure or now_s >= self._repair_at_s:
-            receivers = [neighbour for neighbour, backlog in self._backlogs.items() if backlog]
-        elif is_due:
+        elif (priority is Priority.FAILURE and is_quiet) or now_s >= self._repair_at_s:
+            receivers = self._select_receivers(self._backlogs)
+        elif priority and self._send_backoff.is_ready(now_s):
             self._send_backoff.record_event(now_s, self._get_factor())
-            self._has_changes = self._has_failure = False
+            self._send_priority = Priority.NONE
             self._repair_at_s = min(self._repair_at_s, now_s + delay_s)
-            return [each for each in self._get_flooding_neighbours() if self._backlogs.get(each)]
+            return self._select_receivers(self._get_flooding_neighbours())
         else:
             return ()
-        self._has_changes = self._has_failure = self._is_for_all = False
-        self._repair_at_s, self._broadcast_at_s = math.inf, now_s
+        self._send_priority, self._repair_at_s, self._broadcast_at_s = (
+            Priority.NONE,
+            math.inf,
+            now_s,
+        )
         return receivers
 
-    def _queue_advertisement(self, advertisement: Advertisement) -> bool:
-        """Return whether it is urgent. The database must not have it yet."""
+    def _select_receivers(self, neighbours: Iterable[int]) -> list[int]:
+        return [n for n in neighbours if self._backlogs.get(n) and n not in self.unheard_neighbours]
+
+    def _queue_advertisement(self, advertisement: Advertisement) -> Priority:
+        """The database must not have ``advertisement`` yet."""
         key = advertisement.key
-        if not is_later_version(self._unmerged.get(key, advertisement), advertisement):
+        if is_later_version(advertisement, self._unmerged.get(key)):
             for backlog in self._backlogs.values():
                 backlog[key] = advertisement
-        self._has_changes, is_urgent = True, isinstance(advertisement, IntentRecord)
-        if isinstance(advertisement, LinkAdvertisement):
-            topology, down_links = self._database.topology, self._database.link_state.down_links
-            if not down_links.issuperset(advertisement.down_links):
-                self._has_failure = True
-                is_urgent = bool(
-                    find_partial_failures(topology, advertisement.down_links) - down_links
-                )
-        self._is_for_all |= is_urgent
-        return is_urgent
+        priority = self._get_priority(advertisement)
+        self._send_priority = max(self._send_priority, priority)
+        return priority
+
+    def _get_priority(self, advertisement: Advertisement) -> Priority:
+        if isinstance(advertisement, IntentRecord) or self._starts_partial_heal(advertisement):
+            return Priority.URGENT
+        if not isinstance(advertisement, LinkAdvertisement | GrantReset):
+            return Priority.NORMAL
+        self._update_view()
+        database, origin = self._database, advertisement.origin
+        is_reachable = origin < len(self._is_reachable) and self._is_reachable[origin]
+        if isinstance(advertisement, GrantReset):
+            return Priority.NORMAL if is_reachable else Priority.DEFERRED
+        down_links = database.link_state.down_links
+        if not down_links.issuperset(advertisement.down_links):
+            if find_partial_failures(database.topology, advertisement.down_links) - down_links:
+                return Priority.URGENT
+            return Priority.FAILURE if is_reachable else Priority.DEFERRED
+        current = database.get_link_advertisement(origin)
+        is_new = not (
+            set(advertisement.generation_ids) <= set(current.generation_ids)
+            and advertisement.unverified_links == current.unverified_links
+        )
+        return Priority.NORMAL if is_new and is_reachable else Priority.DEFERRED
+
+    def _starts_partial_heal(self, advertisement: Advertisement) -> bool:
+        if not (isinstance(advertisement, LinkAdvertisement) and advertisement.healing_links):
+            return False
+        current = self._database.get_link_advertisement(advertisement.origin)
+        return not set(advertisement.healing_links) <= set(current.healing_links)
 
     def _list_repeated_advertisements(self) -> list[Advertisement]:
         """Return those that each request and response of a synchronization has, merged or not.
@@ -195,12 +262,20 @@ class Flooder:
     def _get_factor(self) -> float:
         return OVERLOAD_FACTOR if self.is_overloaded else 1
 
+    def _update_view(self) -> None:
+        topology, down_links = self._database.topology, self._database.link_state.down_links
+        if down_links is not self._viewed_links and down_links != self._viewed_links:
+            is_live = topology.find_connecting_arcs(down_links)
+            self._is_reachable = topology.find_reachable_sites([self._site], is_live)
+            self._flooding_neighbours = None
+        self._viewed_links = down_links
+
     def _get_flooding_neighbours(self) -> frozenset[int]:
-        down_links = self._database.link_state.down_links
-        if down_links != self._flooding_neighbours[0]:
-            neighbours = find_flooding_neighbours(self._database.topology, down_links, self._site)
-            self._flooding_neighbours = down_links, neighbours
-        return self._flooding_neighbours[1]
+        self._update_view()
+        if self._flooding_neighbours is None:
+            topology, down_links = self._database.topology, self._database.link_state.down_links
+            self._flooding_neighbours = find_flooding_neighbours(topology, down_links, self._site)
+        return self._flooding_neighbours
 
 
 def find_flooding_neighbours(

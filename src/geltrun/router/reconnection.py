@@ -1,7 +1,8 @@
 """Which sites a member of a generation must not yet send traffic through, after a cut has healed.
 
 A revoked router behind the cut still uses its allowance there, which members may hold too. It can
-hear of the generation up to one flooding time after they hear of the heal. No I/O.
+hear of the generation up to one flooding time after they hear of the heal. That needs a node of
+version 0.5.0, since others heal a cut only after its echo (see ``heal_checks``). No I/O.
 """
 
 import math
@@ -9,6 +10,8 @@ import math
 import numpy as np
 
 from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.messages import Generation
+from geltrun.router.heal_checks import list_uninformed_sites
 from geltrun.router.shares.timing import FLOODING_BOUND_S
 
 
@@ -26,14 +29,15 @@ class ReconnectionDelay:
     def get_next_deadline(self) -> float:
         return min(self._usable_at_s.values(), default=math.inf)
 
-    def advance(self, may_hold_revoked_allowance: bool, now_s: float) -> None:
+    def advance(self, generation: Generation | None, now_s: float) -> None:
+        """Take the generation only if this router may hold an allowance that it has revoked."""
         topology, usable_at_s = self._database.topology, now_s + FLOODING_BOUND_S
         previous_links, self._down_links = self._down_links, self._database.link_state.down_links
         # The minimum bounds the delay after a backward step of the clock.
         self._usable_at_s = {
             site: min(at_s, usable_at_s) for site, at_s in self._usable_at_s.items() if at_s > now_s
         }
-        if may_hold_revoked_allowance and previous_links - self._down_links:
+        if generation and previous_links - self._down_links:
             was_reachable, is_reachable = (
                 topology.find_reachable_sites(
                     [self._site],
@@ -41,5 +45,8 @@ class ReconnectionDelay:
                 )
                 for links in (previous_links, self._down_links)
             )
+            uninformed_sites = list_uninformed_sites(self._database, [generation])
+            if generation.revoked_sites and not is_reachable[uninformed_sites].any():
+                return
             sites = np.flatnonzero(is_reachable & ~was_reachable).tolist()
             self._usable_at_s |= dict.fromkeys(sites, usable_at_s)

@@ -178,8 +178,8 @@ class RouterRuntime:
         synchronizer = self._synchronizer
         confirmed_sequence = synchronizer.witnesses.confirmed_sequences.get(neighbour)
         is_response = self.adjacencies[neighbour].record_update(update, stream)
-        if update.advertisements:
-            synchronizer.receive_advertisements(neighbour, update)
+        if update.advertisements or neighbour in self._flooder.unheard_neighbours:
+            synchronizer.receive_advertisements(neighbour, update, node_clock.read_time())
             self._timer.limit_deadline(self._flooder.get_merge_deadline())
             self._flooding_timer.limit_deadline(self._flooder.get_send_deadline())
         if update.request_id:
@@ -204,7 +204,7 @@ class RouterRuntime:
         """Answer the call of version 0.5.0. Repair first: the neighbour then accepts its flows."""
         now_s = self._read_clock()
         self._synchronizer.record_update(neighbour, update, now_s)
-        self._synchronizer.receive_advertisements(neighbour, update)
+        self._synchronizer.receive_advertisements(neighbour, update, now_s)
         self._core.receive_advertisements(self._flooder.take_batch(now_s, is_forced=True), now_s)
         self._publish_changes(now_s)
         return self._synchronizer.build_update(neighbour, self._read_clock())

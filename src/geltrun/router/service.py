@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
@@ -69,6 +70,9 @@ from geltrun.storage.store import BOOT_ID_PATH, SqliteStore
 
 # For this long after its start, a router that is still synchronizing holds a read of its state.
 STATE_HOLD_S = 1.5
+# A neighbour that starts opens its own streams, and the router then reconnects without this delay.
+MAX_REOPEN_DELAY_S = 1.0
+_WAITING_STATES = grpc.ChannelConnectivity.IDLE, grpc.ChannelConnectivity.TRANSIENT_FAILURE
 
 
 class RouterService:
@@ -83,6 +87,7 @@ class RouterService:
         self._controller = NodeId(Role.CONTROLLER, config.slice_index)
         self._incomplete_selections: asyncio.Queue[LoadedDeployments] = asyncio.Queue(1)
         self._selection_changed = asyncio.Event()
+        self._stream_opened = defaultdict[int, asyncio.Event](asyncio.Event)  # by neighbour
         context.event_log.state.record_config(build_forwarding_config(config))
         self._data_plane = build_data_plane(context, build_forwarding_config(config))
         self._shares = self._build_share_transport()
@@ -246,6 +251,7 @@ class RouterService:
 
         liveness = self._runtime.adjacencies[neighbour].liveness
         liveness.count_streams(inbound_change=1)
+        self._stream_opened[neighbour].set()
         try:
             yield handle_update
         finally:
@@ -261,8 +267,18 @@ class RouterService:
             liveness.hello_interval_s = HELLO_INTERVAL_S
         else:
             liveness.hello_interval_s = compute_local_hello_interval(topology.arc_count)
-        async with context.open_channel(node) as channel:
-            await self._run_streams(adjacency, build_forwarding_client(context, node, channel))
+        stream_opened = self._stream_opened[adjacency.neighbour]
+        while True:
+            async with context.open_channel(node) as channel, asyncio.TaskGroup() as tasks:
+                client = build_forwarding_client(context, node, channel)
+                client.max_reopen_delay_s = MAX_REOPEN_DELAY_S
+                streams = tasks.create_task(self._run_streams(adjacency, client))
+                stream_opened.clear()
+                while await stream_opened.wait():
+                    stream_opened.clear()
+                    if not liveness.has_outbound_stream and channel.get_state() in _WAITING_STATES:
+                        break  # Only a new channel ends the backoff of gRPC.
+                streams.cancel()
 
     async def _run_streams(self, adjacency: Adjacency, client: ForwardingClient) -> None:
         await adjacency.run_streams(client)

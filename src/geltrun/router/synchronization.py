@@ -42,6 +42,7 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.router.damping import FlapDamper
 from geltrun.router.flooding import Flooder, find_partial_failures
+from geltrun.router.heal_checks import HealChecks
 from geltrun.router.heal_delay import HealDelay
 from geltrun.router.probes import Probes
 from geltrun.router.witnesses import Witnesses
@@ -80,6 +81,7 @@ class Synchronizer:
         self.witnesses = Witnesses()
         self.probes = Probes()
         self._heal_delay = HealDelay(site, self.database)
+        self._heal_checks = HealChecks(site, self.database)
         self._known_down_links: frozenset[int] = frozenset()  # anywhere
         self.down_links: frozenset[int] = frozenset()  # this router's own, as advertised
         self.up_neighbours = list(self.bundles)  # those with a link that is advertised as up
@@ -104,6 +106,7 @@ class Synchronizer:
         self._has_new_votes = False  # for all neighbours
         if not is_first_start:
             self._desynchronize(SynchronizationState.STARTING)
+            self.flooder.unheard_neighbours.update(self.bundles)
 
     @property
     def is_synchronized(self) -> bool:
@@ -137,6 +140,7 @@ class Synchronizer:
             self.damper.release_at_s,
             self.probes.get_next_deadline(),
             self._heal_delay.get_next_deadline(),
+            self._heal_checks.next_deadline_s,
         )
 
     def set_topology(self, topology: Topology) -> None:
@@ -191,12 +195,12 @@ class Synchronizer:
     def merge_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
         self.flooder.merge_advertisements(advertisements)
 
-    def receive_advertisements(self, neighbour: int, update: LinkStateUpdate) -> None:
+    def receive_advertisements(self, neighbour: int, update: LinkStateUpdate, now_s: float) -> None:
         """The adapter merges them with ``flooder.take_batch()``."""
         advertisements = self.select_accepted(neighbour, update)
         if self._discards_generations:  # They would be forwarded before they are discarded.
             advertisements = [each for each in advertisements if not self._is_discarded(each)]
-        self.flooder.receive_advertisements(neighbour, advertisements)
+        self.flooder.receive_advertisements(neighbour, advertisements, now_s)
 
     def select_accepted(self, neighbour: int, update: LinkStateUpdate) -> list[Advertisement]:
         """Return the advertisements to merge. No generation crosses a blocked bundle.
@@ -295,11 +299,14 @@ class Synchronizer:
         )
         delayed_links = self._settling_links | self._heal_delay.delayed_links
         withheld_links, unverified_links = self._find_unverified_links()
-        self.down_links = self._failed_links.union(
+        down_links = self._failed_links.union(
             select_own_links(self.database.topology, self._site, delayed_links),
             self.damper.suppressed_links,
             self._collect_links(AdjacencyState.DOWN),
             withheld_links,
+        )
+        self.down_links = self._heal_checks.advance(
+            self.bundles, down_links, self._failed_links, now_s
         )
         if self.is_starting:  # Its previous process may have cut off a neighbour that is paused.
             entry = self.database.get_link_advertisement(self._site)
@@ -402,22 +409,29 @@ class Synchronizer:
     ) -> None:
         down_links = self.down_links
         entry = self.database.get_link_advertisement(self._site)
-        sequence, generation_ids = entry.sequence + 1, []
+        sequence, healing_links = entry.sequence + 1, self._heal_checks.healing_links
         if self.is_synchronized:
             # With the clock in it, the sequence usually exceeds those of unreachable copies too.
             sequence = max(sequence, int(now_s * 1000))
-        elif down_links.issubset(entry.down_links) and not unverified_links:
+        elif down_links.issubset(entry.down_links) and not (unverified_links or healing_links):
             return
         else:  # It still forwards transit traffic, so it reports failures.
             down_links = down_links.union(entry.down_links)
-        if down_links and self.is_synchronized:  # The other members may have no capacity.
-            generation_ids = [each.generation_id for each in self.database.generations.values()]
+        # The other members of a bundle may have no capacity, so any down link can be a cut.
+        generation_ids = {
+            generation.generation_id
+            for generation in self.database.generations.values()
+            if self.is_synchronized and (down_links or self._site in generation.revoked_sites)
+        }
+        if not (down_links or entry.down_links) and generation_ids.issubset(entry.generation_ids):
+            generation_ids = set(entry.generation_ids)  # An old echo is harmless.
         expected = LinkAdvertisement(
             self._site,
             entry.sequence,
             tuple(sorted(down_links)),
             tuple(sorted(generation_ids)),
             tuple(sorted(unverified_links)),
+            tuple(sorted(healing_links)),
         )
         if entry != expected or was_starting:
             self.merge_advertisements([replace(expected, sequence=sequence)])
@@ -426,7 +440,10 @@ class Synchronizer:
         previous, links = self._known_down_links, self.database.link_state.down_links
         self._known_down_links = links
         neighbours: Iterable[int] = ()
-        if links - previous and find_partial_failures(self.database.topology, links) - previous:
+        has_partial_heal, self.flooder.has_partial_heal = self.flooder.has_partial_heal, False
+        if has_partial_heal or (
+            links - previous and find_partial_failures(self.database.topology, links) - previous
+        ):
             neighbours = self.bundles
         elif has_new_release:
             neighbours = [n for n in self.bundles if self._heal_delay.has_missed_release(n, now_s)]

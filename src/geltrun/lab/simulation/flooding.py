@@ -276,7 +276,7 @@ class TransitSpeaker:
             may_send = update.needs_confirmation or not is_throttled
             may_send |= update.is_clock_provisional or self.synchronizer.clocks.is_provisional
             self.synchronizer.record_update(neighbour, update, now_s)
-            self.synchronizer.receive_advertisements(neighbour, update)
+            self.synchronizer.receive_advertisements(neighbour, update, now_s)
             if not is_throttled:
                 self._merge_batch(now_s, is_forced=True)
             if may_send or self._flooder.get_merge_deadline() <= now_s:
@@ -290,7 +290,7 @@ class TransitSpeaker:
 
     def receive_response(self, neighbour: int, response: LinkStateUpdate, sent_at_s: float) -> None:
         def apply_response(now_s: float) -> None:
-            self.synchronizer.receive_advertisements(neighbour, response)
+            self.synchronizer.receive_advertisements(neighbour, response, now_s)
             self._merge_batch(now_s, is_forced=True)
             self.synchronizer.record_response(neighbour, response, now_s - sent_at_s, now_s)
             advertisements = self.synchronizer.select_accepted(neighbour, response)

@@ -170,7 +170,7 @@ class RouterProcess(Process):
     def receive_update(self, neighbour: int, update: LinkStateUpdate, is_throttled: bool) -> None:
         def apply_update(now_s: float) -> None:
             self.synchronizer.record_update(neighbour, update, now_s)
-            self.synchronizer.receive_advertisements(neighbour, update)
+            self.synchronizer.receive_advertisements(neighbour, update, now_s)
             self._merge_batch(now_s, is_forced=not is_throttled)
 
         self.run_step(apply_update)
@@ -178,7 +178,7 @@ class RouterProcess(Process):
     def receive_response(self, neighbour: int, response: LinkStateUpdate, sent_at_s: float) -> None:
         def apply_response(now_s: float) -> None:
             round_trip_s = self.cluster.scheduler.now_s - sent_at_s
-            self.synchronizer.receive_advertisements(neighbour, response)
+            self.synchronizer.receive_advertisements(neighbour, response, now_s)
             self._merge_batch(now_s, is_forced=True)
             self.core.receive_response(neighbour, response, round_trip_s, now_s)
 

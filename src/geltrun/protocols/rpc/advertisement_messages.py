@@ -1,14 +1,14 @@
 """Conversions of the advertisements in a status or in a link-state update.
 
-Most of them repeat one that the node already holds. So each is encoded once, and an encoding that
-is known is not decoded again. A cache entry lasts as long as its advertisement.
+Most of them repeat one that the node already holds. So the last version of each key is cached with
+its encoding: a duplicate is not decoded, and a forwarded advertisement is not encoded again.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Hashable
 from dataclasses import fields
 from typing import Any, TypeVar, get_origin
-from weakref import WeakKeyDictionary, WeakValueDictionary
 
+from geltrun.model.limits import MAX_SITE_COUNT
 from geltrun.model.messages import (
     Advertisement,
     FrozenShares,
@@ -20,7 +20,7 @@ from geltrun.model.messages import (
 )
 from geltrun.protocols.rpc.generated import control_pb2, forwarding_pb2
 from geltrun.protocols.rpc.intent_messages import decode_intent, encode_intent
-from geltrun.protocols.rpc.packed_arrays import decode_fields
+from geltrun.protocols.rpc.packed_arrays import Value
 
 Carrier = TypeVar("Carrier", control_pb2.RouterStatus, forwarding_pb2.LinkStateUpdate)
 
@@ -32,11 +32,18 @@ _FIELD_NAMES: dict[type, str] = {
     ShareRecord: "share_records",
     FrozenShares: "frozen_shares",
 }
+# By type: the name of each field, and whether it is repeated.
+_FIELDS = {
+    value_type: [(field.name, get_origin(field.type) is tuple) for field in fields(value_type)]
+    for value_type in _FIELD_NAMES
+}
 # The arguments of ``encode_fields`` for a message that ``add_advertisements`` then completes.
 NO_ADVERTISEMENTS = dict.fromkeys(["intent", *_FIELD_NAMES.values()])
 
-_encodings = WeakKeyDictionary[Advertisement, bytes]()
-_decodings = {value_type: WeakValueDictionary[bytes, Any]() for value_type in _FIELD_NAMES}
+_MAX_CACHED_COUNT = 16 * MAX_SITE_COUNT  # above the number of valid keys
+
+_encodings: dict[Hashable, tuple[Advertisement, bytes]] = {}  # by key
+_decodings: dict[type, dict[bytes, Advertisement]] = {value_type: {} for value_type in _FIELD_NAMES}
 
 
 def add_advertisements(message: Carrier, advertisements: Collection[Advertisement]) -> Carrier:
@@ -45,10 +52,10 @@ def add_advertisements(message: Carrier, advertisements: Collection[Advertisemen
     for advertisement in advertisements:
         if field_name := _FIELD_NAMES.get(type(advertisement)):
             add_entry = getattr(message, field_name).add
-            if content := _encodings.get(advertisement):
-                add_entry().MergeFromString(content)
+            if (cached := _encodings.get(advertisement.key)) and cached[0] is advertisement:
+                add_entry().MergeFromString(cached[1])
             else:
-                _encodings[advertisement] = add_entry(**vars(advertisement)).SerializeToString()
+                _cache_encoding(advertisement, add_entry(**vars(advertisement)).SerializeToString())
     return message
 
 
@@ -58,12 +65,21 @@ def decode_advertisements(message: Carrier) -> tuple[Advertisement, ...]:
         decodings = _decodings[value_type]
         for entry in getattr(message, field_name):
             if (advertisement := decodings.get(content := entry.SerializeToString())) is None:
-                advertisement = decodings[content] = decode_advertisement(entry, value_type)
+                advertisement = decode_advertisement(entry, value_type)
+                _cache_encoding(advertisement, content)
             advertisements.append(advertisement)
     return tuple(advertisements)
 
 
-def decode_advertisement(message: Any, value_type: type[Any]) -> Any:
-    repeated_names = (field.name for field in fields(value_type) if get_origin(field.type) is tuple)
-    tuples = {name: tuple(getattr(message, name)) for name in repeated_names}
-    return decode_fields(message, value_type, **tuples)
+def decode_advertisement(message: Any, value_type: type[Value]) -> Value:
+    values = ((getattr(message, name), is_tuple) for name, is_tuple in _FIELDS[value_type])
+    return value_type(*(tuple(value) if is_tuple else value for value, is_tuple in values))
+
+
+def _cache_encoding(advertisement: Advertisement, content: bytes) -> None:
+    decodings = _decodings[type(advertisement)]
+    if previous := _encodings.get(advertisement.key):
+        decodings.pop(previous[1], None)
+    elif len(_encodings) >= _MAX_CACHED_COUNT:
+        return
+    _encodings[advertisement.key], decodings[content] = (advertisement, content), advertisement

@@ -39,6 +39,7 @@ class ForwardingClient:
     """A ``stream_*`` method keeps a stream open, across the router's restarts, until cancelled."""
 
     def __init__(self, channel: grpc.aio.Channel, sender: NodeId) -> None:
+        self.max_reopen_delay_s = REOPEN_DELAY_S  # the delay doubles while streams fail at once
         self._stub = forwarding_pb2_grpc.ForwardingStub(channel)
         self._metadata = ((SENDER_METADATA_KEY, str(sender)),)
         self.encode_link_state: Callable[[LinkStateUpdate], Message] = encode_link_state
@@ -68,9 +69,13 @@ class ForwardingClient:
     async def _maintain_stream(
         self, method_name: str, source: ValueSource[Value], encode: Callable[[Value], Message]
     ) -> None:
+        delay_s, read_time = 0.0, asyncio.get_running_loop().time
         while True:
+            opened_at_s = read_time()
             await self._run_stream(method_name, source, encode)
-            await asyncio.sleep(REOPEN_DELAY_S)
+            has_failed = read_time() < opened_at_s + self.max_reopen_delay_s
+            delay_s = min(max(2 * delay_s * has_failed, REOPEN_DELAY_S), self.max_reopen_delay_s)
+            await asyncio.sleep(delay_s)
 
     async def _run_stream(
         self, method_name: str, source: ValueSource[Value], encode: Callable[[Value], Message]

@@ -135,14 +135,16 @@ class Fence(_message.Message):
     def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., previous_election_id: _Optional[int] = ..., request_id: _Optional[int] = ..., generation: _Optional[_Union[Generation, _Mapping]] = ..., next_generation_id: _Optional[int] = ..., active_election_id: _Optional[int] = ..., heartbeat_at_s: _Optional[float] = ..., announce_until_s: _Optional[float] = ..., may_be_volatile: bool = ..., resumed_boot_nonce: _Optional[int] = ...) -> None: ...
 
 class Generation(_message.Message):
-    __slots__ = ("slice_index", "generation_id", "until_s")
+    __slots__ = ("slice_index", "generation_id", "until_s", "revoked_sites")
     SLICE_INDEX_FIELD_NUMBER: _ClassVar[int]
     GENERATION_ID_FIELD_NUMBER: _ClassVar[int]
     UNTIL_S_FIELD_NUMBER: _ClassVar[int]
+    REVOKED_SITES_FIELD_NUMBER: _ClassVar[int]
     slice_index: int
     generation_id: int
     until_s: float
-    def __init__(self, slice_index: _Optional[int] = ..., generation_id: _Optional[int] = ..., until_s: _Optional[float] = ...) -> None: ...
+    revoked_sites: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, slice_index: _Optional[int] = ..., generation_id: _Optional[int] = ..., until_s: _Optional[float] = ..., revoked_sites: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class RouterReply(_message.Message):
     __slots__ = ("election_id", "version", "status", "refusal", "detail", "request_id", "policies", "allowance", "safe_allowance")
@@ -167,18 +169,20 @@ class RouterReply(_message.Message):
     def __init__(self, election_id: _Optional[int] = ..., version: _Optional[int] = ..., status: _Optional[_Union[RouterStatus, _Mapping]] = ..., refusal: _Optional[_Union[Refusal, str]] = ..., detail: _Optional[str] = ..., request_id: _Optional[int] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., safe_allowance: _Optional[_Union[Allowance, _Mapping]] = ...) -> None: ...
 
 class LinkAdvertisement(_message.Message):
-    __slots__ = ("origin", "sequence", "down_links", "generation_ids", "unverified_links")
+    __slots__ = ("origin", "sequence", "down_links", "generation_ids", "unverified_links", "healing_links")
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     DOWN_LINKS_FIELD_NUMBER: _ClassVar[int]
     GENERATION_IDS_FIELD_NUMBER: _ClassVar[int]
     UNVERIFIED_LINKS_FIELD_NUMBER: _ClassVar[int]
+    HEALING_LINKS_FIELD_NUMBER: _ClassVar[int]
     origin: int
     sequence: int
     down_links: _containers.RepeatedScalarFieldContainer[int]
     generation_ids: _containers.RepeatedScalarFieldContainer[int]
     unverified_links: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, origin: _Optional[int] = ..., sequence: _Optional[int] = ..., down_links: _Optional[_Iterable[int]] = ..., generation_ids: _Optional[_Iterable[int]] = ..., unverified_links: _Optional[_Iterable[int]] = ...) -> None: ...
+    healing_links: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, origin: _Optional[int] = ..., sequence: _Optional[int] = ..., down_links: _Optional[_Iterable[int]] = ..., generation_ids: _Optional[_Iterable[int]] = ..., unverified_links: _Optional[_Iterable[int]] = ..., healing_links: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class IntentRecord(_message.Message):
     __slots__ = ("kind", "target", "sequence", "nonce", "step", "is_set", "selections", "share_mode")

@@ -1,0 +1,106 @@
+"""Keeps a healed link down until no router behind it can overload a link. No I/O.
+
+- A headend that was paused during the failure of a whole bundle still fits its limits to all of
+  its members. So if only some return, their ends first advertise them as *healing*. Every router
+  then probes its neighbours, as after the failure of a member (see ``probes``).
+- A router that was revoked behind a cut still uses an allowance that others now hold. So a bundle
+  that ends a cut stays down until each such router that it connects has *echoed* the generation.
+- Heals that follow each other closely share one advertisement.
+"""
+
+import math
+from collections.abc import Collection, Iterable, Mapping
+
+from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.messages import Generation
+from geltrun.router.flooding import Backoff
+from geltrun.router.liveness import MAX_HOLD_TIME_S
+
+PARTIAL_HEAL_DELAY_S = 1.0  # one flood and one round of probes
+# A router of version 0.5.0 may not echo. Any other has done so by then, or has been cut off.
+ECHO_TIMEOUT_S = MAX_HOLD_TIME_S
+MAX_HEAL_INTERVAL_S = 0.4
+
+
+class HealChecks:
+    def __init__(self, site: int, database: LinkStateDatabase) -> None:
+        self._site = site
+        self._database = database
+        self.healing_links: frozenset[int] = frozenset()
+        self.next_deadline_s = math.inf
+        self._down_links: frozenset[int] = frozenset()  # the last result
+        self._probed_links: frozenset[int] = frozenset()  # of those, beside a member that was up
+        self._healed_at_s: dict[int, float] = {}  # by link that is held down
+        self._backoff = Backoff(MAX_HEAL_INTERVAL_S)
+
+    def advance(
+        self,
+        bundles: Mapping[int, frozenset[int]],
+        down_links: frozenset[int],
+        failed_links: frozenset[int],
+        now_s: float,
+    ) -> frozenset[int]:
+        """Return ``down_links`` and those that are held down. All are this router's own."""
+        healed_links = self._down_links - down_links
+        healed_bundles = {n: links for n, links in bundles.items() if links & healed_links}
+        # The minimum bounds the delay after a backward step of the clock.
+        self._healed_at_s = {
+            link: min(self._healed_at_s.get(link, now_s), now_s)
+            for links in healed_bundles.values()
+            for link in links & healed_links
+        }
+        release_at_s = dict(self._healed_at_s)
+        uninformed_neighbours = self._find_uninformed_neighbours(healed_bundles, now_s)
+        healing_links: set[int] = set()
+        for neighbour, links in healed_bundles.items():
+            is_partial = links <= self._down_links and links & failed_links - self._probed_links
+            for link in links & healed_links:
+                if is_partial:
+                    healing_links.add(link)
+                    release_at_s[link] += PARTIAL_HEAL_DELAY_S
+                if neighbour in uninformed_neighbours:
+                    release_at_s[link] += ECHO_TIMEOUT_S
+        if not self._backoff.is_ready(now_s):
+            ready_at_s = self._backoff.ready_at_s
+            release_at_s = {link: max(at_s, ready_at_s) for link, at_s in release_at_s.items()}
+        held_links = {link for link, at_s in release_at_s.items() if at_s > now_s}
+        if len(held_links) < len(release_at_s):
+            self._backoff.record_event(now_s)
+        self.healing_links = frozenset(healing_links & held_links)
+        self.next_deadline_s = min((release_at_s[link] for link in held_links), default=math.inf)
+        self._down_links = down_links = down_links | held_links
+        partial_bundles = (links for links in bundles.values() if not links <= down_links)
+        self._probed_links = down_links & self._probed_links.union(*partial_bundles)
+        return down_links
+
+    def _find_uninformed_neighbours(
+        self, bundles: Mapping[int, frozenset[int]], now_s: float
+    ) -> Collection[int]:
+        """Return those whose ``bundles`` would end a cut, with a router that has yet to echo."""
+        database, topology = self._database, self._database.topology
+        generations = (each for each in database.generations.values() if now_s < each.until_s)
+        sites = list_uninformed_sites(database, generations) if bundles else []
+        if not (sites := [site for site in sites if site != self._site]):
+            return ()
+        down_links, links = (
+            database.link_state.down_links,
+            frozenset[int]().union(*bundles.values()),
+        )
+        is_reachable, was_reachable = (
+            topology.find_reachable_sites([self._site], topology.find_connecting_arcs(each))
+            for each in (down_links - links, down_links | (links & self._down_links))
+        )
+        return [n for n in bundles if not was_reachable[n]] if is_reachable[sites].any() else ()
+
+
+def list_uninformed_sites(
+    database: LinkStateDatabase, generations: Iterable[Generation]
+) -> list[int]:
+    """Return the sites that one of ``generations`` has revoked, and that have not echoed it."""
+    return [
+        site
+        for generation in generations
+        for site in generation.revoked_sites
+        if site < database.topology.site_count
+        and generation.generation_id not in database.get_link_advertisement(site).generation_ids
+    ]
