@@ -93,7 +93,7 @@ def test_an_overloaded_router_merges_less_often(factor):
 
 
 def test_other_neighbours_later_get_what_they_have_not_sent():
-    (flooder, _), advertisement = build_flooder(MESH, 1), LinkAdvertisement(2, 1, ())
+    (flooder, _), advertisement = build_flooder(MESH, 1), Generation(0, 1)
     flooder.receive_advertisements(2, [advertisement], 0.0)
     assert take_updates(flooder, 0.0) == {0: [advertisement]}
     flooder.receive_advertisements(3, [advertisement], 0.0)

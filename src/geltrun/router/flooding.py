@@ -5,8 +5,8 @@ hold. An update carries the whole backlog, so flooding preserves causal order ho
 are timed. Only the timing differs, as in RFC 9667:
 
 - Neighbours in the *flooding topology*, and those that are unreachable, get an update at once.
-- The others get one with their next hello, or after ``REPAIR_DELAY_S``. Most of it is a duplicate.
-  It covers a router of the topology that has stopped, and routers that disagree on the topology.
+- The others get one with their next hello, or after a *repair delay*. That covers a stopped router
+  of the topology. The end with the higher site index waits twice as long, and so rarely sends one.
 - All neighbours get the router's own link advertisement at once, and also an isolated failure.
 
 An advertisement is forwarded before it is merged, since a merge costs a local repair, a log record
@@ -30,10 +30,11 @@ from geltrun.model.topology import Topology
 
 MAX_SEND_INTERVAL_S = 0.025
 MAX_MERGE_INTERVAL_S = 0.2
-REPAIR_DELAY_S = 0.3
+REPAIR_DELAY_S = 0.2
+DEFERRED_REPAIR_DELAY_S = 4.0  # usually a hello comes first
 QUIET_TIME_S = 0.1
 MAX_DEFERRAL_S = 0.6
-OVERLOAD_FACTOR = 3  # of those five, while the router is short of CPU time
+OVERLOAD_FACTOR = 3  # of those six, while the router is short of CPU time
 BACKOFF_DOUBLING_COUNT = 4
 HOP_COST_MS = 10.0  # it keeps the flooding topology shallow
 UPLINK_COUNT = 2
@@ -91,7 +92,8 @@ class Flooder:
         self._send_backoff = Backoff(MAX_SEND_INTERVAL_S)
         self._merge_priority = self._send_priority = Priority.NONE  # the highest that awaits it
         self._quiet_at_s = self._deferred_until_s = math.inf
-        self._repair_at_s, self._broadcast_at_s = math.inf, -math.inf
+        self._repair_at_s: dict[int, float] = {}  # by neighbour
+        self._broadcast_at_s = self._sent_at_s = -math.inf
         # Both follow from these down links:
         self._viewed_links: frozenset[int] | None = None
         self._is_reachable: BoolArray = np.zeros(0, bool)  # [site]
@@ -113,6 +115,7 @@ class Flooder:
             backlog |= {entry.key: entry for entry in self._list_repeated_advertisements()}
         advertisements = list(backlog.values())
         backlog.clear()
+        self._repair_at_s.pop(neighbour, None)
         return advertisements
 
     def receive_advertisements(
@@ -135,9 +138,11 @@ class Flooder:
                 self._deferred_until_s = min(self._deferred_until_s, deferred_until_s)
             if (queued := backlog.get(key)) is advertisement or queued == advertisement:
                 del backlog[key]
+        if not backlog:
+            self._repair_at_s.pop(sender, None)
         if sender in self.unheard_neighbours:
             self.unheard_neighbours.remove(sender)
-            self._send_priority = max(self._send_priority, Priority.DEFERRED)
+            self._send_priority = max(self._send_priority, Priority.NORMAL)
 
     def get_next_deadline(self) -> float:
         return min(self.get_merge_deadline(), self.get_send_deadline())
@@ -172,7 +177,8 @@ class Flooder:
                     self._send_priority = Priority.URGENT
             self.has_partial_heal |= self._starts_partial_heal(advertisement)
         self._batch = {}
-        self._database.merge_advertisements(advertisements)
+        if self._database.merge_advertisements(advertisements) and any(self._backlogs.values()):
+            self._send_priority = max(self._send_priority, Priority.DEFERRED)  # for new uplinks
 
     def discard_advertisement(self, key: Hashable) -> None:
         for advertisements in self._unmerged, *self._backlogs.values():
@@ -182,31 +188,32 @@ class Flooder:
         if self._send_priority is Priority.URGENT:
             return -math.inf
         send_at_s = self._send_backoff.ready_at_s if self._send_priority else math.inf
-        return min(send_at_s, self._repair_at_s)
+        return min([send_at_s, *self._repair_at_s.values()])
 
     def take_receivers(self, now_s: float) -> Collection[int]:
         """Return the neighbours that are due an update."""
-        delay_s = self._get_factor() * REPAIR_DELAY_S
-        if self._repair_at_s < math.inf:  # The clock may have stepped back.
-            self._repair_at_s = min(self._repair_at_s, now_s + delay_s)
-        priority, is_quiet = self._send_priority, abs(now_s - self._broadcast_at_s) > delay_s
-        if priority is Priority.URGENT:
-            receivers = list(self._backlogs)  # An empty update still answers a probe.
-        elif (priority is Priority.FAILURE and is_quiet) or now_s >= self._repair_at_s:
-            receivers = self._select_receivers(self._backlogs)
-        elif priority and self._send_backoff.is_ready(now_s):
-            self._send_backoff.record_event(now_s, self._get_factor())
+        priority, factor = self._send_priority, self._get_factor()
+        if now_s < self._sent_at_s:  # The clock has stepped back.
+            self._repair_at_s = dict.fromkeys(self._repair_at_s, now_s)
+        self._sent_at_s = now_s
+        is_quiet = abs(now_s - self._broadcast_at_s) > 2 * factor * REPAIR_DELAY_S
+        if priority is Priority.URGENT or (priority is Priority.FAILURE and is_quiet):
+            self._send_priority, self._broadcast_at_s = Priority.NONE, now_s
+            if priority is Priority.URGENT:
+                return list(self._backlogs)  # An empty update still answers a probe.
+            return self._select_receivers(self._backlogs)
+        receivers = {neighbour for neighbour, at_s in self._repair_at_s.items() if at_s <= now_s}
+        for neighbour in receivers:
+            del self._repair_at_s[neighbour]
+        if priority and self._send_backoff.is_ready(now_s):
+            self._send_backoff.record_event(now_s, factor)
             self._send_priority = Priority.NONE
-            self._repair_at_s = min(self._repair_at_s, now_s + delay_s)
-            return self._select_receivers(self._get_flooding_neighbours())
-        else:
-            return ()
-        self._send_priority, self._repair_at_s, self._broadcast_at_s = (
-            Priority.NONE,
-            math.inf,
-            now_s,
-        )
-        return receivers
+            receivers |= self._get_flooding_neighbours()
+            delay_s = DEFERRED_REPAIR_DELAY_S if priority is Priority.DEFERRED else REPAIR_DELAY_S
+            for neighbour in self._select_receivers(self._backlogs.keys() - receivers):
+                at_s = now_s + factor * delay_s * (1 + (neighbour < self._site))
+                self._repair_at_s[neighbour] = min(self._repair_at_s.get(neighbour, at_s), at_s)
+        return self._select_receivers(receivers)
 
     def _select_receivers(self, neighbours: Iterable[int]) -> list[int]:
         return [n for n in neighbours if self._backlogs.get(n) and n not in self.unheard_neighbours]
