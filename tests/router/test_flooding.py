@@ -103,7 +103,7 @@ def test_other_neighbours_later_get_what_they_have_not_sent():
 
 def test_an_isolated_failure_reaches_all_neighbours_with_what_preceded_it():
     flooder, _ = build_flooder(MESH, 1)
-    advertisements = [LinkAdvertisement(2, 1, ()), LinkAdvertisement(0, 1, (0,))]
+    advertisements = [Generation(0, 1), LinkAdvertisement(0, 1, (0,))]
     flooder.receive_advertisements(2, advertisements[:1], 0.0)
     take_updates(flooder, 0.0)
     flooder.receive_advertisements(0, advertisements[1:], 0.0)
@@ -128,9 +128,12 @@ def test_the_flooding_topology_is_sparse_and_connects_every_component(down_fract
 
 @pytest.mark.parametrize(("gap_s", "expected_count"), [(0.5, 12), (0.04, 1), (0.09, 2)])
 def test_heals_that_follow_each_other_cost_few_merges(gap_s, expected_count):
-    (flooder, _), batch_count = build_flooder(), 0
+    star = build_topology([(0, site, 100, 1) for site in range(1, 14)])
+    (flooder, _), batch_count = build_flooder(star, 13), 0
+    flooder.merge_advertisements([LinkAdvertisement(0, 0, tuple(range(12)))])
     for index in range(12):
-        flooder.receive_advertisements(2, [LinkAdvertisement(2, index, ())], index * gap_s)
+        heal = LinkAdvertisement(0, index + 1, tuple(range(index + 1, 12)))
+        flooder.receive_advertisements(0, [heal], index * gap_s)
         if (deadline_s := flooder.get_merge_deadline()) < (index + 1) * gap_s or index == 11:
             batch_count += bool(flooder.take_batch(deadline_s))
     assert batch_count == expected_count

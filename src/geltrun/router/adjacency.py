@@ -41,6 +41,7 @@ class Adjacency:
         neighbour: int,
         synchronizer: Synchronizer,
         receive_response: Callable[[int, LinkStateUpdate, float], None],
+        record_connection: Callable[[], None],
     ) -> None:
         """``receive_response`` takes the time at which the request was sent, on the boot clock."""
         self.liveness = Liveness()
@@ -50,6 +51,7 @@ class Adjacency:
         self.neighbour = neighbour
         self._synchronizer = synchronizer
         self._receive_response = receive_response
+        self._record_connection = record_connection
         self._needs_synchronization = asyncio.Event()
         self._unsent_advertisements: dict[object, Advertisement] = {}
         self._is_update_due = asyncio.Event()
@@ -89,6 +91,7 @@ class Adjacency:
             if self._inbound_stream:  # A restarted neighbour lacks what it has sent itself.
                 self._send_database()
             self._inbound_stream = stream
+            self._record_connection()
         self._responds_in_stream = update.responds_in_stream
         event = self._is_neighbour_synchronized
         (event.set if update.is_synchronized else event.clear)()
@@ -148,17 +151,21 @@ class Adjacency:
 
     async def _generate_updates(self) -> AsyncGenerator[LinkStateUpdate]:
         """Yield the database, then its changes. An update without any is a hello."""
+        call_later = asyncio.get_running_loop().call_later
         self._unsent_advertisements, self._inbound_stream = {}, None
         self._send_database()
         self._repeat_markers()
         self.liveness.count_streams(outbound_change=1)
+        self._record_connection()
         try:
             await self._is_update_due.wait()
             while True:
                 self._is_update_due.clear()
                 hello_interval_s = self.liveness.get_hello_interval()
                 yield self._build_update()
-                await _wait_for_event(self._is_update_due, hello_interval_s)
+                timer = call_later(hello_interval_s, self._is_update_due.set)
+                await self._is_update_due.wait()
+                timer.cancel()
         finally:
             self.liveness.count_streams(outbound_change=-1)
 

@@ -24,14 +24,14 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray
 from geltrun.model.intent import DEPLOYMENT_KEY, IntentRecord
-from geltrun.model.link_state import LinkStateDatabase, is_later_version
+from geltrun.model.link_state import LinkStateDatabase, is_later_version, select_own_links
 from geltrun.model.messages import Advertisement, Generation, GrantReset, LinkAdvertisement
 from geltrun.model.topology import Topology
 
 MAX_SEND_INTERVAL_S = 0.025
 MAX_MERGE_INTERVAL_S = 0.2
 REPAIR_DELAY_S = 0.2
-DEFERRED_REPAIR_DELAY_S = 4.0  # usually a hello comes first
+DEFERRED_REPAIR_DELAY_S = 4.0  # usually a hello comes first; also the longest wait for a merge
 QUIET_TIME_S = 0.1
 MAX_DEFERRAL_S = 0.6
 OVERLOAD_FACTOR = 3  # of those six, while the router is short of CPU time
@@ -42,14 +42,15 @@ UPLINK_COUNT = 2
 
 class Priority(IntEnum):
     NONE = 0
-    # A heal, or the state of an unreachable router. It waits until no other has arrived for
-    # QUIET_TIME_S, up to MAX_DEFERRAL_S, so that a router's return costs the others one merge.
-    DEFERRED = 1
-    NORMAL = 2  # it waits only during a storm
-    FAILURE = 3  # likewise
+    # It changes nothing for the reachable sites, so it waits for another one or for a hello.
+    LATENT = 1
+    # A heal waits until no other has arrived for QUIET_TIME_S, up to MAX_DEFERRAL_S.
+    DEFERRED = 2
+    NORMAL = 3  # it waits only during a storm
+    FAILURE = 4  # likewise
     # The failure or heal of part of a bundle, or an operator's command, must take effect within a
     # second. It is merged and sent to all neighbours at once.
-    URGENT = 4
+    URGENT = 5
 
 
 class Backoff:
@@ -82,6 +83,7 @@ class Flooder:
         self.is_overloaded = False  # set by the adapter
         # A starting router first awaits their databases, which have most of what it would send.
         self.unheard_neighbours: set[int] = set()
+        self.awaits_advertisements = False  # for a heal; none is then latent
         self.has_partial_heal = False  # among those merged; the caller resets it
         self._site = site
         self._database = database
@@ -132,10 +134,7 @@ class Flooder:
             ):
                 priority = self._queue_advertisement(advertisement)
                 self._unmerged[key] = advertisement
-                self._merge_priority = max(self._merge_priority, priority)
-                self._quiet_at_s = now_s + self._get_factor() * QUIET_TIME_S
-                deferred_until_s = now_s + self._get_factor() * MAX_DEFERRAL_S
-                self._deferred_until_s = min(self._deferred_until_s, deferred_until_s)
+                self._schedule_merge(priority, now_s)
             if (queued := backlog.get(key)) is advertisement or queued == advertisement:
                 del backlog[key]
         if not backlog:
@@ -159,7 +158,8 @@ class Flooder:
             return []
         # The clock may have stepped back.
         self._merge_backoff.limit_wait(now_s)
-        self._quiet_at_s = min(self._quiet_at_s, now_s + self._get_factor() * QUIET_TIME_S)
+        max_wait_s = OVERLOAD_FACTOR * DEFERRED_REPAIR_DELAY_S
+        self._deferred_until_s = min(self._deferred_until_s, now_s + max_wait_s)
         if now_s < self.get_merge_deadline() and not is_forced:
             return []
         self._merge_backoff.record_event(now_s, self._get_factor())
@@ -177,8 +177,13 @@ class Flooder:
                     self._send_priority = Priority.URGENT
             self.has_partial_heal |= self._starts_partial_heal(advertisement)
         self._batch = {}
-        if self._database.merge_advertisements(advertisements) and any(self._backlogs.values()):
-            self._send_priority = max(self._send_priority, Priority.DEFERRED)  # for new uplinks
+        down_links = self._database.link_state.down_links
+        self._database.merge_advertisements(advertisements)
+        if down_links != self._database.link_state.down_links:
+            # The uplinks may have changed, and a latent advertisement may now matter.
+            self._send_priority = max(self._send_priority, Priority.DEFERRED)
+            if self._merge_priority is Priority.LATENT:
+                self._merge_priority = Priority.NORMAL
 
     def discard_advertisement(self, key: Hashable) -> None:
         for advertisements in self._unmerged, *self._backlogs.values():
@@ -206,14 +211,23 @@ class Flooder:
         for neighbour in receivers:
             del self._repair_at_s[neighbour]
         if priority and self._send_backoff.is_ready(now_s):
-            self._send_backoff.record_event(now_s, factor)
             self._send_priority = Priority.NONE
-            receivers |= self._get_flooding_neighbours()
-            delay_s = DEFERRED_REPAIR_DELAY_S if priority is Priority.DEFERRED else REPAIR_DELAY_S
+            if priority > Priority.LATENT:
+                self._send_backoff.record_event(now_s, factor)
+                receivers |= self._get_flooding_neighbours()
+            delay_s = REPAIR_DELAY_S if priority > Priority.DEFERRED else DEFERRED_REPAIR_DELAY_S
             for neighbour in self._select_receivers(self._backlogs.keys() - receivers):
                 at_s = now_s + factor * delay_s * (1 + (neighbour < self._site))
                 self._repair_at_s[neighbour] = min(self._repair_at_s.get(neighbour, at_s), at_s)
         return self._select_receivers(receivers)
+
+    def _schedule_merge(self, priority: Priority, now_s: float) -> None:
+        self._merge_priority = max(self._merge_priority, priority)
+        factor, is_latent = self._get_factor(), priority is Priority.LATENT
+        delay_s = DEFERRED_REPAIR_DELAY_S if is_latent else MAX_DEFERRAL_S
+        self._deferred_until_s = min(self._deferred_until_s, now_s + factor * delay_s)
+        if not is_latent:
+            self._quiet_at_s = now_s + factor * QUIET_TIME_S
 
     def _select_receivers(self, neighbours: Iterable[int]) -> list[int]:
         return [n for n in neighbours if self._backlogs.get(n) and n not in self.unheard_neighbours]
@@ -225,6 +239,8 @@ class Flooder:
             for backlog in self._backlogs.values():
                 backlog[key] = advertisement
         priority = self._get_priority(advertisement)
+        if priority is Priority.LATENT and self.awaits_advertisements:
+            priority = Priority.NORMAL
         self._send_priority = max(self._send_priority, priority)
         return priority
 
@@ -237,18 +253,37 @@ class Flooder:
         database, origin = self._database, advertisement.origin
         is_reachable = origin < len(self._is_reachable) and self._is_reachable[origin]
         if isinstance(advertisement, GrantReset):
-            return Priority.NORMAL if is_reachable else Priority.DEFERRED
-        down_links = database.link_state.down_links
+            return Priority.NORMAL if is_reachable or advertisement.is_isolated else Priority.LATENT
+        down_links, previous = database.link_state.down_links, self._get_link_advertisement(origin)
         if not down_links.issuperset(advertisement.down_links):
             if find_partial_failures(database.topology, advertisement.down_links) - down_links:
                 return Priority.URGENT
-            return Priority.FAILURE if is_reachable else Priority.DEFERRED
-        current = database.get_link_advertisement(origin)
-        is_new = not (
-            set(advertisement.generation_ids) <= set(current.generation_ids)
-            and advertisement.unverified_links == current.unverified_links
+            if is_reachable:
+                return Priority.FAILURE
+        if is_reachable and not (
+            set(advertisement.down_links) <= set(previous.down_links)
+            and set(advertisement.generation_ids) <= set(previous.generation_ids)
+            and advertisement.unverified_links == previous.unverified_links
+        ):
+            return Priority.NORMAL
+        topology = database.topology
+        healed_links = set(previous.down_links).difference(advertisement.down_links)
+        for link in select_own_links(topology, origin, healed_links):
+            other_end = int(topology.link_source[link] + topology.link_target[link]) - origin
+            is_up = link not in self._get_link_advertisement(other_end).down_links
+            if other_end == self._site or (
+                is_up and (is_reachable or self._is_reachable[other_end])
+            ):
+                return Priority.DEFERRED
+        return Priority.LATENT
+
+    def _get_link_advertisement(self, origin: int) -> LinkAdvertisement:
+        entry = self._unmerged.get(origin)
+        return (
+            entry
+            if isinstance(entry, LinkAdvertisement)
+            else self._database.get_link_advertisement(origin)
         )
-        return Priority.NORMAL if is_new and is_reachable else Priority.DEFERRED
 
     def _starts_partial_heal(self, advertisement: Advertisement) -> bool:
         if not (isinstance(advertisement, LinkAdvertisement) and advertisement.healing_links):

@@ -5,6 +5,8 @@
   then probes its neighbours, as after the failure of a member (see ``probes``).
 - A router that was revoked behind a cut still uses an allowance that others now hold. So a bundle
   that ends a cut stays down until each such router that it connects has *echoed* the generation.
+- A router that returns keeps its links down until its neighbours have advertised them as up. The
+  other routers then see one change, its own advertisement.
 - Heals that follow each other closely share one advertisement.
 """
 
@@ -20,6 +22,7 @@ PARTIAL_HEAL_DELAY_S = 1.0  # one flood and one round of probes
 # A router of version 0.5.0 may not echo. Any other has done so by then, or has been cut off.
 ECHO_TIMEOUT_S = MAX_HOLD_TIME_S
 MAX_HEAL_INTERVAL_S = 0.4
+RETURN_TIMEOUT_S = 1.0
 
 
 class HealChecks:
@@ -32,6 +35,15 @@ class HealChecks:
         self._probed_links: frozenset[int] = frozenset()  # of those, beside a member that was up
         self._healed_at_s: dict[int, float] = {}  # by link that is held down
         self._backoff = Backoff(MAX_HEAL_INTERVAL_S)
+        self._returning_bundles: dict[int, frozenset[int]] = {}  # by neighbour
+
+    def record_start(self, bundles: Mapping[int, frozenset[int]]) -> None:
+        """Take those whose neighbours have responded, when the router has finished its start."""
+        self._returning_bundles = {
+            n: links for n, links in bundles.items() if self._is_down(n, links)
+        }
+        links = frozenset[int]().union(*self._returning_bundles.values())
+        self._down_links, self._probed_links = self._down_links | links, self._probed_links | links
 
     def advance(
         self,
@@ -52,12 +64,19 @@ class HealChecks:
         release_at_s = dict(self._healed_at_s)
         uninformed_neighbours = self._find_uninformed_neighbours(healed_bundles, now_s)
         healing_links: set[int] = set()
+        returning_bundles = self._returning_bundles.items()
+        if not any(
+            n in healed_bundles and self._is_down(n, links) for n, links in returning_bundles
+        ):
+            self._returning_bundles = {}
         for neighbour, links in healed_bundles.items():
             is_partial = links <= self._down_links and links & failed_links - self._probed_links
             for link in links & healed_links:
                 if is_partial:
                     healing_links.add(link)
                     release_at_s[link] += PARTIAL_HEAL_DELAY_S
+                if neighbour in self._returning_bundles:
+                    release_at_s[link] += RETURN_TIMEOUT_S
                 if neighbour in uninformed_neighbours:
                     release_at_s[link] += ECHO_TIMEOUT_S
         if not self._backoff.is_ready(now_s):
@@ -72,6 +91,9 @@ class HealChecks:
         partial_bundles = (links for links in bundles.values() if not links <= down_links)
         self._probed_links = down_links & self._probed_links.union(*partial_bundles)
         return down_links
+
+    def _is_down(self, neighbour: int, links: frozenset[int]) -> bool:
+        return links.issubset(self._database.get_link_advertisement(neighbour).down_links)
 
     def _find_uninformed_neighbours(
         self, bundles: Mapping[int, frozenset[int]], now_s: float

@@ -185,7 +185,7 @@ class RouterRuntime:
         if update.request_id:
             synchronizer.record_update(neighbour, update, node_clock.read_time())
             self._request_ids[neighbour] = update.request_id
-            self._timer.limit_deadline(-math.inf)
+            self._wake_timer()
         elif is_response:
             return
         elif update.witnessed_sequence == confirmed_sequence:
@@ -321,7 +321,7 @@ class RouterRuntime:
         self._policer_share: FloatArray | None = None
         self.adjacencies = {
             neighbour: self.adjacencies.get(neighbour)
-            or Adjacency(neighbour, self._synchronizer, self._receive_response)
+            or Adjacency(neighbour, self._synchronizer, self._receive_response, self._wake_timer)
             for neighbour in self._synchronizer.bundles
         }
         self._signalless_links &= set(range(self.topology.link_count))
@@ -372,6 +372,9 @@ class RouterRuntime:
         self, neighbour: int, response: LinkStateUpdate, sent_at_s: float
     ) -> None:
         self._responses[neighbour] = response, sent_at_s
+        self._wake_timer()
+
+    def _wake_timer(self) -> None:
         self._timer.limit_deadline(-math.inf)
 
     def _send_link_state(self) -> None:

@@ -84,7 +84,7 @@ class Synchronizer:
         self._heal_checks = HealChecks(site, self.database)
         self._known_down_links: frozenset[int] = frozenset()  # anywhere
         self.down_links: frozenset[int] = frozenset()  # this router's own, as advertised
-        self.up_neighbours = list(self.bundles)  # those with a link that is advertised as up
+        self.up_neighbours = list(self.bundles)  # those with a link that is up, or about to be
         self.written_at_s = -math.inf  # a lower bound of the time of the router's last write
         self.slice_index: int | None = None  # whose generation the router never discards
         self._site = site
@@ -268,6 +268,10 @@ class Synchronizer:
         if now_s >= self._get_completion_time() and not self.clocks.correction_s:
             if was_starting:
                 self._change_adjacencies(AdjacencyState.PENDING, AdjacencyState.DOWN)
+                up_links = self._collect_links(AdjacencyState.UP)
+                self._heal_checks.record_start(
+                    {n: e for n, e in self.bundles.items() if e <= up_links}
+                )
             self.state, self._timeout_at_s = SynchronizationState.SYNCHRONIZED, math.inf
             self._awaits_first_responses = False
             self._select_time()
@@ -311,7 +315,9 @@ class Synchronizer:
         if self.is_starting:  # Its previous process may have cut off a neighbour that is paused.
             entry = self.database.get_link_advertisement(self._site)
             self.down_links |= self.blocked_links.intersection(entry.down_links)
-        self.up_neighbours = [n for n, links in self.bundles.items() if links - self.down_links]
+            down_links = self.down_links
+        self.flooder.awaits_advertisements = self._heal_checks.next_deadline_s < math.inf
+        self.up_neighbours = [n for n, links in self.bundles.items() if links - down_links]
         self._advertise_links(unverified_links, was_starting, now_s)
         self._start_probes(has_new_release, now_s)
 

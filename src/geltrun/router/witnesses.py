@@ -15,6 +15,8 @@ from geltrun.model.messages import INITIAL_SEQUENCE, LinkStateUpdate
 WITNESS_COUNT = 2
 # After this long the others are told. They confirm it too, if a reply is still held.
 CONFIRMATION_TIMEOUT_S = 0.25
+# During a series of rollouts, the others are told this rarely. Hellos tell them too.
+NOTIFICATION_INTERVAL_S = 3.0
 # A witness saves a sequence this long after confirming it, so that no reply waits for its disk.
 SAVE_DELAY_S = 1.0
 MAX_HELD_REPLIES = 32  # While the witnesses are silent, the oldest are dropped.
@@ -34,6 +36,7 @@ class Witnesses:
         self.lost_sequence = self.heard_lost_sequence = 0
         self._overdue_sequence = 0  # announced to all neighbours
         self._notified_sequence = 0  # sent to all neighbours, without asking for a confirmation
+        self._notified_at_s = -math.inf
         self.receivers: set[int] = set()  # the neighbours that are due an update
         self.held_replies: deque[tuple[int, Callable[[], None]]] = deque(maxlen=MAX_HELD_REPLIES)
         self.overdue_at_s = math.inf  # when to call ``release_replies`` again
@@ -49,8 +52,10 @@ class Witnesses:
             self.overdue_at_s = math.inf
             if self.held_replies:
                 self._overdue_sequence = self.sequence
+            elif self._notified_at_s <= now_s < self._notified_at_s + NOTIFICATION_INTERVAL_S:
+                self.overdue_at_s = self._notified_at_s + NOTIFICATION_INTERVAL_S
             elif self._notified_sequence != self.sequence:
-                self._notified_sequence = self.sequence
+                self._notified_sequence, self._notified_at_s = self.sequence, now_s
                 self.receivers.update(neighbours[WITNESS_COUNT:])
 
     def announce_lost_sequence(self, sequence: int, neighbours: Iterable[int]) -> None:
