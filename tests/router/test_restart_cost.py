@@ -73,7 +73,6 @@ def test_a_restart_costs_a_bounded_number_of_messages_per_bundle(
     assert origin_counts.pop(SITE) <= 2 and set(origin_counts.values()) <= {1}
     assert counts["distant merges"] == 1
     # Sending each advertisement on each arc would take 2 messages per bundle and origin.
-    messages_per_site = 24 if outage_s else 4
-    print(network.message_count)
+    messages_per_site = 8 if outage_s else 4
     bundle_count = network.topology.arc_count // 2
     assert network.message_count <= bundle_count + messages_per_site * site_count

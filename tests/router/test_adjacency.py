@@ -1,0 +1,89 @@
+"""The streams between two routers: synchronization, reconnection and the detection of a pause."""
+
+import os
+from dataclasses import replace
+
+import pytest
+
+from geltrun.model.events import NeighbourLost
+from geltrun.model.messages import LinkAdvertisement, LinkStateUpdate
+from geltrun.node.peer_process import PeerProcess
+from geltrun.protocols.rpc.forwarding_messages import decode_link_state, encode_link_state
+from geltrun.protocols.rpc.streams import ForwardingClient
+from geltrun.router import liveness, service
+from geltrun.router.adjacency import Adjacency
+from geltrun.storage.event_log import read_events
+from tests.router.loopback_cluster import TIMEOUT_S, LoopbackCluster, run_in_event_loop
+from tests.router.test_service import ALL_SERVERS, list_down_links
+
+
+async def restart_after_outage(cluster):
+    await cluster.install_plan()
+    await cluster.stop_node("router-1")
+    await cluster.wait_for_state("router-2", lambda state: list_down_links(state) == [0, 1])
+    cluster.start_node("router-1")
+    await cluster.wait_for_state("router-2", lambda state: list_down_links(state) == [])
+
+
+@pytest.mark.parametrize("has_old_router", [False, True])
+@run_in_event_loop
+async def test_only_a_neighbour_of_version_0_5_is_synchronized_by_a_call(
+    tmp_path, monkeypatch, has_old_router
+):
+    def build_update_as_old_router(adjacency):
+        update = build_update(adjacency)
+        if adjacency._synchronizer._site != 1 or not has_old_router:
+            return update
+        adjacency._responds_in_stream = False
+        return replace(update, request_id=0, response_id=0, responds_in_stream=False)
+
+    async def count_call(client, update):
+        calls.append(update)
+        return await synchronize_database(client, update)
+
+    build_update, calls = Adjacency._build_update, []
+    synchronize_database = ForwardingClient.synchronize_database
+    monkeypatch.setattr(Adjacency, "_build_update", build_update_as_old_router)
+    monkeypatch.setattr(ForwardingClient, "synchronize_database", count_call)
+    monkeypatch.setattr(liveness, "HOLD_TIME_S", 1.0)
+    async with LoopbackCluster(tmp_path, ALL_SERVERS) as cluster:
+        await restart_after_outage(cluster)
+    assert bool(calls) == has_old_router
+
+
+@pytest.mark.parametrize("has_unix_streams", [False, True])
+@run_in_event_loop
+async def test_a_router_reconnects_as_soon_as_its_neighbour_does(
+    tmp_path, monkeypatch, has_unix_streams
+):
+    async def open_once(client, *arguments):
+        await client._run_stream(*arguments)
+
+    monkeypatch.setattr(liveness, "HOLD_TIME_S", 1.0)
+    async with LoopbackCluster(tmp_path, ALL_SERVERS, has_unix_streams=has_unix_streams) as cluster:
+        monkeypatch.setattr(ForwardingClient, "_maintain_stream", open_once)
+        await restart_after_outage(cluster)
+
+
+@run_in_event_loop
+async def test_a_stopped_process_is_detected_without_hellos(tmp_path, monkeypatch):
+    def read_stop(process):
+        return b"stopped" if is_stopped and process._directory.endswith(f"/{os.getpid()}") else None
+
+    is_stopped = False
+    monkeypatch.setattr(service, "compute_local_hello_interval", lambda _: 10.0 * TIMEOUT_S)
+    monkeypatch.setattr(PeerProcess, "read_stop", read_stop)
+    async with LoopbackCluster(tmp_path, ALL_SERVERS, has_unix_streams=True) as cluster:
+        await cluster.install_plan()
+        is_stopped, path = True, cluster.directory.get_event_log_path("router-0")
+        await cluster.wait_for_state("router-0", lambda _: list(read_events(path, [NeighbourLost])))
+        is_stopped = False
+        await cluster.wait_for_state("router-0", lambda state: list_down_links(state) == [])
+
+
+def test_a_duplicate_advertisement_is_not_decoded_again():
+    message = encode_link_state(LinkStateUpdate((LinkAdvertisement(3, 1, (4, 5)),)))
+    message.advertisements[0].sequence = 2
+    first, second = (decode_link_state(message).advertisements[0] for _ in range(2))
+    assert first is second
+    assert first == LinkAdvertisement(3, 2, (4, 5))
