@@ -7,7 +7,9 @@ import pytest
 
 from geltrun.model.events import NeighbourLost
 from geltrun.model.messages import LinkAdvertisement, LinkStateUpdate
+from geltrun.node import transport
 from geltrun.node.peer_process import PeerProcess
+from geltrun.protocols.rpc import streams
 from geltrun.protocols.rpc.forwarding_messages import decode_link_state, encode_link_state
 from geltrun.protocols.rpc.streams import ForwardingClient
 from geltrun.router import liveness, service
@@ -56,12 +58,13 @@ async def test_only_a_neighbour_of_version_0_5_is_synchronized_by_a_call(
 async def test_a_router_reconnects_as_soon_as_its_neighbour_does(
     tmp_path, monkeypatch, has_unix_streams
 ):
-    async def open_once(client, *arguments):
-        await client._run_stream(*arguments)
-
+    monkeypatch.setattr(service, "MAX_REOPEN_DELAY_S", 10.0 * TIMEOUT_S)
+    monkeypatch.setattr(streams, "REOPEN_DELAY_S", 10.0 * TIMEOUT_S)
+    for name in "initial", "max":
+        option = f"grpc.{name}_reconnect_backoff_ms"
+        monkeypatch.setitem(transport.CHANNEL_OPTIONS, option, 10_000 * TIMEOUT_S)
     monkeypatch.setattr(liveness, "HOLD_TIME_S", 1.0)
     async with LoopbackCluster(tmp_path, ALL_SERVERS, has_unix_streams=has_unix_streams) as cluster:
-        monkeypatch.setattr(ForwardingClient, "_maintain_stream", open_once)
         await restart_after_outage(cluster)
 
 

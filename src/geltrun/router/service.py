@@ -72,7 +72,6 @@ from geltrun.storage.store import BOOT_ID_PATH, SqliteStore
 STATE_HOLD_S = 1.5
 # A neighbour that starts opens its own streams, and the router then reconnects without this delay.
 MAX_REOPEN_DELAY_S = 1.0
-_WAITING_STATES = grpc.ChannelConnectivity.IDLE, grpc.ChannelConnectivity.TRANSIENT_FAILURE
 
 
 class RouterService:
@@ -276,7 +275,9 @@ class RouterService:
                 stream_opened.clear()
                 while await stream_opened.wait():
                     stream_opened.clear()
-                    if not liveness.has_outbound_stream and channel.get_state() in _WAITING_STATES:
+                    client.reopen_streams()
+                    has_failed = channel.get_state() is grpc.ChannelConnectivity.TRANSIENT_FAILURE
+                    if has_failed and not liveness.has_outbound_stream:
                         break  # Only a new channel ends the backoff of gRPC.
                 streams.cancel()
 

@@ -40,12 +40,18 @@ class ForwardingClient:
 
     def __init__(self, channel: grpc.aio.Channel, sender: NodeId) -> None:
         self.max_reopen_delay_s = REOPEN_DELAY_S  # the delay doubles while streams fail at once
+        self._reopen_events: list[asyncio.Event] = []  # by stream
         self._stub = forwarding_pb2_grpc.ForwardingStub(channel)
         self._metadata = ((SENDER_METADATA_KEY, str(sender)),)
         self.encode_link_state: Callable[[LinkStateUpdate], Message] = encode_link_state
         self.decode_response = decode_link_state
         # Called with the router's process ID while its link-state stream is a Unix one, and else 0.
         self.record_process_id: Callable[[int], None] = lambda _: None
+
+    def reopen_streams(self) -> None:
+        """End the delay of those that are closed, because the router is known to be running."""
+        for event in self._reopen_events:
+            event.set()
 
     async def stream_flows(self, source: ValueSource[FlowUpdate]) -> None:
         await self._maintain_stream("StreamFlows", source, encode_flow_update)
@@ -70,12 +76,16 @@ class ForwardingClient:
         self, method_name: str, source: ValueSource[Value], encode: Callable[[Value], Message]
     ) -> None:
         delay_s, read_time = 0.0, asyncio.get_running_loop().time
+        self._reopen_events.append(is_reopen_due := asyncio.Event())
         while True:
             opened_at_s = read_time()
+            is_reopen_due.clear()
             await self._run_stream(method_name, source, encode)
             has_failed = read_time() < opened_at_s + self.max_reopen_delay_s
             delay_s = min(max(2 * delay_s * has_failed, REOPEN_DELAY_S), self.max_reopen_delay_s)
-            await asyncio.sleep(delay_s)
+            with suppress(TimeoutError):
+                async with asyncio.timeout(delay_s):
+                    await is_reopen_due.wait()
 
     async def _run_stream(
         self, method_name: str, source: ValueSource[Value], encode: Callable[[Value], Message]
