@@ -382,11 +382,6 @@ def test_router_with_a_full_disk_reserves_only_its_safe_allowance_after_its_leas
     assert list_kinds(cluster, [2, 3, 4]) == ["plan"] * 3
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="changed its allowance"),
-    reason="after a revocation, a plan has no allowance through a returning site for 1 s",
-)
 def test_member_keeps_its_plans_allowance_when_a_site_returns():
     cluster = start_cluster(5)
     cluster.stop_router(6)

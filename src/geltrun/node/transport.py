@@ -43,6 +43,8 @@ CHANNEL_OPTIONS = _CONNECTION_OPTIONS | {
     # By default a channel retries the old address of a replaced host for up to 30 s.
     "grpc.dns_min_time_between_resolutions_ms": 2_000,
     "grpc.enable_http_proxy": 0,
+    # A new channel would otherwise inherit the backoff of another one to the same address.
+    "grpc.use_local_subchannel_pool": 1,
     # Every caller retries by itself. For its own retries gRPC would retain 256 KiB of each stream.
     "grpc.enable_retries": 0,
 }

@@ -158,7 +158,7 @@ def test_replayed_grants_return_like_those_of_whole_routers(
         return {round(each.time_s, 4): each.ungranted_arc_count for each in changes}
 
     # Rounding decides whether a batch includes an update that arrives at its deadline.
-    for name in "MAX_MERGE_INTERVAL_S", "MAX_SEND_INTERVAL_S":
+    for name in "MAX_MERGE_INTERVAL_S", "MAX_SEND_INTERVAL_S", "QUIET_TIME_S":
         monkeypatch.setattr(f"geltrun.router.flooding.{name}", 0.0)
     faults = [Fault(kind, site, 0, end_cycle, offset_s=44.0) for site in range(4)]
     scenario, deployment = demo
