@@ -1,5 +1,6 @@
 """A router's restart or lateness causes no work that the slice's traffic does not need."""
 
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
@@ -127,3 +128,28 @@ def test_only_a_silent_router_that_returns_gets_a_new_channel():
     assert not channels.take_returned_sites({1, 2})
     assert channels.take_returned_sites(set()) == {1}
     assert not channels.take_returned_sites(set())
+
+
+@pytest.mark.parametrize("is_stopped", [True, False])
+def test_links_that_are_reported_one_by_one_share_one_repair(is_stopped):
+    """Router 4 stops or returns, and the report of hub 1 takes 0.3 s longer than that of hub 0."""
+    cluster = start_cluster()
+    if not is_stopped:
+        cluster.stop_router(4)
+        run_seconds(cluster, 20)
+    cluster.link_layer._delay_s |= {(1, site): 0.3 for site in (0, 2, 3, 4)}
+    rollout_count = len(list_events(cluster, RolloutFinished))
+    (cluster.stop_router if is_stopped else cluster.start_router)(4)
+    run_seconds(cluster, 20)
+    assert len(list_events(cluster, RolloutFinished)) == rollout_count + 1
+
+
+def test_closed_connections_spare_adjacent_routers_the_timeout_of_a_poll():
+    """No router reports the link between routers 3 and 4."""
+    cluster = start_cluster(has_chain=True)
+    core = cluster.find_controller(CONTROLLER).core
+    for site in 3, 4:
+        cluster.stop_router(site)
+        cluster.find_controller(CONTROLLER).run_step(partial(core.record_disconnection, site))
+    run_seconds(cluster, 0.2)
+    assert core.disconnected_sites == {3, 4}

@@ -203,6 +203,10 @@ class Controller:
         elif session.inspect_status(status, now_s):
             self._timer_at_s = now_s
 
+    def record_disconnection(self, site: int, now_s: float) -> None:
+        """The connection to the router has closed, so its polls need not time out first."""
+        self._monitor.record_disconnection(site, now_s)
+
     def start_planning(self, now_s: float) -> PlanningJob | None:
         """A standby plans too, so that it has a result when it takes over."""
         self._now_s = now_s
@@ -330,6 +334,7 @@ class Controller:
 
     def _apply_link_state(self, now_s: float) -> None:
         database, self._has_new_link_state = self._link_state.database, False
+        self._scheduler.set_unconfirmed_links(self._link_state.find_unconfirmed_links())
         self._scheduler.set_link_state(database.link_state, now_s)
         self._monitor.set_down_links(database.link_state.down_links, now_s)
         self.is_frozen = self.config.slice_index in database.intent.frozen_slices

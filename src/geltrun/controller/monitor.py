@@ -116,6 +116,11 @@ class RouterMonitor:
         if status.heartbeat_age_s == contact.timeout_at_s == math.inf:
             contact.poll_delay_s = MIN_POLL_INTERVAL_S
 
+    def record_disconnection(self, site: int, now_s: float) -> None:
+        contact = self._contacts[site]
+        if now_s < contact.timeout_at_s:
+            contact.timeout_at_s, contact.poll_delay_s = now_s, MIN_POLL_INTERVAL_S
+
     def record_reply(self, reply: RouterReply, now_s: float) -> float:
         """Return when the poll that ``reply`` answers was sent, or -inf if that is not known."""
         contact = self._contacts[reply.status.site]

@@ -76,6 +76,25 @@ class ReportedLinkState:
         )
         return bool(self._topology.find_reachable_sites(sources, is_live)[list(targets)].any())
 
+    def find_unconfirmed_links(self) -> frozenset[int]:
+        """Return the down links that one end reports as up, although live links lead to it.
+
+        That end's advertisement, or those of its other neighbours if it has stopped, are under way.
+        """
+        topology, database = self._topology, self.database
+        is_live = topology.find_connecting_arcs(database.link_state.down_links)
+        component = np.full(topology.site_count, -1)
+        links = set()
+        for link in database.link_state.down_links:
+            ends = int(topology.link_source[link]), int(topology.link_target[link])
+            if all(link in database.get_link_advertisement(end).down_links for end in ends):
+                continue
+            if all(component[end] < 0 for end in ends):
+                component[topology.find_reachable_sites(ends[:1], is_live)] = link
+            if component[ends[0]] == component[ends[1]]:
+                links.add(link)
+        return frozenset(links)
+
     def _discard_boots(self, status: RouterStatus, nonces: list[int]) -> None:
         """A router that reaches at most half of the sites can lack a confirmed intent record."""
         reports, is_live = self._reports[status.site], self._find_live_arcs(status.advertisements)

@@ -44,9 +44,9 @@ STEP_COLLECTION_S = 0.15  # so that the routers' reports of one change share a p
 # then *paced*: it waits until the installed plans have lost its cost, in seconds of the slice's
 # traffic, but at most for the second delay. See journal/recovery-of-controllers.md.
 MIN_REPAIR_DELAY_S, MAX_REPAIR_DELAY_S = 0.1, 3.0
-# The links of returning routers come up one by one. While some are missing, a paced repair waits
-# this long for the next change, and in all for at most MAX_REPAIR_DELAY_S.
-HEAL_TIMEOUT_S = 0.5
+# A router's links are reported one by one when it stops or returns. While reports are missing, a
+# job waits this long for the next change, and in all for at most MAX_REPAIR_DELAY_S.
+REPORT_TIMEOUT_S = 0.5
 REPAIR_COST_S = 0.004
 STABLE_DURATION_S = 8.0
 REPAIR_DURATION_S = 7.0  # after a change of link state; a plan then waits for no transfer to end
@@ -75,6 +75,7 @@ class PlanningScheduler:
         self._is_reachable = self._find_reachable_pairs(self._inputs.link_state)
         self._was_reachable = self._is_reachable  # at the last job
         self._healing_sites: set[int] = set()  # only some of their down links have returned
+        self._has_unconfirmed_failure = self._is_gain_outdated = False
         self._estimate: DemandEstimate | None = None
         self._shares, self._planned_share = ReportedShares(config, settings), config.share
         self._policy = ReplanPolicy(settings)
@@ -126,6 +127,10 @@ class PlanningScheduler:
             del self._requests["link_state"]
         self._update_gain(now_s)
 
+    def set_unconfirmed_links(self, links: frozenset[int]) -> None:
+        """Take the down links whose other end has yet to report them, or to be cut off."""
+        self._has_unconfirmed_failure = not links <= self._get_planned_links()
+
     def set_granted_units(self, site: int, granted_units: bytes, now_s: float) -> None:
         inputs, scale = self._inputs, self._settings.reaction_scale
         if site in inputs.unresponsive_sites:
@@ -162,7 +167,9 @@ class PlanningScheduler:
         next_cycle_s = self._settings.get_cycle_start(self._inputs.cycle + 1)
         if now_s >= next_cycle_s and "telemetry" not in self._requests:
             earliest_s = next_cycle_s + min(TELEMETRY_WAIT_S, self._settings.cycle_s / 2)
-        return max(earliest_s, self._get_due_time(is_budgeted=True))
+        start_s = max(earliest_s, self._get_due_time(is_budgeted=True))
+        collected_at_s = self._get_collection_end()  # The gain is estimated only then.
+        return min(start_s, collected_at_s) if now_s < collected_at_s else start_s
 
     def record_sent(self, sites: Iterable[int], now_s: float) -> None:
         self._budget.record_sent(sites, now_s)
@@ -177,6 +184,10 @@ class PlanningScheduler:
         elif not is_installing and self._installing_since_s is not None:
             self._add_busy_time(now_s - self._installing_since_s, now_s)
             self._installing_since_s = None
+        if self._is_gain_outdated and self._change:
+            self._record_change(self._change, now_s)
+        elif self._is_gain_outdated:
+            self._update_gain(now_s)
 
     def start_job(
         self, compute_available_share: Callable[[frozenset[int], float], FloatArray], now_s: float
@@ -194,7 +205,8 @@ class PlanningScheduler:
         trigger = next(each for each in get_args(Trigger) if each in requests)
         self._result = self._change = None
         self._was_reachable, self._healing_sites = self._is_reachable, set()
-        self._busy_s, self._has_reservation_change = 0.0, False
+        self._has_reservation_change = self._has_unconfirmed_failure = False
+        self._busy_s, self._is_gain_outdated = 0.0, False
         self._replan_at_s, self._planned_share = math.inf, self._shares.share
         self._policy.record_start(now_s)
         self._job = PlanningJob(
@@ -234,31 +246,31 @@ class PlanningScheduler:
             trigger: self._compute_paced_time(request) if request.is_paced else request.due_at_s
             for trigger, request in self._requests.items()
         }
-        if request := self._requests.get("router_state"):
-            due_times_s["router_state"] = max(request.due_at_s, self._get_collection_end(request))
         due_times_s["demand"] = min(replan_at_s, due_times_s.get("demand", math.inf))
-        if self._installing_since_s is not None:
-            return due_times_s.get("telemetry", math.inf)
-        return min(
+        earliest_s = self._get_collection_end() if self._installing_since_s is None else math.inf
+        due_at_s = min(
             max(due_at_s, self._get_budget_time(trigger)) if is_budgeted else due_at_s
             for trigger, due_at_s in due_times_s.items()
         )
+        return min(max(due_at_s, earliest_s), due_times_s.get("telemetry", math.inf))
 
     def _compute_paced_time(self, request: _Request) -> float:
         gain = max(self._policy.gained_fraction, REPAIR_COST_S / MAX_REPAIR_DELAY_S)
-        planned_links = self._job.inputs.link_state.down_links if self._job else frozenset()
-        if "shares" in self._requests or not planned_links <= self._inputs.link_state.down_links:
+        has_heal = not self._get_planned_links() <= self._inputs.link_state.down_links
+        if has_heal or "shares" in self._requests:
             gain = max(gain, self._policy.loss_fraction)  # The estimate omits a returning arc.
         delay_s = 0.0 if self._has_reconnected_pairs() else REPAIR_COST_S / gain
         lost_at_s = request.triggered_at_s + delay_s * self._settings.reaction_scale
-        collected_at_s = self._get_collection_end(request)
-        return max(request.due_at_s, lost_at_s, collected_at_s, self._idle_until_s)
+        return max(request.due_at_s, lost_at_s, self._idle_until_s)
 
-    def _get_collection_end(self, request: _Request) -> float:
-        scale = self._settings.reaction_scale
-        if not self._healing_sites:
+    def _get_planned_links(self) -> frozenset[int]:
+        return self._job.inputs.link_state.down_links if self._job else frozenset()
+
+    def _get_collection_end(self) -> float:
+        scale, request = self._settings.reaction_scale, self._requests.get("link_state")
+        if not (request and (self._healing_sites or self._has_unconfirmed_failure)):
             return -math.inf
-        end_s = self._policy.link_state_at_s + HEAL_TIMEOUT_S * scale
+        end_s = self._policy.link_state_at_s + REPORT_TIMEOUT_S * scale
         return min(end_s, request.triggered_at_s + MAX_REPAIR_DELAY_S * scale)
 
     def _find_ends(self, links: frozenset[int]) -> set[int]:
@@ -316,7 +328,13 @@ class PlanningScheduler:
         self._gain_at_s = now_s
 
     def _update_gain(self, now_s: float) -> None:
-        if self._estimate and self._inputs.frozen_routings is None:
+        """An estimate takes a tenth of a solve, so it is deferred while it decides nothing."""
+        self._is_gain_outdated = (
+            self._installing_since_s is not None
+            or now_s < self._get_collection_end()
+            or ("link_state" in self._requests and self._has_reconnected_pairs())
+        )
+        if self._estimate and self._inputs.frozen_routings is None and not self._is_gain_outdated:
             self._charge_wait(now_s)
             capacity_gbps = self._shares.compute_capacity(self._inputs.link_state)
             self._policy.update_gain(self._build_matrix(self._estimate), capacity_gbps)

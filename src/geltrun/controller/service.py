@@ -287,6 +287,9 @@ class ControllerRuntime:
                     self._has_input.set()
             except _CALL_ERRORS as error:
                 _log_failure(f"status stream of router-{site}", error)
+                if _is_connection_error(error):
+                    self._core.record_disconnection(site, node_clock.read_time())
+                    self._has_input.set()
             await asyncio.sleep(RETRY_DELAY_S)
 
     async def _send_request(self, request: RouterRequest) -> None:
@@ -343,6 +346,10 @@ def _is_router_reply(outcome: object) -> bool:
     if isinstance(outcome, grpc.aio.AioRpcError):
         return outcome.code() is grpc.StatusCode.UNKNOWN
     return not isinstance(outcome, BaseException)
+
+
+def _is_connection_error(error: Exception) -> bool:
+    return isinstance(error, grpc.aio.AioRpcError) and error.code() is grpc.StatusCode.UNAVAILABLE
 
 
 def _log_failure(operation: str, error: Exception) -> None:

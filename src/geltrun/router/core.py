@@ -105,6 +105,7 @@ class Router:
         self._logged_values: dict[type[events.Event], object] = {}
         self._awaits_shares = self._has_volatile_fence = False
         self._heartbeat_at_s = -math.inf
+        self._reported: tuple[LinkState | None, int, tuple[Advertisement, ...]] = None, 0, ()
         self._safe_allowance_report = migration.SafeAllowanceReport()
         topology, stored = self.forwarding_config.network.topology, self._decode_record(record)
         # If the record holds a plan, then cycle 0 has passed and the clock is wrong.
@@ -345,7 +346,6 @@ class Router:
             resumable_bridge_at_s = plan.bridge_at_s if plan else -math.inf
         if self._recovery.is_quarantined(self._now_s):
             plan, kind, safe_at_s = None, ForwardingKind.EMPTY, record.admits_at_s
-        advertisements = self._database.advertisements.values()
         return RouterStatus(
             site=self.config.site,
             deployment_id=self.config.deployment_id,
@@ -355,7 +355,7 @@ class Router:
             kind=kind,
             bridge_at_s=plan.bridge_at_s if plan else 0.0,
             safe_at_s=safe_at_s,
-            advertisements=tuple(a for a in advertisements if not isinstance(a, _SHARE_TYPES)),
+            advertisements=self._select_reported_advertisements(),
             clock_s=self._now_s,
             abstains=self._has_volatile_fence,
             heartbeat_age_s=self._now_s - self._heartbeat_at_s,
@@ -391,6 +391,14 @@ class Router:
             lacks_plan=plan is None,
         )
         return self._drains.include_pending_plan(state)
+
+    def _select_reported_advertisements(self) -> tuple[Advertisement, ...]:
+        """Every step builds a status. Each merge replaces the database's ``link_state``."""
+        link_state, entries = self._database.link_state, self._database.advertisements.values()
+        if link_state is not self._reported[0] or len(entries) != self._reported[1]:
+            selected = tuple(each for each in entries if not isinstance(each, _SHARE_TYPES))
+            self._reported = link_state, len(entries), selected
+        return self._reported[2]
 
     def _build_write(self, request: RouterRequest | None, record: RouterRecord) -> PendingWrite:
         generations = filter(None, [self._generation, record.required_generation])
