@@ -160,11 +160,14 @@ class CheckedCluster(SimulatedCluster):
         return NO_ALLOWANCE if has_expired else router.core.allowance
 
     def is_admitting(self, router: RouterProcess) -> bool:
-        """A router whose safe allowance is empty in a loaded deployment is promised no other."""
-        core = router.core
-        configs = filter(None, [core.config, core.config.other])
-        has_minimum = all(each.safe_routing.allowance.fraction.any() for each in configs)
-        return bool(core.allowance.fraction.any() if has_minimum else core.admits_traffic)
+        """A router needs no allowance only if neither its plan nor its safe plans give it any."""
+        core, plan = router.core, router.core.forwarding.get_leased_plan()
+        configs = list(filter(None, [core.config, core.config.other]))
+        is_entitled = all(each.safe_routing.allowance.fraction.any() for each in configs)
+        if plan and router.status.kind is ForwardingKind.PLAN:
+            is_loaded = any(each.deployment_id == plan.deployment_id for each in configs)
+            is_entitled |= is_loaded and bool(plan.routing.allowance.fraction.any())
+        return bool(core.allowance.fraction.any() if is_entitled else core.admits_traffic)
 
     def compute_usable_allowance(self, router: RouterProcess) -> FloatArray:
         """Return ``get_allowance`` by arc, with 0 where the router's traffic cannot arrive.
