@@ -165,7 +165,7 @@ def _issue_grant(state: State, slice_index: int, bug: RelayBug) -> State:
 def _change_headend(state: State, site: int) -> tuple[State, HeldGrants, float]:
     """Return a state with a copy of the headend, that copy, and its clock."""
     headend = copy.copy(state.headends[site])
-    headend._time_s = headend._time_s.copy()
+    headend._time_s, headend.heard_at_s = headend._time_s.copy(), math.inf
     state = replace(state, headends=_replace_item(state.headends, site, headend))
     return state, headend, state.now_s + state.clock_offsets_s[site]
 

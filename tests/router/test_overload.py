@@ -8,7 +8,7 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import RelayUpdate, SliceClaims
 from geltrun.router.overload import OverloadDetector
 from geltrun.router.pauses import PauseDetector
-from geltrun.router.sequencer import OVERLOADED_INTERVAL_S
+from geltrun.router.sequencer import OVERLOADED_SHARE_INTERVAL_S
 from tests.router.shares.test_reactions import LOAN_AT_S, has_provisioned_shares, start_loan
 
 
@@ -107,9 +107,9 @@ def test_share_work_is_deferred_and_handles_only_the_newest_message(monkeypatch)
 
     sequencer.is_overloaded = True
     sequencer.receive_share_message(update)
-    sequencer.advance(LOAN_AT_S + 1)
+    sequencer.advance(LOAN_AT_S + OVERLOADED_SHARE_INTERVAL_S / 2)
     assert received == [99]
-    assert sequencer.get_share_deadline() == LOAN_AT_S + OVERLOADED_INTERVAL_S
+    assert sequencer.get_share_deadline() == LOAN_AT_S + OVERLOADED_SHARE_INTERVAL_S
 
 
 def test_a_loan_ends_on_time_although_share_work_is_deferred():

@@ -3,9 +3,6 @@
 An owner releases a revocation without the routers that are cut off (see ``shares.revocation``).
 Those that have not detected the cut still send on their loans, and would do so across the heal.
 A paused router hears nothing, so its neighbours probe it (see ``probes``) before the delay ends.
-
-A cut (see ``shares.cuts``) must likewise precede their traffic. It does if they count the bundle as
-down. So when a cut excludes them, the bundle stays down until they have heard of its failure.
 """
 
 import math
@@ -13,10 +10,8 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from geltrun.model.link_state import LinkStateDatabase, select_own_links
+from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import LoanRevocation
-from geltrun.model.shares import Cut
-from geltrun.router.shares.flooded import FloodedValues, RecordKind
 from geltrun.router.shares.timing import FLOODING_BOUND_S
 
 
@@ -28,22 +23,16 @@ class HealDelay:
         self._awaited_sites: set[int] = set()  # reachable at any time during the delays
         self._entries = database.revocations  # at the last ``advance``
         self._release: tuple[tuple[int, ...], float] = (), -math.inf  # mode version and end
-        self._flooded = FloodedValues(site)
-        self._cuts: dict[int, tuple[Cut, ...]] = {}  # by origin
-        self._down_links: frozenset[int] = frozenset()  # anywhere, at the last ``advance``
-        self._down_at_s: dict[int, float] = {}  # by own link, since when either end reports that
-        self._cut_end_times_s: dict[int, float] = {}  # by link
 
     @property
     def delayed_links(self) -> frozenset[int]:
-        return frozenset(self._end_times_s).union(self._cut_end_times_s)
+        return frozenset(self._end_times_s)
 
     def get_next_deadline(self) -> float:
-        return min([*self._end_times_s.values(), *self._cut_end_times_s.values()], default=math.inf)
+        return min(self._end_times_s.values(), default=math.inf)
 
     def advance(self, healed_links: list[int], now_s: float) -> bool:
         """Return whether there is a new release. It restarts the delays."""
-        self._follow_cuts(now_s)
         entries, previous = self._database.revocations, self._release
         if entries is not self._entries:
             self._entries = entries
@@ -67,37 +56,6 @@ class HealDelay:
         """Return whether an owner has released a revocation that ``site`` has not advertised."""
         entry = self._database.revocations.get(site, LoanRevocation(site))
         return self._release[1] > now_s and (entry.mode_version, entry.until_s) < self._release
-
-    def _follow_cuts(self, now_s: float) -> None:
-        database = self._database
-        if (down_links := database.link_state.down_links) is not self._down_links:
-            self._down_links, links = (
-                down_links,
-                select_own_links(database.topology, self._site, down_links),
-            )
-            self._down_at_s = {link: self._down_at_s.get(link, now_s) for link in links}
-        self._flooded.set_records(database.share_records)
-        for origin, cuts in self._flooded.take_values(RecordKind.CUTS, tuple[Cut, ...]):
-            if any(map(self._excludes_neighbour, set(cuts).difference(self._cuts.get(origin, ())))):
-                self._cut_end_times_s = {
-                    link: at_s + FLOODING_BOUND_S for link, at_s in self._down_at_s.items()
-                }
-            self._cuts[origin] = cuts
-        self._cut_end_times_s = {
-            link: min(end_s, now_s + FLOODING_BOUND_S)
-            for link, end_s in self._cut_end_times_s.items()
-            if end_s > now_s
-        }
-
-    def _excludes_neighbour(self, cut: Cut) -> bool:
-        """Return whether this router and a neighbour that it reaches are both outside ``cut``."""
-        topology = self._database.topology
-        is_outside = ~cut.find_inside(topology.site_count)
-        is_live = topology.find_connecting_arcs(self._down_links)
-        arcs = topology.find_outgoing_arcs(self._site)
-        return bool(
-            is_outside[self._site] and (is_live & is_outside[topology.arc_head])[arcs].any()
-        )
 
     def _has_uninformed_site(self, entries: Mapping[int, LoanRevocation], now_s: float) -> bool:
         def get_progress(site: int) -> tuple[tuple[int, ...], float]:

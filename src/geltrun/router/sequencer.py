@@ -30,11 +30,12 @@ from geltrun.router.steps import StepDetector
 from geltrun.router.witnesses import CONFIRMATION_TIMEOUT_S
 
 MAX_QUEUED_REQUESTS = 16
-# An overloaded router runs the share protocol this often. It also waits this long for its witnesses
-# before it asks all neighbours, which multiplies the messages per plan.
+# An overloaded router waits this long for its witnesses before it asks all neighbours, which
+# multiplies the messages per plan.
 OVERLOADED_INTERVAL_S = 2.0
-# It runs this often while any router awaits grants, without which it has only the floor.
-OVERLOADED_RESET_INTERVAL_S = 0.1
+# It runs the share protocol this often. A transfer takes about ten runs in sequence. The relays
+# also send less while messages are queueing (see ``shares.batching``).
+OVERLOADED_SHARE_INTERVAL_S = 0.1
 
 SendReply = Callable[[RouterReply], None]
 
@@ -161,9 +162,9 @@ class Sequencer:
         if not self.share_agent:
             return math.inf
         due_at_s = -math.inf if self._share_inbox else self.share_agent.get_protocol_deadline()
-        is_awaited = self._shares_ran_at_s < self.share_agent.grants_awaited_until_s
-        interval_s = OVERLOADED_RESET_INTERVAL_S if is_awaited else OVERLOADED_INTERVAL_S
-        return max(due_at_s, self._shares_ran_at_s + interval_s * self.is_overloaded)
+        return max(
+            due_at_s, self._shares_ran_at_s + OVERLOADED_SHARE_INTERVAL_S * self.is_overloaded
+        )
 
     def _start_share_agent(self, now_s: float) -> None:
         inputs, is_first_start = self._router.get_share_inputs(), self._router.is_first_start

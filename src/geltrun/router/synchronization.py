@@ -45,6 +45,7 @@ from geltrun.router.flooding import Flooder, find_partial_failures
 from geltrun.router.heal_checks import HealChecks
 from geltrun.router.heal_delay import HealDelay
 from geltrun.router.probes import Probes
+from geltrun.router.shares.hold_down import HoldDown
 from geltrun.router.witnesses import Witnesses
 
 RESPONSE_TIMEOUT_S = 1.0
@@ -82,6 +83,7 @@ class Synchronizer:
         self.probes = Probes()
         self._heal_delay = HealDelay(site, self.database)
         self._heal_checks = HealChecks(site, self.database)
+        self._hold_down = HoldDown(site, self.database, settings.share_mode)
         self._known_down_links: frozenset[int] = frozenset()  # anywhere
         self.down_links: frozenset[int] = frozenset()  # this router's own, as advertised
         self.up_neighbours = list(self.bundles)  # those with a link that is up, or about to be
@@ -141,6 +143,7 @@ class Synchronizer:
             self.probes.get_next_deadline(),
             self._heal_delay.get_next_deadline(),
             self._heal_checks.next_deadline_s,
+            self._hold_down.get_next_deadline(),
         )
 
     def set_topology(self, topology: Topology) -> None:
@@ -301,7 +304,10 @@ class Synchronizer:
         has_new_release = self._heal_delay.advance(
             [link for n in new_neighbours for link in self.bundles.get(n, ())], now_s
         )
-        delayed_links = self._settling_links | self._heal_delay.delayed_links
+        self._hold_down.advance(now_s)
+        delayed_links = self._settling_links.union(
+            self._heal_delay.delayed_links, self._hold_down.end_times_s
+        )
         withheld_links, unverified_links = self._find_unverified_links()
         down_links = self._failed_links.union(
             select_own_links(self.database.topology, self._site, delayed_links),

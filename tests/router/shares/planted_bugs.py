@@ -6,10 +6,10 @@ from dataclasses import replace
 import numpy as np
 from msgspec import structs
 
-from geltrun.router.heal_delay import HealDelay
 from geltrun.router.shares import floor, owner, view
 from geltrun.router.shares.cuts import CutHistory
 from geltrun.router.shares.grants import HeldGrants
+from geltrun.router.shares.hold_down import HoldDown
 from geltrun.router.shares.records import RecordChecksum
 from geltrun.router.shares.relay_tables import RelayTables
 from geltrun.router.shares.reservations import ShareReservations
@@ -111,8 +111,8 @@ def release_leases_at_once(monkeypatch):
     monkeypatch.setattr(RevocationState, "merge_advertisements", await_nobody)
 
 
-def omit_heal_delay_after_cut(monkeypatch):
-    monkeypatch.setattr(HealDelay, "_excludes_neighbour", lambda *_: False)
+def await_no_echo(monkeypatch):
+    monkeypatch.setattr(HoldDown, "_awaits_echo", lambda *_: False)
 
 
 def keep_cut_after_return(monkeypatch):

@@ -1,3 +1,5 @@
+from functools import partial
+
 import pytest
 
 from checking.invariants import InvariantError
@@ -26,6 +28,8 @@ def test_the_schedules_detect_a_headend_that_uses_a_larger_floor_than_owners_res
     [
         pytest.param(113, ["pause", "pause"], id="a paused router delays a revocation"),
         pytest.param(29, ["migration", "reboot", "partition"], id="a grant follows a rollback"),
+        pytest.param(1032, (), id="a region heals at both of its ends"),
+        pytest.param(1116, (), id="a copy comes from an owner that was its own relay"),
         pytest.param(2400, (), id="a revocation reaches a distant owner late"),
         pytest.param(3119, (), id="a loan closely follows static shares"),
         pytest.param(3568, (), id="static shares follow a revocation"),
@@ -48,21 +52,58 @@ def test_a_rare_schedule_keeps_every_invariant(seed, kinds):
     ("plant_bug", "seed", "kinds", "invariant"),
     [
         (planted_bugs.omit_floor_after_cut, 12, PARTITIONS, "division|policer"),
-        (planted_bugs.release_leases_at_once, 2, PARTITIONS, "division"),
+        (planted_bugs.release_leases_at_once, 0, ["mode_change"], "division|policer"),
         (planted_bugs.release_leases_before_their_owners, 0, ["mode_change"], "policer"),
         (planted_bugs.borrow_despite_revocation, 0, ["mode_change"], "division|policer"),
-        (planted_bugs.keep_cut_after_return, 2, PARTITIONS, "division"),
-        (planted_bugs.omit_heal_delay_after_cut, 12, ["one_sided_partition"], "division"),
+        (planted_bugs.keep_cut_after_return, 2, PARTITIONS, "division|policer"),
         (planted_bugs.copy_grants_without_leases, 0, OUTAGE, "policer"),
         (planted_bugs.omit_flooded_requests, 0, OUTAGE, "provisioned"),
-        (planted_bugs.police_a_revocation_at_once, 2, PARTITIONS, "policer"),
+        (planted_bugs.police_a_revocation_at_once, 3, ["mode_change"], "policer"),
         (planted_bugs.omit_deployment_hash, 0, ["migration"], "division|policer"),
         (planted_bugs.omit_revocations, 12, OUTAGE, "provisioned"),
         (planted_bugs.renew_leases_without_grants, 12, OUTAGE, "provisioned"),
     ],
 )
 def test_a_recorded_schedule_detects_a_planted_bug(monkeypatch, plant_bug, seed, kinds, invariant):
-    LoanSchedule(seed, kinds).run()
+    """A change of timing can move the first such schedule to one of the next seeds."""
+    seeds, run_seeds = range(seed, seed + 30), []
+
+    def run_schedules():
+        for each in seeds:
+            run_seeds.append(each)
+            LoanSchedule(each, kinds).run()
+
     plant_bug(monkeypatch)
     with pytest.raises(InvariantError, match=invariant):
-        LoanSchedule(seed, kinds).run()
+        run_schedules()
+    monkeypatch.undo()
+    LoanSchedule(run_seeds[-1], kinds).run()
+
+
+def run_double_failure():
+    """On a line of 11 sites, the links 3 and 4 fail together. Sites 0 to 3 hear of neither."""
+    schedule = LoanSchedule(1032, ["share_outage"])
+    schedule.cluster.set_share_outage = lambda *_: None
+    link_layer, scheduler = schedule.cluster.link_layer, schedule.cluster.scheduler
+    link_layer.slow_probability[:] = 0
+
+    def omit_link_3(set_down_links, links):
+        set_down_links([link for link in links if link != 3])
+
+    schedule.cluster.start_nodes()
+    scheduler.run_until(5, schedule._check_state)
+    for link in 3, 4:
+        speaker = link_layer.speakers[link]
+        speaker.set_down_links = partial(omit_link_3, speaker.set_down_links)
+        link_layer.set_link_failure(link, True)
+    for link, time_s in (4, 10), (3, 12):
+        scheduler.call_at(time_s, partial(link_layer.set_link_failure, link, False))
+    scheduler.run_until(13, schedule._check_state)
+    assert not link_layer.speakers[0].synchronizer.database.link_state.down_links
+
+
+def test_a_heal_waits_for_the_routers_behind_an_undetected_failure(monkeypatch):
+    run_double_failure()
+    planted_bugs.await_no_echo(monkeypatch)
+    with pytest.raises(InvariantError, match=r"division|policer"):
+        run_double_failure()

@@ -102,7 +102,7 @@ def test_a_heal_puts_no_router_on_the_floor_inside_its_own_side():
             ring.cluster.link_layer.set_link_failure(link, has_failed)
     ring.cluster.scheduler.run_until(101.5, check_shares)
     assert not any(each.core.shares.ungranted_arc_count for each in ring.cluster.routers.values())
-    assert len(list_share_origins(ring, 2)) == 2
+    assert len([site for site in list_share_origins(ring, 2) if site not in (2, 3)]) == 1
 
 
 def test_a_copy_for_an_earlier_run_of_a_router_is_ignored():
@@ -120,7 +120,9 @@ def test_a_copy_for_an_earlier_run_of_a_router_is_ignored():
 
 
 @pytest.mark.parametrize("kind", RecordKind)
-@pytest.mark.parametrize("payload", [b"", b"\x91\x92\x01\xc4\x00", b"\x94\x63\xcb" + bytes(8) * 2])
+@pytest.mark.parametrize(
+    "payload", [b"", b"\x91\x93\x01\xc4\x00\xc3", b"\x94\x63\xcb" + bytes(8) * 2]
+)
 def test_a_malformed_record_stops_no_loan(kind, payload):
     ring = start_loan()
     ring.cluster.routers[5].originate_advertisements([ShareRecord(5, int(kind), 1, payload)])
@@ -146,3 +148,16 @@ def test_the_shares_of_both_sides_fit_each_arc_late_in_a_partition():
         ring.run_until(time_s)
         share = np.array([ring.get_granted_share(site) for site in range(6)])
         assert (share[::2].max(axis=0) + share[1::2].max(axis=0) <= 1).all(), time_s
+
+
+@pytest.mark.parametrize(("links", "is_held"), [([1, 3], True), ([1], False), ([1, 2], False)])
+def test_only_a_failure_between_two_groups_of_routers_lasts_at_least_a_second(links, is_held):
+    ring = start_loan()
+    for time_s, has_failed in (0.1, True), (0.9, False):
+        for link in links:
+            ring.cluster.link_layer.set_link_failure(link, has_failed)
+        ring.run_until(LOAN_AT_S + time_s)
+    database = ring.cluster.routers[0].synchronizer.database
+    assert bool(database.link_state.down_links) == is_held
+    ring.run_until(LOAN_AT_S + 1.2)
+    assert not database.link_state.down_links

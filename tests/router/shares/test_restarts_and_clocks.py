@@ -11,7 +11,6 @@ from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, IntentWrit
 from geltrun.model.messages import LoanRevocation
 from geltrun.model.node import NodeId, Role
 from geltrun.model.shares import RelayUpdate
-from geltrun.router.shares.agent import GRANT_TIMEOUT_S
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.owner import ShareOwner
 from geltrun.router.shares.reservations import ShareReservations
@@ -116,7 +115,7 @@ def test_a_restart_that_no_neighbour_notices_ends_the_owners_loans_without_share
 def test_an_owner_that_forgot_its_grants_polices_at_the_provisioned_shares():
     ring = start_loan(lambda receiver, _: receiver == 5)
     restart_router(ring, 2)
-    ring.run_until(LOAN_AT_S + GRANT_TIMEOUT_S)
+    ring.run_until(LOAN_AT_S + 3.5)
     shares, arcs = ring.cluster.routers[2].core.shares, TOPOLOGY.find_outgoing_arcs(2)
     assert shares.has_unknown_grants
     assert shares.policer_share == pytest.approx(provision_ring().share[:, arcs])

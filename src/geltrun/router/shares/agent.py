@@ -44,9 +44,6 @@ from geltrun.router.shares.revocation import RevocationState
 from geltrun.router.shares.timing import MIN_BATCH_DELAY_S, ShareTiming
 from geltrun.router.shares.view import ShareConfig, build_view, sort_relay_candidates
 
-# For this long after a reset or a floor's start, an overloaded router still answers promptly.
-GRANT_TIMEOUT_S = 3.5
-
 _FLOODED_INPUTS = "link_state", "revocations", "resets", "share_records", "own_down_links"
 
 
@@ -114,7 +111,6 @@ class ShareAgent:
         self._confirmed_cut_id = 0  # by this router
         self._resume_loans_at_s = math.inf
         self.is_overloaded = False  # set by the caller
-        self.grants_awaited_until_s = -math.inf  # after any reset, migration step or change of mode
         self.advertisements: list[Advertisement] = []  # its own that the database lacks
         self._shares_change_at_s = -math.inf
         self.shares = RouterShares(b"", np.zeros(0))  # replaced only when they change
@@ -137,6 +133,8 @@ class ShareAgent:
     def receive_message(self, message: ShareMessage, now_s: float) -> None:
         if self._inputs.mode is ShareMode.STATIC:
             return
+        if message.sender != self._config.site:
+            self._held.heard_at_s = now_s
         if isinstance(message, RelayUpdate):
             self._receive_update(message, now_s)
             return
@@ -217,7 +215,6 @@ class ShareAgent:
             self._config = ShareConfig.from_config(inputs.config, inputs.selections)
             if self._held.set_config(self._config):
                 self._resets.accepted_digests.clear()
-                self.grants_awaited_until_s = now_s + GRANT_TIMEOUT_S
             self._owner.set_config(self._config)
         self._flooded.set_records(inputs.share_records)
         self._update_view(now_s)
@@ -249,7 +246,6 @@ class ShareAgent:
         times_s = {site: reset.time_s for site, reset in previous.items()}
         origins = [site for site, e in resets.items() if e.time_s > times_s.get(site, -math.inf)]
         self._held.end_loans(np.isin(range(len(self._view.is_reachable)), origins))
-        self.grants_awaited_until_s = now_s + GRANT_TIMEOUT_S
         self._resets.set_resets(resets)
         if self._resets.is_superseded:
             self._restart(now_s)
@@ -269,7 +265,7 @@ class ShareAgent:
         if step and step != expected_step:
             # Routers that have missed a concurrent command take the record for a repeat.
             revocation.revoke_loans(revocation.revoked_until_s)
-        self._relay, self.grants_awaited_until_s = None, now_s + GRANT_TIMEOUT_S
+        self._relay = None
 
     def _update_advertisements(self, now_s: float) -> None:
         inputs, revocation = self._inputs, self._revocation
@@ -316,7 +312,7 @@ class ShareAgent:
         site, started_at_s = self._config.site, self._resets.own_reset.time_s
         cut_ids = tuple(self._cuts.excluding_ids.values())
         self._request = GrantRequest(site, started_at_s, fresh_at_s, cut_ids)
-        self._reports.is_urgent, self.grants_awaited_until_s = True, now_s + GRANT_TIMEOUT_S
+        self._reports.is_urgent = True
 
     def _find_limited_owners(self, now_s: float) -> BoolArray:
         is_limited = self._held.find_limited_owners(self._revocation.released_until_s, now_s)

@@ -6,8 +6,11 @@ router until that router reaches a site outside it. Each router with a link acro
 have crossed it, so once all have confirmed, the cut precedes any traffic from outside.
 
 A router that hears of a cut which excludes it goes to the floor (see ``grants``) on the arcs of the
-owners inside. No clock or majority is involved, so every part of a partition can do this.
-``experiments/shares/cut_model.py`` checks these rules.
+owners inside. ``experiments/shares/cut_model.py`` checks these rules.
+
+Every part of a partition can do this. But the routers outside an *early* cut, which precedes the
+longest time for detecting a failure, must echo it (see ``hold_down``). Only a part with most of the
+routers writes those, so that no heal makes most routers advertise.
 """
 
 import math
@@ -15,12 +18,13 @@ from collections.abc import Collection, Iterable
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray
+from geltrun.model.arrays import BoolArray, resize_with_zeros
 from geltrun.model.deployment import Network
 from geltrun.model.limits import MAX_SITE_COUNT
 from geltrun.model.shares import Cut
 from geltrun.model.topology import Topology
 from geltrun.router.shares.flooded import FloodedValues, RecordKind
+from geltrun.router.shares.timing import DETECTION_BOUND_S
 from geltrun.router.shares.view import sort_relay_candidates
 
 # A record repeats its origin's earlier cuts, because flooding can skip a record.
@@ -29,8 +33,7 @@ MAX_CUT_COUNT = 16
 WRITE_DELAY_S = 0.25
 # The return of many routers breaks a cut many times.
 MIN_WRITE_INTERVAL_S = 1.0
-# The first of the reachable routers writes the cut. The n-th waits this times log2(n) longer. So
-# does a router that reaches under half of the sites, which is usual while its links come up.
+# The first of the reachable routers writes the cut. The n-th waits this times log2(n) longer.
 RANK_DELAY_S = 2.0
 
 
@@ -44,13 +47,16 @@ class CutHistory:
         self.is_boundary: BoolArray = np.zeros(0, bool)  # [site], of that one
         self.confirmed_id = 0  # of the last cut that its whole boundary has confirmed
         self.excluding_ids: dict[int, int] = {}  # by origin, its last cut without this router
+        self._echoed_ids: dict[int, int] = {}  # likewise, its last early one
         self._is_reachable: BoolArray = np.zeros(0, bool)
         self._needed_at_s, self._written_at_s = math.inf, -math.inf
         self.write_at_s = math.inf
 
     def update_cuts(self, network: Network, is_reachable: BoolArray, now_s: float) -> BoolArray:
         """Return the owners inside the new cuts that exclude this router. Arrays are by site."""
-        site_count, self._is_reachable = len(is_reachable), is_reachable
+        site_count = len(is_reachable)
+        was_reachable = resize_with_zeros(self._is_reachable, site_count)
+        self._is_reachable = is_reachable
         is_excluding = np.zeros(site_count, bool)
         for origin, cuts in self._flooded.take_values(RecordKind.CUTS, tuple[Cut, ...]):
             known = self._known.get(origin, ())
@@ -62,6 +68,9 @@ class CutHistory:
                 if not (is_inside := cut.find_inside(site_count))[self._site]:
                     is_excluding |= is_inside
                     self.excluding_ids[origin] = cut.cut_id
+                    if cut.is_early:
+                        self._echoed_ids[origin] = cut.cut_id
+                        self._flooded.flood_value(RecordKind.ECHO, self._echoed_ids, False)
             self._intact = [cut for cut in self._intact if cut in cuts or cut not in known]
             self._known[origin], self._needed_at_s = cuts, math.inf
             self._intact += new_cuts
@@ -71,10 +80,13 @@ class CutHistory:
         self.is_boundary = _find_boundary(network.topology, self.cut)
         is_awaited = self.cut.find_inside(site_count) if self.cut else np.ones(site_count, bool)
         is_needed = is_reachable.sum() > 1 and (is_awaited > is_reachable).any()
+        if (was_reachable > is_reachable).any() and is_reachable.mean() <= 0.5:
+            self._needed_at_s = math.inf  # The delay counts from the last failure.
         self._needed_at_s = min(self._needed_at_s, now_s) if is_needed else math.inf
         ranking = sort_relay_candidates(network)
         rank = int(np.argmax(ranking[is_reachable[ranking]] == self._site))
-        delay_s = WRITE_DELAY_S + RANK_DELAY_S * (math.log2(1 + rank) + (is_reachable.mean() < 0.5))
+        delay_s = WRITE_DELAY_S if is_reachable.mean() > 0.5 else DETECTION_BOUND_S
+        delay_s += RANK_DELAY_S * math.log2(1 + rank)
         self.write_at_s = max(
             self._needed_at_s + delay_s, self._written_at_s + MIN_WRITE_INTERVAL_S
         )
@@ -84,7 +96,9 @@ class CutHistory:
         """The time in its ID orders it after the cuts that a restart has made it forget."""
         last_ids = (cuts[-1].cut_id for cuts in self._known.values() if cuts)
         number = max(int(1000 * now_s), max(last_ids, default=0) // MAX_SITE_COUNT + 1)
-        cut = Cut(number * MAX_SITE_COUNT + self._site, np.packbits(self._is_reachable).tobytes())
+        is_inside = self._is_reachable
+        is_early = bool(1 < np.count_nonzero(~is_inside) < np.count_nonzero(is_inside))
+        cut = Cut(number * MAX_SITE_COUNT + self._site, np.packbits(is_inside).tobytes(), is_early)
         cuts = *self._known.get(self._site, ()), cut
         self._flooded.flood_value(RecordKind.CUTS, cuts[-MAX_CUT_COUNT:])
         self._written_at_s, self._needed_at_s, self.write_at_s = now_s, math.inf, math.inf

@@ -1,6 +1,7 @@
 """The values that the share protocol floods with link state, each as a ``ShareRecord``."""
 
 from collections.abc import Iterator, Mapping
+from dataclasses import replace
 from enum import IntEnum
 from typing import TypeVar
 
@@ -17,6 +18,7 @@ class RecordKind(IntEnum):
     CUTS = 0  # the origin's last cuts; see ``cuts``
     REQUEST = 1  # a ``GrantRequest``; see ``floor``
     COPY = 2  # a ``GrantCopy``
+    ECHO = 3  # by origin, the ID of its last early cut that excludes this router
 
 
 class FloodedValues:
@@ -48,7 +50,10 @@ class FloodedValues:
             except (msgspec.DecodeError, TypeError, ValueError):
                 continue
 
-    def flood_value(self, kind: RecordKind, value: object) -> None:
-        first = ShareRecord(self._site, kind, 0, b"")
-        sequence = self._records.get(first.key, first).sequence + 1
-        self.unflooded[kind] = ShareRecord(self._site, int(kind), sequence, encode_value(value))
+    def flood_value(self, kind: RecordKind, value: object, is_repeated: bool = True) -> None:
+        """Unless ``is_repeated``, a value that the database already has is not flooded again."""
+        first = ShareRecord(self._site, int(kind), 0, b"")
+        known, payload = self._records.get(first.key, first), encode_value(value)
+        self.unflooded.pop(kind, None)
+        if is_repeated or payload != known.payload:
+            self.unflooded[kind] = replace(first, sequence=known.sequence + 1, payload=payload)

@@ -42,6 +42,7 @@ class HeldGrants:
         self._timing = timing
         self._load_config(config)
         self._share_units = self.provisioned_units
+        self.heard_at_s = start_at_s  # when another router's share message last arrived
         self._time_s = np.full((6, config.network.topology.site_count), -math.inf)  # [6, owner]
         self._time_s[:_FRESH] = start_at_s + timing.lease_s * np.array([[0.0], [0.0], [1.0], [1.0]])
 
@@ -141,8 +142,7 @@ class HeldGrants:
         is_awaited = is_accepted & (time_s[_REVISED] != held_s[_REVISED])
         np.copyto(held_s[:_LEASE_END], time_s[:_ECHO], where=is_accepted)
         is_accepted &= ~is_recall
-        lease_end_s = time_s[_ISSUED] + timing.lease_s
-        np.maximum(held_s[_LEASE_END], lease_end_s, out=held_s[_LEASE_END], where=is_accepted)
+        self._extend_leases(is_accepted, time_s[_ISSUED])
         self._replace_shares(is_accepted, grants.share_units[0])
         return bool(is_awaited.any())
 
@@ -150,10 +150,9 @@ class HeldGrants:
         """Extend the leases of recent grants, and return ``MemberReport.acknowledged_s``."""
         held_s, timing = self._time_s, self._timing
         is_recent = (held_s[_ISSUED] > now_s - timing.peer_timeout_s) & (held_s[_LOAN_END] > now_s)
-        lease_end_s = now_s + timing.lease_s
-        np.maximum(held_s[_LEASE_END], lease_end_s, out=held_s[_LEASE_END], where=is_recent)
+        self._extend_leases(is_recent, now_s)
         # The floor after a restart might not cover a longer lease.
-        return np.array([held_s[_ISSUED], np.minimum(held_s[_LEASE_END], lease_end_s)])
+        return np.array([held_s[_ISSUED], np.minimum(held_s[_LEASE_END], now_s + timing.lease_s)])
 
     def compute_units(
         self, now_s: float, revoked_until_s: float, released_until_s: FloatArray
@@ -188,6 +187,12 @@ class HeldGrants:
     def find_ungranted_owners(self, now_s: float) -> BoolArray:
         is_expired: BoolArray = self._time_s[_LOAN_END] - self._timing.expiry_guard_s <= now_s
         return is_expired | self.is_on_floor
+
+    def _extend_leases(self, is_extended: BoolArray, start_s: FloatArray | float) -> None:
+        """A relay's grants to itself need no network, and must not prolong a lease in an outage."""
+        timing, lease_end_s = self._timing, self._time_s[_LEASE_END]
+        end_s = np.minimum(start_s, self.heard_at_s + timing.peer_timeout_s) + timing.lease_s
+        np.maximum(lease_end_s, end_s, out=lease_end_s, where=is_extended)
 
     def _end_floor(self, is_ended: BoolArray, min_lease_end_s: FloatArray) -> None:
         lease_end_s = self._time_s[_LEASE_END]

@@ -8,15 +8,10 @@ from msgspec.structs import replace
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.deployment import Network
 from geltrun.model.shares import Envelope, GrantRequest, MemberReport, RelayReport
-from geltrun.router.liveness import MAX_HOLD_TIME_S
 from geltrun.router.shares.cuts import CutHistory
 from geltrun.router.shares.grants import HeldGrants
-from geltrun.router.shares.timing import FLOODING_BOUND_S
+from geltrun.router.shares.timing import DETECTION_BOUND_S
 from geltrun.router.shares.view import NetworkView
-
-# A slice in a share outage confirms nothing, and must not keep the others from lending. After this
-# time each router at the boundary has detected its failures and has heard of the cut.
-CONFIRMATION_TIMEOUT_S = MAX_HOLD_TIME_S + 2 * FLOODING_BOUND_S
 
 
 class Membership:
@@ -79,7 +74,8 @@ class Membership:
             return 0
         slices = set(network.site_slice[self._cuts.is_boundary].tolist())
         cut_ids = {self._relay_cut_ids.get(view.relays.get(index, -1)) for index in slices}
-        is_overdue = now_s > self._cuts.cut_at_s + CONFIRMATION_TIMEOUT_S
+        # A slice in a share outage confirms nothing, and must not keep the others from lending.
+        is_overdue = now_s > self._cuts.cut_at_s + DETECTION_BOUND_S
         return view.cut.cut_id if is_overdue or cut_ids <= {view.cut.cut_id} else 0
 
     def has_silent_source(

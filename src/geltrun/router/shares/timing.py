@@ -3,11 +3,14 @@
 from dataclasses import dataclass
 
 from geltrun.model.settings import MAX_READINGS_PER_CYCLE, SHARE_LEASE_READINGS, ClusterSettings
+from geltrun.router.liveness import MAX_HOLD_TIME_S
 
 ROUND_TIMEOUT_S = 1.0
 MIN_BATCH_DELAY_S = 0.01  # a few refits
 # Every headend whose traffic can reach a router hears its advertisement within this time.
 FLOODING_BOUND_S = 1.0
+# Within this time, every router has heard of a failure or is known to be cut off by another.
+DETECTION_BOUND_S = MAX_HOLD_TIME_S + 2 * FLOODING_BOUND_S
 # Of the clock error: two clocks' offsets, and the lateness of a timer.
 _CLOCK_MARGIN = 2.25
 

@@ -1,0 +1,83 @@
+"""Keeps a bundle down while a router behind it may send on it without knowing of a cut. No I/O.
+
+A cut (see ``cuts``) precedes the traffic of every router that counts the bundle as down, because
+flooding preserves order. Two kinds of router may not:
+
+- This end has learnt of the failure only at the heal. So a failure that partitions the network
+  lasts for at least a flooding bound from then.
+- The router is behind a second failure, which neither end detects for up to a hold time. So within
+  that time, the routers behind this one must first have echoed each early cut that excludes them.
+"""
+
+import math
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray
+from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.shares import Cut, ShareMode
+from geltrun.router.shares.flooded import FloodedValues, RecordKind
+from geltrun.router.shares.timing import DETECTION_BOUND_S, FLOODING_BOUND_S
+
+
+class HoldDown:
+    def __init__(self, site: int, database: LinkStateDatabase, first_mode: ShareMode) -> None:
+        self._site, self._database, self._first_mode = site, database, first_mode
+        self._flooded = FloodedValues(site)
+        self._cuts: dict[int, tuple[Cut, ...]] = {}  # by origin
+        self._echoes: dict[int, dict[int, int]] = {}  # by site, then by origin: the last cut's ID
+        self._inputs: tuple[object, ...] = ()  # of the last ``advance``
+        self._down_at_s: dict[int, float] = {}  # by own link, since when either end reports that
+        self._partitioned_links: set[int] = set()  # of those
+        self.end_times_s: dict[int, float] = {}  # by link that is held down
+
+    def get_next_deadline(self) -> float:
+        return min(self.end_times_s.values(), default=math.inf)
+
+    def advance(self, now_s: float) -> None:
+        database, topology = self._database, self._database.topology
+        down_links = database.link_state.down_links
+        has_loans = (database.intent.share_mode or self._first_mode) is ShareMode.DYNAMIC
+        inputs = has_loans, down_links, database.share_records
+        if inputs == self._inputs and now_s < self.get_next_deadline():
+            return
+        self._inputs, self.end_times_s = inputs, {}
+        links = down_links.intersection(topology.find_site_links(self._site))
+        # The minimum bounds the delay after a backward step of the clock.
+        self._down_at_s = {link: min(self._down_at_s.get(link, now_s), now_s) for link in links}
+        self._partitioned_links &= links
+        if not has_loans or all(s + DETECTION_BOUND_S <= now_s for s in self._down_at_s.values()):
+            return
+        is_live = topology.find_connecting_arcs(down_links)
+        is_reachable = topology.find_reachable_sites([self._site], is_live)
+        if self._is_partitioned(is_reachable):
+            self._partitioned_links |= links
+        awaits_echo = self._awaits_echo(is_reachable)
+        for link in links if awaits_echo else self._partitioned_links:
+            end_s = self._down_at_s[link] + (DETECTION_BOUND_S if awaits_echo else FLOODING_BOUND_S)
+            if end_s > now_s:
+                self.end_times_s[link] = end_s
+
+    def _is_partitioned(self, is_reachable: BoolArray) -> bool:
+        """A router that is alone has none behind it, and writes no cut."""
+        topology = self._database.topology
+        neighbours = topology.arc_head[topology.find_outgoing_arcs(self._site)]
+        has_two_sides = min(np.count_nonzero(is_reachable), np.count_nonzero(~is_reachable)) > 1
+        return bool(has_two_sides and not is_reachable[neighbours].all())
+
+    def _awaits_echo(self, is_reachable: BoolArray) -> bool:
+        self._flooded.set_records(self._database.share_records)
+        self._cuts.update(self._flooded.take_values(RecordKind.CUTS, tuple[Cut, ...]))
+        self._echoes.update(self._flooded.take_values(RecordKind.ECHO, dict[int, int]))
+        for origin, cuts in self._cuts.items():
+            for cut in cuts:
+                if (
+                    cut.is_early
+                    and not (is_inside := cut.find_inside(len(is_reachable)))[self._site]
+                ):
+                    sites = set(np.flatnonzero(is_reachable > is_inside).tolist()) - {self._site}
+                    if any(
+                        self._echoes.get(site, {}).get(origin, 0) < cut.cut_id for site in sites
+                    ):
+                        return True
+        return False
