@@ -18,10 +18,11 @@ from geltrun.lab.generator.classes import DEFAULT_CLASS_MIX, assign_classes
 from geltrun.lab.generator.presets import PRESETS, generate_scenario
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Deployment
-from geltrun.model.scenario import Scenario
+from geltrun.model.scenario import Fault, FaultKind, Scenario
 
 BUSY_FRACTION = 0.75  # of the peak utilization; the mean error covers the links above it
 TOLERANCE = 0.03
+FAILURE_OFFSET_S = 60.0  # in the last cycle
 
 
 class Utilizations(NamedTuple):
@@ -36,13 +37,21 @@ def read_json(*arguments: object) -> Any:
     return json.loads(output.getvalue())
 
 
-def compare_loads(scenario: Scenario, deployment: Deployment) -> Utilizations:
-    """Both are for the last cycle of ``scenario``."""
-    topology, cycle = scenario.topology, f"--cycle={scenario.cycle_count - 1}"
+def compare_loads(
+    scenario: Scenario, deployment: Deployment, down_links: Sequence[int] = ()
+) -> Utilizations:
+    """Both are for the last cycle of ``scenario``, in which ``down_links`` fail."""
+    topology, last_cycle = scenario.topology, scenario.cycle_count - 1
+    faults = (
+        Fault(FaultKind.LINK_DOWN, link, last_cycle, offset_s=FAILURE_OFFSET_S)
+        for link in down_links
+    )
+    scenario, cycle = replace(scenario, faults=tuple(faults)), f"--cycle={last_cycle}"
     with simulate_in_directory(scenario, deployment, worker_count=1) as directory:
         status = read_json("status", directory.root, cycle, f"--top={topology.arc_count}")
-        option = f"--deployment={directory.deployment_directory}"
-        plan = read_json("plan", directory.scenario_directory, cycle, option)
+        options = [f"--fail-link={link}" for link in down_links]
+        options.append(f"--deployment={directory.deployment_directory}")
+        plan = read_json("plan", directory.scenario_directory, cycle, *options)
     utilization = np.zeros((2, topology.arc_count))
     for row, links in zip(utilization, (plan["links"], status["busiest_links"]), strict=True):
         for link in links:
@@ -55,9 +64,11 @@ def compare_network(arguments: argparse.Namespace, seed: int) -> list[Utilizatio
     scenario = generate_scenario(arguments.preset, seed, arguments.cycles, arguments.load)
     if arguments.classes:
         scenario = assign_classes(scenario, DEFAULT_CLASS_MIX)
-    deployment = provision_scenario(scenario, 1)
+    deployment, topology = provision_scenario(scenario, 1), scenario.topology
+    bundle = int(np.random.default_rng(seed).integers(topology.arc_count // 2))
+    down_links = topology.find_bundle_links(bundle) if arguments.fail_bundle else []
     return [
-        compare_loads(replace(scenario, seed=seed + run, faults=()), deployment)
+        compare_loads(replace(scenario, seed=seed + run), deployment, down_links)
         for run in range(arguments.runs)
     ]
 
@@ -69,6 +80,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--load", type=float, default=0.75)
     parser.add_argument("--cycles", type=int, default=8)
     parser.add_argument("--classes", action="store_true")
+    parser.add_argument("--fail-bundle", action="store_true", help="a random one")
     parser.add_argument("--runs", type=int, default=2, help="simulations of each network")
     parser.add_argument("--jobs", type=int, default=1)
     arguments = parser.parse_args(argv)

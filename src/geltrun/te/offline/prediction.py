@@ -92,15 +92,8 @@ class Predictor:
         """
         if (deployment := self.deployment) is None:
             return routing
-        network, share = self._build_network(intact), self.max_utilization * routing.share
-        first, *others = self.earlier_demands or [self.demands]
-        steps = [PlanningStep(network, first, self.max_utilization * deployment.share)]
-        intact_gbps, intact_share = intact.compute_arc_capacity(), share
-        if others and not np.array_equal(intact_gbps, routing.topology.compute_arc_capacity()):
-            intact_share = self.max_utilization * self._settle_shares(intact_gbps)
-        steps += [PlanningStep(network, demands, intact_share) for demands in others]
-        steps.append(PlanningStep(self._build_network(routing.topology), self.demands, share))
-        demand_slice, results = network.site_slice[self.demands.source], []
+        steps = self._list_planning_steps(deployment, routing, intact)
+        demand_slice, results = deployment.network.site_slice[self.demands.source], []
         for index, allocation in enumerate(routing.allocations):
             is_own = demand_slice == index
             paths = routing.paths.select_demands(np.flatnonzero(is_own))
@@ -110,6 +103,24 @@ class Predictor:
             results.append(select_used_paths(*flows))
         paths, flow_gbps = _join_slices(results, demand_slice)
         return replace(routing, paths=paths, flow_gbps=flow_gbps)
+
+    def _list_planning_steps(
+        self, deployment: Deployment, routing: NetworkRouting, intact: Topology
+    ) -> list[PlanningStep]:
+        """A controller plans before its shares follow, both at its start and after a failure."""
+        capacity_gbps = intact.compute_arc_capacity()
+        has_failure = not np.array_equal(capacity_gbps, routing.topology.compute_arc_capacity())
+        intact_share = self._settle_shares(capacity_gbps) if has_failure else routing.share
+        first, *others = *(self.earlier_demands or [self.demands]), self.demands
+        inputs = [(intact, first, deployment.share)]
+        inputs += [(intact, demands, intact_share) for demands in others]
+        if has_failure:
+            shares = intact_share, routing.share
+            inputs += [(routing.topology, self.demands, share) for share in shares]
+        return [
+            PlanningStep(self._build_network(topology), demands, self.max_utilization * share)
+            for topology, demands, share in inputs
+        ]
 
     def _build_finders(self, topology: Topology) -> tuple[FloatArray, list[PathFinder]]:
         """Return ``share[slice, arc]``, and each slice's demands and limits."""
