@@ -45,8 +45,9 @@ STEP_COLLECTION_S = 0.15  # so that the routers' reports of one change share a p
 # traffic, but at most for the second delay. See journal/recovery-of-controllers.md.
 MIN_REPAIR_DELAY_S, MAX_REPAIR_DELAY_S = 0.1, 3.0
 # A router's links are reported one by one when it stops or returns. While reports are missing, a
-# job waits this long for the next change, and in all for at most MAX_REPAIR_DELAY_S.
-REPORT_TIMEOUT_S = 0.5
+# job waits this long for the next change. Routers that return together start at different times.
+FAILURE_REPORT_TIMEOUT_S, HEAL_REPORT_TIMEOUT_S = 0.5, 1.0
+MAX_COLLECTION_S = 5.0
 REPAIR_COST_S = 0.004
 STABLE_DURATION_S = 8.0
 REPAIR_DURATION_S = 7.0  # after a change of link state; a plan then waits for no transfer to end
@@ -270,8 +271,9 @@ class PlanningScheduler:
         scale, request = self._settings.reaction_scale, self._requests.get("link_state")
         if not (request and (self._healing_sites or self._has_unconfirmed_failure)):
             return -math.inf
-        end_s = self._policy.link_state_at_s + REPORT_TIMEOUT_S * scale
-        return min(end_s, request.triggered_at_s + MAX_REPAIR_DELAY_S * scale)
+        timeout_s = HEAL_REPORT_TIMEOUT_S if self._healing_sites else FAILURE_REPORT_TIMEOUT_S
+        end_s = self._policy.link_state_at_s + timeout_s * scale
+        return min(end_s, request.triggered_at_s + MAX_COLLECTION_S * scale)
 
     def _find_ends(self, links: frozenset[int]) -> set[int]:
         topology, index = self._network.topology, list(links)

@@ -121,7 +121,7 @@ async def _serve_deployment(
 
         sites = config.network.find_slice_sites(config.slice_index)
         routers = RouterChannels(
-            sites, lambda site: context.connector.open_channel(NodeId(Role.ROUTER, site), True)
+            sites, lambda site: context.open_channel(NodeId(Role.ROUTER, site))
         )
         await stack.enter_async_context(aclosing(routers))
         operations.probe_router = lambda site: _probe_router(routers.clients[site])

@@ -96,21 +96,16 @@ class Connector:
         if self.is_loopback_only:
             inventory.check_loopback()
 
-    def open_channel(self, node: NodeId, is_dedicated: bool = False) -> grpc.aio.Channel:
-        """Return a channel that connects on first use and reconnects until it is closed.
-
-        Unless ``is_dedicated``, it shares its connection with the process's others to ``node``.
-        """
+    def open_channel(self, node: NodeId) -> grpc.aio.Channel:
+        """Return a channel that connects on first use and reconnects until it is closed."""
         metadata = self.authenticator.build_metadata(node)
-        channel = self._create_channel(node, is_dedicated)
-        return cast(grpc.aio.Channel, MetadataChannel(channel, metadata))
+        return cast(grpc.aio.Channel, MetadataChannel(self._create_channel(node), metadata))
 
-    def _create_channel(self, node: NodeId, is_dedicated: bool = False) -> grpc.aio.Channel:
+    def _create_channel(self, node: NodeId) -> grpc.aio.Channel:
         entry = self.inventory.get_entry(node)
         self.check_addresses(Inventory({str(node): entry}))
         address = entry.address
         options: list[tuple[str, int | str]] = list(CHANNEL_OPTIONS.items())
-        options.append(("grpc.use_local_subchannel_pool", int(is_dedicated)))
         if self.credentials is None:
             return grpc.aio.insecure_channel(address, options, interceptors=self.interceptors)
         # The server must prove that it is this node, on whichever host it runs.
