@@ -15,6 +15,7 @@ from tests.controller.scripted_cluster import (
     CONTROLLER,
     list_events,
     restart_router_without_store,
+    run_cycles,
     run_seconds,
     start_cluster,
     start_second_controller,
@@ -96,16 +97,18 @@ def test_the_checker_detects_a_vote_with_a_member_that_has_restarted(monkeypatch
 def test_brief_restart_during_a_rolling_restart_keeps_the_plans(monkeypatch):
     monkeypatch.setattr(ReplanPolicy, "update_gain", lambda *_: None)  # No traffic is lost.
     cluster = start_cluster(len(SITES))
+    run_cycles(cluster, 1)
     set_links_failed(cluster, [get_link(2, 0)], True)  # The first failure is repaired at once.
     run_seconds(cluster, 2)
     plan_count = len(list_events(cluster, PlanSent))
+    election_id = cluster.find_controller(CONTROLLER).core.election_id
     for site in SITES[1:]:
         cluster.stop_router(site)
         run_seconds(cluster, 0.05)
         cluster.start_router(site)
         run_seconds(cluster, 0.95)
         assert list_kinds(cluster, SITES) == ["plan"] * len(SITES)
-    assert not list_events(cluster, RoutersRevoked)
+    assert cluster.find_controller(CONTROLLER).core.election_id == election_id
     assert len(list_events(cluster, PlanSent)) == plan_count
 
 

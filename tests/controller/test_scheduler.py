@@ -131,3 +131,17 @@ def test_traffic_to_an_unreachable_site_causes_no_plan():
     assert run_job(scheduler, 2) == "link_state"
     set_rates(scheduler, 20, 5, 10)
     assert scheduler.get_start_time(10) == math.inf
+
+
+def test_a_returning_site_whose_backup_policies_suffice_needs_no_prompt_repair():
+    config = build_config(LADDER, build_estimate({(0, 3): 2, (1, 3): 10}))
+    site_slice = (np.arange(LADDER.site_count) == 3).astype(np.int32)
+    config = replace(config, network=replace(config.network, site_slice=site_slice))
+    scheduler = PlanningScheduler(config, ClusterSettings(), Planner(config, Mode.BUDGETED))
+    set_rates(scheduler, 2, 10, 0)
+    assert run_job(scheduler, 0) == "telemetry"
+    links = np.flatnonzero((LADDER.link_source == 3) | (LADDER.link_target == 3))
+    scheduler.set_link_state(LinkState(frozenset(links.tolist())), 1)
+    assert run_job(scheduler, 2) == "link_state"
+    scheduler.set_link_state(LinkState(), 20)
+    assert scheduler.get_start_time(20) == 23

@@ -47,7 +47,7 @@ ROUNDS_PER_CYCLE = 16
 MAX_ROUND_LEAD = 2**23
 # With a quorum, a campaign waits this long for the other routers, and at most half a cycle.
 CAMPAIGN_TIMEOUT_S = 2.0
-# A router that restarts within this time keeps its plan, unless a job or a quorum needs it revoked.
+# A router that restarts within this time keeps its plan, unless a job counts on its revocation.
 REVOCATION_DELAY_S = 1.0
 # A generation can revoke healthy routers, so it is announced only on reports this recent.
 MAX_REPORT_AGE_S = 3.0
@@ -314,9 +314,11 @@ class Election:
     def _is_revocation_due(self, now_s: float) -> bool:
         """Like an acknowledgment, a revocation is outdated by a new cycle or a later fence."""
         sites = self.find_revocable_sites()
-        is_due = now_s >= self.revocation_due_at_s or not self._has_quorum()
+        known_sites = self._revoking_sites | self._revoked_sites
+        if now_s < self.revocation_due_at_s and sites.isdisjoint(known_sites):
+            return False
         return bool(sites) and (
-            (sites != self._revoking_sites | self._revoked_sites and is_due)
+            (sites != known_sites and now_s >= self.revocation_due_at_s)
             or self._campaign_cycle < self._settings.get_cycle(now_s)
             or (not self._has_quorum() and self._find_missing_sites() <= self._revoked_sites)
             or self._reservation_table.lacks_report(self._revoked_sites)

@@ -48,7 +48,7 @@ MIN_REPAIR_DELAY_S, MAX_REPAIR_DELAY_S = 0.1, 3.0
 # job waits this long for the next change. Routers that return together start at different times.
 FAILURE_REPORT_TIMEOUT_S, HEAL_REPORT_TIMEOUT_S = 0.5, 1.0
 MAX_COLLECTION_S = 5.0
-REPAIR_COST_S = 0.004
+REPAIR_COST_S = 0.008
 STABLE_DURATION_S = 8.0
 REPAIR_DURATION_S = 7.0  # after a change of link state; a plan then waits for no transfer to end
 MIN_REPAIR_BUDGET = 0.005  # the added fraction of the slice's budget that then requires a plan
@@ -75,7 +75,8 @@ class PlanningScheduler:
         self._inputs = PlanningInputs()
         self._is_reachable = self._find_reachable_pairs(self._inputs.link_state)
         self._was_reachable = self._is_reachable  # at the last job
-        self._healing_sites: set[int] = set()  # only some of their down links have returned
+        self._is_planned = self._is_reachable  # those, and the pairs with a backup policy
+        self._healing_sites: set[int] = set()  # they have returned with only some of their links
         self._has_unconfirmed_failure = self._is_gain_outdated = False
         self._estimate: DemandEstimate | None = None
         self._shares, self._planned_share = ReportedShares(config, settings), config.share
@@ -119,8 +120,10 @@ class PlanningScheduler:
         is_first_failure = was_stable and not link_state.down_links <= previous.down_links
         is_paced = not (is_first_failure or _has_other_drains(link_state, previous))
         self._policy.link_state_at_s = self._shares.follow_until_s = now_s
+        was_connected = max(self._is_reachable, key=np.count_nonzero)
         self._is_reachable = self._find_reachable_pairs(link_state)
-        self._healing_sites |= self._find_ends(previous.down_links - link_state.down_links)
+        healed_sites = self._find_ends(previous.down_links - link_state.down_links)
+        self._healing_sites |= {site for site in healed_sites if not was_connected[site]}
         self._healing_sites &= self._find_ends(link_state.down_links)
         self._inputs = replace(self._inputs, link_state=link_state)
         self._request_job("link_state", now_s, MIN_REPAIR_DELAY_S, is_paced)
@@ -205,7 +208,8 @@ class PlanningScheduler:
             requests.setdefault(self._change, _Request(now_s, now_s))
         trigger = next(each for each in get_args(Trigger) if each in requests)
         self._result = self._change = None
-        self._was_reachable, self._healing_sites = self._is_reachable, set()
+        self._was_reachable, self._is_planned = self._is_reachable, self._is_reachable.copy()
+        self._healing_sites = set()
         self._has_reservation_change = self._has_unconfirmed_failure = False
         self._busy_s, self._is_gain_outdated = 0.0, False
         self._replan_at_s, self._planned_share = math.inf, self._shares.share
@@ -228,6 +232,9 @@ class PlanningScheduler:
     def finish_job(self, result: PlanningResult) -> bool:
         """Return whether to roll ``result`` out. A failure preempts it, but not twice in a row."""
         self._planner, self._result = result.planner, result
+        for site, routing in result.routings.items():
+            if self._was_reachable[row := self._sites.index(site)].sum() > 1:  # not itself cut off
+                self._is_planned[row, routing.policies.endpoint] = True
         if self._job:
             self._policy.record_result(self._job, result.routings)
         if self._change:
@@ -260,7 +267,7 @@ class PlanningScheduler:
         has_heal = not self._get_planned_links() <= self._inputs.link_state.down_links
         if has_heal or "shares" in self._requests:
             gain = max(gain, self._policy.loss_fraction)  # The estimate omits a returning arc.
-        delay_s = 0.0 if self._has_reconnected_pairs() else REPAIR_COST_S / gain
+        delay_s = 0.0 if self._has_unplanned_pairs() else REPAIR_COST_S / gain
         lost_at_s = request.triggered_at_s + delay_s * self._settings.reaction_scale
         return max(request.due_at_s, lost_at_s, self._idle_until_s)
 
@@ -279,9 +286,9 @@ class PlanningScheduler:
         topology, index = self._network.topology, list(links)
         return {*topology.link_source[index].tolist(), *topology.link_target[index].tolist()}
 
-    def _has_reconnected_pairs(self) -> bool:
-        """Such a pair may lack a policy, and then counts in no gain."""
-        return bool(np.any(self._is_reachable & ~self._was_reachable))
+    def _has_unplanned_pairs(self) -> bool:
+        """A reachable pair without a policy counts in no gain."""
+        return bool(np.any(self._is_reachable & ~self._is_planned))
 
     def _add_busy_time(self, duration_s: float, now_s: float) -> None:
         """Pause for as long as the last solve and rollout took, so that load cannot feed itself."""
@@ -298,7 +305,7 @@ class PlanningScheduler:
         """Leases, routers that leave or return, and an operator's commands never wait."""
         if trigger in ("telemetry", "router_state") or self._job is None:
             return -math.inf
-        if self._has_reconnected_pairs() or _has_other_drains(
+        if np.any(self._is_reachable & ~self._was_reachable) or _has_other_drains(
             self._job.inputs.link_state, self._inputs.link_state
         ):
             return -math.inf
@@ -334,7 +341,7 @@ class PlanningScheduler:
         self._is_gain_outdated = (
             self._installing_since_s is not None
             or now_s < self._get_collection_end()
-            or ("link_state" in self._requests and self._has_reconnected_pairs())
+            or ("link_state" in self._requests and self._has_unplanned_pairs())
         )
         if self._estimate and self._inputs.frozen_routings is None and not self._is_gain_outdated:
             self._charge_wait(now_s)
