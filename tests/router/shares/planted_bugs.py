@@ -112,7 +112,7 @@ def release_leases_at_once(monkeypatch):
 
 
 def await_no_echo(monkeypatch):
-    monkeypatch.setattr(HoldDown, "_awaits_echo", lambda *_: False)
+    monkeypatch.setattr(HoldDown, "_find_echo_timeout", lambda *_: -math.inf)
 
 
 def keep_cut_after_return(monkeypatch):

@@ -121,7 +121,7 @@ def test_a_copy_for_an_earlier_run_of_a_router_is_ignored():
 
 @pytest.mark.parametrize("kind", RecordKind)
 @pytest.mark.parametrize(
-    "payload", [b"", b"\x91\x93\x01\xc4\x00\xc3", b"\x94\x63\xcb" + bytes(8) * 2]
+    "payload", [b"", b"\x91\x93\x01\xc4\x00\x00", b"\x94\x63\xcb" + bytes(8) * 2]
 )
 def test_a_malformed_record_stops_no_loan(kind, payload):
     ring = start_loan()

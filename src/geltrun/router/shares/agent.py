@@ -103,7 +103,7 @@ class ShareAgent:
         self._reports = ReportSchedule(timing, start_at_s)
         self._revocation = RevocationState(config.site, timing, inputs.mode_record)
         self._flooded = FloodedValues(config.site)
-        self._cuts = CutHistory(config.site, self._flooded)
+        self._cuts = CutHistory(config.site, self._flooded, timing.clock_margin_s)
         self._fallback = FloorFallback(config.site, self._flooded)
         self._membership = Membership(config.site, self._held, self._cuts)
         self._view = build_view(config, inputs.link_state)

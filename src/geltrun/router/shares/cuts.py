@@ -18,7 +18,7 @@ from collections.abc import Collection, Iterable
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, resize_with_zeros
+from geltrun.model.arrays import BoolArray
 from geltrun.model.deployment import Network
 from geltrun.model.limits import MAX_SITE_COUNT
 from geltrun.model.shares import Cut
@@ -31,15 +31,16 @@ from geltrun.router.shares.view import sort_relay_candidates
 MAX_CUT_COUNT = 16
 # The advertisements of one fault arrive within this time, and then share one cut.
 WRITE_DELAY_S = 0.25
-# The return of many routers breaks a cut many times.
-MIN_WRITE_INTERVAL_S = 1.0
+# A return breaks the cut. The next one waits this long for further returns, which it would exclude.
+RETURN_DELAY_S = 1.0
+MAX_RETURN_DELAY_S = 5.0
 # The first of the reachable routers writes the cut. The n-th waits this times log2(n) longer.
 RANK_DELAY_S = 2.0
 
 
 class CutHistory:
-    def __init__(self, site: int, flooded: FloodedValues) -> None:
-        self._site, self._flooded = site, flooded
+    def __init__(self, site: int, flooded: FloodedValues, clock_margin_s: float) -> None:
+        self._site, self._flooded, self._clock_margin_s = site, flooded, clock_margin_s
         self._known: dict[int, tuple[Cut, ...]] = {}  # by origin, oldest first
         self._intact: list[Cut] = []
         self.cut: Cut | None = None  # the newest intact one
@@ -47,61 +48,41 @@ class CutHistory:
         self.is_boundary: BoolArray = np.zeros(0, bool)  # [site], of that one
         self.confirmed_id = 0  # of the last cut that its whole boundary has confirmed
         self.excluding_ids: dict[int, int] = {}  # by origin, its last cut without this router
-        self._echoed_ids: dict[int, int] = {}  # likewise, its last early one
+        self._echoes: dict[int, float] = {}  # by origin
         self._is_reachable: BoolArray = np.zeros(0, bool)
-        self._needed_at_s, self._written_at_s = math.inf, -math.inf
-        self.write_at_s = math.inf
+        self._failed_at_s = self._returned_at_s = -math.inf  # when it last lost or gained a site
+        self._needed_at_s = self.write_at_s = math.inf
 
     def update_cuts(self, network: Network, is_reachable: BoolArray, now_s: float) -> BoolArray:
         """Return the owners inside the new cuts that exclude this router. Arrays are by site."""
-        site_count = len(is_reachable)
-        was_reachable = resize_with_zeros(self._is_reachable, site_count)
-        self._is_reachable = is_reachable
-        is_excluding = np.zeros(site_count, bool)
+        site_count, was_reachable = len(is_reachable), self._is_reachable
+        if len(was_reachable) != site_count or (was_reachable > is_reachable).any():
+            self._failed_at_s = now_s
+        elif (was_reachable < is_reachable).any():
+            self._returned_at_s = now_s
+        self._is_reachable, is_excluding = is_reachable, np.zeros(site_count, bool)
         for origin, cuts in self._flooded.take_values(RecordKind.CUTS, tuple[Cut, ...]):
-            known = self._known.get(origin, ())
-            if any(cut.cut_id % MAX_SITE_COUNT != origin for cut in cuts):
-                continue
-            new_cuts = [cut for cut in cuts if cut not in known]
-            is_excluding |= len(new_cuts) == MAX_CUT_COUNT  # It may have missed others.
-            for cut in new_cuts:
-                if not (is_inside := cut.find_inside(site_count))[self._site]:
-                    is_excluding |= is_inside
-                    self.excluding_ids[origin] = cut.cut_id
-                    if cut.is_early:
-                        self._echoed_ids[origin] = cut.cut_id
-                        self._flooded.flood_value(RecordKind.ECHO, self._echoed_ids, False)
-            self._intact = [cut for cut in self._intact if cut in cuts or cut not in known]
-            self._known[origin], self._needed_at_s = cuts, math.inf
-            self._intact += new_cuts
+            if all(cut.cut_id % MAX_SITE_COUNT == origin for cut in cuts):
+                is_excluding |= self._merge_cuts(origin, cuts, now_s)
         self._intact = [c for c in self._intact if c.find_inside(site_count)[is_reachable].all()]
         if (newest := max(self._intact, default=None)) != self.cut:
             self.cut, self.cut_at_s = newest, now_s
         self.is_boundary = _find_boundary(network.topology, self.cut)
-        is_awaited = self.cut.find_inside(site_count) if self.cut else np.ones(site_count, bool)
-        is_needed = is_reachable.sum() > 1 and (is_awaited > is_reachable).any()
-        if (was_reachable > is_reachable).any() and is_reachable.mean() <= 0.5:
-            self._needed_at_s = math.inf  # The delay counts from the last failure.
-        self._needed_at_s = min(self._needed_at_s, now_s) if is_needed else math.inf
-        ranking = sort_relay_candidates(network)
-        rank = int(np.argmax(ranking[is_reachable[ranking]] == self._site))
-        delay_s = WRITE_DELAY_S if is_reachable.mean() > 0.5 else DETECTION_BOUND_S
-        delay_s += RANK_DELAY_S * math.log2(1 + rank)
-        self.write_at_s = max(
-            self._needed_at_s + delay_s, self._written_at_s + MIN_WRITE_INTERVAL_S
-        )
+        self._schedule_write(network, now_s)
         return is_excluding
 
     def write_cut(self, now_s: float) -> None:
         """The time in its ID orders it after the cuts that a restart has made it forget."""
         last_ids = (cuts[-1].cut_id for cuts in self._known.values() if cuts)
         number = max(int(1000 * now_s), max(last_ids, default=0) // MAX_SITE_COUNT + 1)
-        is_inside = self._is_reachable
-        is_early = bool(1 < np.count_nonzero(~is_inside) < np.count_nonzero(is_inside))
-        cut = Cut(number * MAX_SITE_COUNT + self._site, np.packbits(is_inside).tobytes(), is_early)
+        # One router alone gets the cut from the neighbour to which it returns.
+        is_early = np.count_nonzero(~self._is_reachable) > 1 and self._is_reachable.mean() > 0.5
+        early_until_s = self._failed_at_s + DETECTION_BOUND_S + self._clock_margin_s
+        cut_id, inside = number * MAX_SITE_COUNT + self._site, np.packbits(self._is_reachable)
+        cut = Cut(cut_id, inside.tobytes(), early_until_s if is_early else -math.inf)
         cuts = *self._known.get(self._site, ()), cut
         self._flooded.flood_value(RecordKind.CUTS, cuts[-MAX_CUT_COUNT:])
-        self._written_at_s, self._needed_at_s, self.write_at_s = now_s, math.inf, math.inf
+        self._needed_at_s = self.write_at_s = math.inf
 
     def find_isolated_sites(self) -> BoolArray:
         site_count = len(self._is_reachable)
@@ -123,6 +104,37 @@ class CutHistory:
             if not _find_boundary(topology, self.cut, links)[self._site]:
                 return self.cut.cut_id
         return 0
+
+    def _merge_cuts(self, origin: int, cuts: tuple[Cut, ...], now_s: float) -> BoolArray:
+        known, site_count = self._known.get(origin, ()), len(self._is_reachable)
+        new_cuts = [cut for cut in cuts if cut not in known]
+        is_excluding = np.full(
+            site_count, len(new_cuts) == MAX_CUT_COUNT
+        )  # It may have missed some.
+        for cut in new_cuts:
+            if not (is_inside := cut.find_inside(site_count))[self._site]:
+                is_excluding |= is_inside
+                self.excluding_ids[origin] = cut.cut_id
+                if cut.early_until_s + self._clock_margin_s > now_s:
+                    self._echoes[origin] = max(
+                        self._echoes.get(origin, -math.inf), cut.early_until_s
+                    )
+                    self._flooded.flood_value(RecordKind.ECHO, self._echoes, is_repeated=False)
+        self._intact = [cut for cut in self._intact if cut in cuts or cut not in known] + new_cuts
+        self._known[origin], self._needed_at_s = cuts, math.inf
+        return is_excluding
+
+    def _schedule_write(self, network: Network, now_s: float) -> None:
+        is_reachable, ranking = self._is_reachable, sort_relay_candidates(network)
+        is_awaited = self.cut.find_inside(len(ranking)) if self.cut else np.ones(len(ranking), bool)
+        is_needed = is_reachable.sum() > 1 and (is_awaited > is_reachable).any()
+        self._needed_at_s = needed_at_s = min(self._needed_at_s, now_s) if is_needed else math.inf
+        settled_at_s = min(self._returned_at_s + RETURN_DELAY_S, needed_at_s + MAX_RETURN_DELAY_S)
+        write_at_s = max(needed_at_s + WRITE_DELAY_S, settled_at_s)
+        if is_reachable.mean() <= 0.5:
+            write_at_s = max(write_at_s, self._failed_at_s + DETECTION_BOUND_S)
+        rank = int(np.argmax(ranking[is_reachable[ranking]] == self._site))
+        self.write_at_s = write_at_s + RANK_DELAY_S * math.log2(1 + rank)
 
 
 def _find_boundary(

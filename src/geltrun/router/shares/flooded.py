@@ -18,7 +18,7 @@ class RecordKind(IntEnum):
     CUTS = 0  # the origin's last cuts; see ``cuts``
     REQUEST = 1  # a ``GrantRequest``; see ``floor``
     COPY = 2  # a ``GrantCopy``
-    ECHO = 3  # by origin, the ID of its last early cut that excludes this router
+    ECHO = 3  # by origin, the ``early_until_s`` of its last cut that excludes this router
 
 
 class FloodedValues:

@@ -25,7 +25,7 @@ class HoldDown:
         self._site, self._database, self._first_mode = site, database, first_mode
         self._flooded = FloodedValues(site)
         self._cuts: dict[int, tuple[Cut, ...]] = {}  # by origin
-        self._echoes: dict[int, dict[int, int]] = {}  # by site, then by origin: the last cut's ID
+        self._echoes: dict[int, dict[int, float]] = {}  # by site, then by origin
         self._inputs: tuple[object, ...] = ()  # of the last ``advance``
         self._down_at_s: dict[int, float] = {}  # by own link, since when either end reports that
         self._partitioned_links: set[int] = set()  # of those
@@ -50,34 +50,34 @@ class HoldDown:
             return
         is_live = topology.find_connecting_arcs(down_links)
         is_reachable = topology.find_reachable_sites([self._site], is_live)
-        if self._is_partitioned(is_reachable):
-            self._partitioned_links |= links
-        awaits_echo = self._awaits_echo(is_reachable)
-        for link in links if awaits_echo else self._partitioned_links:
-            end_s = self._down_at_s[link] + (DETECTION_BOUND_S if awaits_echo else FLOODING_BOUND_S)
+        # A router that is alone has none behind it, and writes no cut.
+        if min(np.count_nonzero(is_reachable), np.count_nonzero(~is_reachable)) > 1:
+            ends = topology.link_source, topology.link_target
+            self._partitioned_links |= {
+                link for link in links if not all(is_reachable[end[link]] for end in ends)
+            }
+        echo_end_s = self._find_echo_timeout(is_reachable, now_s)
+        for link, down_at_s in self._down_at_s.items():
+            end_s = min(echo_end_s, down_at_s + DETECTION_BOUND_S)
+            if link in self._partitioned_links:
+                end_s = max(end_s, down_at_s + FLOODING_BOUND_S)
             if end_s > now_s:
                 self.end_times_s[link] = end_s
 
-    def _is_partitioned(self, is_reachable: BoolArray) -> bool:
-        """A router that is alone has none behind it, and writes no cut."""
-        topology = self._database.topology
-        neighbours = topology.arc_head[topology.find_outgoing_arcs(self._site)]
-        has_two_sides = min(np.count_nonzero(is_reachable), np.count_nonzero(~is_reachable)) > 1
-        return bool(has_two_sides and not is_reachable[neighbours].all())
-
-    def _awaits_echo(self, is_reachable: BoolArray) -> bool:
+    def _find_echo_timeout(self, is_reachable: BoolArray, now_s: float) -> float:
+        """Return until when a missing echo is awaited."""
         self._flooded.set_records(self._database.share_records)
         self._cuts.update(self._flooded.take_values(RecordKind.CUTS, tuple[Cut, ...]))
-        self._echoes.update(self._flooded.take_values(RecordKind.ECHO, dict[int, int]))
+        self._echoes.update(self._flooded.take_values(RecordKind.ECHO, dict[int, float]))
+        timeout_s = now_s
         for origin, cuts in self._cuts.items():
-            for cut in cuts:
+            for cut in (each for each in cuts if each.early_until_s > timeout_s):
+                is_inside = cut.find_inside(len(is_reachable))
+                sites = set(np.flatnonzero(is_reachable > is_inside).tolist()) - {self._site}
+                echoes_s = (self._echoes.get(site, {}).get(origin, -math.inf) for site in sites)
                 if (
-                    cut.is_early
-                    and not (is_inside := cut.find_inside(len(is_reachable)))[self._site]
+                    not is_inside[self._site]
+                    and min(echoes_s, default=math.inf) < cut.early_until_s
                 ):
-                    sites = set(np.flatnonzero(is_reachable > is_inside).tolist()) - {self._site}
-                    if any(
-                        self._echoes.get(site, {}).get(origin, 0) < cut.cut_id for site in sites
-                    ):
-                        return True
-        return False
+                    timeout_s = max(timeout_s, cut.early_until_s)
+        return timeout_s
