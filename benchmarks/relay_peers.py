@@ -4,7 +4,6 @@ import asyncio
 import time
 from collections.abc import Sequence
 
-import msgspec
 import numpy as np
 
 from geltrun.model.arrays import BoolArray
@@ -43,7 +42,7 @@ class RelayPeer:
         self._generator = np.random.default_rng(self._site)
         self.service = ShareTransport(context, lambda: network)
         self.service.receive_message = self._receive_message
-        self.round_index = 0
+        self.bid_count = 0
 
     async def run_forever(self) -> None:
         async with self.service.tasks:
@@ -54,9 +53,12 @@ class RelayPeer:
 
     def _receive_message(self, message: ShareMessage) -> None:
         if isinstance(message, SliceClaims):
-            self.round_index = message.round_index
-            load_root = np.roll(message.load_root, self._site, axis=1)
-            claims = msgspec.structs.replace(message, sender=self._site, load_root=load_root)
+            self.bid_count += bool(message.bid_root.size)
+            class_count, _, site_count = message.rate_root.shape
+            member_count = len(self._network.find_slice_sites(self._network.site_slice[self._site]))
+            rate_root = self._generator.uniform(0, 2, (class_count, member_count, site_count))
+            bid_root = np.roll(message.bid_root, self._site, axis=1)
+            claims = SliceClaims(self._site, time.time(), np.float16(rate_root), bid_root, 0.0)
             self.service.send_message(self._relay_site, claims)
 
     def _build_report(self, now_s: float) -> MemberReport | RelayReport:

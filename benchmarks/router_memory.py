@@ -45,13 +45,13 @@ from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.protocols.rpc.forwarding_messages import encode_flow_update, encode_link_state
 from geltrun.protocols.rpc.generated import forwarding_pb2, forwarding_pb2_grpc
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY
-from geltrun.router.shares.timing import ROUND_TIMEOUT_S
 from geltrun.storage.deployment import read_deployment
 from geltrun.storage.run_directory import RunDirectory, RunManifest, write_json
 
 START_DELAY_S = 10.0
 UPDATES_PER_ROW = 8
-RELAY_ROUND_COUNT = 50  # of the price iteration, before the first row
+RELAY_BID_COUNT = 10  # of the relay, before the first row
+RELAY_TIMEOUT_S = 120.0
 
 
 class Neighbour(forwarding_pb2_grpc.ForwardingServicer):
@@ -161,8 +161,8 @@ async def measure_router(
         client = RouterClient(await stack.enter_async_context(connector.open_channel(options.node)))
         fence = Fence(config.deployment_id, config.slice_index, config.site, election_id=1)
         boot_nonce = (await client.send_request(fence, TIMEOUT_S)).status.boot_nonce
-        async with asyncio.timeout(RELAY_ROUND_COUNT * ROUND_TIMEOUT_S):
-            while peers and max(each.round_index for each in peers.values()) < RELAY_ROUND_COUNT:
+        async with asyncio.timeout(RELAY_TIMEOUT_S):
+            while peers and max(each.bid_count for each in peers.values()) < RELAY_BID_COUNT:
                 await sender.install_plan(client, boot_nonce)
                 await asyncio.sleep(1.0)
         for counts in [safe_counts, *(is_busiest * count // 2 for count in flow_counts)]:

@@ -43,7 +43,7 @@ class RandomEnvironment(Environment):
         self._get_time = get_time
         self._settings = settings
         self._probabilities = probabilities
-        # A slow channel leaves time for fewer rounds of prices, which are most of the CPU time.
+        # A slow channel leaves time for fewer transfers, which are most of the CPU time.
         self._share_delay_s = generator.choice([0.0] + [0.4] * 9)
         self.duration_scales_s = [
             0.1,

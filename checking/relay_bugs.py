@@ -1,11 +1,11 @@
 """Bugs in one slice's relay, as changes of its messages. None may hurt another slice."""
 
-import random
 from collections.abc import Callable
 
 import numpy as np
 from msgspec.structs import replace
 
+from geltrun.model.arrays import FloatArray
 from geltrun.model.shares import (
     Envelope,
     Records,
@@ -49,32 +49,32 @@ def forge_acknowledgments(update: RelayUpdate) -> RelayUpdate:
     return replace(update, acknowledgments=forged)
 
 
-def randomize_claims(claims: SliceClaims) -> SliceClaims:
-    factor = np.random.default_rng(claims.round_index).uniform(0, 3, claims.load_root.shape)
-    return replace(claims, load_root=(claims.load_root * factor).clip(max=6e4).astype(np.float16))
+def change_array(
+    name: str, change_value: Callable[[SliceClaims, FloatArray], FloatArray]
+) -> RelayBug:
+    """``change_value`` takes and returns the square of the field ``name`` of ``SliceClaims``."""
+
+    def change_claims(claims: SliceClaims) -> SliceClaims:
+        value = change_value(claims, getattr(claims, name).astype(float) ** 2)
+        return replace(claims, **{name: np.sqrt(value).clip(max=6e4).astype(np.float16)})
+
+    return change_messages(SliceClaims, change_claims)
 
 
-def skip_rounds(claims: SliceClaims) -> SliceClaims:
-    index = claims.round_index + random.Random(claims.round_index).randint(2, 50)
-    price = np.zeros(claims.load_root.shape[1], np.float32)
-    return replace(claims, round_index=index, price=price, publication_rounds=(index + 90,))
+def randomize_values(claims: SliceClaims, value: FloatArray) -> FloatArray:
+    return value * np.random.default_rng(abs(int(1e3 * claims.sent_at_s))).uniform(
+        0, 3, value.shape
+    )
 
 
-def claim_constant_load(claims: SliceClaims) -> SliceClaims:
-    """150 Gbps exceeds a link of 100 Gbps at any price, but by too little to be implausible."""
-    return replace(claims, load_root=np.full_like(claims.load_root, np.sqrt(150)))
+def scale_rates_by_receiver(envelopes: list[Envelope]) -> list[Envelope]:
+    def scale_rates(receiver: int, claims: SliceClaims) -> SliceClaims:
+        return replace(claims, rate_root=claims.rate_root * np.float16(receiver % 4 / 2))
 
-
-def send_random_prices(claims: SliceClaims) -> SliceClaims:
-    """In most rounds no correct relay sends prices, so these are the only ones."""
-    price = np.random.default_rng(0).uniform(0, 600, claims.load_root.shape[1])
-    return replace(claims, price=price.astype(np.float32))
-
-
-def prolong_rounds(claims: SliceClaims) -> SliceClaims:
-    index = claims.round_index
-    load_root = claims.load_root * (1 + index % 2)
-    return replace(claims, load_root=load_root, publication_rounds=(index + 100,))
+    return [
+        (receiver, scale_rates(receiver, message) if isinstance(message, SliceClaims) else message)
+        for receiver, message in envelopes
+    ]
 
 
 def overflow_claims(update: RelayUpdate) -> RelayUpdate:
@@ -94,16 +94,17 @@ RELAY_BUGS: dict[str, RelayBug] = {
     "withholds claims from its owners": change_messages(
         RelayUpdate, lambda each: replace(each, claim=None)
     ),
-    "claims nothing, but retains all": change_messages(
-        SliceClaims, lambda each: replace(each, load_root=0 * each.load_root)
+    "claims nothing, but retains all": change_array("bid_root", lambda _, bid: 0 * bid),
+    "claims at random": change_array("bid_root", randomize_values),
+    "claims a constant load": change_array("bid_root", lambda _, bid: np.full_like(bid, 1.5)),
+    "requests bids in every message": change_messages(
+        SliceClaims, lambda each: replace(each, requested_at_s=each.sent_at_s)
     ),
-    "claims at random": change_messages(SliceClaims, randomize_claims),
-    "sends high prices": change_messages(
-        SliceClaims, lambda each: replace(each, price=each.price + 200)
-    ),
-    "skips rounds": change_messages(SliceClaims, skip_rounds),
-    "claims a constant load": change_messages(SliceClaims, claim_constant_load),
-    "sends random prices in every round": change_messages(SliceClaims, send_random_prices),
-    "keeps the rounds from ending": change_messages(SliceClaims, prolong_rounds),
+    "sends readings of 0": change_array("rate_root", lambda _, rate: 0 * rate),
+    "sends random readings": change_array("rate_root", randomize_values),
+    "sends three times its readings": change_array("rate_root", lambda _, rate: 3 * rate),
+    "sends readings that overflow": change_array("rate_root", lambda _, rate: rate + 1e12),
+    "sends readings of other pairs": change_array("rate_root", lambda _, rate: rate[:, ::-1, ::-1]),
+    "sends each relay other readings": scale_rates_by_receiver,
     "sends claims that overflow": change_messages(RelayUpdate, overflow_claims),
 }

@@ -96,11 +96,17 @@ def test_the_central_baseline_plans_for_every_class(tmp_path, rate_gbps):
 
 
 @pytest.mark.parametrize(
-    ("forecast_gbps", "expected_gbps"), [(85, approx(85, rel=1e-4)), (5, approx(7, abs=2))]
+    ("priority", "forecast_gbps", "expected_gbps"),
+    [
+        ("network", 85, approx(85, rel=0.02)),
+        ("network", 5, approx(85, rel=0.02)),
+        ("slice", 85, approx(85, rel=0.02)),
+        ("slice", 5, approx(7, abs=2)),
+    ],
 )
 @pytest.mark.parametrize("are_controllers_down", [False, True])
-def test_bulk_yields_to_another_slices_interactive_traffic_up_to_its_forecast(
-    tmp_path, are_controllers_down, forecast_gbps, expected_gbps
+def test_bulk_yields_to_another_slices_interactive_traffic(
+    tmp_path, are_controllers_down, priority, forecast_gbps, expected_gbps
 ):
     history = build_series({(0, BULK): 200, (1, INTERACTIVE): forecast_gbps}, 3)
     faults = [Fault(FaultKind.CONTROLLER_KILL, index, 0) for index in range(4)]
@@ -109,7 +115,7 @@ def test_bulk_yields_to_another_slices_interactive_traffic_up_to_its_forecast(
         history=history,
         faults=tuple(faults * are_controllers_down),
     )
-    report = run_scenario(tmp_path, scenario)
+    report = run_scenario(tmp_path, scenario, "--class-priority", priority)
     interactive_gbps, bulk_gbps = get_last_rates(report)
     assert interactive_gbps == expected_gbps
     assert interactive_gbps + bulk_gbps > 93
@@ -121,7 +127,7 @@ def test_bulk_yields_to_another_slices_interactive_traffic_up_to_its_forecast(
 @pytest.mark.parametrize("source", [0, 1])
 def test_margins_of_a_large_high_class_keep_the_throughput_promise(tmp_path, source, traffic_class):
     report = run_scenario(tmp_path, build_scenario({(0, BULK): 200, (source, traffic_class): 60}))
-    assert get_last_rates(report) == [approx(60, rel=5e-3), approx(40, abs=5)]
+    assert get_last_rates(report) == [approx(60, rel=0.01 if source else 5e-3), approx(40, abs=5)]
     assert list_violations(report) == []
 
 

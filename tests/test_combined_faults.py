@@ -79,8 +79,12 @@ def overload_router(router):
     router.sequencer.is_overloaded = True
 
 
-@expect_missed_cycle("a slice lends nothing more while it is frozen or its relay stays overloaded")
-@pytest.mark.parametrize("apply_fault", [freeze_slice, overload_router])
+FROZEN_BUG = expect_missed_cycle("a slice lends nothing more while it is frozen")
+
+
+@pytest.mark.parametrize(
+    "apply_fault", [pytest.param(freeze_slice, marks=FROZEN_BUG), overload_router]
+)
 def test_a_slice_lends_its_idle_shares(apply_fault):
     ring = Ring()
     ring.run_until(30)

@@ -1,8 +1,5 @@
-import pytest
-
 from benchmarks.random_networks import simulate_network
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cycle carries 93% of central")
 def test_a_network_with_classes_an_idle_site_and_a_shift_carries_95_percent():
     assert min(simulate_network(12103).cycle_ratios) >= 0.95

@@ -10,12 +10,12 @@ from joblib import Parallel, delayed
 from tabulate import tabulate
 
 from benchmarks.workloads import Shift, SyntheticWorkload
+from experiments.shares.price_rule.bidder import SliceBidder
+from experiments.shares.price_rule.prices import Prices
+from experiments.shares.price_rule.settings import ShareRuleSettings
+from experiments.shares.price_rule.settled import SharePredictor
 from geltrun.solver.throughput import maximize_throughput
 from geltrun.storage.deployment import read_deployment
-from geltrun.te.shares.bidder import SliceBidder
-from geltrun.te.shares.prices import Prices
-from geltrun.te.shares.settings import ShareRuleSettings
-from geltrun.te.shares.settled import SharePredictor
 
 SEED, ROUND_COUNT, PRICE_CAP, CREDIT = 3, 80, 14.0, 0.3
 FLOODED_SITES = 0, 1, 3, 7, 11

@@ -1,6 +1,6 @@
-"""Other share rules in the full simulation: the whole-network solve, ablations and wrong rules.
+"""Other share rules in the full simulation: the price rounds, ablations and wrong rules.
 
-See journal/share-rule.md. Each variant patches the product in its own worker process.
+See journal/independent-claims.md. Each variant patches the product in its own worker process.
 """
 
 import argparse
@@ -16,90 +16,82 @@ from tabulate import tabulate
 
 from benchmarks.simulated_run import simulate_and_evaluate
 from benchmarks.workloads import build_workload
+from experiments.shares.price_rule.settled import SharePredictor
 from geltrun.lab.evaluation.report import EvaluationOptions
 from geltrun.model.shares import ShareMode
-from geltrun.model.traffic import Demands
-from geltrun.solver.throughput import maximize_throughput
 from geltrun.storage.deployment import read_deployment
+from geltrun.te.shares.allocation import ShareAllocator
 from geltrun.te.shares.division import divide_arcs, raise_shares
-from geltrun.te.shares.prices import Prices
+from geltrun.te.shares.flows import FlowSolver
+from geltrun.te.shares.jobs import BidResult
 from geltrun.te.shares.settings import ShareRuleSettings
+from geltrun.te.traffic_change import has_traffic_changed
 
 DIVISION = "geltrun.router.shares.owner.divide_arcs"
-PRICES = "geltrun.router.shares.rounds.Prices"
+ALLOCATOR = "geltrun.te.shares.bidder.ShareAllocator"
 READ_INTERVAL = "geltrun.controller.read_schedule.MIN_READ_INTERVAL_S"
+PRICE_ROUND_COUNT = 60
 
 
-def build_solving_patches() -> dict[str, object]:
-    """One round floods the readings. In the next, every router has solved the whole network."""
-    flooded, solutions = {}, {}
+class PriceBidSolver:
+    """The rule of release 0.5.0, with the rounds of all slices inside each relay."""
 
-    class SolvingBidder:
-        drop_price = 1e3
+    def __init__(self, _):
+        self._predictor = self._job = None
 
-        def __init__(self, network, slice_index, _):
-            self.topology, self.sources = network.topology, network.find_slice_sites(slice_index)
-
-        def compute_guaranteed_load(self, _, price):
-            return 0 * price
-
-        def compute_static_reserve(self):
-            return self.capacity_gbps
-
-        def compute_offered_load(self, _, price):
-            return 0 * price
-
-        def record_bids(self, *_):
-            pass
-
-        def set_capacity(self, capacity_gbps, drained_sites):
-            self.capacity_gbps = capacity_gbps
-
-        def compute_bid(self, rate_gbps, price, *_):
-            if not price.any():
-                flooded.update(zip(self.sources, rate_gbps[0], strict=True))
-                solutions.pop("current", None)
-                return np.array([price, price])
-            matrix = np.zeros((self.topology.site_count,) * 2)
-            matrix[list(flooded)] = list(flooded.values())
-            source, target = np.int32(np.nonzero(~np.eye(len(matrix), dtype=bool)))
-            if "current" not in solutions:
-                demands = Demands(source, target, matrix[source, target])
-                solutions["last"] = solutions["current"] = maximize_throughput(
-                    self.topology, self.capacity_gbps, demands, solutions.get("last"), 1e-3
-                )
-            paths, flow_gbps = solutions["current"].paths, solutions["current"].flow_gbps
-            is_own = np.isin(source, self.sources)[paths.path_demand]
-            return np.array([paths.compute_arc_load(flow_gbps * is_own, len(price))] * 2)
-
-    class TwoRounds(Prices):
-        def update(self, claim_gbps, capacity_gbps):
-            self.price = 1 - self.price
-            return self.price.max()
-
-    return {"geltrun.router.shares.lending.SliceBidder": SolvingBidder, PRICES: TwoRounds}
+    def run_job(self, job):
+        config, old = job.config, self._job
+        if old and old.config is config and np.array_equal(old.capacity_gbps, job.capacity_gbps):
+            if not has_traffic_changed(old.rate_gbps, job.rate_gbps):
+                return BidResult(config.bidder_id, None)
+        else:
+            self._predictor = SharePredictor(config.network, config.provisioned_share)
+        self._job = job
+        bid = self._predictor.compute_bids(
+            job.rate_gbps, job.capacity_gbps, job.drained_sites, PRICE_ROUND_COUNT
+        )
+        return BidResult(config.bidder_id, bid[:, config.slice_index])
 
 
-def replace_prices(**settings: float) -> dict[str, object]:
-    return {PRICES: partial(Prices, settings=ShareRuleSettings(**settings))}
+def replace_settings(**settings: float) -> dict[str, object]:
+    return {ALLOCATOR: partial(ShareAllocator, settings=ShareRuleSettings(**settings))}
+
+
+def build_pruning_patches() -> dict[str, object]:
+    """Penalize only the arcs that the last solve has filled to at least 30%."""
+    compute_curvature = FlowSolver.compute_curvature
+
+    def compute_pruned_curvature(solver, limit_gbps):
+        curvature = compute_curvature(solver, limit_gbps)
+        if (solution := solver.solution) is None:
+            return curvature
+        load_gbps = solution.problem.paths.compute_arc_load(solution.flow_gbps, len(limit_gbps))
+        return curvature * (load_gbps > 0.3 * limit_gbps)
+
+    return {"geltrun.te.shares.flows.FlowSolver.compute_curvature": compute_pruned_curvature}
 
 
 VARIANTS = {
     "default": dict,
-    "whole-network solve": build_solving_patches,
+    "price rounds": lambda: {"geltrun.lab.simulation.share_network.BidSolver": PriceBidSolver},
     "static": dict,
     "static, no reads inside a cycle": lambda: {READ_INTERVAL: np.inf},
     "no reads inside a cycle": lambda: {READ_INTERVAL: np.inf},
-    "no prices": partial(replace_prices, max_log_excess=0.0, link_penalty=0.0),
-    "no penalty": partial(replace_prices, link_penalty=0.0),
-    "no pruning": partial(replace_prices, min_penalized_utilization=0.0, max_dominant_share=2.0),
+    "no link penalty": partial(replace_settings, link_penalty=0.0),
+    "no split penalty": partial(replace_settings, split_penalty=0.0),
+    "no penalty": partial(replace_settings, link_penalty=0.0, split_penalty=0.0),
+    "pruned link penalty": build_pruning_patches,
+    "no guarantee": partial(replace_settings, guarantee_factor=1.0),
+    "no peaks": partial(replace_settings, peak_value=0.0),
     "wrong: another slice's claims": lambda: {
-        DIVISION: lambda claim, *shares: divide_arcs(np.roll(claim, 1, axis=1), *shares)
+        DIVISION: lambda claim, *shares, **_: divide_arcs(np.roll(claim, 1, axis=1), *shares)
     },
     "wrong: all to one slice": lambda: {
-        DIVISION: lambda _, __, share, ___: raise_shares(share / 10, np.eye(len(share), 1))
+        DIVISION: lambda _, __, share, *___, **____: raise_shares(share / 10, np.eye(len(share), 1))
     },
-    "wrong: twice the capacity": lambda: {DIVISION: lambda *arguments: 2 * divide_arcs(*arguments)},
+    "wrong: twice the capacity": lambda: {
+        DIVISION: lambda *arguments, **_: 2 * divide_arcs(*arguments)
+    },
 }
 
 
@@ -123,10 +115,11 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=101)
     parser.add_argument("--cycles", type=int, default=3)
     parser.add_argument("--jobs", type=int, default=-1)
+    parser.add_argument("--variants", nargs="+", choices=VARIANTS, default=list(VARIANTS))
     arguments = parser.parse_args()
-    cases = itertools.product(VARIANTS, arguments.workloads)
+    cases = itertools.product(variants := arguments.variants, arguments.workloads)
     cells = Parallel(arguments.jobs)(delayed(measure_variant)(*case, arguments) for case in cases)
-    rows = np.column_stack([list(VARIANTS), np.reshape(cells, (len(VARIANTS), -1))])
+    rows = np.column_stack([variants, np.reshape(cells, (len(variants), -1))])
     print(tabulate(rows, ["of the optimum (worst link)", *arguments.workloads], "github"))
 
 

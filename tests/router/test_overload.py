@@ -5,11 +5,11 @@ from msgspec import structs
 
 from geltrun.lab.dataplane.pacing import MAX_BACKOFF_STEPS, StepPacer
 from geltrun.model.settings import ClusterSettings
-from geltrun.model.shares import RelayUpdate, SliceClaims
+from geltrun.model.shares import RelayUpdate
 from geltrun.router.overload import OverloadDetector
 from geltrun.router.pauses import PauseDetector
 from geltrun.router.sequencer import OVERLOADED_SHARE_INTERVAL_S
-from tests.router.shares.test_reactions import LOAN_AT_S, has_provisioned_shares, start_loan
+from tests.router.shares.test_reactions import LOAN_AT_S, start_loan
 
 
 class ProbedThread:
@@ -56,28 +56,17 @@ def test_a_stall_is_a_pause_unless_the_thread_has_run(cpu_s, expected):
     assert detector.detect_pause(5.0, cpu_s) == expected
 
 
-def test_overloaded_routers_return_to_provisioned_shares_without_a_lapse_and_then_resume():
+def test_overloaded_routers_keep_their_loans_without_a_lapse():
     ring = start_loan()
     set_overloaded(ring, True)
     for time_s in range(int(LOAN_AT_S) + 1, 190):
         ring.run_until(time_s)
         routers = ring.cluster.routers.values()
         assert not any(each.core.shares.ungranted_arc_count for each in routers), time_s
-    assert ring.messages[SliceClaims][1].sent_at_s <= LOAN_AT_S + 50  # a renewal and a lease
-    assert all(has_provisioned_shares(ring, site) for site in range(6))
+        assert ring.get_admitted_gbps(2) >= 0.95 * 150, time_s
     set_overloaded(ring, False)
     ring.run_until(205)
     assert ring.get_admitted_gbps(2) == pytest.approx(150)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an overloaded relay bids every 2 s for a lease"
-)
-def test_an_overloaded_relay_stops_pricing_at_once():
-    ring = start_loan()
-    set_overloaded(ring, True)
-    ring.run_until(189)
-    assert ring.messages[SliceClaims][1].sent_at_s <= LOAN_AT_S
 
 
 @pytest.mark.parametrize("sites", [(0, 2, 4), (1, 3, 5), range(6)], ids=str)

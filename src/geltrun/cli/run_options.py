@@ -17,7 +17,7 @@ from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings, Mode
-from geltrun.model.shares import ShareMode
+from geltrun.model.shares import ClassPriority, ShareMode
 from geltrun.node.authentication import write_cluster_key
 from geltrun.ops.formats.identifiers_csv import import_identifiers
 from geltrun.ops.formats.scenario import check_scenario_replaceable, read_scenario, write_scenario
@@ -65,6 +65,13 @@ def add_run_arguments(parser: argparse.ArgumentParser) -> None:
         "whether the slices' shares of each link follow traffic",
         choices=SHARE_MODES,
         default=ShareMode.DYNAMIC,
+    )
+    add(
+        "--class-priority",
+        str,
+        "with slice, no class displaces what another slice's provisioned shares would carry",
+        choices=list(map(str, ClassPriority)),
+        default=ClassPriority.NETWORK,
     )
     add_deployment_argument(parser)
     parser.set_defaults(
@@ -166,6 +173,7 @@ def prepare_run(
         gnmi_max_updates=arguments.gnmi_max_updates,
         gobgp_port=arguments.gobgp_port,
         share_mode=ShareMode(arguments.shares if arguments.mode == Mode.BUDGETED else "static"),
+        class_priority=ClassPriority(arguments.class_priority),
     )
     return PreparedRun(
         scenario, deployment, directory, cycle_count, settings.replace_cycle(interval_s)

@@ -59,9 +59,3 @@ def resize_with_zeros(array: np.ndarray[Any, Any], length: int) -> np.ndarray[An
 def take_matches(value: FloatArray, index: IntArray, default: float) -> FloatArray:
     """Return ``value[index]``, with ``default`` where the index is -1."""
     return np.append(value, default).take(index)
-
-
-def list_blocks(row_count: int, row_size: int, block_size: int = 2**15) -> list[slice]:
-    """Return ranges of rows with about ``block_size`` elements each, to bound temporary arrays."""
-    step = block_size // max(row_size, 1) + 1
-    return [slice(start, start + step) for start in range(0, row_count, step)]

@@ -13,7 +13,7 @@ from typing import Annotated
 from msgspec import Meta
 
 from geltrun.model.limits import MAX_TIME_S, MIN_INTERVAL_S
-from geltrun.model.shares import ShareMode
+from geltrun.model.shares import ClassPriority, ShareMode
 from geltrun.model.traffic import MIN_READ_INTERVAL_S
 
 # A plan of cycle t expires at the start of cycle t + LEASE_CYCLES.
@@ -58,6 +58,7 @@ class ClusterSettings:
     gnmi_max_updates: Annotated[int, Meta(ge=1)] = 128  # per notification of a subscription
     gobgp_port: int | None = None  # of the API of the GoBGP on each controller's machine
     share_mode: ShareMode = ShareMode.STATIC  # until an operator selects another
+    class_priority: ClassPriority = ClassPriority.NETWORK
 
     def replace_cycle(self, cycle_s: float) -> "ClusterSettings":
         """Return these settings with ``cycle_s``, and a clock error that is small beside it."""

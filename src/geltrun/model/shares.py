@@ -6,7 +6,6 @@ Every message carries state and not a delta, so it may be lost, repeated, reorde
 import math
 from dataclasses import dataclass
 from enum import StrEnum
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -26,6 +25,13 @@ class ShareMode(StrEnum):
     def _missing_(cls, value: object) -> "ShareMode | None":
         """Stores and logs of 0.3.0 can name a third mode, which had the provisioned shares."""
         return cls.STATIC if value == "transition" else None
+
+
+class ClassPriority(StrEnum):
+    """Whose traffic a higher class displaces."""
+
+    NETWORK = "network"  # the lower classes of any slice
+    SLICE = "slice"  # of other slices, only what their provisioned shares would not carry
 
 
 @dataclass(frozen=True, eq=False)
@@ -114,7 +120,6 @@ class MemberReport(Message, frozen=True):
     grants: Records  # the sender's, to all slices
     acknowledged_s: FloatArray  # [2, site], the sender's part of an acknowledgment's time_s[1:]
     is_urgent: bool  # False for a renewal
-    has_short_readings: bool = False
     started_at_s: float = -math.inf  # the time of the sender's reset
     request: GrantRequest | None = None
     cut_id: int = 0  # of the cut that the sender confirms
@@ -129,29 +134,13 @@ class RelayReport(Message, frozen=True):
     cut_id: int = 0  # of the cut that all of the slice's routers at its boundary confirm
 
 
-class TrafficLoss(NamedTuple):
-    """What the prices would drop of a slice's traffic, if no other promise yielded."""
-
-    offered_gbps: float = 0.0  # to reachable sites
-    lost_gbps: float = 0.0
-    displaced_gbps: float = 0.0  # by its guaranteed traffic on several full arcs, less that traffic
-    margin_gbps: float = 0.0  # what the margin for its readings' error would cost the others
-    error_gbps: float = 0.0  # what readings that are too high can cost them
-
-
-NO_LOSS = TrafficLoss()
-
-
 class SliceClaims(Message, frozen=True):
-    """From a relay to each relay: one round of the price iteration."""
+    """From a relay to each other relay. The arrays hold square roots, which fit float16."""
 
-    round_index: int
-    # [class + 1, arc]: the claims, then the retained load. The square root of Gbps fits float16.
-    load_root: FloatArray
-    price: FloatArray  # [arc], float32; empty in most rounds
-    publication_rounds: tuple[int, ...]  # the pending rounds whose claims go to the owners
-    flooded_sites: tuple[int, ...] = ()  # whose links carry far less than the slice offers
-    loss: TrafficLoss = NO_LOSS  # release 0.4 sends none
+    rate_root: FloatArray  # [class, member, site], of the slice's readings in Gbps
+    # [class + 1, arc], of the claims and then the retained share; empty before the first solve.
+    bid_root: FloatArray
+    requested_at_s: float  # it changes with each bid that needs new bids of the other slices
 
 
 class RelayUpdate(Message, frozen=True):

@@ -38,14 +38,16 @@ from geltrun.router.liveness import OVERLOADED_HELLO_INTERVAL_S
 from geltrun.router.overload import OverloadDetector
 from geltrun.router.pauses import MAX_READING_INTERVAL_S
 from geltrun.router.sequencer import Sequencer
+from geltrun.router.shares.solver_process import SolverProcess
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.store import SqliteStore, StoreError
+from geltrun.te.shares.jobs import BidResult
 
 logger = logging.getLogger(__name__)
 
 
 class RouterRuntime:
-    """Every method runs on the event loop; only disk writes leave it."""
+    """Every method runs on the event loop; only disk writes and a relay's solves leave it."""
 
     def __init__(
         self,
@@ -83,6 +85,9 @@ class RouterRuntime:
             self._core.record_pause(now_s)
         self._core.synchronizer.set_signal_unknown(not self._core.is_first_start)
         self._sequencer = Sequencer(self._core, node_clock)
+        self._solver = SolverProcess(
+            settings.class_priority, self._sequencer.get_relay_rank, self._receive_bid
+        )
         self._overload = OverloadDetector()
         self._send_share_message = send_share_message
         self._synchronizer = self._core.synchronizer
@@ -121,6 +126,7 @@ class RouterRuntime:
             tasks.create_task(self._run_timers())
             tasks.create_task(self._run_flooding())
             tasks.create_task(self._save_records())
+            tasks.create_task(self._solver.run_forever())
             tasks.create_task(self.data_plane.run(self))
             tasks.create_task(self._expire_first_report())
 
@@ -377,6 +383,10 @@ class RouterRuntime:
     def _wake_timer(self) -> None:
         self._timer.limit_deadline(-math.inf)
 
+    def _receive_bid(self, result: BidResult | None) -> None:
+        self._sequencer.receive_bid(result, self._read_clock())
+        self._timer.limit_deadline(self._sequencer.get_share_deadline())
+
     def _send_link_state(self) -> None:
         synchronizer = self._synchronizer
         for neighbour, advertisements in synchronizer.take_updates(node_clock.read_time()).items():
@@ -417,6 +427,8 @@ class RouterRuntime:
             self.data_plane.set_policer_share(self._policer_share, now_s)
         for receiver, message in output.envelopes:
             self._send_share_message(receiver, message)
+        if output.bid_job:
+            self._solver.submit_job(output.bid_job)
         if output.status:
             self._push_status(output.status, now_s)
         self._timer.limit_deadline(self._get_next_deadline())

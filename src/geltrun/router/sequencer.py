@@ -8,7 +8,7 @@ The adapter takes each ``now_s`` from ``observe_clock``. It calls ``advance`` af
 the sequencer or its router, and at ``get_next_deadline()``, and acts on the ``Output``.
 
 Share work has the lowest priority. A share message waits in an inbox, where a newer one replaces
-it. An overloaded router empties the inbox less often, and as a relay it neither prices nor lends.
+it. An overloaded router empties the inbox less often.
 """
 
 import math
@@ -22,12 +22,13 @@ from geltrun.model.clock import NodeClock
 from geltrun.model.errors import RunError
 from geltrun.model.flows import TrafficReading
 from geltrun.model.messages import RouterReply, RouterRequest, RouterStatus, is_status_poll
-from geltrun.model.shares import Envelope, ShareMessage, SliceClaims
+from geltrun.model.shares import Envelope, ShareMessage
 from geltrun.router.core import PendingWrite, Router
 from geltrun.router.pauses import PauseDetector
 from geltrun.router.shares.agent import ShareAgent
 from geltrun.router.steps import StepDetector
 from geltrun.router.witnesses import CONFIRMATION_TIMEOUT_S
+from geltrun.te.shares.jobs import BidJob, BidResult
 
 MAX_QUEUED_REQUESTS = 16
 # An overloaded router waits this long for its witnesses before it asks all neighbours, which
@@ -53,6 +54,7 @@ class Output:
     record: bytes | None  # to save; the adapter then calls ``finish_write``
     status: RouterStatus | None  # to push to the watchers
     envelopes: list[Envelope]  # to send once the data plane has the router's state
+    bid_job: BidJob | None  # to solve; the adapter then calls ``receive_bid``
 
 
 class Sequencer:
@@ -104,11 +106,16 @@ class Sequencer:
         self._pushed_status = None
 
     def receive_share_message(self, message: ShareMessage) -> None:
-        # Another relay can be one round ahead, and the claims of both rounds are needed.
-        parity = message.round_index % 2 if isinstance(message, SliceClaims) else 0
         if self.share_agent:
-            self._share_inbox.pop(key := (message.sender, type(message), parity), None)
+            self._share_inbox.pop(key := (message.sender, type(message)), None)
             self._share_inbox[key] = message
+
+    def receive_bid(self, result: BidResult | None, now_s: float) -> None:
+        if self.share_agent:
+            self.share_agent.receive_bid(result, now_s)
+
+    def get_relay_rank(self) -> int | None:
+        return self.share_agent.get_relay_rank() if self.share_agent else None
 
     def receive_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
         self._reading_gbps = reading_gbps
@@ -145,9 +152,11 @@ class Sequencer:
                 agent.receive_message(message, now_s)
             self._share_inbox, self._shares_ran_at_s = {}, now_s
             agent.is_overloaded = self.is_overloaded
-            envelopes = agent.run_protocol(now_s, self.is_overloaded)
+            envelopes = agent.run_protocol(now_s)
             self._router.set_shares(agent.shares, now_s)
-        return Output(record, self._take_status(), envelopes)
+        return Output(
+            record, self._take_status(), envelopes, agent.take_bid_job() if agent else None
+        )
 
     def get_next_deadline(self) -> float:
         if self._synchronizer.clocks.correction_s:

@@ -16,6 +16,7 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import MemberReport, ShareMode, decode_granted_share
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.shares.agent import ShareAgent, ShareInputs
+from geltrun.te.shares.bidder import BidSolver
 from tests.topologies import build_topology
 
 RING_LINKS = [(site, (site + 1) % 6, 100, 1) for site in range(6)]
@@ -43,6 +44,7 @@ class AgentNetwork:
         self.configs = {each[0].deployment_id: each for each in (new, old)}
         self.selections = [LoadedDeployments(old[0].deployment_id)] * 2
         self._now_s = 0.0
+        self._solvers = [BidSolver(SETTINGS.class_priority) for _ in range(6)]
         self.agents = [
             ShareAgent(self._build_inputs(s, False), SETTINGS, 0.0, True) for s in range(6)
         ]
@@ -55,18 +57,25 @@ class AgentNetwork:
             envelopes = deque()
             for site, agent in enumerate(self.agents):
                 agent.record_reading(self.rate_gbps[site], self._now_s)
-                envelopes += agent.run_protocol(self._now_s)
+                envelopes += self._run_agent(site)
             while envelopes:
                 site, message = envelopes.popleft()
                 if site in self.lost_sites:
                     continue
                 for agent in self.agents[site : site + 1]:
                     agent.receive_message(message, self._now_s)
-                    envelopes += agent.run_protocol(self._now_s)
+                    envelopes += self._run_agent(site)
                 if isinstance(message, MemberReport):
                     self.last_report = message
                 self.check_shares()
             self.check_shares()
+
+    def _run_agent(self, site):
+        agent = self.agents[site]
+        envelopes = agent.run_protocol(self._now_s)
+        if job := agent.take_bid_job():
+            agent.receive_bid(self._solvers[site].run_job(job), self._now_s)
+        return envelopes
 
     def check_shares(self):
         share = self.get_shares()
@@ -97,7 +106,7 @@ class AgentNetwork:
     [[(4, 6), (5, 6)], [(site, 6) for site in range(4)], [(0, 3)], [(0, 1)]],
     ids=["distant site", "adjacent site", "bundle", "member"],
 )
-def test_relays_price_through_every_step(added_ends, caplog):
+def test_relays_bid_through_every_step(added_ends, caplog):
     links = RING_LINKS + [(*ends, 100, 1) for ends in added_ends]
     network = AgentNetwork(build_configs(RING_LINKS), build_configs(links))
     network.run_protocol(are_added_links_down=False)
@@ -110,7 +119,7 @@ def test_relays_price_through_every_step(added_ends, caplog):
     network.agents[0].receive_message(structs.replace(network.last_report, sender=6), 100.0)
     assert not caplog.text
     relays = [agent._relay for agent in network.agents if agent._get_active_relay()]
-    assert [relay._rounds.lending.published_bid.shape[-1] for relay in relays] == [12, 12]
+    assert [relay.lending.get_claims().shape[-1] for relay in relays] == [12, 12]
 
 
 @pytest.mark.parametrize("step_count", [2, 3, 6])
@@ -144,7 +153,7 @@ def test_slice_borrows_for_the_detour_around_a_changed_circuit(old_gbps, new_gbp
     for step, index in [(step, index) for step in Step for index in (0, 1)][:step_count]:
         network.selections[index] = network.selections[index].apply_step(step, "new")
         network.run_protocol(duration_s=5)
-    if step is Step.PREPARE:  # A change of traffic starts new rounds.
+    if step is Step.PREPARE:  # A change of traffic starts new solves.
         network.rate_gbps[3, 0] = 160.0
         network.run_protocol(duration_s=12)
     arcs = build_topology(RING_LINKS).find_outgoing_arcs(0)

@@ -11,7 +11,7 @@ from geltrun.model.classes import TrafficClass
 from geltrun.model.intent import IntentKind
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
-from geltrun.model.shares import ShareMode
+from geltrun.model.shares import ClassPriority, ShareMode
 from geltrun.model.traffic import TrafficSeries
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from tests.intent_writes import build_write
@@ -43,6 +43,7 @@ def start_cluster(
     cycle_s=300.0,
     seed=1,
     max_segment_depth=None,
+    class_priority=ClassPriority.NETWORK,
 ):
     """A pair that ``history`` omits has a history of 40 Gbps."""
     topology, slice_count = build_topology(links), max(site_slice) + 1
@@ -53,7 +54,12 @@ def start_cluster(
     cluster = SimulatedCluster(
         replace(scenario, rows_per_cycle=round(cycle_s / ROW_S)),
         provision_deployment(topology, history, settings),
-        ClusterSettings(cycle_s=cycle_s, interval_s=cycle_s, share_mode=ShareMode.DYNAMIC),
+        ClusterSettings(
+            cycle_s=cycle_s,
+            interval_s=cycle_s,
+            share_mode=ShareMode.DYNAMIC,
+            class_priority=class_priority,
+        ),
         range(slice_count),
         lambda writer: lambda event: None,
         Environment(),
@@ -186,7 +192,10 @@ def test_a_lost_reading_after_a_restart_does_not_count_as_no_traffic(site_slice)
     ids=["interactive", "flood", "flood beside a busy lender"],
 )
 def test_traffic_above_the_capacity_of_a_link_fills_it(rates):
-    cluster, (_, (lender_gbps,)) = start_cluster(rates), rates.values()
+    cluster, (_, (lender_gbps,)) = (
+        start_cluster(rates, class_priority=ClassPriority.SLICE),
+        rates.values(),
+    )
     assert measure_admitted_gbps(cluster, [SECOND_PAIR], 0, 150) > 0.99 * lender_gbps
     assert measure_bottleneck_gbps(cluster, 150, 200) > 95
 
@@ -238,7 +247,6 @@ def test_slices_lend_a_link_with_many_times_the_mean_latency():
 
 
 @pytest.mark.usefixtures("exact_readings")
-@LENT_BURST
 def test_a_third_burst_finds_its_capacity_retained():
     cluster = start_cluster({FIRST_PAIR: [90], SECOND_PAIR: [2, 2, 45] * 3 + [2]})
     assert measure_admitted_gbps(cluster, [SECOND_PAIR], 82, 90) > 40
@@ -282,14 +290,7 @@ def scale_readings(cluster, compute_factor):
 
 
 @pytest.mark.usefixtures("exact_readings")
-@pytest.mark.parametrize(
-    ("borrower_gbps", "lender_gbps"),
-    [
-        (120, 40),
-        (120, 70),
-        pytest.param(400, 70, marks=mark_conflict("a flood takes no margin")),
-    ],
-)
+@pytest.mark.parametrize(("borrower_gbps", "lender_gbps"), [(120, 40), (120, 70), (400, 70)])
 def test_an_overestimated_lender_idles_under_5_percent_of_a_full_link(borrower_gbps, lender_gbps):
     rates = {FIRST_PAIR: [borrower_gbps], SECOND_PAIR: [lender_gbps]}
     cluster = start_cluster(rates, history={FIRST_PAIR: 2})
@@ -300,13 +301,12 @@ def test_an_overestimated_lender_idles_under_5_percent_of_a_full_link(borrower_g
 
 @pytest.mark.usefixtures("exact_readings")
 @pytest.mark.parametrize(
-    "lender_gbps", [40, pytest.param(70, marks=mark_conflict("bulk's price drops no higher class"))]
-)
-@pytest.mark.parametrize(
-    "traffic_class",
+    ("traffic_class", "lender_gbps"),
     [
-        pytest.param(TrafficClass.INTERACTIVE, marks=mark_conflict("it keeps its class margin")),
-        TrafficClass.DEFAULT,
+        (TrafficClass.INTERACTIVE, 40),
+        pytest.param(TrafficClass.INTERACTIVE, 70, marks=mark_conflict("it is never discounted")),
+        (TrafficClass.DEFAULT, 40),
+        (TrafficClass.DEFAULT, 70),
     ],
 )
 def test_an_overestimated_lender_of_a_higher_class_idles_under_5_percent(

@@ -38,7 +38,9 @@ def test_a_restarted_member_needs_no_message_from_another_slice():
     share = ring.get_granted_share(4)
     restart_router(ring, 4)
     ring.run_until(LOAN_AT_S + 0.3)
-    is_other_arc = TOPOLOGY.arc_tail != 4
+    # The relay divides its own arcs again while the member's links are down.
+    is_own_arc = TOPOLOGY.arc_tail == 0
+    share[is_own_arc], is_other_arc = ring.get_granted_share(0)[is_own_arc], TOPOLOGY.arc_tail != 4
     assert ring.get_granted_share(4)[is_other_arc] == pytest.approx(share[is_other_arc])
 
 

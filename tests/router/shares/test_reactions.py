@@ -12,7 +12,6 @@ from geltrun.lab.simulation.environment import Environment
 from geltrun.model.codec import encode_value
 from geltrun.model.errors import InputError
 from geltrun.model.events import RolloutFinished
-from geltrun.model.link_state import LinkState
 from geltrun.model.messages import LoanRevocation
 from geltrun.model.scenario import Scenario, TelemetrySettings
 from geltrun.model.settings import ClusterSettings
@@ -25,11 +24,8 @@ from geltrun.model.shares import (
 )
 from geltrun.model.traffic import TrafficSeries
 from geltrun.protocols.rpc.share_messages import decode_share_message
-from geltrun.router.shares.lending import SliceLending
-from geltrun.router.shares.timing import ShareTiming
-from geltrun.router.shares.view import ShareConfig, build_view
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
-from geltrun.te.shares.claims import ClaimModel
+from geltrun.te.shares.bidder import SliceBidder
 from tests.topologies import build_topology
 
 TOPOLOGY = build_topology([(site, (site + 1) % 6, 100, 10) for site in range(6)])
@@ -155,59 +151,6 @@ def test_a_slice_borrows_nothing_for_bursts_that_end_before_a_loan_arrives(burst
         assert (ring.get_granted_share(2) <= provision_ring().share[0] + 1e-4).all(), time_s
 
 
-@pytest.mark.parametrize(("unmet_gbps", "is_recalled"), [(0.1, False), (0.35, True)])
-def test_a_shortfall_at_one_bottleneck_recalls_the_static_route(unmet_gbps, is_recalled):
-    """Either shortfall is below 2% of the slice's load on all arcs."""
-    config = ShareConfig.from_config(provision_ring().build_router_config(2), ())
-    view = build_view(config, LinkState())
-    lending = SliceLending(config, view, ShareTiming.from_settings(ClusterSettings()))
-    rate_gbps, price = np.zeros((1, 3, 6)), np.zeros(12)
-    rate_gbps[0, 1, 5] = 10.0
-    static_gbps = lending.bidder.compute_offered_load(rate_gbps, price)
-    price[static_gbps.argmax()] = 20.0
-    share_gbps = lending.bidder.compute_offered_load(rate_gbps, price)
-    share_gbps[share_gbps.argmax()] -= unmet_gbps
-    for time_s in range(0, 40, 10):
-        lending.set_rates(rate_gbps, price, share_gbps / 100, time_s)
-    retained_gbps = lending.compute_bid(view, price, False)[-1]
-    assert (retained_gbps >= static_gbps).all() == is_recalled
-    assert retained_gbps.max() < 11.0
-
-
-def build_lending():
-    """Return slice 0's state, and rates of 10 Gbps from site 2 to site 5."""
-    config = ShareConfig.from_config(provision_ring().build_router_config(2), ())
-    view, rate_gbps = build_view(config, LinkState()), np.zeros((1, 3, 6))
-    rate_gbps[0, 1, 5] = 10.0
-    return SliceLending(config, view, ShareTiming.from_settings(ClusterSettings())), rate_gbps
-
-
-def follows_prices(lending, price):
-    return lending.compute_bid(lending.view, price, False)[0, 4] < 1
-
-
-def test_a_slice_that_was_short_follows_the_prices_again_after_five_minutes():
-    (lending, rate_gbps), price = build_lending(), 20.0 * np.eye(12)[4]
-    share = np.full(12, 0.01)
-    for time_s in range(0, 400, 10):
-        lending.set_rates(rate_gbps, price, share, time_s)
-        if 30 <= time_s < 340:
-            assert not follows_prices(lending, price), time_s
-            share = lending.bidder.compute_static_reserve() / 100
-        elif time_s == 360:
-            assert follows_prices(lending, price)
-            return
-
-
-def test_a_slice_is_not_short_if_another_routing_fits_its_shares():
-    (lending, rate_gbps), price = build_lending(), np.zeros(12)
-    share = lending.bidder.compute_offered_load(rate_gbps, price) / 100 + 0.01
-    share[4] -= 0.015
-    for time_s in range(0, 60, 10):
-        lending.set_rates(rate_gbps, price, share, time_s)
-    assert follows_prices(lending, 20.0 * np.eye(12)[4])
-
-
 def test_without_claims_the_shares_stay_and_their_leases_are_renewed():
     ring = Ring(lambda _, message: isinstance(message, SliceClaims))
     ring.run_until(200)
@@ -288,7 +231,10 @@ def test_a_restarted_router_leaves_the_floor_within_two_seconds_beside_a_recent_
     for each in ring, reference:
         each.run_until(LOAN_AT_S + 2)
     expected_share = np.minimum(reference.get_granted_share(1), provision_ring().share[1])
-    assert ring.get_granted_share(1) == pytest.approx(expected_share, abs=1e-4)
+    # Only the reference's relay has the other slice's rates, with which it lends its own arcs.
+    share, is_other_arc = ring.get_granted_share(1), TOPOLOGY.arc_tail != 1
+    assert share[is_other_arc] == pytest.approx(expected_share[is_other_arc], abs=1e-4)
+    assert (share > expected_share - 1e-4).all()
 
 
 @pytest.mark.xfail(
@@ -347,10 +293,10 @@ def test_a_slice_with_a_router_that_gets_no_share_messages_lends_nothing():
     assert all(has_provisioned_shares(ring, site) for site in range(6))
 
 
-def test_an_exception_in_pricing_returns_the_slice_to_its_provisioned_shares(monkeypatch):
+def test_an_exception_in_the_solver_returns_the_slice_to_its_provisioned_shares(monkeypatch):
     ring = start_loan()
     with monkeypatch.context() as patch:
-        patch.setattr(ClaimModel, "compute_claims", lambda *_: 1 / 0)
+        patch.setattr(SliceBidder, "compute_bid", lambda *_: 1 / 0)
         ring.run_until(LOAN_AT_S + 15)
     assert has_provisioned_shares(ring, 1)
     ring.run_until(LOAN_AT_S + 80)
@@ -386,14 +332,6 @@ def test_a_heal_is_used_within_two_seconds_and_four_replans():
     assert ring.get_admitted_gbps(2) == pytest.approx(150)
 
 
-def test_the_rounds_after_a_failure_pass_the_checks_of_their_receivers():
-    ring = start_loan()
-    ring.cluster.link_layer.set_link_failure(4, True)
-    ring.run_until(LOAN_AT_S + 0.2)
-    _, claims = ring.messages[SliceClaims]
-    assert max(claims.publication_rounds) > claims.round_index + 100
-
-
 def test_every_message_survives_the_wire_and_a_damaged_one_is_refused():
     def decode_message(receiver, message, **changes):
         content = encode_value(structs.replace(message, **changes))
@@ -407,7 +345,8 @@ def test_every_message_survives_the_wire_and_a_damaged_one_is_refused():
     for message_type, name, value in [
         (MemberReport, "sender", 99),
         (MemberReport, "rate_gbps", np.full((1, 6), np.nan)),
-        (SliceClaims, "price", np.zeros((2, 2))),
+        (SliceClaims, "bid_root", np.zeros((2, 2))),
+        (SliceClaims, "rate_root", np.full((1, 3, 6), np.inf, np.float16)),
         (RelayUpdate, "acknowledgments", ring.messages[RelayUpdate][1].grants),
     ]:
         with pytest.raises(InputError, match=name):

@@ -26,7 +26,7 @@ pytestmark = pytest.mark.usefixtures("silence_logging")
         (32, 15),
         (32, 5),
         pytest.param(38, 5, marks=mark_conflict("a rise under 35% waits for the next reading")),
-        pytest.param(40, 50, marks=mark_conflict("a shortfall under 5% recalls no loan")),
+        (40, 50),
     ],
 )
 def test_a_rise_of_a_lender_gets_its_static_share(monkeypatch, earlier_gbps, delay_s):
@@ -58,7 +58,7 @@ def test_uneven_slices_carry_95_percent_of_central(share_mode):
 
 
 def test_a_recall_ends_once_the_lender_no_longer_needs_it(monkeypatch):
-    """The rise is too small a part of the lender's traffic to start pricing rounds."""
+    """The rise is too small a part of the lender's traffic to start a solve."""
     monkeypatch.setattr("geltrun.lab.emulator.readings.LOG_ERROR_DEVIATION", 0.0)
     rates = {FIRST_PAIR: [35], SECOND_PAIR: [60] * 14 + [75] * 2 + [60], (1, 4): [3000]}
     history = {FIRST_PAIR: 3, SECOND_PAIR: 90, (1, 4): 3000}

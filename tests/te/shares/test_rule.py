@@ -1,88 +1,102 @@
+"""The share rule without the protocol: claims, their budget, the division, and the deadband."""
+
 import numpy as np
 import pytest
+from msgspec import UNSET
 
+from geltrun.model.classes import LatencyBound
 from geltrun.model.deployment import Network
+from geltrun.model.shares import ClassPriority
 from geltrun.model.traffic import Demands
-from geltrun.te.shares.bid_filter import BidFilter
-from geltrun.te.shares.bidder import SliceBidder
-from geltrun.te.shares.claims import ClaimModel
+from geltrun.te.shares.allocation import NetworkTraffic, ShareAllocator
+from geltrun.te.shares.deadband import TRAFFIC_DEADBAND, exceeds_deadband
 from geltrun.te.shares.division import divide_arcs
-from geltrun.te.shares.prices import Prices
-from geltrun.te.shares.reserve import LoadReserve
-from geltrun.te.shares.settled import SharePredictor
+from geltrun.te.shares.settings import ShareRuleSettings
+from geltrun.te.shares.settled import compute_settled_shares
 from tests.topologies import build_topology
 
 # Arc 0 leads from site 0 to site 1, and arcs 2 and 4 around it.
-TRIANGLE = build_topology([(0, 1, 100, 10), (0, 2, 100, 10), (2, 1, 100, 10)])
+TRIANGLE_LINKS = [(0, 1, 100, 10), (0, 2, 100, 10), (2, 1, 100, 10)]
+TRIANGLE = build_topology(TRIANGLE_LINKS)
+# Sites 0 and 1 both send to site 3 across arc 4.
+BOTTLENECK_LINKS = [(0, 2, 400, 4), (1, 2, 400, 4), (2, 3, 100, 40)]
 EVEN_SHARE = np.full((2, 1), 0.5)
+NO_MARGINS = ShareRuleSettings(reading_error=0.0, interactive_margin=(0.0, 0.0))
 
 
-def compute_claims(model, rate_gbps, price):
-    return model.compute_claims(rate_gbps, price, 0 * rate_gbps)[0]
-
-
-def settle_claims(topology, rate_gbps, round_count=200):
-    """Return the claims of two slices that each send ``rate_gbps[class, site]`` from site 0."""
-    model, prices = ClaimModel(topology, [0]), Prices(topology.arc_count)
-    rate_gbps = np.array(rate_gbps, float)[:, None]
-    for _ in range(round_count):
-        claim_gbps = compute_claims(model, rate_gbps, prices.price)
-        bid_gbps = np.vstack([claim_gbps, 0 * prices.price])[:, None].repeat(2, axis=1)
-        prices.update(bid_gbps, topology.compute_arc_capacity())
-    return 2 * claim_gbps
+def compute_claims(
+    links, rates, priority=ClassPriority.NETWORK, failed_links=(), drained_sites=frozenset()
+):
+    """Return ``claim_gbps[class, slice, arc]``. ``rates`` has Gbps by class for each pair."""
+    topology, class_count = build_topology(links), len(next(iter(rates.values())))
+    site_count, bound = topology.site_count, LatencyBound() if class_count > 1 else UNSET
+    network = Network(topology, 2, np.arange(site_count) % 2, site_count, site_count, bound)
+    rate_gbps = np.zeros((class_count, site_count, site_count))
+    for (source, target), class_gbps in rates.items():
+        rate_gbps[:, source, target] = class_gbps
+    capacity_gbps = topology.compute_arc_capacity(failed_links)
+    traffic = NetworkTraffic(rate_gbps, rate_gbps, capacity_gbps, drained_sites, np.ones(2, bool))
+    share = EVEN_SHARE.repeat(topology.arc_count, axis=1)
+    allocator = ShareAllocator(network, share, priority, NO_MARGINS)
+    return allocator.compute_bids(allocator.allocate_flows(traffic), traffic)[:-1] * capacity_gbps
 
 
 @pytest.mark.parametrize("seed", range(5))
 def test_claims_conserve_flow_at_every_site(seed):
     rng = np.random.default_rng(seed)
     ends = [(site, (site + 1) % 20) for site in range(20)] + rng.integers(20, size=(40, 2)).tolist()
-    topology = build_topology([(*end, rng.uniform(10, 400), rng.uniform(0, 30)) for end in ends])
-    rate_gbps = rng.uniform(0, 5, (1, 2, 20))
-    price = rng.uniform(0, 3, topology.arc_count)
-    (claim_gbps,) = compute_claims(ClaimModel(topology, [3, 7]), rate_gbps, price)
-    net_gbps = np.bincount(topology.arc_head, claim_gbps) - np.bincount(
-        topology.arc_tail, claim_gbps
+    links = [(*end, rng.uniform(100, 400), rng.uniform(0, 30)) for end in ends]
+    rate_gbps, topology = rng.uniform(0, 5, (2, 20)), build_topology(links)
+    rates = {(s, t): [rate_gbps[row, t]] for row, s in enumerate((3, 7)) for t in range(20)}
+    claim_gbps = compute_claims(links, rates)[0, 1]
+    received_gbps, sent_gbps = (
+        np.bincount(e, claim_gbps) for e in (topology.arc_head, topology.arc_tail)
     )
-    expected_gbps = rate_gbps[0].sum(axis=0)
-    expected_gbps[[3, 7]] -= rate_gbps[0].sum(axis=1)
-    assert net_gbps == pytest.approx(expected_gbps, abs=0.02)
+    expected_gbps = rate_gbps.sum(axis=0)
+    expected_gbps[[3, 7]] -= rate_gbps.sum(axis=1)
+    assert received_gbps - sent_gbps == pytest.approx(expected_gbps, abs=0.02)
 
 
-def test_claims_avoid_a_failed_arc_and_transit_no_drained_site():
-    model, rate_gbps = ClaimModel(TRIANGLE, [0]), np.array([[[0.0, 10.0, 4.0]]])
-    model.set_capacity(TRIANGLE.compute_arc_capacity([0]))
-    assert compute_claims(model, rate_gbps, np.zeros(6))[0, ::2] == pytest.approx([0, 14, 10])
-    model.set_capacity(TRIANGLE.compute_arc_capacity([0]), frozenset({2}))
-    assert compute_claims(model, rate_gbps, np.zeros(6))[0, ::2] == pytest.approx([0, 4, 0])
+@pytest.mark.parametrize(("drained_sites", "expected"), [((), [0, 14, 10]), ((2,), [0, 4, 0])])
+def test_claims_avoid_a_failed_arc_and_transit_no_drained_site(drained_sites, expected):
+    rates, options = {(0, 1): [10], (0, 2): [4]}, {"drained_sites": frozenset(drained_sites)}
+    claim_gbps = compute_claims(TRIANGLE_LINKS, rates, failed_links=[0], **options)
+    assert claim_gbps[0, 0, ::2] == pytest.approx(expected, abs=0.01)
 
 
-def test_prices_move_only_the_excess_to_a_detour():
-    assert settle_claims(TRIANGLE, [[0, 75, 0]])[0, ::2] == pytest.approx([99, 51, 51], abs=0.1)
+def test_only_the_excess_claims_a_long_detour():
+    links = [(0, 1, 100, 1), (0, 2, 100, 40), (2, 1, 100, 40)]
+    claim_gbps = compute_claims(links, {(0, 1): [150]})
+    assert claim_gbps[0, 0, ::2] == pytest.approx([100, 50, 50], abs=0.5)
 
 
-def test_prices_move_bulk_traffic_before_interactive_traffic():
-    claim_gbps = settle_claims(TRIANGLE, [[0, 30, 0], [0, 0, 0], [0, 45, 0]])
-    assert claim_gbps[:, 0] == pytest.approx([60, 0, 39], abs=0.5)
+def test_bulk_traffic_takes_the_detour_before_interactive_traffic():
+    claim_gbps = compute_claims(TRIANGLE_LINKS, {(0, 1): [60, 0, 90]})
+    assert claim_gbps[0, 0, ::2] == pytest.approx([60, 0, 0], abs=0.5)
+    assert claim_gbps[2, 0, [0, 2]].sum() == pytest.approx(90, abs=0.5)
 
 
-def test_interactive_traffic_claims_a_slow_detour_for_its_excess():
-    topology = build_topology([(0, 1, 100, 10), (0, 2, 100, 40), (2, 1, 100, 40)])
-    claim_gbps = settle_claims(topology, [[0, 75, 0], [0, 0, 0], [0, 0, 0]], 400)
-    assert claim_gbps[0, ::2] == pytest.approx([99, 51, 51], abs=0.5)
+def test_interactive_traffic_claims_a_slow_detour_only_for_its_excess():
+    links = [(0, 1, 100, 10), (0, 2, 100, 40), (2, 1, 100, 40)]
+    claim_gbps = compute_claims(links, {(0, 1): [150, 0, 0]})
+    assert claim_gbps[0, 0, ::2] == pytest.approx([100, 50, 50], abs=0.5)
 
 
-def test_prices_have_not_converged_while_an_expensive_arc_is_idle():
-    prices, bid_gbps = Prices(2), np.array([[[0.0, 50.0]]] * 2)
-    prices.price = np.array([20.0, 0.0])
-    assert prices.update(bid_gbps, np.full(2, 100.0)) > 1
-
-
-def test_prices_converge_on_long_paths_of_penalized_arcs():
-    ring = build_topology([(site, (site + 1) % 8, 100, 10 + site / 4) for site in range(8)])
-    rate_gbps = 70 * np.eye(8)[[4]]
-    assert settle_claims(ring, rate_gbps, 100) == pytest.approx(
-        settle_claims(ring, rate_gbps, 101), abs=0.1
+@pytest.mark.parametrize("class_gbps", [[80, 0, 0], [0, 80, 0]])
+@pytest.mark.parametrize(
+    ("priority", "expected"), [(ClassPriority.NETWORK, [20, 80]), (ClassPriority.SLICE, [50, 50])]
+)
+def test_a_higher_class_displaces_the_bulk_of_another_slice(class_gbps, priority, expected):
+    claim_gbps = compute_claims(
+        BOTTLENECK_LINKS, {(0, 3): [0, 0, 200], (1, 3): class_gbps}, priority
     )
+    assert claim_gbps[:, :, 4].sum(axis=0) == pytest.approx(expected, abs=0.5)
+
+
+@pytest.mark.parametrize("flood_gbps", [301, 1e9])
+def test_readings_far_above_the_capacity_of_a_site_have_no_priority(flood_gbps):
+    claim_gbps = compute_claims(BOTTLENECK_LINKS, {(0, 3): [0, 0, 45], (1, 3): [flood_gbps, 0, 0]})
+    assert claim_gbps[:, :, 4].sum(axis=0) == pytest.approx([45, 55], abs=0.5)
 
 
 @pytest.mark.parametrize(
@@ -91,7 +105,7 @@ def test_prices_converge_on_long_paths_of_penalized_arcs():
         ([[0.1, 0.2]], [0.5, 0.5]),  # the provisioned shares cover both
         ([[0.6, 0.0]], [0.84, 0.16]),  # the claim with its headroom
         ([[2.0, 0.0]], [0.95, 0.05]),  # the floor stays
-        ([[0.0, 0.8], [0.0, 0.0], [1.0, 0.0]], [0.16, 0.84]),  # interactive before another's bulk
+        ([[0.0, 0.8], [0.0, 0.0], [1.0, 0.0]], [0.2, 0.8]),  # interactive before another's bulk
     ],
 )
 def test_an_arc_is_divided_by_floor_class_headroom_and_provisioned_share(claim, expected):
@@ -113,86 +127,29 @@ def test_no_claim_takes_a_retained_share_and_none_retains_more_than_its_own():
         assert share.ravel() == pytest.approx(expected)
 
 
+@pytest.mark.parametrize(
+    ("arcs", "change", "expected"),
+    [([99], 0.3, True), ([99], 0.05, False), (range(40), 0.03, True)],
+    ids=["one large change", "one small change", "many small changes"],
+)
+def test_only_a_large_change_of_the_bids_is_published(arcs, change, expected):
+    published_bid = np.full((2, 2, 100), 0.5)
+    bid = published_bid + np.outer([change, -change], np.isin(range(100), arcs))
+    arguments = published_bid[0], np.ones(100), TRAFFIC_DEADBAND
+    assert exceeds_deadband(published_bid, bid, *arguments) == expected
+
+
 def test_a_slice_drops_nothing_for_one_that_floods_their_common_link():
     topology = build_topology([(0, 2, 4000, 4), (1, 2, 4000, 4), (2, 3, 100, 40)])
-    predictor = SharePredictor(
-        Network(topology, 2, np.array([0, 1, 0, 1]), 4, 4), EVEN_SHARE.repeat(6, 1)
-    )
+    network = Network(topology, 2, np.array([0, 1, 0, 1]), 4, 4)
     demands = Demands(np.array([0, 1]), np.array([3, 3]), np.array([4500.0, 30.0]))
-    share = predictor.compute_shares(demands, topology.compute_arc_capacity())[:, 4]
-    assert 0.3 < share[1] < 0.35
-
-
-def test_the_static_routing_converges_on_a_long_detour_of_equal_shares():
-    ring = build_topology([(site, (site + 1) % 6, 100, 10) for site in range(6)])
-    share = np.where(np.arange(12) == 0, 0.64, 0.14)
-    network = Network(ring, 2, np.array([0, 1, 1, 1, 1, 1]), 12, 16)
-    bidder = SliceBidder(network, 0, np.array([share, 1 - share]))
-    bidder.set_capacity(ring.compute_arc_capacity(), frozenset())
-    rate_gbps, price = 170 * np.eye(6)[None, [1]], np.full(12, 50.0)
-    for _ in range(100):
-        claim_gbps = bidder.compute_bid(rate_gbps, price)[0]
-    assert claim_gbps[ring.arc_tail == 0].sum() == pytest.approx(64 + 14, rel=0.02)
-
-
-def test_claims_that_ignore_the_price_get_only_idle_capacity_until_they_fall():
-    def limit_claim(claim_gbps, price):
-        bid_gbps, capacity_gbps = np.array([[[claim_gbps], [20.0]]] * 2), np.array([100.0])
-        bid_filter.limit_bids(bid_gbps, 100 * EVEN_SHARE, capacity_gbps, np.array([price]))
-        return bid_gbps[0, 0, 0]
-
-    bid_filter = BidFilter(2, drop_price=30.0)
-    rounds = [(1000, 35), (1000, 50), (1000, 0), (90, 0)]
-    assert [limit_claim(*each) for each in rounds] == pytest.approx([1000, 67, 67, 90])
-
-
-@pytest.mark.parametrize(("class_index", "is_ignored"), [(0, False), (2, True)])
-def test_only_lower_classes_on_a_narrow_arc_are_ignored_and_lending_continues(
-    class_index, is_ignored
-):
-    bid_filter, capacity_gbps = BidFilter(2, drop_price=30.0), np.array([1.0, 100.0])
-    bid_gbps = np.zeros((4, 2, 2))
-    bid_gbps[class_index, 0, 0] = 6.0
-    bid_filter.limit_bids(bid_gbps, EVEN_SHARE * capacity_gbps, capacity_gbps, np.array([80, 0]))
-    assert bid_filter.is_active == is_ignored
-    assert not bid_gbps[-1].any()
-
-
-@pytest.mark.parametrize(
-    ("load_gbps", "expected_gbps"),
-    [
-        ([40, 5], 0),
-        ([5, 5, 40, 5], 35),
-        ([5, 5, 40, 5, 5], 0),
-        ([5, 5, 40, 40, 5], 0),  # one more reading would not reach the next such burst
-        ([5, 40, *[5] * 20, 40, 5], 0),  # the bursts are known to be far apart
-        ([40, 5, 5, 5], 0),
-        ([40, 5, 5, 5, 40, 5, 5, 5], 35),  # it has returned quickly before
-        ([40, 5, 5, 5, 40, *[5] * 8], 0),  # but now it is overdue
-        ([40, *[5] * 12, 40, 5, 5, 5], 35),  # a loan would have returned after this burst
-        ([40, *[5] * 12, 40, 40, 40, 5, 5, 5], 0),
-    ],
-)
-def test_a_fall_is_retained_while_short_dips_or_bursts_repeat(load_gbps, expected_gbps):
-    reserve = LoadReserve(1)
-    for time, change_gbps in enumerate(np.diff(load_gbps)):
-        reserve.record_change(np.array([float(change_gbps)]), np.array(load_gbps[time + 1]), time)
-    assert reserve.reserve_gbps[0] == pytest.approx(expected_gbps, abs=1)
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a constant load's first dip is lent at once, so its return loses 2 s",
-)
-def test_the_first_fall_of_a_constant_load_is_retained_for_one_reading():
-    reserve = LoadReserve(1)
-    reserve.record_change(np.array([-35.0]), np.array(5), 0)
-    assert reserve.reserve_gbps[0] == pytest.approx(35, abs=1)
+    capacity_gbps = topology.compute_arc_capacity()
+    share = compute_settled_shares(network, EVEN_SHARE.repeat(6, 1), demands, capacity_gbps)
+    assert 0.3 < share[1, 4] < 0.35
 
 
 def test_a_slice_that_the_history_lacks_gets_the_arcs_that_it_needs():
     network = Network(TRIANGLE, 2, np.array([0, 1, 1]), 4, 16)
-    predictor = SharePredictor(network, np.outer([0.02, 0.98], np.ones(6)))
     demands = Demands(np.array([0]), np.array([1]), np.array([40.0]))
-    assert predictor.compute_shares(demands, TRIANGLE.compute_arc_capacity())[0, 0] > 0.4
+    share, capacity_gbps = np.outer([0.02, 0.98], np.ones(6)), TRIANGLE.compute_arc_capacity()
+    assert compute_settled_shares(network, share, demands, capacity_gbps)[0, 0] > 0.4

@@ -21,9 +21,9 @@ def apply_share_faults(
     if FaultKind.SHARE_ROGUE not in faults or message.sender != site:
         return message
     if isinstance(message, SliceClaims):
-        load_root = message.load_root.copy()
-        load_root[[0, -1]] = np.sqrt(ROGUE_CLAIM * network.topology.compute_arc_capacity())
-        return replace(message, load_root=load_root)
+        bid_root = message.bid_root.copy()
+        bid_root[:1] = bid_root[-1:] = np.sqrt(ROGUE_CLAIM)
+        return replace(message, bid_root=bid_root)
     if isinstance(message, RelayUpdate) and message.claim is not None:
         claim = message.claim.copy()
         claim[0, network.site_slice[site]] = ROGUE_CLAIM

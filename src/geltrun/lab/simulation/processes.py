@@ -218,6 +218,9 @@ class RouterProcess(Process):
                 self._send_step(controller, partial(controller.core.receive_status, output.status))
         if self.cluster.share_network:
             self.cluster.share_network.send_messages(output.envelopes)
+            if output.bid_job:
+                result = self.cluster.share_network.run_bid_job(self.node.index, output.bid_job)
+                self.schedule_step(0.0, partial(self.sequencer.receive_bid, result))
         self.cluster.link_layer.send_updates(self.node.index, self)
         return min(
             self.sequencer.get_next_deadline(), self.synchronizer.flooder.get_next_deadline()

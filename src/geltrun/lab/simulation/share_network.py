@@ -26,6 +26,8 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import Envelope, RouterShares, ShareMessage
 from geltrun.router.shares.agent import ShareAgent, ShareInputs
 from geltrun.router.synchronization import Synchronizer
+from geltrun.te.shares.bidder import BidSolver
+from geltrun.te.shares.jobs import BidJob, BidResult
 
 
 class ShareSpeaker(Protocol):
@@ -55,6 +57,7 @@ class ShareNetwork:
         self._delay_s: dict[int, FloatArray] = {}  # by sender, then [receiver]
         self._adjacency_change_count = -1
         self.speakers: dict[int, ShareSpeaker] = {}  # the running routers, by site
+        self._solvers: dict[int, BidSolver] = {}
         self.slice_faults: list[set[str]] = [set() for _ in range(network.slice_count)]
         self.changes: list[ShareChange] = []  # of the transit speakers
         self._reading_index: int | None = None
@@ -63,9 +66,14 @@ class ShareNetwork:
     def attach_speaker(self, site: int, speaker: ShareSpeaker) -> None:
         """A router that starts gets the latest reading from its data plane."""
         self.speakers[site] = speaker
+        self._solvers[site] = BidSolver(self.settings.class_priority)
         if self._reading_index is not None:
             reading_gbps = self.readings.read_site(site, self._reading_index)
             self.scheduler.call_later(0.0, partial(speaker.receive_reading, reading_gbps))
+
+    def run_bid_job(self, site: int, job: BidJob) -> BidResult | None:
+        """A solve takes no simulated time."""
+        return self._solvers[site].run_job(job)
 
     def send_messages(self, envelopes: list[Envelope]) -> None:
         for receiver, sent in envelopes:
@@ -149,7 +157,7 @@ class TransitShareSpeaker(TransitSpeaker):
     def run_step(self, step: Step) -> None:
         """As in ``Sequencer``, the agent's timers run before each input, and again after it.
 
-        Each change of its inputs makes a relay reprice, so the order changes the later rounds.
+        Each change of its inputs can make a relay solve, so the order changes the later bids.
         """
         now_s = self.read_clock()
         # The timer is overdue only after a pause, which the agent must hear of first.
@@ -176,6 +184,13 @@ class TransitShareSpeaker(TransitSpeaker):
                 self._advance_agent(now_s)
 
         self.run_step(record_reading)
+
+    def _receive_bid(self, agent: ShareAgent, result: BidResult | None) -> None:
+        def record_result(now_s: float) -> None:
+            agent.receive_bid(result, now_s)
+            self._advance_agent(now_s)
+
+        self.run_step(record_result)
 
     def _advance_protocols(self, now_s: float) -> None:
         super()._advance_protocols(now_s)
@@ -213,6 +228,9 @@ class TransitShareSpeaker(TransitSpeaker):
         if message:
             agent.receive_message(message, now_s)
         self._network.send_messages(agent.run_protocol(now_s))
+        if job := agent.take_bid_job():
+            result = self._network.run_bid_job(self._site, job)
+            self._scheduler.call_later(0.0, partial(self._receive_bid, agent, result))
         if _have_shares_changed(self._recorded_shares, agent.shares):
             self._record_change(agent.shares, [], now_s)
         deadline_s = max(agent.get_next_deadline(), now_s + TIMER_RESOLUTION_S)

@@ -19,8 +19,6 @@ from geltrun.model.shares import (
     SliceClaims,
 )
 
-MAX_PENDING_ROUNDS = 200
-
 Shape = tuple[int | None, ...]  # None for any length
 
 
@@ -55,16 +53,9 @@ def decode_share_message(content: bytes, network: Network, sender: int, site: in
 
 
 def _check_claims(claims: SliceClaims) -> None:
-    _check_array("load_root", claims.load_root, "f2", (None, None))
-    _check_class_array("load_root", claims.load_root[:-1], (None,))
-    _check_array("price", claims.price, "f4", (claims.price.size and claims.load_root.shape[1],))
-    _check_array("loss", np.array(claims.loss), "f", (None,))
-    last_round = max(claims.publication_rounds, default=0)
-    if last_round > claims.round_index + MAX_PENDING_ROUNDS:
-        raise InputError(
-            f"a publication round is {last_round}; "
-            f"expected at most {MAX_PENDING_ROUNDS} after round {claims.round_index}"
-        )
+    _check_array("rate_root", claims.rate_root, "f2", (None, None, None))
+    _check_array("bid_root", claims.bid_root, "f2", (None, None))
+    _check_array("requested_at_s", np.array(claims.requested_at_s), "f", (), -MAX_TIME_S)
 
 
 def _check_records(name: str, records: Records, slice_count: int) -> None:

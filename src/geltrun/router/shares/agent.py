@@ -43,6 +43,7 @@ from geltrun.router.shares.resets import ResetHistory
 from geltrun.router.shares.revocation import RevocationState
 from geltrun.router.shares.timing import MIN_BATCH_DELAY_S, ShareTiming
 from geltrun.router.shares.view import ShareConfig, build_view, sort_relay_candidates
+from geltrun.te.shares.jobs import BidJob, BidResult
 
 _FLOODED_INPUTS = "link_state", "revocations", "resets", "share_records", "own_down_links"
 
@@ -145,17 +146,33 @@ class ShareAgent:
         if cut_id := self._membership.find_confirmed_cut(self._config.network, self._view, now_s):
             self._confirm_cut(cut_id, now_s)
 
-    def run_protocol(self, now_s: float, is_overloaded: bool = False) -> list[Envelope]:
+    def run_protocol(self, now_s: float) -> list[Envelope]:
         """Return the messages for other routers. Those between its own roles take no time."""
         remote: list[Envelope] = []
         while now_s >= self.get_protocol_deadline():
-            for receiver, message in self._run_protocol(now_s, is_overloaded):
+            for receiver, message in self._run_protocol(now_s):
                 if receiver == self._config.site:
                     self.receive_message(message, now_s)
                 else:
                     remote.append((receiver, message))
         self._update_shares(now_s)
         return remote
+
+    def get_relay_rank(self) -> int | None:
+        """Return how many routers of its slice are relays before it; None under static shares."""
+        if self._inputs.mode is ShareMode.STATIC:
+            return None
+        config, sites = self._config, sort_relay_candidates(self._config.network)
+        members = sites[config.network.site_slice[sites] == config.slice_index]
+        return int(np.argmax(members == config.site))
+
+    def take_bid_job(self) -> BidJob | None:
+        """Call it after ``run_protocol``. Each job needs one ``receive_bid``, None if it failed."""
+        return self._relay.lending.take_job() if self._relay else None
+
+    def receive_bid(self, result: BidResult | None, now_s: float) -> None:
+        if self._relay:
+            self._relay.receive_bid(result, now_s)
 
     def update_inputs(self, inputs: ShareInputs, now_s: float) -> None:
         """Do what safety needs at once. It takes little time, and sends nothing."""
@@ -420,7 +437,7 @@ class ShareAgent:
     def _get_flooding_time(self) -> float:
         return min(self._cuts.write_at_s, self._fallback.get_next_deadline())
 
-    def _run_protocol(self, now_s: float, is_overloaded: bool) -> list[Envelope]:
+    def _run_protocol(self, now_s: float) -> list[Envelope]:
         reports, is_renewal = self._reports, False
         if now_s >= self._get_flooding_time():
             self._update_shares(now_s)
@@ -432,7 +449,6 @@ class ShareAgent:
             )
         envelopes: list[Envelope] = []
         if relay := self._get_active_relay():
-            relay.record_overload(is_overloaded, now_s)
             envelopes = relay.advance(self.shares.granted_units, now_s)
         if is_renewal or reports.is_urgent:
             self._shares_change_at_s = now_s
@@ -445,7 +461,6 @@ class ShareAgent:
                 rate_gbps,
                 *fields,
                 is_urgent,
-                reports.has_short_readings,
                 started_at_s=self._resets.own_reset.time_s,
                 request=self._request if is_requesting else None,
                 cut_id=self._confirmed_cut_id,

@@ -1,4 +1,4 @@
-"""When a relay forwards and prices. It does less of both while messages are queueing."""
+"""When a relay forwards. It does so less often while messages are queueing."""
 
 import math
 
@@ -22,9 +22,8 @@ class BatchTimer:
         self._delay_s = self._measured_at_s = 0.0
         self._report_at_s = self._update_at_s = math.inf
         self._is_report_urgent = False
-        self._update_after_s = self.resume_at_s = -math.inf
+        self._update_after_s = -math.inf
         self._link_state_at_s = link_state_at_s
-        self._pricing_since_s: float | None = None
 
     def record_delay(self, sender: int, delay_s: float, now_s: float) -> None:
         """The offset between the two clocks is part of the base delay, and so cancels."""
@@ -38,16 +37,6 @@ class BatchTimer:
     def record_link_state_change(self, now_s: float) -> None:
         self._link_state_at_s = self._update_after_s = now_s
         self.schedule_reports(True, now_s)
-
-    def record_pricing(self, is_running: bool, now_s: float) -> None:
-        """Changes of traffic keep the relays and headends busy for at most half of the time."""
-        if not is_running:
-            self._pricing_since_s = None
-            return
-        if self._pricing_since_s is None:
-            self._pricing_since_s = now_s
-        pause_s = now_s - self._pricing_since_s + 8 * self._get_update_interval(now_s)
-        self.resume_at_s = now_s + min(pause_s, self._timing.peer_timeout_s)
 
     def record_publication(self, now_s: float) -> None:
         """Send the retained shares now. The members get the claims with those of the others."""

@@ -1,241 +1,242 @@
-"""What a relay's own slice bids, and which of its loans it recalls.
+"""A relay's view of all slices' rates and bids. It emits a solver's jobs and takes their results.
 
-A slice lends on some arcs because it expects to borrow on others. Another slice's fault can deny
-those loans, or stop the rounds. So each reading is checked against the shares in force, which needs
-no other relay. The slice recalls what it lacks of each arc, and if it stays short, it returns to
-its static routing.
+Each relay solves the whole network by itself, and waits for no other. A slice whose rates are
+unknown, or which does not lend, counts as using its provisioned shares, which are the forecast's.
 """
 
 import math
-from collections.abc import Sequence
-from itertools import chain
+from collections.abc import Collection
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, sum_by_index
-from geltrun.model.topology import compute_utilization
-from geltrun.router.shares.timing import ShareTiming
+from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.classes import CLASS_COUNT
+from geltrun.model.shares import SliceClaims
+from geltrun.router.shares.timing import MIN_BATCH_DELAY_S, ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig
-from geltrun.te.shares.bidder import SliceBidder
-from geltrun.te.shares.deadband import apply_deadband
-from geltrun.te.shares.division import raise_shares
-from geltrun.te.shares.reserve import LoadReserve
-from geltrun.te.shares.settings import DEFAULT_SHARE_RULE
-from geltrun.te.traffic_change import has_traffic_changed
+from geltrun.te.latency import compute_sample_latency
+from geltrun.te.shares.jobs import BidderConfig, BidJob, BidResult, select_class_rows
 
-MAX_SHORTFALL = 0.02  # of the slice's claims, summed over the arcs; on one arc, of its traffic
-MAX_EXPECTED_SHORTFALL = 0.05  # of those claims, by bids whose prices have not converged
-MIN_RESERVE_CHANGE = 0.02  # likewise
-# A loan is recalled once the load exceeds the share by these fractions of itself and of the arc.
-MIN_RECALLED_LOAD = 0.05
-MIN_RECALLED_SHARE = 0.002
-FLOOD_FACTOR = 3.0
-# In leases: how long a shortfall is tolerated, and how long the static routing then lasts.
-SHORTFALL_DURATION = 0.6
-SUSPENSION_DURATION = 8.0
+START_TIMEOUT_S = (
+    0.5  # a new relay waits this long for its members' rates, and again for its peers'
+)
+# The pause after a job, as a multiple of its duration. It limits a solver to a third of one core.
+PAUSE_FACTOR = 2.0
+MAX_ROOT = 6e4  # the largest float16
 
 
 class SliceLending:
-    def __init__(self, config: ShareConfig, view: NetworkView, timing: ShareTiming) -> None:
-        self.view, self._config, self._timing = view, config, timing
-        self.bidder = SliceBidder(config.network, config.slice_index, config.min_share)
-        self.bidder.set_capacity(view.active_gbps, view.link_state.drained_sites)
-        topology = config.network.topology
-        self._site_gbps = FLOOD_FACTOR * sum_by_index(
-            topology.arc_head, topology.compute_arc_capacity(), topology.site_count
-        )
-        self._reserve = LoadReserve(len(view.active_gbps))
-        self._rate_gbps: FloatArray = np.zeros(0)  # [class, source, site]
-        self._bid_price: FloatArray | None = None
-        self._bid_rate_gbps: FloatArray | None = None
-        self._bid_reserve_gbps = self._reserve.reserve_gbps
-        self._reserve_fraction: FloatArray | float = 1.0  # [arc], that the last bid retained
-        self._is_bottleneck = np.zeros(len(view.active_gbps), bool)  # since its reserve began
-        self._short_since_s, self._suspended_until_s = math.inf, -math.inf
-        self._load_gbps: FloatArray = np.zeros(len(view.active_gbps))  # of the last reading
-        self._is_suspended = self._expects_shortfall = False
-        self.awaits_prices = False  # it is far short, and no rounds have converged since
-        self.hears_of_steps = False  # every member with traffic takes short readings
-        self.is_recalling = False  # the last reading has raised the retained share
-        self._recalled_share = self._load_gbps  # retained without waiting for a publication
-        self._published_price: FloatArray | None = None  # for which the shares were divided
-        self.published_bid: FloatArray | None = None  # [row, slice, arc], of usable capacity
-
-    def set_rates(
-        self, rate_gbps: FloatArray, price: FloatArray, share: FloatArray, now_s: float
+    def __init__(
+        self, config: ShareConfig, view: NetworkView, timing: ShareTiming, now_s: float
     ) -> None:
-        timing, capacity_gbps = self._timing, self.view.active_gbps
-        self.bidder.update_static_routing(rate_gbps)
-        routing_price = price if self._published_price is None else self._published_price
-        load_gbps = (
-            self.bidder.static_load_gbps
-            if self._is_suspended
-            else self.bidder.compute_guaranteed_load(rate_gbps, routing_price)
-        )
-        if self._rate_gbps.shape == rate_gbps.shape:
-            offered_gbps = self.bidder.compute_offered_load(rate_gbps, price)
-            change_gbps = offered_gbps - self.bidder.compute_offered_load(self._rate_gbps, price)
-            self._reserve.record_change(
-                change_gbps, offered_gbps, now_s / timing.reading_interval_s
+        self._timing, self._view = timing, view
+        self._member_rates: dict[int, FloatArray] = {}  # kept for a member that returns
+        self._job: BidJob | None = None  # not yet taken
+        self._running_since_s: float | None = None
+        self._rates_at_s = self._job_at_s = math.inf
+        self._resume_at_s = self._rates_sent_at_s = -math.inf
+        self._bidder_id = -math.inf
+        self._load_config(config, now_s)
+
+    def _load_config(self, config: ShareConfig, now_s: float) -> None:
+        network = config.network
+        self._config, self._started_at_s = config, now_s
+        self._bidder_id = max(now_s, math.nextafter(self._bidder_id, math.inf))
+        self._bidder = BidderConfig(self._bidder_id, network, config.slice_index, config.min_share)
+        # All slices' new rates, or all advertisements of one failure, arrive within this delay.
+        latency_ms = compute_sample_latency(network.topology)
+        self._peer_delay_s = MIN_BATCH_DELAY_S + float(latency_ms[latency_ms < np.inf].max()) / 1e3
+        self._class_count = CLASS_COUNT if network.has_classes else 1
+        # [site], since when each member has been reachable without sending rates.
+        self._read_at_s = np.full(network.topology.site_count, now_s)
+        self._claims: dict[int, SliceClaims] = {}  # the last of each other slice
+        self._heard_at_s = np.full(network.slice_count, -math.inf)
+        self._participants = np.zeros((2, network.slice_count), bool)  # pooled; with rates
+        self._rate_root: FloatArray | None = None
+        self._bid_root: FloatArray = np.zeros((0, 0), np.float16)
+        self._requested_at_s = 0.0
+        self._is_requested = self._is_send_due = False
+        self._rates_at_s = now_s
+        self._claim = np.zeros((self._class_count, *config.min_share.shape), np.float32)
+
+    def set_view(self, config: ShareConfig, view: NetworkView, now_s: float) -> None:
+        previous, self._view = self._view, view
+        self._read_at_s[~previous.is_reachable] = now_s
+        if config is not self._config:
+            self._load_config(config, now_s)
+        elif not view.has_same_links(previous):
+            self._schedule_job(now_s + self._peer_delay_s)
+        self._is_send_due |= view.relays != previous.relays
+
+    def record_rates(self, site: int, rate_gbps: FloatArray, now_s: float) -> None:
+        """Equal rates also renew the message, and start the check of the shares in force."""
+        is_due = now_s > self._rates_sent_at_s + 0.5 * self._timing.renewal_interval_s
+        if is_due or not np.array_equal(rate_gbps, self._member_rates.get(site, ())):
+            self._rates_at_s = min(self._rates_at_s, now_s + self._timing.reading_delay_s)
+        self._member_rates[site], self._read_at_s[site] = rate_gbps, now_s
+
+    def receive_claims(self, slice_index: int, claims: SliceClaims, now_s: float) -> bool:
+        """Return whether the slice has a new bid."""
+        config, previous = self._config, self._claims.get(slice_index)
+        class_count, site_count = self._class_count, config.network.topology.site_count
+        member_count = np.count_nonzero(config.network.site_slice == slice_index)
+        if (
+            slice_index == config.slice_index
+            or claims.rate_root.shape != (class_count, member_count, site_count)
+            or claims.bid_root.shape not in ((0, 0), (class_count + 1, config.min_share.shape[1]))
+            or (
+                previous
+                and previous.sender == claims.sender
+                and previous.sent_at_s > claims.sent_at_s
             )
-        self._rate_gbps, total_gbps = rate_gbps, load_gbps.sum()
-        # Without its margin, the noise of a reading would count as a shortfall.
-        share_gbps = share * capacity_gbps + self.bidder.margin.ceded_gbps
-        unmet_gbps = np.maximum(load_gbps - share_gbps, 0.0)
-        lent_share = np.maximum(self._config.own_share - share, 0.0) * (share > 0)
-        has_lent = lent_share @ capacity_gbps > MAX_SHORTFALL * total_gbps
-        is_short = has_lent and self._is_short(load_gbps, routing_price, share_gbps, now_s)
-        self._short_since_s = min(self._short_since_s, now_s) if is_short else math.inf
-        if now_s > self._short_since_s + SHORTFALL_DURATION * timing.lease_s:
-            self._suspended_until_s = now_s + SUSPENSION_DURATION * timing.lease_s
-        if self._is_suspended != (now_s < self._suspended_until_s):
-            self._is_suspended, self._bid_rate_gbps = not self._is_suspended, None
-        self._load_gbps = load_gbps
-        is_recalled = (lent_share > MIN_RECALLED_SHARE) & (
-            unmet_gbps > MIN_RECALLED_LOAD * load_gbps + MIN_RECALLED_SHARE * capacity_gbps
-        )
-        recalled_gbps = (1 + DEFAULT_SHARE_RULE.reading_error) * load_gbps * is_recalled
-        recalled_share = compute_utilization(recalled_gbps, capacity_gbps)
-        self.awaits_prices = bool(unmet_gbps.sum() > MAX_EXPECTED_SHORTFALL * total_gbps)
-        self.is_recalling = self.awaits_prices or bool(
-            (recalled_share > self._recalled_share).any()
-        )
-        self._recalled_share = np.maximum(self._recalled_share, recalled_share)
-
-    def _is_short(
-        self, load_gbps: FloatArray, price: FloatArray, share_gbps: FloatArray, now_s: float
-    ) -> bool:
-        """Whether no routing of the guaranteed traffic fits, since the controller can reroute.
-
-        While ``awaits_prices`` retains the static load, a fit does not show that loans arrive.
-        The search blocks the relay, so it waits for half of ``SHORTFALL_DURATION``.
-        """
-        search_at_s = self._short_since_s + SHORTFALL_DURATION / 2 * self._timing.lease_s
-        is_searching = now_s > search_at_s and not self.awaits_prices
-        other_loads = self.bidder.iterate_guaranteed_loads(self._rate_gbps, price, share_gbps)
-        for each_gbps in chain([load_gbps], other_loads if is_searching else ()):
-            unmet_gbps = np.maximum(each_gbps - share_gbps, 0.0)
-            if (
-                unmet_gbps.sum() <= MAX_SHORTFALL * load_gbps.sum()
-                and unmet_gbps.max() <= MAX_SHORTFALL * self._rate_gbps.sum()
-            ):
-                return False
+        ):
+            return False
+        self._claims[slice_index], self._heard_at_s[slice_index] = claims, now_s
+        is_request = bool(previous and claims.requested_at_s != previous.requested_at_s)
+        self._is_requested |= is_request
+        if is_request or not previous or not np.array_equal(previous.rate_root, claims.rate_root):
+            self._schedule_job(now_s + self._peer_delay_s)
+        # A relay that has just started lacks this slice's rates.
+        has_started = not previous or claims.bid_root.size < previous.bid_root.size
+        self._is_send_due |= has_started
+        if not claims.bid_root.size or (
+            previous and np.array_equal(previous.bid_root, claims.bid_root)
+        ):
+            return False
+        self._claim[:, slice_index] = _square(claims.bid_root[:-1])
         return True
 
-    def find_flooded_sites(self) -> tuple[int, ...]:
-        """Return the sites to or from which the slice offers far more than their links carry."""
-        network, rate_gbps = self._config.network, self._rate_gbps.sum(axis=0)
-        sources = network.site_slice == self._config.slice_index
-        is_flooded = rate_gbps.sum(axis=0) > self._site_gbps
-        is_flooded[sources] |= rate_gbps.sum(axis=1) > self._site_gbps[sources]
-        return tuple(np.flatnonzero(is_flooded).tolist())
+    def take_job(self) -> BidJob | None:
+        """The next job follows the result of this one."""
+        job, self._job = self._job, None
+        return job
 
-    def is_bid_stale(self) -> bool:
-        change_gbps = np.abs(self._reserve.reserve_gbps - self._bid_reserve_gbps).sum()
-        has_reserve_changed = change_gbps > MIN_RESERVE_CHANGE * self._load_gbps.sum()
-        return has_reserve_changed or has_traffic_changed(self._bid_rate_gbps, self._rate_gbps)
-
-    def compute_bid(
-        self,
-        view: NetworkView,
-        price: FloatArray,
-        has_faulty_peer: bool,
-        flooded_sites: Sequence[int] = (),
-    ) -> FloatArray:
-        """``flooded_sites`` are those that other slices flood."""
-        if not view.has_same_links(self.view):
-            self.view, self._suspended_until_s, self._is_suspended = view, -math.inf, False
-            self.bidder.set_capacity(view.active_gbps, view.link_state.drained_sites)
-        self._bid_rate_gbps, self._bid_reserve_gbps = self._rate_gbps, self._reserve.reserve_gbps
-        self._bid_price = price
-        self._reserve_fraction = 1.0 if has_faulty_peer else self._compute_reserve_fraction(price)
-        reserve_gbps = self._reserve_fraction * self._reserve.reserve_gbps
-        reserves_gbps = reserve_gbps, self._reserve.soft_reserve_gbps
-        bid_gbps = self.bidder.compute_bid(
-            self._rate_gbps, price, *reserves_gbps, has_faulty_peer, self._is_suspended
-        )
-        if flooded_sites:
-            self._add_flood_margin(bid_gbps, price, flooded_sites)
-        return bid_gbps
-
-    def _add_flood_margin(
-        self, bid_gbps: FloatArray, price: FloatArray, flooded_sites: Sequence[int]
-    ) -> None:
-        """Few pairs use one site's arcs, so the errors of their readings do not average out."""
-        rule, topology = DEFAULT_SHARE_RULE, self._config.network.topology
-        capacity_gbps, load_gbps = self.view.active_gbps, bid_gbps[:-1].sum(axis=0)
-        load_gbps /= 1 - self.bidder.margin.discount
-        is_flooded = np.isin([topology.arc_tail, topology.arc_head], flooded_sites).any(axis=0)
-        is_flooded &= price >= rule.contended_price
-        retained_gbps = np.minimum.reduce(
-            [
-                np.maximum(
-                    (1 + rule.reading_error) * load_gbps, self.bidder.compute_static_reserve()
-                ),
-                load_gbps + rule.max_reading_margin * capacity_gbps,
-                self._config.min_share[self._config.slice_index] * capacity_gbps,
-            ]
-        )
-        np.maximum(bid_gbps[-1], retained_gbps, out=bid_gbps[-1], where=is_flooded)
-
-    def _compute_reserve_fraction(self, price: FloatArray) -> FloatArray:
-        """Where others drop traffic, lend a reserve if the throughput promise can then hold."""
-        rule, drop_price = DEFAULT_SHARE_RULE, self.bidder.drop_price
-        is_lent = self._reserve.find_lendable_arcs(rule.max_idle_margin * self.view.capacity_gbps)
-        prices = drop_price - rule.detour_margin * np.array([1.0, 0.5])
-        # Arcs in series divide the drop price. Lending can end the overload, so this is latched.
-        if self.bidder.is_network_overloaded and self.bidder.has_cheap_rounds:
-            self._is_bottleneck |= self._find_arcs_in_series(price, prices[1])
-        self._is_bottleneck &= self._reserve.reserve_gbps > 0
-        fraction = np.interp(price, prices, [1.0, 0.0]) * ~self._is_bottleneck
-        return np.where(is_lent | self.hears_of_steps, fraction, 1.0)
-
-    def _find_arcs_in_series(self, price: FloatArray, min_price: float) -> BoolArray:
-        """Return the consecutive contended arcs whose prices reach ``min_price`` only together."""
-        topology = self._config.network.topology
-        arcs = np.flatnonzero((price >= DEFAULT_SHARE_RULE.contended_price) & (price < min_price))
-        is_next = topology.arc_head[arcs, None] == topology.arc_tail[arcs]
-        is_pair = is_next & ~is_next.T & (price[arcs, None] + price[arcs] >= min_price)
-        return np.isin(np.arange(len(price)), arcs[(is_pair | is_pair.T).any(axis=0)])
-
-    def publish_bids(
-        self, bid_gbps: FloatArray, capacity_gbps: FloatArray, is_repair: bool
-    ) -> None:
-        """Overwrite ``bid_gbps``, and publish it if it differs enough."""
-        divisor_gbps = np.where(capacity_gbps > 0, capacity_gbps, np.inf)
-        bid = np.divide(bid_gbps, divisor_gbps.astype(np.float32), out=bid_gbps)
-        previous = self.published_bid
-        self.published_bid = apply_deadband(
-            previous, bid, self._config.min_share, capacity_gbps, is_repair
-        )
-        if self.published_bid is previous and self._is_recall_excessive(bid, capacity_gbps):
-            self.published_bid = bid
-        if self.published_bid is not previous:
-            self._published_price = self._bid_price
-            self._recalled_share = np.zeros_like(capacity_gbps)
-        claim, index = bid[:-1].sum(axis=0), self._config.slice_index
-        unmet = np.maximum(claim[index] - raise_shares(bid[-1], claim)[index], 0.0)
-        self._expects_shortfall = bool(
-            (unmet - MAX_EXPECTED_SHORTFALL * claim[index]) @ capacity_gbps > 0
-        )
-
-    def _is_recall_excessive(self, bid: FloatArray, capacity_gbps: FloatArray) -> bool:
-        """Whether ``bid`` exceeds the deadband of the shares in force, which include the recall."""
-        if self.published_bid is None or not self._recalled_share.any():
+    def receive_result(self, result: BidResult | None, now_s: float) -> bool:
+        """Return whether the slice has a new bid. After a failure, None, it lends nothing."""
+        duration_s = now_s - (now_s if self._running_since_s is None else self._running_since_s)
+        pause_s = min(PAUSE_FACTOR * duration_s, self._timing.renewal_interval_s)
+        self._running_since_s, self._resume_at_s = None, now_s + pause_s
+        if result is None:
+            self._load_config(self._config, now_s)
+            self._started_at_s, self._resume_at_s = (
+                -math.inf,
+                now_s + self._timing.renewal_interval_s,
+            )
+            return True
+        if result.bidder_id != self._bidder_id or result.bid is None:
             return False
-        present, config = self.published_bid.copy(), self._config
-        retained_share = present[-1, config.slice_index]
-        np.maximum(retained_share, self._recalled_share, out=retained_share)
-        return apply_deadband(present, bid, config.min_share, capacity_gbps, False) is not present
+        self._bid_root, self._is_send_due = _take_root(result.bid), True
+        self._requested_at_s = now_s if result.is_request else self._requested_at_s
+        self._claim[:, self._config.slice_index] = _square(self._bid_root[:-1])
+        return True
 
-    def get_retained_share(self) -> FloatArray | None:
-        if self.published_bid is None:
+    def advance(
+        self, lenders: Collection[int], granted_share: FloatArray, now_s: float
+    ) -> SliceClaims | None:
+        """Return any message for the other relays. All routers of the ``lenders`` acknowledge."""
+        config, timing = self._config, self._timing
+        if now_s >= self._rates_at_s:
+            self._update_rates(now_s)
+        self._heard_at_s[config.slice_index] = now_s
+        is_lender = np.isin(np.arange(len(self._heard_at_s)), list(lenders))
+        has_rates = is_lender & (self._heard_at_s > now_s - timing.lease_s)
+        is_pooled = has_rates | self._view.find_isolated_slices(config.network.site_slice)
+        if not np.array_equal([is_pooled, has_rates], self._participants):
+            self._participants = np.array([is_pooled, has_rates])
+            self._schedule_job(now_s + self._peer_delay_s)
+        if self._rate_root is None:
+            self._job_at_s, self._is_send_due = math.inf, False
             return None
-        share: FloatArray = np.maximum(
-            self.published_bid[-1, self._config.slice_index], self._recalled_share
+        if now_s >= self._get_job_time():
+            self._job_at_s = math.inf
+            if (is_lender > has_rates).any() and now_s < self._started_at_s + 2 * START_TIMEOUT_S:
+                self._job_at_s = now_s + self._peer_delay_s
+            elif is_pooled.sum() > 1 or self._bid_root.size:
+                self._start_job(self._rate_root, granted_share, now_s)
+        if not self._is_send_due:
+            return None
+        self._is_send_due = False
+        return SliceClaims(
+            config.site, now_s, self._rate_root, self._bid_root, self._requested_at_s
         )
-        if self._is_suspended or self._expects_shortfall or self.awaits_prices:
-            reserve_gbps = self._reserve_fraction * self._reserve.reserve_gbps
-            static_gbps = self.bidder.compute_static_reserve() + reserve_gbps
-            share = np.maximum(share, compute_utilization(static_gbps, self.view.active_gbps))
-        return share
+
+    def get_next_deadline(self) -> float:
+        is_due = self._is_send_due and self._rate_root is not None
+        return -math.inf if is_due else min(self._rates_at_s, self._get_job_time())
+
+    def get_claims(self) -> FloatArray | None:
+        """Return ``claim[class, slice, arc]``. Until its first bid, the owners keep older ones."""
+        return self._claim * self._participants[1, :, None] if self._bid_root.size else None
+
+    def get_retained_share(self, granted_share: FloatArray, now_s: float) -> FloatArray:
+        """A new relay continues its predecessor's loans until it has a bid.
+
+        Without the rates of a reachable member, or with a stalled solver, it lends nothing.
+        """
+        sites, timing = self._find_reachable_members(), self._timing
+        has_rates = self._member_rates.keys() >= set(sites)
+        checked_at_s = min(self._read_at_s[sites].min(), self._running_since_s or math.inf)
+        if self._bid_root.size and has_rates and now_s < checked_at_s + timing.lease_s:
+            return _square(self._bid_root[-1])
+        is_new = now_s < self._started_at_s + timing.renewal_interval_s
+        return np.where((granted_share > 0) & is_new, granted_share, 1.0)
+
+    def _find_reachable_members(self) -> list[int]:
+        is_member = self._config.network.site_slice == self._config.slice_index
+        return [int(site) for site in np.flatnonzero(is_member & self._view.is_reachable)]
+
+    def _schedule_job(self, time_s: float) -> None:
+        self._job_at_s = min(self._job_at_s, time_s)
+
+    def _get_job_time(self) -> float:
+        is_idle = self._running_since_s is None
+        return max(self._job_at_s, self._resume_at_s) if is_idle else math.inf
+
+    def _update_rates(self, now_s: float) -> None:
+        network, self._rates_at_s = self._config.network, math.inf
+        if not self._member_rates:
+            return
+        has_all_rates = self._member_rates.keys() >= set(self._find_reachable_members())
+        if not has_all_rates and now_s < self._started_at_s + START_TIMEOUT_S:
+            self._rates_at_s = now_s + self._timing.batch_delay_s
+            return
+        sites, site_count = network.find_slice_sites(self._config.slice_index), len(self._read_at_s)
+        rate_gbps = np.zeros((self._class_count, len(sites), site_count))
+        for row, site in enumerate(sites):
+            if (member_gbps := self._member_rates.get(site)) is not None:
+                member_gbps = resize_with_zeros(member_gbps, site_count)
+                rate_gbps[:, row] = select_class_rows(member_gbps, network)
+        self._rate_root, self._rates_sent_at_s, self._is_send_due = (
+            _take_root(rate_gbps),
+            now_s,
+            True,
+        )
+        self._schedule_job(now_s + self._peer_delay_s)
+
+    def _start_job(self, own_root: FloatArray, granted_share: FloatArray, now_s: float) -> None:
+        config, view, site_count = self._config, self._view, len(self._read_at_s)
+        rate_gbps = np.zeros((self._class_count, site_count, site_count))
+        is_pooled, has_rates = self._participants
+        for index in np.flatnonzero(has_rates).tolist():
+            root = self._claims[index].rate_root if index in self._claims else own_root
+            rate_gbps[:, config.network.site_slice == index] = _square(root)
+        self._job = BidJob(
+            self._bidder,
+            now_s,
+            rate_gbps,
+            view.active_gbps,
+            view.link_state.drained_sites,
+            is_pooled,
+            np.where(granted_share > 0, granted_share, config.own_share),
+            self._is_requested,
+        )
+        self._running_since_s, self._is_requested = now_s, False
+
+
+def _take_root(value: FloatArray) -> FloatArray:
+    return np.sqrt(value).clip(max=MAX_ROOT).astype(np.float16)
+
+
+def _square(root: FloatArray) -> FloatArray:
+    value: FloatArray = root.astype(float) ** 2
+    return value

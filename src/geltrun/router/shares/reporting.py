@@ -21,7 +21,6 @@ class ReportSchedule:
         self.renew_at_s = start_at_s  # when the owner must issue and report a grant
         self._issued_at_s = self._read_at_s = -math.inf  # of the last reported grant and reading
         self._rates = ReportedRates((0,))
-        self.has_short_readings = False  # a driver need not take any
         self._reported_gbps: FloatArray | None = None
 
     def record_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
@@ -40,7 +39,6 @@ class ReportSchedule:
         self._schedule_report(is_due, now_s)
 
     def record_short_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
-        self.has_short_readings = True
         reading_gbps, rates = np.atleast_2d(reading_gbps), self._rates
         is_usable = rates.rate_gbps.shape == reading_gbps.shape and not rates.is_mostly_unread
         if is_usable and rates.record_short_reading(reading_gbps):

@@ -5,7 +5,6 @@ from dataclasses import dataclass
 from geltrun.model.settings import MAX_READINGS_PER_CYCLE, SHARE_LEASE_READINGS, ClusterSettings
 from geltrun.router.liveness import MAX_HOLD_TIME_S
 
-ROUND_TIMEOUT_S = 1.0
 MIN_BATCH_DELAY_S = 0.01  # a few refits
 # Every headend whose traffic can reach a router hears its advertisement within this time.
 FLOODING_BOUND_S = 1.0

@@ -3,7 +3,7 @@
 import zlib
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property, lru_cache
+from functools import lru_cache
 
 import numpy as np
 
@@ -80,13 +80,6 @@ class NetworkView:
     active_gbps: FloatArray  # [arc], the capacity that this slice's active deployment has
     cut: Cut | None = None  # the newest intact one; see ``cuts``
 
-    @cached_property
-    def bid_scale(self) -> FloatArray:
-        """[arc]. Relays exchange bids as the same fractions of ``capacity_gbps``."""
-        scale = np.ones(len(self.active_gbps))
-        np.divide(self.capacity_gbps, self.active_gbps, out=scale, where=self.active_gbps > 0)
-        return scale
-
     def has_same_links(self, other: "NetworkView") -> bool:
         """A migration changes capacities without changing the link state."""
         return self is other or (
@@ -128,7 +121,7 @@ def build_view(config: ShareConfig, link_state: LinkState) -> NetworkView:
 
 @lru_cache(maxsize=1)
 def sort_relay_candidates(network: Network) -> IntArray:
-    """Prefer central sites, since a round of pricing takes the longest delay between relays."""
+    """Prefer central sites, since an exchange of bids takes the longest delay between relays."""
     topology, site_slice = network.topology, network.site_slice
     squared_latency = np.nan_to_num(compute_sample_latency(topology) ** 2, posinf=0.0).sum(axis=0)
     degree = np.bincount(topology.arc_tail, minlength=topology.site_count)

@@ -1,264 +1,196 @@
-"""One slice's bid: its claims, and the part of its provisioned shares that it does not lend.
+"""One relay's bids: when it solves the whole network, when it publishes, and what it recalls.
 
-A slice reroutes for others at any price, but drops nothing for them. A second, private price
-iteration against its provisioned shares tells it how much of each pair those would carry, and it
-claims at least that. All slices' static routings fit together, so the common prices still converge.
-Only a pair that crosses several full arcs gives up traffic, if the throughput promise needs that.
-
-A slice that cannot rely on loans retains the load of its static routing, and lends the rest.
+A slice lends on some arcs because it expects to borrow on others. A fault can deny those loans, and
+its traffic can rise. So each job also checks the slice's rates against the shares in force.
 """
 
-from collections.abc import Iterator, Sequence
-from dataclasses import replace
+import logging
+import math
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
-from geltrun.model.deployment import Network
 from geltrun.model.packing import EPSILON_GBPS
-from geltrun.model.shares import TrafficLoss
-from geltrun.te.shares.claims import ClaimModel
-from geltrun.te.shares.prices import Prices
-from geltrun.te.shares.reading_margin import ReadingMargin
-from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
+from geltrun.model.shares import ClassPriority
+from geltrun.model.topology import compute_utilization
+from geltrun.te.shares.allocation import NetworkTraffic, ShareAllocator
+from geltrun.te.shares.deadband import REPAIR_DEADBAND, TRAFFIC_DEADBAND, exceeds_deadband
+from geltrun.te.shares.division import divide_arcs
+from geltrun.te.shares.flows import Flows, FlowSolver, Limits
+from geltrun.te.shares.jobs import BidderConfig, BidJob, BidResult
 from geltrun.te.traffic_change import has_traffic_changed
 
-_MIN_SHARE = 1e-9  # an arc without capacity would have no price
-_MAX_STATIC_RESIDUAL = 0.004
-_STATIC_STEPS_PER_ROUND = 3  # until they converge, the common prices rise in vain
-# Where steps are cheap, new rates get more of them: up to this many, and times arcs times sources.
-_MAX_FIRST_STEP_COUNT = 60
-_MAX_FIRST_STEP_WORK = 200_000
-_MAX_COSTLY_STEP_COUNT = 9  # without cheap rounds; the relay's router does nothing else meanwhile
-# From the first to the second count of full arcs on its routes, a pair's guarantee can end.
-_FULL_ARC_COUNTS = (1.2, 1.9)
-_MAX_CHEAP_ROUND_WORK = 1000  # arcs times sites
+logger = logging.getLogger(__name__)
+
+MAX_SOLVE_INTERVAL_S = 90.0
+PEAK_WINDOW_S = 150.0  # a peak is remembered for one to two of these
+TRANSFER_TIMEOUT_S = 3.0  # from a publication until its grants are expected
+MIN_REQUEST_INTERVAL_S = 1.0  # a request so soon after its own publication has the same cause
+# A loan is recalled once the load exceeds the share by these fractions of itself and of the arc.
+MIN_RECALLED_LOAD = 0.05
+MIN_RECALLED_SHARE = 0.002
+# A slice's loans are denied if it lacks this fraction of its traffic for the first duration. It
+# then retains its static load for the second, and for as long as any slice is not pooled.
+MAX_SHORTFALL = 0.01
+SHORTFALL_DURATION_S = 8.0
+DENIAL_DURATION_S = 300.0
+
+
+class BidSolver:
+    """Runs the jobs of one router."""
+
+    def __init__(self, priority: ClassPriority) -> None:
+        self._priority = priority
+        self._bidder: SliceBidder | None = None
+
+    def run_job(self, job: BidJob) -> BidResult | None:
+        """Return None after an error."""
+        try:
+            if not self._bidder or self._bidder.config.bidder_id != job.config.bidder_id:
+                self._bidder = SliceBidder(job.config, self._priority)
+            return self._bidder.compute_bid(job)
+        except Exception:
+            logger.exception("a bid failed; the slice lends nothing until the next one")
+            self._bidder = None
+            return None
 
 
 class SliceBidder:
-    def __init__(
-        self,
-        network: Network,
-        slice_index: int,
-        provisioned_share: FloatArray,
-        settings: ShareRuleSettings = DEFAULT_SHARE_RULE,
-    ) -> None:
-        """Call ``set_capacity`` first."""
-        self._slice_index = slice_index
-        self._slice_share = provisioned_share
-        self._settings = settings
-        sites = network.find_slice_sites(slice_index)
-        self._model = ClaimModel(network.topology, sites, settings, network.max_segment_depth)
-        step_count = _MAX_FIRST_STEP_WORK // max(network.topology.arc_count * len(sites), 1)
-        self._fit_step_count = min(step_count, _MAX_FIRST_STEP_COUNT)
-        work = network.topology.arc_count * network.topology.site_count
-        self.has_cheap_rounds = work <= _MAX_CHEAP_ROUND_WORK
-        max_count = _MAX_FIRST_STEP_COUNT if self.has_cheap_rounds else _MAX_COSTLY_STEP_COUNT
-        self._first_step_count = min(step_count, max_count)
-        self._changed_rate_gbps: FloatArray | None = None  # the last that got extra steps
-        self.drop_price = self._model.drop_price
-        # These prices must also drop the least sensitive class.
-        max_price = settings.max_price / min(settings.price_sensitivity)
-        self._static_prices = Prices(
-            network.topology.arc_count, replace(settings, max_price=max_price)
+    def __init__(self, config: BidderConfig, priority: ClassPriority) -> None:
+        network, index = config.network, config.slice_index
+        self.config = config
+        self._allocator = allocator = ShareAllocator(network, config.provisioned_share, priority)
+        sites = np.flatnonzero(network.site_slice == index)
+        self._grant_solver = FlowSolver(network, sites, allocator.settings)
+        self._is_own = allocator.pair_slice == index
+        self._peaks: dict[int, FloatArray] = {}  # the maximum rates, by window
+        self._solved: NetworkTraffic | None = None
+        self._solved_at_s = self._published_at_s = self._denied_until_s = -math.inf
+        self._short_since_s = math.inf
+        self._flows: Flows  # of the published bid
+        self._published_gbps: FloatArray  # its rates
+        self._published_bid: FloatArray = np.zeros((0, 0, 0))  # [row, slice, arc]
+        self._recalled_share: FloatArray = 0 * config.provisioned_share[index]
+        self._static_share: FloatArray = self._recalled_share  # retained while its loans are denied
+        self._sent_bid: FloatArray = np.zeros((0, 0))
+
+    def compute_bid(self, job: BidJob) -> BidResult:
+        traffic = NetworkTraffic(
+            job.rate_gbps,
+            self._update_peaks(job),
+            job.capacity_gbps,
+            job.drained_sites,
+            job.is_pooled,
         )
-        self._static_fraction: FloatArray = np.zeros(0)  # [class, source, site]
-        self._static_load_gbps: FloatArray = np.zeros((1, network.topology.arc_count))  # by class
-        self._settled_gbps: FloatArray | None = None  # the rates for which that has converged
-        self._requested_gbps: FloatArray | float = 0.0  # [arc], the loans that others ask for
-        self._displacing_gbps: FloatArray | None = None
-        self.loss = TrafficLoss()  # of the last bid
-        self._may_exceed_bound = False  # of interactive traffic's latency
-        self._max_waived_fraction = 0.0  # of the guarantee of a pair on several full arcs
-        self._waived_fraction: FloatArray | float = 0.0  # [class, source, site], in the last bid
-        self.margin = ReadingMargin(settings)
+        age_s, is_repair = job.time_s - self._published_at_s, self._is_repair(traffic)
+        if is_repair:
+            self._short_since_s, self._denied_until_s = math.inf, -math.inf
+        is_request = (
+            not is_repair and age_s > TRANSFER_TIMEOUT_S and self._check_loans(job, traffic)
+        )
+        is_requested = job.is_requested and age_s > MIN_REQUEST_INTERVAL_S
+        if is_repair or is_request or is_requested or self._is_solve_due(traffic, job.time_s):
+            self._solved, self._solved_at_s = traffic, job.time_s
+            flows = self._allocator.allocate_flows(traffic)
+            bid = self._allocator.compute_bids(flows, traffic)
+            is_request |= not is_requested and self._exceeds_deadband(bid, job, is_repair)
+            if is_request or is_requested:
+                self._flows, self._published_gbps = flows, traffic.rate_gbps
+                self._published_bid, self._published_at_s = bid, job.time_s
+                self._recalled_share = 0 * self._recalled_share
+        if job.time_s > self._published_at_s:
+            self._recall_loans(job)
+        index = self.config.slice_index
+        own_bid = self._published_bid[:, index].copy()
+        retained = own_bid[-1], self._recalled_share, self._static_share * self._is_denied(job)
+        own_bid[-1] = np.minimum(np.max(retained, axis=0), self.config.provisioned_share[index])
+        is_same = np.array_equal(own_bid, self._sent_bid) and not is_request
+        self._sent_bid = own_bid
+        return BidResult(self.config.bidder_id, None if is_same else own_bid, is_request)
 
-    def set_capacity(self, capacity_gbps: FloatArray, drained_sites: frozenset[int]) -> None:
-        self._provisioned_gbps = (self._slice_share[self._slice_index] + _MIN_SHARE) * capacity_gbps
-        self._capacity_gbps = capacity_gbps
-        self._settled_gbps = None
-        self._model.set_capacity(capacity_gbps, drained_sites)
+    def _is_repair(self, traffic: NetworkTraffic) -> bool:
+        return not (
+            (old := self._solved)
+            and np.array_equal(old.capacity_gbps, traffic.capacity_gbps)
+            and np.array_equal(old.is_pooled, traffic.is_pooled)
+            and old.drained_sites == traffic.drained_sites
+        )
 
-    def update_static_routing(self, rate_gbps: FloatArray) -> None:
-        """A change of capacity needs no extra steps, because many rounds follow it."""
-        step_count = _STATIC_STEPS_PER_ROUND
-        if has_traffic_changed(self._changed_rate_gbps, rate_gbps):
-            self._changed_rate_gbps, step_count = rate_gbps, max(self._first_step_count, step_count)
-        for _ in range(step_count):
-            if rate_gbps is not self._settled_gbps:
-                self._update_static_fraction(rate_gbps)
+    def _update_peaks(self, job: BidJob) -> FloatArray:
+        window, rate_gbps = int(job.time_s // PEAK_WINDOW_S), job.rate_gbps
+        previous_gbps = self._peaks.get(window - 1, rate_gbps)
+        present_gbps = np.maximum(self._peaks.get(window, rate_gbps), rate_gbps)
+        self._peaks = {window: present_gbps, window - 1: previous_gbps}
+        return (
+            np.maximum(previous_gbps, present_gbps)
+            * job.is_pooled[self.config.network.site_slice, None]
+        )
 
-    @property
-    def static_load_gbps(self) -> FloatArray:
-        """[arc], of the static routing."""
-        load_gbps: FloatArray = self._static_load_gbps.sum(axis=0)
-        return load_gbps
+    def _is_solve_due(self, traffic: NetworkTraffic, now_s: float) -> bool:
+        assert self._solved, "the first job is a repair"
+        old_gbps, site_slice = self._solved.rate_gbps, self.config.network.site_slice
+        return now_s > self._solved_at_s + MAX_SOLVE_INTERVAL_S or any(
+            has_traffic_changed(old_gbps[:, site_slice == s], traffic.rate_gbps[:, site_slice == s])
+            for s in np.flatnonzero(traffic.is_pooled)
+        )
 
-    @property
-    def is_network_overloaded(self) -> bool:
-        """Whether the prices drop so much that other promises yield to promise 5."""
-        return self._may_exceed_bound
+    def _exceeds_deadband(self, bid: FloatArray, job: BidJob, is_repair: bool) -> bool:
+        if not self._published_bid.size:
+            return True
+        present, config = self._published_bid.copy(), self.config
+        retained_share = present[-1, config.slice_index]
+        np.maximum(retained_share, self._recalled_share, out=retained_share)
+        deadband = REPAIR_DEADBAND if is_repair else TRAFFIC_DEADBAND
+        return exceeds_deadband(present, bid, config.provisioned_share, job.capacity_gbps, deadband)
 
-    def compute_guaranteed_load(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
-        """Return the load by arc of the traffic that the provisioned shares would carry."""
-        if self._static_fraction.shape == rate_gbps.shape:
-            rate_gbps = self._compute_static_rates(rate_gbps)
-        if np.shape(self._waived_fraction) == rate_gbps.shape:
-            rate_gbps = (1 - self._waived_fraction) * rate_gbps
-        return self.compute_offered_load(rate_gbps, price)
+    def _recall_loans(self, job: BidJob) -> None:
+        """Take back what the published routes lack at the present rates. It needs no solve."""
+        carried_gbps, settings = self._flows.carried_gbps, self._allocator.settings
+        old_gbps = self._published_gbps.reshape(len(job.rate_gbps), -1)
+        growth = job.rate_gbps.reshape(old_gbps.shape) / (old_gbps + EPSILON_GBPS)
+        growth[carried_gbps[:-1] <= settings.min_carried_fraction * old_gbps] = 1.0
+        weight = np.vstack([growth * self._is_own, 0 * growth[0]]).take(self._flows.pair, axis=1)
+        load = compute_utilization(self._flows.compute_load(weight).sum(axis=0), job.capacity_gbps)
+        share = np.maximum(job.granted_share, self._published_bid[-1, self.config.slice_index])
+        is_short = load - share > MIN_RECALLED_LOAD * load + MIN_RECALLED_SHARE
+        self._recalled_share = np.maximum(self._recalled_share, load * is_short)
 
-    def iterate_guaranteed_loads(
-        self, rate_gbps: FloatArray, price: FloatArray, share_gbps: FloatArray
-    ) -> Iterator[FloatArray]:
-        """Yield the loads of routings of that traffic which approach a fit to ``share_gbps``."""
-        prices = Prices(len(price), self._settings)
-        prices.price, share_gbps = price, share_gbps + _MIN_SHARE * self._provisioned_gbps
-        for _ in range(max(self._fit_step_count, _STATIC_STEPS_PER_ROUND)):
-            yield (load_gbps := self.compute_guaranteed_load(rate_gbps, prices.price))
-            prices.update(np.array([load_gbps, 0 * load_gbps])[:, None], share_gbps)
+    def _is_denied(self, job: BidJob) -> bool:
+        has_fault = self._denied_until_s > -math.inf and not job.is_pooled.all()
+        return has_fault or job.time_s < self._denied_until_s
 
-    def compute_static_reserve(self) -> FloatArray:
-        """Return the load by arc of the static routing, with a margin for the readings' error.
+    def _check_loans(self, job: BidJob, traffic: NetworkTraffic) -> bool:
+        """Return whether the granted shares now carry less than both expected and provisioned.
 
-        Until that routing has converged, its largest excess may need any other arc.
+        New bids of all slices end that, unless the cause is a fault.
         """
-        load_gbps = self.static_load_gbps
-        excess_gbps = float((load_gbps - self._provisioned_gbps).max(initial=0.0))
-        return (1 + self._settings.reading_error) * load_gbps + excess_gbps
-
-    def compute_offered_load(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
-        """Return the load by arc if no traffic were dropped."""
-        claim_gbps, _ = self._model.compute_claims(
-            rate_gbps, price, rate_gbps, self._may_exceed_bound
+        allocator, index, bid = self._allocator, self.config.slice_index, self._published_bid
+        rate_gbps = self._flows.carried_gbps[:-1, self._is_own]
+        max_gbps, is_denied = MAX_SHORTFALL * rate_gbps.sum(), self._is_denied(job)
+        expected_share = divide_arcs(bid[:-1], bid[-1], self.config.provisioned_share)[index]
+        needed_share = (1 + allocator.settings.reading_error) * bid[:-1, index].sum(axis=0)
+        unmet_share = np.maximum(np.minimum(expected_share, needed_share) - job.granted_share, 0.0)
+        if not is_denied and unmet_share @ job.capacity_gbps <= max_gbps:
+            self._short_since_s = math.inf
+            return False
+        error_gbps = allocator.settings.reading_error * rate_gbps.sum(axis=0)
+        static = allocator.solve_static(index, rate_gbps, error_gbps, traffic)
+        self._static_share = compute_utilization(
+            static.compute_load().sum(axis=0), job.capacity_gbps
         )
-        load_gbps: FloatArray = claim_gbps.sum(axis=0)
-        return load_gbps
-
-    def compute_bid(
-        self,
-        rate_gbps: FloatArray,
-        price: FloatArray,
-        reserve_gbps: FloatArray | float = 0.0,
-        soft_reserve_gbps: FloatArray | float = 0.0,
-        has_faulty_peer: bool = False,
-        keeps_static_routes: bool = False,
-    ) -> FloatArray:
-        """Return ``bid_gbps[row, arc]`` (see ``prices``) for one round.
-
-        With ``has_faulty_peer``, the slice retains its static load on the contended arcs. With
-        ``keeps_static_routes``, the prices route only what the provisioned shares cannot carry.
-        """
-        settings = self._settings
-        self.update_static_routing(rate_gbps)
-        if has_faulty_peer or keeps_static_routes:
-            self.margin.discount = 0.0
-        static_gbps = self._compute_static_rates(rate_gbps)
-        self._may_exceed_bound &= not (has_faulty_peer or keeps_static_routes)
-        may_exceed_bound = self._may_exceed_bound
-        displaced_gbps = self._update_waived_fraction(static_gbps, price)
-        static_gbps *= 1 - self._waived_fraction
-        claim_gbps, carried_gbps = self._model.compute_claims(
-            rate_gbps, price, static_gbps, may_exceed_bound
+        if is_denied:
+            return False
+        tiers = allocator.build_tiers(rate_gbps, error_gbps)
+        granted, expected = (
+            self._grant_solver.solve_tiers(
+                tiers, Limits(share * job.capacity_gbps, job.drained_sites)
+            )
+            for share in (job.granted_share, expected_share)
         )
-        lost_gbps = np.maximum(static_gbps - carried_gbps, 0.0).sum()
-        # A loss means that another slice has driven the prices beyond the model's range.
-        if keeps_static_routes or lost_gbps > _MAX_STATIC_RESIDUAL * static_gbps.sum():
-            excess_gbps = np.maximum(rate_gbps - static_gbps, 0.0)
-            claim_gbps, carried_gbps = self._model.compute_claims(excess_gbps, price, 0 * rate_gbps)
-            claim_gbps += self._static_load_gbps
-            carried_gbps += static_gbps
-        loss = self._model.compute_loss(rate_gbps, carried_gbps, price, may_exceed_bound)
-        avoided_gbps = self._max_waived_fraction * displaced_gbps
-        load_gbps, max_price, margin = claim_gbps.sum(axis=0), settings.max_price, self.margin
-        limits_gbps = self._capacity_gbps, self._provisioned_gbps
-        margin_gbps = margin.compute_margin(
-            rate_gbps, carried_gbps, load_gbps, price, self.drop_price, *limits_gbps
-        )
-        lost_gbps = loss.lost_gbps + avoided_gbps
-        self.loss = TrafficLoss(
-            loss.offered_gbps, lost_gbps, displaced_gbps, margin.cost_gbps, margin.error_gbps
-        )
-        if has_faulty_peer:
-            margin_gbps, max_price = settings.reading_error * load_gbps, settings.contended_price
-            margin.ceded_gbps = 0.0
-        load_gbps += margin_gbps
-        np.maximum(
-            load_gbps, self.compute_static_reserve(), out=load_gbps, where=price >= max_price
-        )
-        unclaimed_gbps = self._provisioned_gbps - self._requested_gbps - load_gbps
-        # A high price suppresses the others' claims, and a reserve would keep that price high.
-        unclaimed_gbps *= price < settings.contended_price
-        retained_gbps = load_gbps + np.maximum(
-            reserve_gbps, np.minimum(soft_reserve_gbps, unclaimed_gbps)
-        )
-        retained_gbps = np.minimum(retained_gbps, self._provisioned_gbps)
-        if self._displacing_gbps is not None and len(claim_gbps) > 1:
-            lower_gbps = np.maximum(retained_gbps - claim_gbps[:-1].sum(axis=0), 0.0)
-            ceded_gbps = np.minimum(lower_gbps, self._displacing_gbps)
-            max_gbps = settings.tolerated_loss * static_gbps.sum()
-            retained_gbps -= ceded_gbps * min(max_gbps / (ceded_gbps.sum() + EPSILON_GBPS), 1.0)
-        # A lender with a discount has no other margin, and would drop its higher classes.
-        if not has_faulty_peer and not margin.discount:
-            claim_gbps = self._limit_class_margin(claim_gbps, price)
-        return np.vstack([claim_gbps, retained_gbps])
-
-    def record_bids(self, bid_gbps: FloatArray, capacity_gbps: FloatArray) -> None:
-        """Note what others would borrow, and their interactive claims that do not fit."""
-        requested_gbps = (1 + self._settings.reading_error) * bid_gbps[:-1].sum(axis=0)
-        requested_gbps -= self._slice_share * capacity_gbps
-        requested_gbps[self._slice_index] = 0.0
-        self._requested_gbps = requested_gbps.clip(min=0).sum(axis=0)
-        if len(bid_gbps) > 2:
-            needed_gbps = np.maximum(self._settings.claim_margin[1] * bid_gbps[0], bid_gbps[-1])
-            own_gbps = bid_gbps[:-1, self._slice_index].sum(axis=0)
-            needed_gbps[self._slice_index] = np.minimum(own_gbps, self._provisioned_gbps)
-            self._displacing_gbps = np.maximum(needed_gbps.sum(axis=0) - capacity_gbps, 0.0)
-
-    def record_losses(self, losses: Sequence[TrafficLoss]) -> None:
-        """Decide from all slices' ``losses`` how far other promises yield to promise 5."""
-        settings = self._settings
-        limit = settings.min_bound_loss if self._may_exceed_bound else settings.max_bound_loss
-        excess_gbps = sum(each.lost_gbps - limit * each.offered_gbps for each in losses)
-        self._may_exceed_bound = excess_gbps > 0
-        displaced_gbps = sum(each.displaced_gbps for each in losses)
-        carried_gbps = sum(max(each.offered_gbps - each.lost_gbps, 0.0) for each in losses)
-        excess_gbps = max(displaced_gbps - settings.max_guarantee_loss * carried_gbps, 0.0)
-        self._max_waived_fraction = excess_gbps / (displaced_gbps + EPSILON_GBPS)
-        self.margin.record_losses(losses, carried_gbps)
-
-    def _limit_class_margin(self, claim_gbps: FloatArray, price: FloatArray) -> FloatArray:
-        """Claims keep their classes on an arc whose price shows that higher classes compete."""
-        is_selected = price < self.drop_price + self._settings.detour_margin
-        is_selected &= price >= self._settings.contended_price
-        return self.margin.limit_class_margin(claim_gbps, is_selected, self._capacity_gbps)
-
-    def _compute_static_rates(self, rate_gbps: FloatArray) -> FloatArray:
-        return np.minimum(self._static_fraction, 1 - self.margin.discount) * rate_gbps
-
-    def _update_waived_fraction(self, static_gbps: FloatArray, price: FloatArray) -> float:
-        """Return the Gbps that the network would gain without the guarantee of ``static_gbps``."""
-        self._waived_fraction = 0.0
-        if not self._may_exceed_bound:
-            return 0.0
-        arc_count = self._model.count_full_arcs(price, len(static_gbps))
-        fraction = np.interp(arc_count, _FULL_ARC_COUNTS, [0.0, 1.0])
-        displaced_fraction = fraction * (arc_count - 1)
-        if self.has_cheap_rounds:  # A pair can fill its best route and overflow onto worse ones.
-            static_price = self._static_prices.price
-            mean_count = self._model.count_mean_full_arcs(price, static_price, len(static_gbps))
-            overflow_fraction = np.clip(mean_count - 1, 0.0, 1.0)
-            fraction = np.maximum(fraction, overflow_fraction)
-            displaced_fraction = np.maximum(displaced_fraction, overflow_fraction)
-        self._waived_fraction = self._max_waived_fraction * fraction
-        return float(np.vdot(static_gbps, displaced_fraction))
-
-    def _update_static_fraction(self, rate_gbps: FloatArray) -> None:
-        prices = self._static_prices
-        claim_gbps, carried_gbps = self._model.compute_claims(
-            rate_gbps, prices.price, 0 * rate_gbps
-        )
-        self._static_load_gbps = claim_gbps
-        self._static_fraction = carried_gbps / (rate_gbps + EPSILON_GBPS)
-        bid_gbps = np.vstack([claim_gbps, np.zeros_like(prices.price)])[:, None]
-        if prices.update(bid_gbps, self._provisioned_gbps) <= _MAX_STATIC_RESIDUAL:
-            self._settled_gbps = rate_gbps
+        weight = np.append(np.ones(len(rate_gbps)), allocator.settings.peak_value)
+        gbps = [weight @ flows.carried_gbps.sum(axis=1) for flows in (granted, expected, static)]
+        is_short = gbps[0] < min(gbps[1:]) - max_gbps
+        self._short_since_s = min(self._short_since_s, job.time_s) if is_short else math.inf
+        if job.time_s > self._short_since_s + SHORTFALL_DURATION_S:
+            self._short_since_s, self._denied_until_s = math.inf, job.time_s + DENIAL_DURATION_S
+        return self._short_since_s == job.time_s

@@ -34,15 +34,9 @@ def divide_arcs(
     share = retained_share.clip(MIN_SHARE_FRACTION * provisioned_share, provisioned_share)
     if held_share is not None:
         share = raise_shares(share, held_share)
+    for cumulative_claim in claim.cumsum(axis=0):
+        share = raise_shares(share, cumulative_claim)
     total_claim = claim.sum(axis=0)
-    idle_floor = np.maximum(MIN_SHARE_FRACTION * provisioned_share - total_claim, 0.0)
-    max_idle = settings.max_idle_margin - idle_floor.sum(axis=0)
-    margins = settings.claim_margin[-len(claim) :]
-    for cumulative_claim, margin in zip(claim.cumsum(axis=0), margins, strict=True):
-        # A slice's lower classes fill its margin. The rest of it stays idle, so it is limited.
-        idle = np.maximum(margin * cumulative_claim - total_claim, 0.0)
-        kept_fraction = np.minimum(max_idle / (idle.sum(axis=0) + _EPSILON), 1.0)
-        share = raise_shares(share, margin * cumulative_claim - (1 - kept_fraction) * idle)
     share = raise_shares(share, settings.unclaimed_floor * provisioned_share)
     # The error of a sum of independent pairs grows with its square root.
     deviation = np.sqrt(total_claim)

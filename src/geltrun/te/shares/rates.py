@@ -24,6 +24,7 @@ class ReportedRates:
     def __init__(self, shape: tuple[int, ...]) -> None:
         self.rate_gbps: FloatArray = np.zeros(shape)
         self._short_gbps: FloatArray = np.full(shape, np.nan)  # the last short reading
+        self._last_gbps = self._short_gbps  # the last regular one, while there is no short one
         self._is_unread = np.ones(shape, bool)  # all readings of the pair were lost
         self._stale_count = np.zeros(shape, int)
         self._step_count = np.zeros(shape, int)  # since the last regular reading
@@ -34,6 +35,11 @@ class ReportedRates:
         return bool(self._is_unread.sum() >= max(np.count_nonzero(self.rate_gbps), 1))
 
     def record_reading(self, reading_gbps: FloatArray) -> None:
+        if np.isnan(self._short_gbps).all():  # A loan would return only after the next reading.
+            has_fallen = find_steps(self._last_gbps, reading_gbps) & (
+                reading_gbps < self._last_gbps
+            )
+            self._last_gbps, reading_gbps = reading_gbps, np.where(has_fallen, np.nan, reading_gbps)
         self._is_fluctuating = self._step_count >= _MIN_FLUCTUATION_COUNT
         self._step_count[:] = self._stale_count[self._is_fluctuating] = 0
         max_error_gbps = DEFAULT_SHARE_RULE.reading_error * self.rate_gbps

@@ -4,58 +4,10 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
-from geltrun.model.topology import compute_utilization
 from geltrun.model.traffic import Demands
-from geltrun.te.shares.bidder import SliceBidder
+from geltrun.te.shares.allocation import NetworkTraffic, ShareAllocator
 from geltrun.te.shares.division import divide_arcs
-from geltrun.te.shares.prices import Prices
-from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
-
-
-class SharePredictor:
-    """Each call starts from ``prices``, which the last one left, as the routers do."""
-
-    def __init__(
-        self,
-        network: Network,
-        provisioned_share: FloatArray,
-        settings: ShareRuleSettings = DEFAULT_SHARE_RULE,
-    ) -> None:
-        self._network = network
-        self._provisioned_share = provisioned_share
-        self._settings = settings
-        self.bidders = [
-            SliceBidder(network, index, provisioned_share, settings)
-            for index in range(network.slice_count)
-        ]
-        self.prices = Prices(network.topology.arc_count, settings)
-
-    def compute_shares(
-        self,
-        demands: Demands,
-        capacity_gbps: FloatArray,
-        drained_sites: frozenset[int] = frozenset(),
-        round_count: int = 100,
-        held_share: FloatArray | None = None,
-    ) -> FloatArray:
-        """Return ``share[slice, arc]``. After one failure, 24 rounds are enough."""
-        site_count, share = self._network.topology.site_count, self._provisioned_share
-        rate_gbps = demands.to_dense(site_count).reshape(site_count, -1, site_count).swapaxes(0, 1)
-        for bidder in self.bidders:
-            bidder.set_capacity(capacity_gbps, drained_sites)
-        rates = [rate_gbps[:, self._network.site_slice == index] for index in range(len(share))]
-        for _ in range(round_count):
-            bids = [
-                bidder.compute_bid(slice_gbps, self.prices.price)
-                for bidder, slice_gbps in zip(self.bidders, rates, strict=True)
-            ]
-            bid_gbps = np.stack(bids, axis=1)
-            self.prices.update(bid_gbps, capacity_gbps)
-            for bidder in self.bidders:
-                bidder.record_bids(bid_gbps, capacity_gbps)
-                bidder.record_losses([each.loss for each in self.bidders])
-        bid = compute_utilization(bid_gbps, capacity_gbps)
-        return divide_arcs(bid[:-1], bid[-1], share, held_share, self._settings)
+from geltrun.te.shares.jobs import select_class_rows
 
 
 def compute_settled_shares(
@@ -67,5 +19,11 @@ def compute_settled_shares(
     held_share: FloatArray | None = None,
 ) -> FloatArray:
     """Return ``share[slice, arc]``. A frozen slice keeps its row of ``held_share``."""
-    predictor = SharePredictor(network, provisioned_share)
-    return predictor.compute_shares(demands, capacity_gbps, drained_sites, held_share=held_share)
+    site_count = network.topology.site_count
+    rate_gbps = demands.to_dense(site_count).reshape(site_count, -1, site_count).swapaxes(0, 1)
+    rate_gbps = select_class_rows(rate_gbps, network)
+    is_pooled = np.ones(network.slice_count, bool)
+    traffic = NetworkTraffic(rate_gbps, rate_gbps, capacity_gbps, drained_sites, is_pooled)
+    allocator = ShareAllocator(network, provisioned_share)
+    bid = allocator.compute_bids(allocator.allocate_flows(traffic), traffic)
+    return divide_arcs(bid[:-1], bid[-1], provisioned_share, held_share)

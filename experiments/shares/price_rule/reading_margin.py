@@ -12,10 +12,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from experiments.shares.price_rule.settings import ShareRuleSettings, TrafficLoss
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.packing import EPSILON_GBPS
-from geltrun.model.shares import TrafficLoss
-from geltrun.te.shares.settings import ShareRuleSettings
 
 # A pair that gets less than the first fraction of its reading uses its claim despite any error.
 _CARRIED_FRACTIONS = (0.8, 0.9)

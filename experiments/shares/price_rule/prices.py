@@ -10,8 +10,8 @@ A slice's *bid* has one row of claims per class, and then a row of the load that
 
 import numpy as np
 
+from experiments.shares.price_rule.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
 from geltrun.model.arrays import FloatArray
-from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
 
 
 class Prices:

@@ -18,11 +18,14 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from experiments.shares.price_rule.settings import (
+    DEFAULT_SHARE_RULE,
+    ShareRuleSettings,
+    TrafficLoss,
+)
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
-from geltrun.model.shares import TrafficLoss
 from geltrun.model.topology import Topology
 from geltrun.te.latency import compute_distances_from, compute_relative_latency
-from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
 
 _SERIES_TOLERANCE = 0.02  # of the last term, relative to each sum
 _MIN_WEIGHT = 1e-250  # a pair whose walks weigh less in total is unreachable

@@ -1,0 +1,57 @@
+"""How an owner divides its arcs among the slices. Shares are [slice, arc] fractions of capacity."""
+
+import numpy as np
+
+from experiments.shares.price_rule.settings import (
+    DEFAULT_SHARE_RULE,
+    MIN_SHARE_FRACTION,
+    ShareRuleSettings,
+)
+from geltrun.model.arrays import FloatArray
+
+# Keeps an arc's shares at or below 1 in any order of addition.
+SHARE_TOTAL = 1 - 1e-12
+_EPSILON = 1e-30
+
+
+def raise_shares(share: FloatArray, target: FloatArray) -> FloatArray:
+    """Use each arc's free capacity to raise shares toward ``target``, by equal fractions."""
+    shortfall = np.maximum(target - share, 0.0)
+    free = np.maximum(SHARE_TOTAL - share.sum(axis=0), 0.0)
+    fraction = free / (shortfall.sum(axis=0) + _EPSILON)
+    return np.where(fraction >= 1, np.maximum(share, target), share + shortfall * fraction)
+
+
+def divide_arcs(
+    claim: FloatArray,
+    retained_share: FloatArray,
+    provisioned_share: FloatArray,
+    held_share: FloatArray | None = None,
+    settings: ShareRuleSettings = DEFAULT_SHARE_RULE,
+    preferred_share: FloatArray | None = None,
+) -> FloatArray:
+    """Serve the retained and held shares, each class of ``claim[class, slice, arc]``, and headroom.
+
+    The rest goes to ``preferred_share``, and then returns to the lenders. So without that, an arc
+    keeps its provisioned shares if they cover all claims.
+    """
+    share = retained_share.clip(MIN_SHARE_FRACTION * provisioned_share, provisioned_share)
+    if held_share is not None:
+        share = raise_shares(share, held_share)
+    total_claim = claim.sum(axis=0)
+    idle_floor = np.maximum(MIN_SHARE_FRACTION * provisioned_share - total_claim, 0.0)
+    max_idle = settings.max_idle_margin - idle_floor.sum(axis=0)
+    margins = settings.claim_margin[-len(claim) :]
+    for cumulative_claim, margin in zip(claim.cumsum(axis=0), margins, strict=True):
+        # A slice's lower classes fill its margin. The rest of it stays idle, so it is limited.
+        idle = np.maximum(margin * cumulative_claim - total_claim, 0.0)
+        kept_fraction = np.minimum(max_idle / (idle.sum(axis=0) + _EPSILON), 1.0)
+        share = raise_shares(share, margin * cumulative_claim - (1 - kept_fraction) * idle)
+    share = raise_shares(share, settings.unclaimed_floor * provisioned_share)
+    # The error of a sum of independent pairs grows with its square root.
+    deviation = np.sqrt(total_claim)
+    scale = settings.headroom * total_claim.sum(axis=0) / (deviation.sum(axis=0) + _EPSILON)
+    share = raise_shares(share, total_claim + scale * deviation)
+    if preferred_share is not None:
+        share = raise_shares(share, preferred_share)
+    return raise_shares(share, provisioned_share)

@@ -1,0 +1,48 @@
+"""What a relay asks of its solver, and the result. Routers import it, so it loads no solver."""
+
+import struct
+from typing import NamedTuple
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.classes import TrafficClass
+from geltrun.model.deployment import Network
+
+RESULT_HEADER = struct.Struct("<Q")  # the length of a pickled result
+
+
+class BidderConfig(NamedTuple):
+    bidder_id: float  # a solver discards its state when this changes
+    network: Network
+    slice_index: int
+    provisioned_share: FloatArray  # [slice, arc]
+
+
+class BidJob(NamedTuple):
+    """Each job has all inputs, so a newer one replaces it."""
+
+    config: BidderConfig
+    time_s: float
+    rate_gbps: FloatArray  # [class, source, target], of all slices
+    capacity_gbps: FloatArray  # [arc]
+    drained_sites: frozenset[int]
+    is_pooled: BoolArray  # [slice], whether it lends what its rates do not need
+    granted_share: FloatArray  # [arc], this slice's shares in force
+    is_requested: bool  # another slice has published a bid, which needs this one's to fit
+
+
+class BidResult(NamedTuple):
+    bidder_id: float
+    bid: FloatArray | None  # [row, arc]: the claims by class, then the retained share; None if same
+    is_request: bool = False  # the other slices must publish their bids too
+
+
+def select_class_rows(rate_gbps: FloatArray, network: Network) -> FloatArray:
+    """Return ``rate_gbps[class, ...]`` with the classes of ``network``. One row is default."""
+    if not network.has_classes:
+        total_gbps: FloatArray = rate_gbps.sum(axis=0, keepdims=True)
+        return total_gbps
+    if len(rate_gbps) > 1:
+        return rate_gbps
+    return np.array([rate_gbps[0] * (row is TrafficClass.DEFAULT) for row in TrafficClass])

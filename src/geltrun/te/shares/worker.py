@@ -1,0 +1,44 @@
+"""The process that solves a relay's jobs: ``python -m geltrun.te.shares.worker PRIORITY``.
+
+It reads pickled jobs from its standard input, and writes each result after its length. It exits at
+the end of the input, so it never outlives its router by more than one job.
+"""
+
+import pickle
+import signal
+import sys
+from contextlib import suppress
+
+import numpy as np
+
+from geltrun.model.classes import CLASS_COUNT, LatencyBound
+from geltrun.model.deployment import Network
+from geltrun.model.shares import ClassPriority
+from geltrun.model.topology import Topology
+from geltrun.te.shares.bidder import BidSolver
+from geltrun.te.shares.jobs import RESULT_HEADER, BidderConfig, BidJob
+
+
+def load_kernels() -> None:
+    """Solve an overloaded triangle, so that no real job waits for a compilation."""
+    sites, values = np.arange(3, dtype=np.int32), np.ones(3)
+    topology = Topology(("a", "b", "c"), values, values, sites, np.roll(sites, 1), values, values)
+    network = Network(topology, 3, sites, 2, 3, LatencyBound())
+    share, rate_gbps = np.full((3, 6), 1 / 3), np.tile(np.diag([9.0, 0], 1), (CLASS_COUNT, 1, 1))
+    inputs = rate_gbps, np.ones(6), frozenset[int](), np.ones(3, bool), share[0], False
+    BidSolver(ClassPriority.NETWORK).run_job(BidJob(BidderConfig(0, network, 0, share), 0, *inputs))
+
+
+def serve_jobs(priority: ClassPriority) -> None:
+    solver, output = BidSolver(priority), sys.stdout.buffer
+    load_kernels()
+    with suppress(EOFError, pickle.UnpicklingError, BrokenPipeError):  # The router has exited.
+        while True:
+            content = pickle.dumps(solver.run_job(pickle.load(sys.stdin.buffer)))
+            output.write(RESULT_HEADER.pack(len(content)) + content)
+            output.flush()
+
+
+if __name__ == "__main__":
+    signal.signal(signal.SIGINT, signal.SIG_DFL)  # A terminal's Ctrl-C prints no traceback.
+    serve_jobs(ClassPriority(sys.argv[1]))

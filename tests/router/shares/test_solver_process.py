@@ -1,0 +1,85 @@
+"""A relay's jobs in a real child process."""
+
+import asyncio
+
+import numpy as np
+import psutil
+
+from geltrun.model.shares import ClassPriority
+from geltrun.router.shares import solver_process
+from geltrun.router.shares.solver_process import SolverProcess
+from geltrun.te.shares.bidder import BidSolver
+from geltrun.te.shares.jobs import BidderConfig, BidJob
+from tests.router.shares.test_reactions import provision_ring
+
+
+def build_job(bidder_id):
+    deployment, rate_gbps = provision_ring(), np.zeros((1, 6, 6))
+    rate_gbps[0, [1, 2], 3] = 10, 150
+    config = BidderConfig(bidder_id, deployment.network, 0, deployment.share)
+    inputs = np.full(12, 100.0), frozenset(), np.ones(2, bool), deployment.share[0], False
+    return BidJob(config, 0.0, rate_gbps, *inputs)
+
+
+def list_workers():
+    children = (each for each in psutil.Process().children() if each.status() != "zombie")
+    return [each for each in children if "geltrun.te.shares.worker" in each.cmdline()]
+
+
+async def wait_for_workers(count):
+    async with asyncio.timeout(60):
+        while len(list_workers()) != count:
+            await asyncio.sleep(0.02)
+
+
+def run_solver(rank, use_solver):
+    async def run():
+        results = asyncio.Queue()
+        solver = SolverProcess(ClassPriority.NETWORK, lambda: rank, results.put_nowait)
+        task = asyncio.create_task(solver.run_forever())
+        try:
+            await use_solver(solver, results)
+        finally:
+            task.cancel()
+            await asyncio.wait([task])
+
+    asyncio.run(run())
+    assert not list_workers()
+
+
+def test_only_the_newest_job_runs_and_has_the_result_of_the_simulation():
+    async def use_solver(solver, results):
+        for bidder_id in 1.0, 2.0:
+            solver.submit_job(build_job(bidder_id))
+        result, expected = (
+            await results.get(),
+            BidSolver(ClassPriority.NETWORK).run_job(build_job(2)),
+        )
+        assert result.bidder_id == 2
+        assert np.array_equal(result.bid, expected.bid)
+
+    run_solver(0, use_solver)
+
+
+def test_a_killed_process_fails_one_job_and_is_replaced():
+    async def use_solver(solver, results):
+        await wait_for_workers(1)
+        list_workers()[0].kill()
+        solver.submit_job(build_job(1.0))
+        assert await results.get() is None
+        solver.submit_job(build_job(2.0))
+        assert (await results.get()).bid.shape == (2, 12)
+
+    run_solver(0, use_solver)
+
+
+def test_a_later_candidate_has_a_process_only_while_it_has_jobs(monkeypatch):
+    async def use_solver(solver, results):
+        await asyncio.sleep(0.1)
+        assert not list_workers()
+        solver.submit_job(build_job(1.0))
+        assert await results.get()
+        await wait_for_workers(0)
+
+    monkeypatch.setattr(solver_process, "IDLE_TIMEOUT_S", 1.0)
+    run_solver(2, use_solver)
