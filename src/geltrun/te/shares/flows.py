@@ -114,6 +114,8 @@ class FlowSolver:
         )
         paths, flow_gbps = search.select_first_paths(self.solution, tier_gbps.sum(axis=1))
         limit_gbps = limits.limit_gbps
+        churn_penalty = self._settings.churn_penalty if self.solution else 0.0
+        penalty = self._settings.split_penalty + churn_penalty
         problem = FlowProblem(
             paths,
             search.compute_cost(paths),
@@ -121,7 +123,8 @@ class FlowSolver:
             self._unit_value * value,
             limit_gbps,
             self.compute_curvature(limit_gbps),
-            self._settings.split_penalty,
+            penalty,
+            churn_penalty / (penalty or 1.0) * flow_gbps,
         )
         # The solver's gap is relative to the total value, which the priorities inflate.
         width_gbps = tier_gbps.sum(axis=0) + EPSILON_GBPS
