@@ -48,6 +48,14 @@ Version 4 is also simpler: any return ends a cut, where version 3 tracked each r
 | A router stayed below its provisioned share 49 s into an outage (seed 1116) | It had copied the lease of an owner that was its own relay, and so renewed without a network | A lease is extended only within 0.4 leases of another router's message |
 | A slice in an outage would keep every cut unconfirmed (by reading) | Its boundary routers confirm in share messages | After 14 s a cut counts as confirmed, on the old assumptions |
 
+## Updates without news
+
+Each acknowledgment of a transfer made the relays update all of their members, at up to 17 times a second. One restart cost 12 share messages per router on 10 sites, and 24 on 40.
+A relay now omits a member whose update would only renew what it has, and sends it within a second. That gives 9.5 and 9.7.
+
+An overloaded router ran the protocol every 2 s, except for 3.5 s after a reset. On `backbone` a restarted owner's arcs therefore had grants only after 14 s, since that takes six steps in sequence.
+It now runs every 0.1 s, and only the relays slow down.
+
 ## Shares that summed to 105% late in a partition
 
 [One drill](restoring-looser-checks.md) reported this, and its logs were not kept. On 2586a361 the same report reproduces without starvation: cut sites 4 and 5 off the test ring for two minutes.

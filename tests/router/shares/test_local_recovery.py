@@ -1,8 +1,13 @@
 """The fault of one router, or of one region, concerns only those routers."""
 
+import random
+
 import numpy as np
 import pytest
 
+from checking.loan_invariants import LoanCluster
+from checking.loan_schedules import draw_network
+from geltrun.lab.simulation.environment import Environment
 from geltrun.model.messages import ShareRecord
 from geltrun.model.shares import RelayUpdate
 from geltrun.router.shares.flooded import RecordKind
@@ -31,6 +36,29 @@ def test_a_restart_floods_one_record_of_the_share_protocol(site):
     restart_router(ring, site)
     ring.run_until(LOAN_AT_S + 60)
     assert list_share_origins(ring, (site + 3) % 6) == [site]
+
+
+@pytest.mark.parametrize("site_count", [10, 40])
+def test_a_restart_costs_each_router_a_constant_number_of_share_messages(site_count):
+    def count_message(receiver, message):
+        receivers.append(receiver)
+        return (0.0,)
+
+    generator, environment, receivers = random.Random(5), Environment(), []
+    generator.randint = lambda *_: site_count
+    cluster = LoanCluster(*draw_network(generator), environment, generator)
+    cluster.link_layer.slow_probability[:] = 0
+    cluster.share_network.readings.read_site = lambda *_: np.full(site_count, np.nan)
+    cluster.start_nodes()
+    cluster.scheduler.run_until(8)
+    environment.draw_share_delays = count_message
+    cluster.stop_router(site_count - 1)
+    cluster.start_router(site_count - 1)
+    cluster.scheduler.run_until(10)
+    cluster.check_grants()
+    assert 0 < len(receivers) < 12 * site_count
+    database = cluster.routers[0].synchronizer.database
+    assert (len(database.resets), database.revocations, database.share_records) == (1, {}, {})
 
 
 def test_a_restarted_member_needs_no_message_from_another_slice():

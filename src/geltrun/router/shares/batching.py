@@ -21,6 +21,7 @@ class BatchTimer:
         self._base_delays: dict[int, tuple[float, float]] = {}  # by sender: (delay, when measured)
         self._delay_s = self._measured_at_s = 0.0
         self._report_at_s = self._update_at_s = math.inf
+        self.renew_at_s = math.inf  # when the members that an update has omitted get one
         self._is_report_urgent = False
         self._update_after_s = -math.inf
         self._link_state_at_s = link_state_at_s
@@ -51,6 +52,7 @@ class BatchTimer:
     def schedule_updates(self, is_urgent: bool, now_s: float) -> None:
         send_at_s = max(self._compute_send_time(is_urgent, now_s), self._update_after_s)
         self._update_at_s = min(self._update_at_s, send_at_s)
+        self.renew_at_s = min(self.renew_at_s, self._compute_send_time(False, now_s))
 
     def take_reports(self, now_s: float) -> bool | None:
         """Return whether the reports are urgent, or None if none are due."""
@@ -61,13 +63,16 @@ class BatchTimer:
         return is_urgent
 
     def take_updates(self, now_s: float) -> bool:
-        if is_due := now_s >= self._update_at_s:
+        if is_due := now_s >= self._get_update_time():
             self._update_at_s = math.inf
             self._update_after_s = now_s + self._get_update_interval(now_s)
         return is_due
 
     def get_next_deadline(self) -> float:
-        return min(self._report_at_s, self._update_at_s)
+        return min(self._report_at_s, self._get_update_time())
+
+    def _get_update_time(self) -> float:
+        return min(self._update_at_s, max(self.renew_at_s, self._update_after_s))
 
     def _compute_send_time(self, is_urgent: bool, now_s: float) -> float:
         delay_s = self._get_batch_delay(now_s) if is_urgent else self._timing.renewal_delay_s

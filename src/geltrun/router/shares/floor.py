@@ -13,7 +13,7 @@ from geltrun.router.shares.flooded import FloodedValues, RecordKind
 
 REQUEST_TIMEOUT_S = 1.5  # it doubles with each flooded request
 REVOCATION_TIMEOUT_S = 3.5
-MESSAGE_FACTOR = 4  # of that timeout, while the owners' relays are heard
+MESSAGE_FACTOR = 4  # of that timeout, while all relays are heard
 # A router that is short of CPU time expects late messages, and waits this many times as long.
 OVERLOAD_FACTOR = 4
 _MIN_ANSWER_INTERVAL_S = 0.5

@@ -81,8 +81,10 @@ class Membership:
     def has_silent_source(
         self, is_awaited: BoolArray, network: Network, view: NetworkView, since_s: float
     ) -> bool:
-        """Return whether the sender of any of those owners' grants is silent since ``since_s``."""
-        relays = (view.relays[index] for index in network.site_slice[is_awaited].tolist())
-        owners = np.flatnonzero(is_awaited).tolist()
-        sources = {o if r == self._site else r for o, r in zip(owners, relays, strict=True)}
+        """Return whether a relay or one of those members is silent since ``since_s``.
+
+        An owner that has restarted grants nothing until every slice has acknowledged.
+        """
+        is_member = network.site_slice == network.site_slice[self._site]
+        sources = *view.relays.values(), *np.flatnonzero(is_awaited & is_member).tolist()
         return any(self._heard_at_s.get(site, -math.inf) < since_s for site in sources)

@@ -61,6 +61,10 @@ class RecordChecksum:
         np.add.at(checksum.reshape(-1), self._arc_record, terms.ravel())
         return Records(time_s, share_units, checksum)
 
+    def compute_digests(self, records: Records) -> IntArray:
+        """Return ``digest[slice, owner]``, which is arbitrary for an altered record."""
+        return records.checksum - self.build_records(records.time_s, records.share_units).checksum
+
     def find_intact(self, records: Records, digests: Sequence[object] = (0,)) -> BoolArray:
         """Return ``is_intact[slice, owner]``, for records built with any of ``digests``.
 
@@ -68,8 +72,7 @@ class RecordChecksum:
         """
         if not self._owners.has_shape(records):
             return np.zeros(self._seed.shape, bool)
-        expected = self.build_records(records.time_s, records.share_units)
-        digest = records.checksum - expected.checksum
+        digest = self.compute_digests(records)
         candidates = np.array(digests, np.uint64).reshape(
             len(digests), -1 if len(digests) else 1, 1
         )

@@ -15,6 +15,8 @@ from geltrun.model.shares import (
     Envelope,
     MemberReport,
     RelayReport,
+    RelayUpdate,
+    ShareMessage,
     SliceClaims,
     decode_granted_share,
 )
@@ -43,9 +45,10 @@ class Relay:
         self.lending = SliceLending(config, view, timing, now_s)
         self._heard_at_s = np.full(config.network.slice_count, now_s)  # from each slice's relay
         self._started_at_s = now_s
+        self._summaries: dict[int, object] = {}  # by member, of its last update
 
     def set_view(self, config: ShareConfig, view: NetworkView, now_s: float) -> None:
-        self._view = view
+        self._view, self._summaries = view, {}
         previous = self._tables.config
         size, previous_size = (get_topology_size(c.network.topology) for c in (config, previous))
         if size != previous_size or not np.array_equal(config.min_share, previous.min_share):
@@ -99,9 +102,13 @@ class Relay:
             fields = retained_share, is_urgent, now_s, self._membership.get_challenges(view), cut_id
             envelopes += tables.build_reports(view, *fields)
         sites = self._membership.list_unanswered_sites(view)  # They wait for no batch.
-        if (is_for_all := batches.take_updates(now_s)) or sites:
-            claim = self.lending.get_claims()
-            updates = tables.build_updates(view, claim, now_s, None if is_for_all else sites)
+        if (is_due := batches.take_updates(now_s)) or sites:
+            updates = tables.build_updates(
+                view, self.lending.get_claims(), now_s, None if is_due else sites
+            )
+            if now_s >= batches.renew_at_s and is_due:
+                batches.renew_at_s, self._summaries = math.inf, {}
+            updates = [each for each in updates if self._has_news(*each) or each[0] in sites]
             self._membership.attach_copies(updates, view, now_s)
             envelopes += updates
         return envelopes
@@ -110,6 +117,13 @@ class Relay:
         if self._membership.list_unanswered_sites(self._view):
             return -math.inf
         return min(self.lending.get_next_deadline(), self._batches.get_next_deadline())
+
+    def _has_news(self, site: int, update: ShareMessage) -> bool:
+        """An update that only renews grants and acknowledgments waits for ``renew_at_s``."""
+        assert isinstance(update, RelayUpdate)
+        previous = self._summaries.get(site)
+        self._summaries[site] = summary = self._tables.summarize_update(site, update)
+        return summary != previous
 
     def _find_lenders(self, now_s: float) -> list[int]:
         """Return the slices whose relay is heard, and whose routers all acknowledge."""

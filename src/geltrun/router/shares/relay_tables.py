@@ -3,13 +3,16 @@
 from collections.abc import Collection, Mapping
 
 import numpy as np
+from msgspec import structs
 
 from geltrun.model.arrays import FloatArray
+from geltrun.model.codec import encode_value
 from geltrun.model.messages import GrantReset
 from geltrun.model.shares import (
     RECORD_TIME_COUNT,
     Envelope,
     MemberReport,
+    Records,
     RelayReport,
     RelayUpdate,
     quantize_shares,
@@ -41,6 +44,10 @@ class RelayTables:
         }
         self._grants = RecordTable(network.slice_count, topology)
         self._acknowledgments = RecordTable(network.slice_count, topology)
+        all_owners = OwnerSet.from_sites(topology, np.arange(topology.site_count))
+        self._grant_checksum = RecordChecksum(all_owners, own_slice)
+        self._summarized_grants: Records | None = None
+        self._grant_summary = b""
         self._acknowledged_s = np.full((len(self._members), 2, topology.site_count), -np.inf)
         self._started_at_s = dict.fromkeys(self._members, -np.inf)  # each one's last known reset
 
@@ -117,6 +124,22 @@ class RelayTables:
                 fields = grants, acknowledgments, own_claim, cut_id
                 envelopes.append((site, RelayUpdate(self.config.site, now_s, *fields)))
         return envelopes
+
+    def summarize_update(self, site: int, update: RelayUpdate) -> object:
+        """Return what ``update`` says apart from the times that every renewal advances."""
+        grants, acknowledgments = update.grants, update.acknowledgments
+        if grants is not self._summarized_grants:
+            digest = self._grant_checksum.compute_digests(grants)
+            parts = grants.time_s[[1, 3]], grants.time_s[2] > -np.inf, grants.share_units, digest
+            self._summarized_grants = grants
+            self._grant_summary = b"".join(part.tobytes() for part in parts)
+        # The owner awaits only the acknowledgment of its last reduction.
+        acknowledged_s = np.minimum(
+            acknowledgments.time_s[1, :, 0], self._grants.time_s[1, :, site]
+        )
+        own_parts = acknowledged_s, acknowledgments.time_s[3], acknowledgments.share_units
+        others = structs.replace(update, sent_at_s=0.0, grants=None, acknowledgments=None)
+        return self._grant_summary, encode_value((own_parts, others))
 
     def _record_start(self, site: int, started_at_s: float) -> None:
         """A restarted member may hold older grants than its previous run has acknowledged."""
