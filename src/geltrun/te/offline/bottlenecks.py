@@ -11,9 +11,11 @@ from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.packing import compute_floor, compute_protected_rate
 from geltrun.model.topology import Topology, compute_utilization
 from geltrun.solver.paths import search_paths
+from geltrun.solver.throughput import maximize_throughput
 from geltrun.te.offline.prediction import NetworkRouting
 
 FULL_UTILIZATION = 0.99  # of a slice's limit
+MIN_PRICE = 0.02  # in carried Gbps per Gbps; a lower one can be due to latency
 MIN_SHORTFALL_GBPS = 1e-6  # a smaller one is a rounding error
 
 
@@ -43,6 +45,17 @@ def find_full_arcs(routing: NetworkRouting) -> BoolArray:
     """Return the arcs on which any slice is at its limit."""
     is_full: BoolArray = np.any([each for _, _, each in _list_slice_loads(routing)], axis=0)
     return is_full
+
+
+def find_priced_arcs(routing: NetworkRouting, max_utilization: float) -> BoolArray:
+    """Return the arcs whose limit has a price, for a slice or for the whole network.
+
+    By duality, more capacity on another arc gains nothing. Most full arcs only have a low latency.
+    """
+    limit_gbps = max_utilization * routing.topology.compute_arc_capacity()
+    optimum = maximize_throughput(routing.topology, limit_gbps, routing.demands.merge_classes())
+    is_priced: BoolArray = np.maximum(routing.limit_price, optimum.price) > MIN_PRICE
+    return is_priced & (limit_gbps > 0)
 
 
 def find_narrow_arcs(routing: NetworkRouting) -> IntArray:

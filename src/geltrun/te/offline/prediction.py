@@ -43,6 +43,7 @@ class NetworkRouting:
     share: FloatArray  # [slice, arc]
     is_optimal: bool  # exactly, and not only within the solver's tolerance
     unrefined_gbps: FloatArray  # [demand], carried before the exact program
+    limit_price: FloatArray  # [arc], the most that one more Gbps is worth to any slice
 
     @cached_property
     def carried_gbps(self) -> FloatArray:
@@ -145,10 +146,12 @@ class Predictor:
         is_refined: bool,
     ) -> NetworkRouting:
         network, allocations, results = finders[0].network, [], []
+        prices: list[FloatArray] = []
         demand_slice = network.site_slice[self.demands.source]
         is_optimal, unrefined_gbps = is_refined, np.zeros(len(demand_slice))
         for index, (finder, start) in enumerate(zip(finders, starts, strict=True)):
             allocations.append(route_demands(finder, start))
+            prices += [solution.limit_price for solution in allocations[-1].solutions]
             first_paths, first_gbps = round_flows(finder, allocations[-1])
             paths, flow_gbps = reroute_classes(finder, first_paths, first_gbps)
             unrefined_gbps[demand_slice == index] = paths.sum_by_demand(flow_gbps)
@@ -157,7 +160,8 @@ class Predictor:
                 refined = refine_routing(finder, first_paths, first_gbps)
                 if not refined.is_optimal and flow_gbps is not first_gbps:
                     refined = refine_routing(finder, paths, flow_gbps)
-                paths, flow_gbps, _, is_slice_optimal = refined
+                paths, flow_gbps, price, is_slice_optimal = refined
+                prices.append(price)
                 is_optimal &= is_slice_optimal
             results.append(select_used_paths(paths, flow_gbps))
         return NetworkRouting(
@@ -168,6 +172,7 @@ class Predictor:
             share,
             is_optimal,
             unrefined_gbps,
+            np.max(prices, axis=0),
         )
 
     def _build_network(self, topology: Topology) -> Network:

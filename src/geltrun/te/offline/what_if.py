@@ -19,6 +19,7 @@ from geltrun.te.offline.bottlenecks import (
     find_demands_over_cuts,
     find_full_arcs,
     find_narrow_arcs,
+    find_priced_arcs,
     list_series_bottlenecks,
 )
 from geltrun.te.offline.prediction import NetworkRouting, Predictor
@@ -128,7 +129,7 @@ class WhatIfAnalysis:
         It is tried in the baseline, and during each of ``impacts`` that loses traffic. The gains
         during failures follow those in the baseline, so one upgrade can have two results.
         """
-        cases = self._list_upgrades(added_gbps, self._baseline)
+        cases = self._list_upgrades(added_gbps, self._baseline, find_full_arcs(self._baseline))
         evaluate = partial(self._evaluate_upgrade, added_gbps, self._baseline, ())
         baseline_gbps = _select_gains(cases, self._evaluate_cases(evaluate, cases))
         # Only the repair of a bundle can restore a path.
@@ -219,14 +220,15 @@ class WhatIfAnalysis:
             ~is_live.all(axis=1) if added_gbps else ~is_live.any(axis=1) & has_members
         )
 
-    def _list_upgrades(self, added_gbps: float | None, routing: NetworkRouting) -> list[Bundles]:
-        """Return the full and dead bundles, and then the sets of full bundles in series.
+    def _list_upgrades(
+        self, added_gbps: float | None, routing: NetworkRouting, is_limiting: BoolArray
+    ) -> list[Bundles]:
+        """Return the bundles of ``is_limiting[arc]``, the dead ones, and full bundles in series.
 
-        A bundle whose width caps a demand's floor or protected part counts as full.
+        A bundle whose width caps a demand's floor or protected part counts as limiting.
         """
-        is_full = find_full_arcs(routing).reshape(-1, 2).any(axis=1)
-        is_full |= self._find_dead_bundles(added_gbps)
-        bundles = np.union1d(np.flatnonzero(is_full), find_narrow_arcs(routing) // 2).tolist()
+        is_tried = is_limiting.reshape(-1, 2).any(axis=1) | self._find_dead_bundles(added_gbps)
+        bundles = np.union1d(np.flatnonzero(is_tried), find_narrow_arcs(routing) // 2).tolist()
         series = list_series_bottlenecks(routing)[: len(bundles)]
         return [*((bundle,) for bundle in bundles), *series]
 
@@ -235,7 +237,9 @@ class WhatIfAnalysis:
     ) -> dict[Bundles, float]:
         damaged = self._baseline.topology.fail_links(failure.links)
         routing = self._predictor.predict_baseline(damaged, self._baseline)
-        cases = self._list_upgrades(added_gbps, routing)
+        # Every full bundle in every failure would take hours on a large network.
+        is_priced = find_priced_arcs(routing, self._predictor.max_utilization)
+        cases = self._list_upgrades(added_gbps, routing, is_priced)
         evaluate = partial(self._evaluate_upgrade, added_gbps, routing, failure.links)
         return _select_gains(cases, list(map(evaluate, cases)))
 
