@@ -47,7 +47,7 @@ MIN_REPAIR_DELAY_S, MAX_REPAIR_DELAY_S = 0.1, 3.0
 # A router's links are reported one by one when it stops or returns. While reports are missing, a
 # job waits this long for the next change. Routers that return together start at different times.
 FAILURE_REPORT_TIMEOUT_S, HEAL_REPORT_TIMEOUT_S = 0.5, 1.0
-MAX_COLLECTION_S = 5.0
+MAX_COLLECTION_S = 8.0
 REPAIR_COST_S = 0.008
 STABLE_DURATION_S = 8.0
 REPAIR_DURATION_S = 7.0  # after a change of link state; a plan then waits for no transfer to end
@@ -120,11 +120,8 @@ class PlanningScheduler:
         is_first_failure = was_stable and not link_state.down_links <= previous.down_links
         is_paced = not (is_first_failure or _has_other_drains(link_state, previous))
         self._policy.link_state_at_s = self._shares.follow_until_s = now_s
-        was_connected = max(self._is_reachable, key=np.count_nonzero)
+        self._update_healing_sites(link_state.down_links)
         self._is_reachable = self._find_reachable_pairs(link_state)
-        healed_sites = self._find_ends(previous.down_links - link_state.down_links)
-        self._healing_sites |= {site for site in healed_sites if not was_connected[site]}
-        self._healing_sites &= self._find_ends(link_state.down_links)
         self._inputs = replace(self._inputs, link_state=link_state)
         self._request_job("link_state", now_s, MIN_REPAIR_DELAY_S, is_paced)
         if (planned := self._get_planned_inputs()) and planned.link_state == link_state:
@@ -281,6 +278,16 @@ class PlanningScheduler:
         timeout_s = HEAL_REPORT_TIMEOUT_S if self._healing_sites else FAILURE_REPORT_TIMEOUT_S
         end_s = self._policy.link_state_at_s + timeout_s * scale
         return min(end_s, request.triggered_at_s + MAX_COLLECTION_S * scale)
+
+    def _update_healing_sites(self, down_links: frozenset[int]) -> None:
+        """A router that starts among stopped ones first reports its links to those as down."""
+        previous_links, topology = self._inputs.link_state.down_links, self._network.topology
+        was_cut_off = ~max(self._is_reachable, key=np.count_nonzero)
+        is_inner = was_cut_off[topology.link_source] & was_cut_off[topology.link_target]
+        links = frozenset(link for link in down_links - previous_links if is_inner[link])
+        sites = self._find_ends(links | (previous_links - down_links))
+        self._healing_sites |= {site for site in sites if was_cut_off[site]}
+        self._healing_sites &= self._find_ends(down_links)
 
     def _find_ends(self, links: frozenset[int]) -> set[int]:
         topology, index = self._network.topology, list(links)
