@@ -5,8 +5,10 @@ controller has read it. No router would supersede that entry, so the controller 
 For the same reason, a router that is isolated or does not answer counts only for its own links.
 """
 
+from collections import Counter
 from collections.abc import Iterable, Set
 from dataclasses import dataclass
+from itertools import chain
 
 import numpy as np
 
@@ -18,6 +20,7 @@ from geltrun.model.topology import Topology
 
 # A record has flooded to every connected router this long after one of them has reported it.
 MAX_FLOODING_DELAY_S = 3.0
+MAX_SEEN_FACTOR = 8  # times the size of the database
 
 
 @dataclass
@@ -32,6 +35,7 @@ class ReportedLinkState:
         self._topology = topology
         self._reports: dict[int, dict[int, _BootReport]] = {}  # by site, then by boot nonce
         self._usable_links: dict[int, set[int]] = {}  # by site
+        self._seen_entries: dict[int, Advertisement] = {}  # by ``id``; offered to the database
         self._stored_intent: list[IntentRecord] = []
         self._answering_sites: Set[int] = set()
         self._received_at_s: dict[int, float] = {}  # by site, of its last status, while that counts
@@ -55,7 +59,12 @@ class ReportedLinkState:
         if status.clock_s >= report.clock_s:
             report.clock_s, report.advertisements = status.clock_s, status.advertisements
         entries = self._select_current(status.site, status.advertisements)
-        has_changed = bool(self.database.merge_advertisements(entries))
+        # Statuses repeat most entries, and equal ones are usually decoded to the same object.
+        unseen = {id(each): each for each in entries if id(each) not in self._seen_entries}
+        if len(self._seen_entries) > MAX_SEEN_FACTOR * len(self.database.advertisements):
+            self._seen_entries.clear()
+        self._seen_entries |= unseen
+        has_changed = bool(self.database.merge_advertisements(unseen.values()))
         earlier_nonces = [
             nonce
             for nonce, each in reports.items()
@@ -81,19 +90,21 @@ class ReportedLinkState:
 
         That end's advertisement, or those of its other neighbours if it has stopped, are under way.
         """
-        topology, database = self._topology, self.database
-        is_live = topology.find_connecting_arcs(database.link_state.down_links)
-        component = np.full(topology.site_count, -1)
-        links = set()
-        for link in database.link_state.down_links:
-            ends = int(topology.link_source[link]), int(topology.link_target[link])
-            if all(link in database.get_link_advertisement(end).down_links for end in ends):
-                continue
-            if all(component[end] < 0 for end in ends):
-                component[topology.find_reachable_sites(ends[:1], is_live)] = link
-            if component[ends[0]] == component[ends[1]]:
-                links.add(link)
-        return frozenset(links)
+        topology, down_links = self._topology, self.database.link_state.down_links
+        entries = self.database.advertisements.values()
+        reports = Counter(
+            chain.from_iterable(e.down_links for e in entries if isinstance(e, LinkAdvertisement))
+        )
+        links = np.array([link for link in down_links if reports[link] < 2], int)
+        if not (len(links) and self._received_at_s):
+            return frozenset()
+        site = max(self._received_at_s, key=self._received_at_s.__getitem__)  # It is running.
+        is_reachable = topology.find_reachable_sites(
+            [site], topology.find_connecting_arcs(down_links)
+        )
+        is_inner = is_reachable[topology.link_source[links]]
+        is_inner &= is_reachable[topology.link_target[links]]
+        return frozenset(links[is_inner].tolist())
 
     def _discard_boots(self, status: RouterStatus, nonces: list[int]) -> None:
         """A router that reaches at most half of the sites can lack a confirmed intent record."""
@@ -137,7 +148,7 @@ class ReportedLinkState:
         for site, reports in self._reports.items():
             for report in reports.values():
                 entries += self._select_current(site, report.advertisements)
-        self.database = LinkStateDatabase(self._topology)
+        self.database, self._seen_entries = LinkStateDatabase(self._topology), {}
         self.database.merge_advertisements(entries)
 
     def _select_current(self, site: int, entries: Iterable[Advertisement]) -> list[Advertisement]:

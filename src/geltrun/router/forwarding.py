@@ -55,10 +55,11 @@ class Forwarding:
         self._offered_gbps: FloatArray = np.zeros(0)
         self._measured_gbps: FloatArray = self._offered_gbps
         self._meter_at_s = math.inf
-        # What the routing and its budget were last computed from.
+        # What the routing, its budget and its fit were last computed from.
         self._routing_key: object = None
         self._budget_key: object = None
-        self._source_policies = self.policies = NO_POLICIES  # before and after the fit
+        self._fit_key: object = None
+        self._source_policies = self._fitted_policies = self.policies = NO_POLICIES
         self.allowance = NO_ALLOWANCE
         self.next_deadline_s = math.inf
         # When the data plane must stop admitting by the policies, even if no timer has run.
@@ -160,11 +161,18 @@ class Forwarding:
         measured_gbps = resize_with_zeros(self._measured_gbps, network.topology.site_count)
         unusable_links = self._inputs.link_state.down_links | self.get_avoided_links()
         budget_gbps = self._compute_budget(unusable_links)
-        policies = fit_policies(
-            routing.policies, budget_gbps, measured_gbps, network, unusable_links
-        )
-        if policies is routing.policies and shares.granted_units:
-            policies = raise_limits(policies, budget_gbps)
+        # Most changes of link state and shares concern only arcs without an allowance.
+        rates = budget_gbps.tobytes(), measured_gbps.tobytes()
+        latency_key = network.has_classes and unusable_links
+        fit_key = config, routing.policies, rates, latency_key, bool(shares.granted_units)
+        if fit_key != self._fit_key:
+            policies = fit_policies(
+                routing.policies, budget_gbps, measured_gbps, network, unusable_links
+            )
+            if policies is routing.policies and shares.granted_units:
+                policies = raise_limits(policies, budget_gbps)
+            self._fit_key, self._fitted_policies = fit_key, policies
+        policies = self._fitted_policies
         if kind is not ForwardingKind.REPAIR or not (
             np.array_equal(policies.weight, self.policies.weight)
             and np.array_equal(policies.rate_limit_gbps, self.policies.rate_limit_gbps)
