@@ -1,0 +1,1 @@
+"""What machine faults cost on real processes. See docs/benchmarks/recovery.md."""

@@ -1,0 +1,107 @@
+"""Measure the traffic that machine faults cost on a cluster of real processes.
+
+    python -m experiments.fault_costs GELTRUN_EXECUTABLE SEED OUTPUT_DIRECTORY [--faults NAME ...]
+
+It imports nothing from geltrun, so it can run any release. The scenario is the peak matrix of
+`geltrun generate backbone`, held constant, in uncompressed cycles of 60 s. With --two-hosts the
+region's routers have their own supervisor and address, so their adjacencies use gRPC and hellos.
+If a phase's `final %` is below 99, its loss continues into the next phase; run that fault alone.
+
+Delivered traffic is measured twice: by replaying the trace, and by polling Router/GetState.
+All faults take about 35 minutes. The exit status is 1 if a promise is violated.
+"""
+
+import argparse
+import json
+import os
+import sys
+from pathlib import Path
+
+from experiments.fault_costs.recording import (
+    run_cluster,
+)
+from experiments.fault_costs.schedule import (
+    CYCLE_S,
+    FAULT_NAMES,
+    Network,
+    build_fixture,
+    build_schedule,
+    configure_cluster,
+)
+from experiments.fault_costs.verdicts import (
+    analyze_run,
+)
+
+
+def parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("executable", help="path of the geltrun executable")
+    parser.add_argument("seed", type=int)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--faults", nargs="+", choices=[*FAULT_NAMES, "idle"], default=FAULT_NAMES)
+    parser.add_argument(
+        "--recovery-seconds", type=int, default=190, help="the longest wait after a fault has ended"
+    )
+    parser.add_argument("--preset", default="backbone")
+    parser.add_argument("--shares", choices=["dynamic", "static"], default="dynamic")
+    parser.add_argument(
+        "--standbys", action="store_true", help="add one standby controller per slice"
+    )
+    parser.add_argument(
+        "--two-hosts", action="store_true", help="give the region its own supervisor and address"
+    )
+    parser.add_argument(
+        "--poll-interval", type=float, default=5.0, help="seconds between GetState calls per router"
+    )
+    parser.add_argument(
+        "--workers",
+        type=int,
+        default=min(8, len(os.sched_getaffinity(0))),
+        help="analysis processes",
+    )
+    parser.add_argument("--first-port", type=int, default=21000)
+    parser.add_argument(
+        "--start-delay", type=int, default=20, help="seconds from configure to cycle 0"
+    )
+    parser.add_argument("--fixture-directory", type=Path, help="default: OUTPUT_DIRECTORY/fixture")
+    parser.add_argument("--stage", choices=["all", "run", "analyze"], default="all")
+    options = parser.parse_args()
+    options.output_directory = options.output_directory.resolve()
+    options.fixture_directory = (
+        options.fixture_directory or options.output_directory / "fixture"
+    ).resolve()
+    options.cluster_directory = options.output_directory / "cluster"
+    if options.stage != "analyze" and options.cluster_directory.exists():
+        parser.error(f"output_directory {options.output_directory} already contains a cluster")
+    return options
+
+
+def main() -> int:
+    options = parse_options()
+    options.output_directory.mkdir(parents=True, exist_ok=True)
+    cache_names = {
+        "PYTHONPYCACHEPREFIX": "python",
+        "NUMBA_CACHE_DIR": "numba",
+        "XDG_STATE_HOME": "state",
+    }
+    for variable, name in cache_names.items():
+        os.environ.setdefault(variable, str(options.fixture_directory / "cache" / name))
+    build_fixture(options)
+    network = Network(options.fixture_directory)
+    schedule_path = options.output_directory / "schedule.json"
+    if options.stage != "analyze":
+        schedule = build_schedule(network, options.faults, options.recovery_seconds)
+        schedule_path.write_text(json.dumps(schedule))
+        print(
+            f"running {schedule['cycle_count']} cycles of {CYCLE_S} s", file=sys.stderr, flush=True
+        )
+        run_cluster(options, schedule, configure_cluster(options, network, schedule))
+    if options.stage == "run":
+        return 0
+    return analyze_run(options, network, json.loads(schedule_path.read_text()))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,280 @@
+"""The network, its faults and the cluster that runs them."""
+
+import csv
+import json
+import math
+import shutil
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+from scipy.sparse.csgraph import shortest_path
+
+CYCLE_S = 60
+WARM_UP_S = 20
+SAMPLE_INTERVAL_S = 0.1
+RPC_TIMEOUT_S = 3.0
+RESOURCE_INTERVAL_S = 10
+MAIN_HOST, REGION_HOST = "127.0.0.1", "127.0.0.2"
+FAULT_NAMES = [
+    "router-restart",
+    "router-outage",
+    "relay-outage",
+    "machine-outage",
+    "region-outage",
+    "region-pause",
+    "region-and-controller",
+    "link-flap",
+    "full-restart",
+    "rolling-restart",
+]
+LEASE_STATES = ["unspecified", "plan", "repair", "bridge", "safe", "empty"]
+MAX_RELAY_PEER_COUNT = 96
+
+
+class Network:
+    """The topology, slices and peak matrix of a fixture. Bundle b has the arcs 2b and 2b + 1."""
+
+    def __init__(self, fixture_directory: Path) -> None:
+        self.site_names = [
+            row["site"] for row in read_rows(fixture_directory / "generated/sites.csv")
+        ]
+        self.site_count = site_count = len(self.site_names)
+        site_index = {name: index for index, name in enumerate(self.site_names)}
+        self.arc_index = np.full((site_count, site_count), -1)
+        self.bundle_links, tails, heads, capacities_gbps = [], [], [], []
+        latency_ms = np.zeros((site_count, site_count))
+        for link, row in enumerate(read_rows(fixture_directory / "generated/links.csv")):
+            source, target = site_index[row["source"]], site_index[row["target"]]
+            if self.arc_index[source, target] < 0:
+                self.arc_index[source, target], self.arc_index[target, source] = (
+                    len(tails),
+                    len(tails) + 1,
+                )
+                tails += [source, target]
+                heads += [target, source]
+                self.bundle_links.append([])
+                capacities_gbps.append(0.0)
+                latency_ms[source, target] = latency_ms[target, source] = (
+                    float(row["latency_ms"]) + 1e-9
+                )
+            self.bundle_links[self.arc_index[source, target] // 2].append(link)
+            capacities_gbps[self.arc_index[source, target] // 2] += float(row["capacity_gbps"])
+        self.arc_tail, self.arc_head = np.array(tails), np.array(heads)
+        self.capacity_gbps = np.repeat(capacities_gbps, 2)
+        self.distance_ms = shortest_path(latency_ms)
+        slice_rows = read_rows(fixture_directory / "simulation/slices.csv")
+        self.site_slice = np.array([int(row["slice"]) for row in slice_rows])
+        self.slice_count = int(self.site_slice.max()) + 1
+        self.traffic = dict(np.load(fixture_directory / "generated/traffic.npz"))
+        self.peak_row = int(self.traffic["rate_gbps"].sum(axis=1).argmax())
+        sources, targets = (
+            [site_index[name] for name in self.traffic[key]] for key in ("source", "target")
+        )
+        self.demand_gbps = np.zeros((site_count, site_count))
+        self.demand_gbps[sources, targets] = self.traffic["rate_gbps"][self.peak_row]
+
+    def find_relays(self) -> list[int]:
+        """Return each slice's most central router, which is its relay."""
+        degree = np.bincount(self.arc_tail, minlength=self.site_count)
+        peer_count = np.bincount(self.site_slice)[self.site_slice] + self.slice_count + 2 * degree
+        order = np.lexsort(
+            (
+                (self.distance_ms[:: max(self.site_count // 16, 1)] ** 2).sum(axis=0),
+                peer_count > MAX_RELAY_PEER_COUNT,
+            )
+        )
+        return [int(order[self.site_slice[order] == index][0]) for index in range(self.slice_count)]
+
+    def find_adjacent_sites(self, centre: int, site_count: int, excluded_sites=()) -> list[int]:
+        """Return a connected set of `site_count` sites, added in order of latency from `centre`."""
+        sites = [centre]
+        while len(sites) < site_count:
+            frontier = set(self.arc_head[np.isin(self.arc_tail, sites)].tolist())
+            candidates = sorted(frontier - {*sites, *excluded_sites})
+            sites.append(min(candidates, key=lambda site: self.distance_ms[centre, site]))
+        return sites
+
+
+def read_rows(path: Path) -> list[dict]:
+    with path.open() as file:
+        return list(csv.DictReader(file))
+
+
+def read_json_lines(path: Path) -> list[dict]:
+    records = []
+    for line in path.read_text().splitlines():
+        with suppress(ValueError):
+            records.append(json.loads(line))
+    return records
+
+
+def run_geltrun(options, *arguments, allowed_statuses=(0,)) -> str:
+    command = [str(argument) for argument in (options.executable, *arguments)]
+    result = subprocess.run(command, capture_output=True, text=True)
+    if result.returncode not in allowed_statuses:
+        raise RuntimeError(
+            f"{command[:3]} exited with status {result.returncode}: {result.stderr[-2000:]}"
+        )
+    return result.stdout
+
+
+def build_fixture(options) -> None:
+    """Generate and provision the network. A simulation compiles the solver and lists slices."""
+    generated, deployment, simulation = (
+        options.fixture_directory / name for name in ("generated", "deployment", "simulation")
+    )
+    if not generated.exists():
+        run_geltrun(
+            options, "generate", options.preset, generated, "--seed", options.seed, "--hold-peak"
+        )
+    if not deployment.exists():
+        run_geltrun(options, "provision", generated, deployment)
+    if not (simulation / "slices.csv").exists():
+        arguments = ["--deployment", deployment, "--cycles", 1, "--output", simulation]
+        run_geltrun(options, "simulate", generated, *arguments, allowed_statuses=(0, 1))
+
+
+def build_schedule(network: Network, fault_names: list[str], max_recovery_s: int) -> dict:
+    """Return the scenario's `events`, and the `phases` in which the optimum is constant."""
+    events, phases, now_s = [], [], 0
+
+    def add_event(kind: str, start_s: float, cycle_count: int = 0, **target) -> None:
+        cycle, offset_s = divmod(start_s, CYCLE_S)
+        end = {"end_cycle": int(cycle) + cycle_count} if cycle_count else {}
+        events.append(
+            {"kind": kind, **target, "start_cycle": int(cycle), "offset_s": offset_s, **end}
+        )
+
+    def add_phase(name: str, duration_s: int, down_sites=(), down_bundles=()) -> None:
+        nonlocal now_s
+        phases.append(
+            {
+                "name": name,
+                "start_s": now_s,
+                "end_s": now_s + duration_s,
+                "down_sites": list(down_sites),
+                "down_bundles": list(down_bundles),
+            }
+        )
+        now_s += duration_s
+
+    def add_outage(name: str, kind: str, sites: list[int], recovery_s: int) -> None:
+        for site in sites:
+            add_event(kind, now_s, 1, site=network.site_names[site])
+        add_phase(f"{name}: down", CYCLE_S, sites)
+        add_phase(
+            f"{name}: return",
+            min(recovery_s, max_recovery_s) if "controller" not in name else recovery_s,
+        )
+
+    relays = network.find_relays()
+    sites_by_traffic = np.argsort(-network.demand_gbps.sum(axis=1)).tolist()
+    region = network.find_adjacent_sites(sites_by_traffic[0], network.site_count // 4)
+    router = next(site for site in sites_by_traffic if site not in relays + region)
+    relay = next(site for site in sites_by_traffic if site in relays)
+    machine = network.find_adjacent_sites(router, min(6, len(region)), relays)
+    region_gbps = np.bincount(network.site_slice[region], network.demand_gbps[region].sum(axis=1))
+    killed_slice = int(region_gbps.argmax())
+    bundle = int(network.capacity_gbps.argmax()) // 2
+    add_phase("no fault", WARM_UP_S)
+    for name in fault_names:
+        if name == "router-restart":
+            add_event("router_restart", now_s, site=network.site_names[router])
+            add_phase(name, 25)
+        elif name in ("router-outage", "relay-outage"):
+            add_outage(name, "router_restart", [router if name == "router-outage" else relay], 50)
+        elif name == "machine-outage":
+            add_outage(name, "router_power_loss", machine, 80)
+        elif name == "region-outage":
+            add_outage(name, "router_power_loss", region, 190)
+        elif name == "region-pause":
+            add_outage(name, "router_pause", region, 70)
+        elif name == "region-and-controller":
+            add_event("controller_kill", now_s + 5, 4, slice=killed_slice)
+            add_outage(name, "router_power_loss", region, 3 * CYCLE_S + 5)
+            add_phase(f"{name}: controller returns", 25)
+        elif name == "link-flap":  # A scenario's link stays down for at least one cycle.
+            for index, up_s in enumerate((3, 3, 24)):
+                for link in network.bundle_links[bundle]:
+                    add_event("link_down", now_s, 1, link=link)
+                add_phase(f"{name}: down {index + 1}", CYCLE_S, down_bundles=[bundle])
+                add_phase(f"{name}: up {index + 1}", up_s)
+        elif name == "full-restart":
+            for site_name in network.site_names:
+                add_event("router_restart", now_s, site=site_name)
+            add_phase(name, min(180, max_recovery_s))
+        elif name == "rolling-restart":
+            for index, site_name in enumerate(network.site_names):
+                add_event("router_restart", now_s + index, site=site_name)
+            add_phase(name, network.site_count + min(50, max_recovery_s))
+        elif name == "idle":
+            add_phase(name, CYCLE_S)
+    cycle_count = math.ceil(now_s / CYCLE_S)
+    phases[-1]["end_s"] = cycle_count * CYCLE_S
+    return {
+        "events": events,
+        "phases": phases,
+        "cycle_count": cycle_count,
+        "region": region,
+        "router": router,
+        "relays": relays,
+        "relay": relay,
+        "machine": machine,
+        "killed_slice": killed_slice,
+        "bundle": bundle,
+    }
+
+
+def configure_cluster(options, network: Network, schedule: dict) -> dict[str, str]:
+    """Write the scenario and the cluster directory. Return each node's address."""
+    scenario_directory = options.output_directory / "scenario"
+    shutil.copytree(options.fixture_directory / "generated", scenario_directory)
+    rate_gbps = np.tile(
+        network.traffic["rate_gbps"][network.peak_row], (schedule["cycle_count"], 1)
+    )
+    np.savez(
+        scenario_directory / "traffic.npz",
+        **network.traffic | {"rate_gbps": rate_gbps, "interval_s": float(CYCLE_S)},
+    )
+    lines = ["format_version = 3", f"slice_count = {network.slice_count}", f"seed = {options.seed}"]
+    lines.append(f"controllers_per_slice = {1 + options.standbys}")
+    for event in schedule["events"]:
+        lines += ["[[events]]", *(f"{key} = {json.dumps(value)}" for key, value in event.items())]
+    (scenario_directory / "scenario.toml").write_text("\n".join(lines) + "\n")
+    hosts = {
+        f"router-{site}": REGION_HOST
+        if site in schedule["region"] and options.two_hosts
+        else MAIN_HOST
+        for site in range(network.site_count)
+    }
+    for index in range(network.slice_count):
+        nodes = [f"controller-{index}", f"replayer-{index}"] + [
+            f"controller-{index}-1"
+        ] * options.standbys
+        hosts |= dict.fromkeys(nodes, MAIN_HOST)
+    ports = {node: options.first_port + index for index, node in enumerate(hosts)}
+    rows = [f"{node},{host},{ports[node]},nodes/{node}" for node, host in hosts.items()]
+    inventory_path = options.output_directory / "inventory.csv"
+    inventory_path.write_text("\n".join(["node,host,port,data_directory", *rows]) + "\n")
+    run_geltrun(
+        options,
+        "configure",
+        scenario_directory,
+        "--inventory",
+        inventory_path,
+        "--deployment",
+        options.fixture_directory / "deployment",
+        "--shares",
+        options.shares,
+        "--output",
+        options.cluster_directory,
+        "--start-delay",
+        options.start_delay,
+    )
+    return {node: f"{host}:{ports[node]}" for node, host in hosts.items()}
+
+
+def read_epoch(options) -> float:
+    return json.loads((options.cluster_directory / "run.json").read_text())["settings"]["epoch_s"]
