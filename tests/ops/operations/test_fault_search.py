@@ -63,6 +63,16 @@ def test_change_is_refused_if_the_search_leaves_combinations_unpredicted(cluster
         cluster.check_drain(1)
 
 
+def test_link_between_stopped_routers_stays_down_until_both_have_returned(cluster):
+    (link,) = add_circuits(cluster, [["s3", "s4"]], 400)
+    del cluster.states[3], cluster.states[4]
+    cluster.fail_links(3, 4, 5, 6)
+    snapshot = cluster.build_snapshot()
+    assert snapshot.faults == {Fault(FaultKind.ROUTER, site) for site in (3, 4)}
+    model = snapshot.build_model("old", frozenset([Fault(FaultKind.ROUTER, 4)]))
+    assert model.link_state.down_links == {5, 6, link}
+
+
 def test_frozen_plan_is_unknown_if_its_router_lost_it_and_its_controller_is_down(cluster):
     cluster.write_flag(IntentKind.FREEZE, 0)
     cluster.controlled_slices, cluster.expired_routings[3] = [], None

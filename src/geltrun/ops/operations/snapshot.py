@@ -84,11 +84,17 @@ class Snapshot:
 
     @cached_property
     def stopped_sites(self) -> frozenset[int]:
-        """The silent sites whose links are all down. Any other may still forward."""
+        """The silent sites without a live path from a responding one. Any other may forward.
+
+        No router reports a link between two stopped ones as down.
+        """
         sites = self.silent_sites
         for name in {state.status.deployment_id for state in self.routers.values()}:
             topology = self.deployments[name].network.topology
-            sites -= topology.fail_links(self.link_states[name].down_links).linked_sites
+            is_live = topology.find_connecting_arcs(self.link_states[name].down_links)
+            responding_sites = [site for site in self.routers if site < topology.site_count]
+            is_reachable = topology.find_reachable_sites(responding_sites, is_live)
+            sites = sites.difference(np.flatnonzero(is_reachable).tolist())
         return sites
 
     @cached_property
@@ -132,7 +138,6 @@ class Snapshot:
         topology, stopped_sites = self.network.topology, select_targets(FaultKind.ROUTER)
         healed_links = select_targets(FaultKind.LINK, self.faults - faults)
         healed_links |= find_site_links(topology, self.stopped_sites)
-        healed_links -= find_site_links(topology, stopped_sites)
         headends = {
             site: replace(each, reaction=self.find_reaction(site, faults))
             for site, each in self.headends.items()
@@ -144,13 +149,14 @@ class Snapshot:
             if headend.reaction is Reaction.FROZEN_PLAN and share is not None:
                 share = resize_with_zeros(share, held_share.shape[1])
                 np.maximum(held_share[index], share, out=held_share[index])
-        return ClusterModel(
+        model = ClusterModel(
             deployment,
             replace(self.settings, share_mode=self.intent.share_mode or self.settings.share_mode),
             replace(link_state, down_links=link_state.down_links - healed_links),
             headends,
             held_share,
         )
+        return model.stop_routers(stopped_sites)
 
     def find_reaction(self, site: int, faults: Faults) -> Reaction:
         index = self._get_slice(site)
