@@ -100,9 +100,10 @@ def compute_safe_allowance(config: RouterConfig) -> Allowance:
     allowance, other = config.safe_routing.allowance, config.other
     if other is None:
         return allowance
-    return allowance.compute_minimum(
-        rescale_allowance(other.safe_routing.allowance, other.share, config.share)
-    )
+    limit = rescale_allowance(other.safe_routing.allowance, other.share, config.share)
+    fraction = limit.to_dense(len(config.share))
+    fraction[len(other.share) :] = 1.0  # The other deployment's controller grants no added arc.
+    return allowance.compute_minimum(Allowance.from_dense(fraction))
 
 
 def compute_usable_capacity(

@@ -423,6 +423,32 @@ def test_migration_is_checked_for_the_time_before_an_added_router_starts(cluster
     cluster.check_change(build_site_migration(cluster, ()))
 
 
+def test_commit_is_checked_on_the_smaller_safe_allowances_until_the_finish(cluster):
+    def set_safe_path(deployment, *sites):
+        topology, routings = deployment.network.topology, list(deployment.safe_routings)
+        arcs = [topology.find_arc(*hop) for hop in pairwise(sites)]
+        policies = PolicyTable.from_flows(np.int32([0]), PathSet.from_lists([[arcs]]), np.ones(1))
+        fraction = np.isin(range(topology.arc_count), arcs) * deployment.share[0]
+        routings[3] = Routing(policies, Allowance.from_dense(fraction))
+        return replace(deployment, safe_routings=tuple(routings))
+
+    topology = circuits.set_capacity(TOPOLOGY, "4", 400)
+    source = circuits.replace_topology(cluster.deployments["old"], topology)
+    source = cluster.deployments["old"] = set_safe_path(source, "s3", "s0")
+    cluster.controlled_slices = []
+    topology = circuits.add_circuit(topology, "X-7", ["s3", "s4"], 1, 400)
+    target = cluster.build_migration(topology).migration[1]
+    with pytest.raises(InputError, match=r"until the finish, this would lose 4\d"):
+        cluster.check_change(Change(migration=(source, set_safe_path(target, "s3", "s1", "s0"))))
+    # No controller of the old deployment has an allowance on an added bundle to give away.
+    routings = list(source.safe_routings)
+    arc = topology.find_arc("s4", "s0")
+    allowance = Allowance.from_dense(routings[3].allowance.to_dense(14) + 0.5 * np.eye(14)[arc])
+    routings[3] = Routing(routings[3].policies, allowance)
+    source = cluster.deployments["old"] = replace(source, safe_routings=tuple(routings))
+    cluster.check_change(Change(migration=(source, set_safe_path(target, "s3", "s4", "s0"))))
+
+
 def test_added_link_counts_as_up_until_every_router_has_loaded_it(cluster):
     topology = circuits.add_circuit(TOPOLOGY.fail_links([3, 4]), "X-7", ["s3", "s2"], 1, 400)
     change = cluster.build_migration(topology)

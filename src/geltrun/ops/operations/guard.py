@@ -271,10 +271,12 @@ class Guard:
             each: self.snapshot.build_model(each, faults).remove_drains(*added)
             for each in list_loaded_ids(self.states)
         }
-        prepared_models = [
+        limited_models = [
             models[each.active_id].prepare_slices(deployments[each.other_id])
-            for each in sorted(set(collect_intent(self.states).selections))
             if each.is_prepared
+            else models[each.active_id].limit_safe_plans(deployments[each.other_id])
+            for each in sorted(set(collect_intent(self.states).selections))
+            if each.other_id
         ]
         context = "in deployment {} of the open migration, " * (len(models) > 1)
         outcomes = {
@@ -284,9 +286,9 @@ class Guard:
                 context.format(each.deployment.deployment_id),
                 self._build_start_model(each, faults),
             )
-            for each in (*models.values(), *prepared_models)
+            for each in (*models.values(), *limited_models)
         }
-        return [outcomes[each] for each in (*models.values(), *prepared_models)]
+        return [outcomes[each] for each in (*models.values(), *limited_models)]
 
     def _build_migration_outcomes(
         self, source: Deployment, target: Deployment, faults: Faults
@@ -310,6 +312,8 @@ class Guard:
             routers = format_routers(sites)
             context = f"until the start of {routers}, which an earlier migration can add, "
             outcomes.append(_Outcome(before, after.stop_routers(sites), context, start))
+        context = "on the smaller of the old and new safe plans until the finish, "
+        unfinished = _Outcome(before, outcomes[-1].after.limit_safe_plans(source), context)
         # The gains of the slices that stay prepared do not offset the loss of ``commit --slice``.
         if change.deferred_slices and change.is_reduction:
             outcomes += [
@@ -325,7 +329,7 @@ class Guard:
                 before = before.keep_plans()
             context = "on the smaller of the old and new shares until the commit, "
             outcomes.append(_Outcome(before, before.prepare_slices(target), context))
-        return outcomes
+        return [*outcomes, unfinished]
 
     @cached_property
     def _start_intent(self) -> Intent:

@@ -63,7 +63,7 @@ class ClusterModel:
     link_state: LinkState
     headends: Mapping[int, Headend]  # by site, of the routers that are up
     held_share: FloatArray | None = None  # [slice, arc], the current shares of the frozen slices
-    prepared_target: Deployment | None = None  # whose safe allowances limit every router too
+    other_deployment: Deployment | None = None  # whose safe allowances limit every router too
     usable_share: FloatArray | None = None  # [slice, arc], if a migration limits the deployment's
     prepared_models: Mapping[int, "ClusterModel"] | None = None  # by site, if it has yet to commit
 
@@ -114,11 +114,18 @@ class ClusterModel:
 
         Dynamic shares lend the capacity that the slices give up, but safe plans still shrink.
         """
-        has_safe_plans = any(e.reaction is Reaction.SAFE_PLAN for e in self.headends.values())
-        is_limited = self.settings.share_mode is ShareMode.STATIC or has_safe_plans
+        is_limited = self.settings.share_mode is ShareMode.STATIC or self._has_safe_plans
         is_limited &= has_lower_share(target, self.deployment)
         share = limit_shares(self.deployment, target)
-        return replace(self, prepared_target=target, usable_share=share) if is_limited else self
+        return replace(self, other_deployment=target, usable_share=share) if is_limited else self
+
+    def limit_safe_plans(self, other: Deployment) -> "ClusterModel":
+        """Return the cluster while ``other`` is loaded too, or itself if no safe plan is in use."""
+        return replace(self, other_deployment=other) if self._has_safe_plans else self
+
+    @property
+    def _has_safe_plans(self) -> bool:
+        return any(each.reaction is Reaction.SAFE_PLAN for each in self.headends.values())
 
     def defer_slices(self, source: "ClusterModel", slices: Collection[int]) -> "ClusterModel":
         """Return the cluster in which ``slices`` still run ``source``, prepared for this one."""
@@ -126,7 +133,7 @@ class ClusterModel:
         is_deferred = np.isin(np.arange(len(new.share)), list(slices))[:, None]
         share = np.where(is_deferred, limit_shares(new, old), new.share)
         old_share = resize_with_zeros(share, old.share.shape[1])
-        prepared = replace(source, prepared_target=new, usable_share=old_share)
+        prepared = replace(source, other_deployment=new, usable_share=old_share)
         sites = (site for index in slices for site in old.network.find_slice_sites(index))
         return replace(self, usable_share=share, prepared_models=dict.fromkeys(sites, prepared))
 
@@ -218,7 +225,7 @@ class ClusterModel:
         deployment, headend = self.deployment, self.headends[site]
         network, routing, capacity_gbps = self._select_routing(site, topology)
         index, routing_share = deployment.network.site_slice[site], np.ones(len(capacity_gbps))
-        allowance, target = routing.allowance, self.prepared_target
+        allowance, target = routing.allowance, self.other_deployment
         if routing is deployment.safe_routings[site]:
             routing_share = deployment.share[index]
             if target and site < target.network.topology.site_count:
