@@ -25,7 +25,13 @@ import numpy as np
 from geltrun.model.arrays import BoolArray
 from geltrun.model.intent import DEPLOYMENT_KEY, IntentRecord
 from geltrun.model.link_state import LinkStateDatabase, is_later_version, select_own_links
-from geltrun.model.messages import Advertisement, Generation, GrantReset, LinkAdvertisement
+from geltrun.model.messages import (
+    Advertisement,
+    Generation,
+    GrantReset,
+    LinkAdvertisement,
+    ShareRecord,
+)
 from geltrun.model.topology import Topology
 
 MAX_SEND_INTERVAL_S = 0.025
@@ -84,6 +90,7 @@ class Flooder:
         # A starting router first awaits their databases, which have most of what it would send.
         self.unheard_neighbours: set[int] = set()
         self.awaits_advertisements = False  # for a heal; none is then latent
+        self.link_advertised_at_s = -math.inf  # when the last new link advertisement arrived
         self.has_partial_heal = False  # among those merged; the caller resets it
         self._site = site
         self._database = database
@@ -135,6 +142,8 @@ class Flooder:
                 priority = self._queue_advertisement(advertisement)
                 self._unmerged[key] = advertisement
                 self._schedule_merge(priority, now_s)
+                if isinstance(advertisement, LinkAdvertisement):
+                    self.link_advertised_at_s = now_s
             if (queued := backlog.get(key)) is advertisement or queued == advertisement:
                 del backlog[key]
         if not backlog:
@@ -240,20 +249,21 @@ class Flooder:
                 backlog[key] = advertisement
         priority = self._get_priority(advertisement)
         if priority is Priority.LATENT and self.awaits_advertisements:
-            priority = Priority.NORMAL
+            is_adjacent = key in self._backlogs
+            priority = Priority.NORMAL if is_adjacent else Priority.DEFERRED
         self._send_priority = max(self._send_priority, priority)
         return priority
 
     def _get_priority(self, advertisement: Advertisement) -> Priority:
         if isinstance(advertisement, IntentRecord) or self._starts_partial_heal(advertisement):
             return Priority.URGENT
-        if not isinstance(advertisement, LinkAdvertisement | GrantReset):
+        if not isinstance(advertisement, LinkAdvertisement | GrantReset | ShareRecord):
             return Priority.NORMAL
         self._update_view()
         database, origin = self._database, advertisement.origin
         is_reachable = origin < len(self._is_reachable) and self._is_reachable[origin]
-        if isinstance(advertisement, GrantReset):
-            return Priority.NORMAL if is_reachable or advertisement.is_isolated else Priority.LATENT
+        if not isinstance(advertisement, LinkAdvertisement):
+            return Priority.NORMAL if is_reachable else Priority.LATENT
         down_links, previous = database.link_state.down_links, self._get_link_advertisement(origin)
         if not down_links.issuperset(advertisement.down_links):
             if find_partial_failures(database.topology, advertisement.down_links) - down_links:

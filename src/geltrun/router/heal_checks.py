@@ -6,7 +6,8 @@
 - A router that was revoked behind a cut still uses an allowance that others now hold. So a bundle
   that ends a cut stays down until each such router that it connects has *echoed* the generation.
 - A router that returns keeps its links down until its neighbours have advertised them as up. The
-  other routers then see one change, its own advertisement.
+  other routers then see one change, its own advertisement. If it returns with others, it also
+  waits until they have finished, since the repairs of the whole network would delay them.
 - Heals that follow each other closely share one advertisement.
 """
 
@@ -23,6 +24,8 @@ PARTIAL_HEAL_DELAY_S = 1.0  # one flood and one round of probes
 ECHO_TIMEOUT_S = MAX_HOLD_TIME_S
 MAX_HEAL_INTERVAL_S = 0.4
 RETURN_TIMEOUT_S = 1.0
+GROUP_RETURN_TIMEOUT_S = 5.0
+GROUP_QUIET_TIME_S = 0.4  # without an advertisement, after which a group has finished
 
 
 class HealChecks:
@@ -36,12 +39,14 @@ class HealChecks:
         self._healed_at_s: dict[int, float] = {}  # by link that is held down
         self._backoff = Backoff(MAX_HEAL_INTERVAL_S)
         self._returning_bundles: dict[int, frozenset[int]] = {}  # by neighbour
+        self._is_in_group = False
 
-    def record_start(self, bundles: Mapping[int, frozenset[int]]) -> None:
-        """Take those whose neighbours have responded, when the router has finished its start."""
+    def record_start(self, bundles: Mapping[int, frozenset[int]], bundle_count: int) -> None:
+        """At the end of a start, take the bundles to the neighbours that are synchronized."""
         self._returning_bundles = {
             n: links for n, links in bundles.items() if self._is_down(n, links)
         }
+        self._is_in_group = len(self._returning_bundles) < bundle_count
         links = frozenset[int]().union(*self._returning_bundles.values())
         self._down_links, self._probed_links = self._down_links | links, self._probed_links | links
 
@@ -50,9 +55,13 @@ class HealChecks:
         bundles: Mapping[int, frozenset[int]],
         down_links: frozenset[int],
         failed_links: frozenset[int],
+        changed_at_s: float,
         now_s: float,
     ) -> frozenset[int]:
-        """Return ``down_links`` and those that are held down. All are this router's own."""
+        """Return ``down_links`` and those that are held down. All are this router's own.
+
+        ``changed_at_s`` is when a link advertisement last arrived, or inf while a neighbour starts.
+        """
         healed_links = self._down_links - down_links
         healed_bundles = {n: links for n, links in bundles.items() if links & healed_links}
         # The minimum bounds the delay after a backward step of the clock.
@@ -64,11 +73,7 @@ class HealChecks:
         release_at_s = dict(self._healed_at_s)
         uninformed_neighbours = self._find_uninformed_neighbours(healed_bundles, now_s)
         healing_links: set[int] = set()
-        returning_bundles = self._returning_bundles.items()
-        if not any(
-            n in healed_bundles and self._is_down(n, links) for n, links in returning_bundles
-        ):
-            self._returning_bundles = {}
+        return_at_s = self._follow_return(healed_bundles, changed_at_s, now_s)
         for neighbour, links in healed_bundles.items():
             is_partial = links <= self._down_links and links & failed_links - self._probed_links
             for link in links & healed_links:
@@ -76,7 +81,7 @@ class HealChecks:
                     healing_links.add(link)
                     release_at_s[link] += PARTIAL_HEAL_DELAY_S
                 if neighbour in self._returning_bundles:
-                    release_at_s[link] += RETURN_TIMEOUT_S
+                    release_at_s[link] = max(release_at_s[link], return_at_s)
                 if neighbour in uninformed_neighbours:
                     release_at_s[link] += ECHO_TIMEOUT_S
         if not self._backoff.is_ready(now_s):
@@ -91,6 +96,21 @@ class HealChecks:
         partial_bundles = (links for links in bundles.values() if not links <= down_links)
         self._probed_links = down_links & self._probed_links.union(*partial_bundles)
         return down_links
+
+    def _follow_return(
+        self, neighbours: Collection[int], changed_at_s: float, now_s: float
+    ) -> float:
+        """Return until when the returning bundles are held down, unless something changes."""
+        bundles = {n: links for n, links in self._returning_bundles.items() if n in neighbours}
+        times_s = (self._healed_at_s.get(link, now_s) for each in bundles.values() for link in each)
+        timeout_s = GROUP_RETURN_TIMEOUT_S if self._is_in_group else RETURN_TIMEOUT_S
+        return_at_s = min(times_s, default=-math.inf) + timeout_s
+        if not any(self._is_down(n, links) for n, links in bundles.items()):
+            quiet_at_s = changed_at_s + GROUP_QUIET_TIME_S if self._is_in_group else -math.inf
+            return_at_s = min(return_at_s, quiet_at_s)
+        if now_s >= return_at_s:
+            self._returning_bundles = {}
+        return return_at_s
 
     def _is_down(self, neighbour: int, links: frozenset[int]) -> bool:
         return links.issubset(self._database.get_link_advertisement(neighbour).down_links)

@@ -7,9 +7,9 @@ interruption of an adjacency, the router relies on it only once a synchronized n
 - A bundle that was wholly down is advertised as down until then. Flooding preserves order, so no
   router learns that it is up before learning of the failures behind it.
 - A starting or resumed router is unsynchronized until then. At a start it also waits for its other
-  neighbours, up to ``RESPONSE_TIMEOUT_S`` after any response: they may be down or starting.
+  neighbours, until none has responded for ``RESPONSE_TIMEOUT_S``: they may be down or starting.
 - While neither end of a bundle knows the signal of its members, only the smallest is advertised as
-  up. A load that fits that one fits whichever are live.
+  up. A load that fits that one fits whichever are live. A starting router blocks the bundle.
 - A router that learns of skipped migration steps brings no further bundle up until its connected
   neighbours have flooded them. The routers behind that bundle may already use the new shares.
 - A router whose links are all down, or that starts over, discards the generations of other slices,
@@ -49,6 +49,7 @@ from geltrun.router.shares.hold_down import HoldDown
 from geltrun.router.witnesses import Witnesses
 
 RESPONSE_TIMEOUT_S = 1.0
+MAX_START_WAIT_S = 4.0  # from the first response
 TIME_RESOLUTION_S = 0.001  # above the slewing of the clock during a round trip
 
 
@@ -98,7 +99,7 @@ class Synchronizer:
         self._failed_links: frozenset[int] = frozenset()
         self.is_signal_unknown = False
         self._is_neighbour_signal_unknown: dict[int, bool] = {}  # by its last response
-        self._timeout_at_s = math.inf
+        self._timeout_at_s = self._max_timeout_at_s = math.inf
         self._has_synchronized_response = True
         self._awaits_first_responses = False  # a start can last longer, for a confirmed time
         self._adjacencies = dict.fromkeys(self.bundles, AdjacencyState.UP)  # by neighbour
@@ -131,7 +132,8 @@ class Synchronizer:
     def blocked_links(self) -> frozenset[int]:
         """Those that carry no traffic. A starting router cannot know which bundles were down."""
         if self.is_starting:
-            return self.down_links | self._collect_links(AdjacencyState.PENDING)
+            pending_links = self._collect_links(AdjacencyState.PENDING)
+            return self.down_links.union(pending_links, *self._list_unknown_bundles())
         return self.down_links
 
     def get_next_deadline(self) -> float:
@@ -188,6 +190,7 @@ class Synchronizer:
         step_s = self.clocks.correction_s
         self.clocks.record_correction()
         self._timeout_at_s += step_s
+        self._max_timeout_at_s += step_s
         self.probes.record_clock_step(step_s)
         if not 0 < step_s <= self.clocks.tolerance_s:  # That would only be a short pause.
             self.damper = FlapDamper(self.damper.cycle_s)
@@ -268,13 +271,17 @@ class Synchronizer:
     def advance(self, now_s: float) -> None:
         """Finish synchronizing if that is due, and prepare the updates for the neighbours."""
         was_starting = self.is_starting
+        self._end_complete_wait(now_s)
         if now_s >= self._get_completion_time() and not self.clocks.correction_s:
             if was_starting:
                 self._change_adjacencies(AdjacencyState.PENDING, AdjacencyState.DOWN)
                 up_links = self._collect_links(AdjacencyState.UP)
-                self._heal_checks.record_start(
-                    {n: e for n, e in self.bundles.items() if e <= up_links}
-                )
+                bundles = {
+                    neighbour: links
+                    for neighbour, links in self.bundles.items()
+                    if links <= up_links and neighbour not in self._unsynchronized_neighbours
+                }
+                self._heal_checks.record_start(bundles, len(self.bundles))
             self.state, self._timeout_at_s = SynchronizationState.SYNCHRONIZED, math.inf
             self._awaits_first_responses = False
             self._select_time()
@@ -315,8 +322,10 @@ class Synchronizer:
             self._collect_links(AdjacencyState.DOWN),
             withheld_links,
         )
+        has_starting_neighbour = any(map(self._is_live, self._unsynchronized_neighbours))
+        changed_at_s = math.inf if has_starting_neighbour else self.flooder.link_advertised_at_s
         self.down_links = self._heal_checks.advance(
-            self.bundles, down_links, self._failed_links, now_s
+            self.bundles, down_links, self._failed_links, changed_at_s, now_s
         )
         if self.is_starting:  # Its previous process may have cut off a neighbour that is paused.
             entry = self.database.get_link_advertisement(self._site)
@@ -374,7 +383,7 @@ class Synchronizer:
     def _desynchronize(self, state: SynchronizationState) -> None:
         self.state, self._has_synchronized_response = state, False
         self._timeout_at_s = math.inf if self.bundles else -math.inf
-        self._awaits_first_responses = self.is_starting
+        self._awaits_first_responses, self._max_timeout_at_s = self.is_starting, math.inf
         if self.is_starting:
             self._change_adjacencies(AdjacencyState.UP, AdjacencyState.PENDING)
 
@@ -385,12 +394,25 @@ class Synchronizer:
         if is_pending or is_synchronized:
             self._adjacencies[neighbour] = AdjacencyState.UP
         if not self.is_synchronized:
-            awaits_others = (
-                self.is_starting and AdjacencyState.PENDING in self._adjacencies.values()
+            self._max_timeout_at_s = min(self._max_timeout_at_s, now_s + MAX_START_WAIT_S)
+            timeout_at_s = min(now_s + RESPONSE_TIMEOUT_S, self._max_timeout_at_s)
+            is_extended = is_pending and self._awaits_first_responses
+            self._timeout_at_s = (
+                timeout_at_s if is_extended else min(self._timeout_at_s, timeout_at_s)
             )
-            is_complete = self._has_synchronized_response and not awaits_others
-            delay_s = 0.0 if is_complete else RESPONSE_TIMEOUT_S
-            self._timeout_at_s = min(self._timeout_at_s, now_s + delay_s)
+            self._end_complete_wait(now_s)
+
+    def _end_complete_wait(self, now_s: float) -> None:
+        awaits_others = self.is_starting and (
+            AdjacencyState.PENDING in self._adjacencies.values() or self._list_unknown_bundles()
+        )
+        if self._has_synchronized_response and not (self.is_synchronized or awaits_others):
+            self._timeout_at_s = min(self._timeout_at_s, now_s)
+
+    def _list_unknown_bundles(self) -> list[frozenset[int]]:
+        """Return those of several members whose signal neither end knows."""
+        bundles = self.bundles.items() if self.is_signal_unknown else ()
+        return [e for n, e in bundles if len(e) > 1 and self._is_neighbour_signal_unknown.get(n)]
 
     def _follow_isolation(self) -> None:
         had_live_link = self._has_live_link
@@ -478,18 +500,17 @@ class Synchronizer:
         topology, drained_links = self.database.topology, self.database.link_state.drained_links
         down_links: list[int] = []
         unverified_links: list[int] = []
-        for neighbour, members in self.bundles.items() if self.is_signal_unknown else ():
-            if self._is_neighbour_signal_unknown.get(neighbour):
-                capacity_gbps = topology.compute_link_capacity()
-                keys = [
-                    (link in drained_links, gbps, capacity_gbps[link].sum(), link, arc)
-                    for link in members
-                    for arc, gbps in zip(topology.link_arcs[link], capacity_gbps[link], strict=True)
-                    if gbps > 0
-                ]
-                kept_links = {*{arc: link for *_, link, arc in sorted(keys, reverse=True)}.values()}
-                down_links += {link for *_, link, _ in keys} - kept_links
-                unverified_links += kept_links if len(kept_links) > 1 else ()
+        for members in [] if self.is_starting else self._list_unknown_bundles():
+            capacity_gbps = topology.compute_link_capacity()
+            keys = [
+                (link in drained_links, gbps, capacity_gbps[link].sum(), link, arc)
+                for link in members
+                for arc, gbps in zip(topology.link_arcs[link], capacity_gbps[link], strict=True)
+                if gbps > 0
+            ]
+            kept_links = {*{arc: link for *_, link, arc in sorted(keys, reverse=True)}.values()}
+            down_links += {link for *_, link, _ in keys} - kept_links
+            unverified_links += kept_links if len(kept_links) > 1 else ()
         return down_links, unverified_links
 
     def _get_completion_time(self) -> float:
