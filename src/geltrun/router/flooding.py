@@ -33,6 +33,7 @@ from geltrun.model.messages import (
     ShareRecord,
 )
 from geltrun.model.topology import Topology
+from geltrun.router.bundles import find_partial_failures
 
 MAX_SEND_INTERVAL_S = 0.025
 MAX_MERGE_INTERVAL_S = 0.2
@@ -356,11 +357,3 @@ def find_flooding_neighbours(
     tail, head = tail[uplinks], head[uplinks]
     ends = head[tail == site], tail[head == site], neighbours[~is_reachable[neighbours]]
     return frozenset(np.concatenate(ends).tolist())
-
-
-def find_partial_failures(topology: Topology, down_links: Iterable[int]) -> set[int]:
-    """Return the ``down_links`` whose bundle has other members, which their load can overload."""
-    links = np.array([link for link in set(down_links) if 0 <= link < topology.link_count], int)
-    bundle = topology.link_bundle[links]
-    is_partial = np.bincount(bundle)[bundle] < np.bincount(topology.link_bundle)[bundle]
-    return set(links[is_partial].tolist())

@@ -30,9 +30,9 @@ from geltrun.model.shares import ShareMessage
 from geltrun.model.topology import Topology
 from geltrun.node.timer import DeadlineTimer
 from geltrun.router.adjacency import Adjacency
+from geltrun.router.bundles import find_partial_failures
 from geltrun.router.core import Router
 from geltrun.router.data_plane import DataPlane
-from geltrun.router.flooding import find_partial_failures
 from geltrun.router.intent import LoadConfig, refuse_migration
 from geltrun.router.liveness import OVERLOADED_HELLO_INTERVAL_S
 from geltrun.router.overload import OverloadDetector

@@ -33,15 +33,14 @@ from collections.abc import Collection, Iterable
 from dataclasses import replace
 from enum import Enum, auto
 
-import numpy as np
-
 from geltrun.model.clock import ClockState, ClockVoting
 from geltrun.model.link_state import LinkStateDatabase, select_own_links
 from geltrun.model.messages import Advertisement, Generation, LinkAdvertisement, LinkStateUpdate
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Topology
+from geltrun.router.bundles import find_bundles, find_partial_failures, find_unverified_links
 from geltrun.router.damping import FlapDamper
-from geltrun.router.flooding import Flooder, find_partial_failures
+from geltrun.router.flooding import Flooder
 from geltrun.router.heal_checks import HealChecks
 from geltrun.router.heal_delay import HealDelay
 from geltrun.router.probes import Probes
@@ -76,7 +75,7 @@ class Synchronizer:
         self.state = SynchronizationState.SYNCHRONIZED
         self.settle_at_s = -math.inf  # see ``router.intent``
         self.database = LinkStateDatabase(topology)
-        self.bundles = _find_bundles(topology, site)
+        self.bundles = find_bundles(topology, site)
         self.flooder = Flooder(site, self.database)
         self.flooder.set_neighbours(self.bundles)
         self.clocks = ClockVoting(settings.clock_error_s, topology, site, is_first_start)
@@ -152,7 +151,7 @@ class Synchronizer:
         """A new bundle is down until its neighbour has responded, as after an interruption."""
         self.database.set_topology(topology)
         self.clocks.set_topology(topology)
-        self.bundles = _find_bundles(topology, self._site)
+        self.bundles = find_bundles(topology, self._site)
         self.flooder.set_neighbours(self.bundles)
         self._adjacencies = {
             each: self._adjacencies.get(each, AdjacencyState.DOWN) for each in self.bundles
@@ -275,13 +274,7 @@ class Synchronizer:
         if now_s >= self._get_completion_time() and not self.clocks.correction_s:
             if was_starting:
                 self._change_adjacencies(AdjacencyState.PENDING, AdjacencyState.DOWN)
-                up_links = self._collect_links(AdjacencyState.UP)
-                bundles = {
-                    neighbour: links
-                    for neighbour, links in self.bundles.items()
-                    if links <= up_links and neighbour not in self._unsynchronized_neighbours
-                }
-                self._heal_checks.record_start(bundles, len(self.bundles))
+                self._heal_checks.record_start(self._find_synchronized_bundles(), len(self.bundles))
             self.state, self._timeout_at_s = SynchronizationState.SYNCHRONIZED, math.inf
             self._awaits_first_responses = False
             self._select_time()
@@ -315,7 +308,11 @@ class Synchronizer:
         delayed_links = self._settling_links.union(
             self._heal_delay.delayed_links, self._hold_down.end_times_s
         )
-        withheld_links, unverified_links = self._find_unverified_links()
+        withheld_links, unverified_links = find_unverified_links(
+            self.database.topology,
+            [] if self.is_starting else self._list_unknown_bundles(),
+            self.database.link_state.drained_links,
+        )
         down_links = self._failed_links.union(
             select_own_links(self.database.topology, self._site, delayed_links),
             self.damper.suppressed_links,
@@ -409,6 +406,10 @@ class Synchronizer:
         if self._has_synchronized_response and not (self.is_synchronized or awaits_others):
             self._timeout_at_s = min(self._timeout_at_s, now_s)
 
+    def _find_synchronized_bundles(self) -> dict[int, frozenset[int]]:
+        neighbours = (n for n, state in self._adjacencies.items() if state is AdjacencyState.UP)
+        return {n: self.bundles[n] for n in neighbours if n not in self._unsynchronized_neighbours}
+
     def _list_unknown_bundles(self) -> list[frozenset[int]]:
         """Return those of several members whose signal neither end knows."""
         bundles = self.bundles.items() if self.is_signal_unknown else ()
@@ -492,27 +493,6 @@ class Synchronizer:
         neighbours = (n for n, each in self._adjacencies.items() if each is state)
         return frozenset(link for neighbour in neighbours for link in self.bundles[neighbour])
 
-    def _find_unverified_links(self) -> tuple[list[int], list[int]]:
-        """Return the members to advertise as down and as unverified, where no end knows the signal.
-
-        A bundle keeps its smallest undrained member, or the smallest one of each direction.
-        """
-        topology, drained_links = self.database.topology, self.database.link_state.drained_links
-        down_links: list[int] = []
-        unverified_links: list[int] = []
-        for members in [] if self.is_starting else self._list_unknown_bundles():
-            capacity_gbps = topology.compute_link_capacity()
-            keys = [
-                (link in drained_links, gbps, capacity_gbps[link].sum(), link, arc)
-                for link in members
-                for arc, gbps in zip(topology.link_arcs[link], capacity_gbps[link], strict=True)
-                if gbps > 0
-            ]
-            kept_links = {*{arc: link for *_, link, arc in sorted(keys, reverse=True)}.values()}
-            down_links += {link for *_, link, _ in keys} - kept_links
-            unverified_links += kept_links if len(kept_links) > 1 else ()
-        return down_links, unverified_links
-
     def _get_completion_time(self) -> float:
         """An unconfirmed time before the router's last write could revive an expired plan."""
         is_unset = self.clocks.state is ClockState.UNSET
@@ -527,14 +507,3 @@ class Synchronizer:
 
     def _is_live(self, neighbour: int) -> bool:
         return not self.bundles.get(neighbour, frozenset()) <= self._failed_links
-
-
-def _find_bundles(topology: Topology, site: int) -> dict[int, frozenset[int]]:
-    """Return the links to each neighbour, nearest first."""
-    arcs = sorted(topology.find_outgoing_arcs(site), key=topology.arc_latency_ms.__getitem__)
-    return {
-        int(topology.arc_head[arc]): frozenset(
-            np.flatnonzero(topology.link_bundle == arc // 2).tolist()
-        )
-        for arc in arcs
-    }
