@@ -42,7 +42,7 @@ DEFERRED_REPAIR_DELAY_S = 4.0  # usually a hello comes first; also the longest w
 QUIET_TIME_S = 0.1
 MAX_DEFERRAL_S = 0.6
 OVERLOAD_FACTOR = 3  # of those six, while the router is short of CPU time
-BACKOFF_DOUBLING_COUNT = 4
+BACKOFF_DOUBLING_COUNT = 2
 HOP_COST_MS = 10.0  # it keeps the flooding topology shallow
 UPLINK_COUNT = 2
 
@@ -72,6 +72,9 @@ class Backoff:
         """Bound the wait after a backward step of the clock."""
         self.ready_at_s = min(self.ready_at_s, now_s + self._interval_s)
 
+    def restart_wait(self, now_s: float) -> None:
+        self.ready_at_s = now_s + self._interval_s
+
     def is_ready(self, now_s: float) -> bool:
         self.limit_wait(now_s)
         return now_s >= self.ready_at_s
@@ -82,7 +85,7 @@ class Backoff:
             self._interval_s = math.ldexp(max_interval_s, -BACKOFF_DOUBLING_COUNT)
         else:
             self._interval_s = min(2 * self._interval_s, max_interval_s)
-        self.ready_at_s = now_s + self._interval_s
+        self.restart_wait(now_s)
 
 
 class Flooder:
@@ -176,6 +179,10 @@ class Flooder:
         self._batch, self._unmerged, self._merge_priority = self._unmerged, {}, Priority.NONE
         self._quiet_at_s = self._deferred_until_s = math.inf
         return list(self._batch.values())
+
+    def record_merge_end(self, now_s: float) -> None:
+        """The interval counts from here, so a router that waits for a CPU merges less often."""
+        self._merge_backoff.restart_wait(now_s)
 
     def merge_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
         """Merge them into the database, and flood those that did not come from ``take_batch``."""

@@ -310,6 +310,8 @@ class RouterRuntime:
         for neighbour in self._request_ids.keys() & self.adjacencies.keys():
             self.adjacencies[neighbour].send_response(self._request_ids[neighbour])
         self._request_ids.clear()
+        if batch:
+            self._flooder.record_merge_end(node_clock.read_time())
         return now_s
 
     def _log_delay(self, due_at_s: float, now_s: float) -> None:
