@@ -34,6 +34,7 @@ from geltrun.model.messages import (
 )
 from geltrun.model.topology import Topology
 from geltrun.router.bundles import find_partial_failures
+from geltrun.router.shares.flooded import RecordKind
 
 MAX_SEND_INTERVAL_S = 0.025
 MAX_MERGE_INTERVAL_S = 0.2
@@ -267,6 +268,8 @@ class Flooder:
             return Priority.URGENT
         if not isinstance(advertisement, LinkAdvertisement | GrantReset | ShareRecord):
             return Priority.NORMAL
+        if isinstance(advertisement, ShareRecord) and advertisement.kind == RecordKind.CUTS:
+            return Priority.NORMAL  # A heal can await its echo.
         self._update_view()
         database, origin = self._database, advertisement.origin
         is_reachable = origin < len(self._is_reachable) and self._is_reachable[origin]

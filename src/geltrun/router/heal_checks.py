@@ -39,13 +39,16 @@ class HealChecks:
         self._healed_at_s: dict[int, float] = {}  # by link that is held down
         self._backoff = Backoff(MAX_HEAL_INTERVAL_S)
         self._returning_bundles: dict[int, frozenset[int]] = {}  # by neighbour
-        self._is_in_group = False
+        self._is_in_group, self._started_at_s = False, -math.inf
 
-    def record_start(self, bundles: Mapping[int, frozenset[int]], bundle_count: int) -> None:
+    def record_start(
+        self, bundles: Mapping[int, frozenset[int]], bundle_count: int, now_s: float
+    ) -> None:
         """At the end of a start, take the bundles to the neighbours that are synchronized."""
         self._returning_bundles = {
             n: links for n, links in bundles.items() if self._is_down(n, links)
         }
+        self._started_at_s = now_s
         self._is_in_group = len(self._returning_bundles) < bundle_count
         links = frozenset[int]().union(*self._returning_bundles.values())
         self._down_links, self._probed_links = self._down_links | links, self._probed_links | links
@@ -73,7 +76,7 @@ class HealChecks:
         release_at_s = dict(self._healed_at_s)
         uninformed_neighbours = self._find_uninformed_neighbours(healed_bundles, now_s)
         healing_links: set[int] = set()
-        return_at_s = self._follow_return(healed_bundles, changed_at_s, now_s)
+        return_at_s = self._follow_return(failed_links, changed_at_s, now_s)
         for neighbour, links in healed_bundles.items():
             is_partial = links <= self._down_links and links & failed_links - self._probed_links
             for link in links & healed_links:
@@ -98,14 +101,13 @@ class HealChecks:
         return down_links
 
     def _follow_return(
-        self, neighbours: Collection[int], changed_at_s: float, now_s: float
+        self, failed_links: frozenset[int], changed_at_s: float, now_s: float
     ) -> float:
         """Return until when the returning bundles are held down, unless something changes."""
-        bundles = {n: links for n, links in self._returning_bundles.items() if n in neighbours}
-        times_s = (self._healed_at_s.get(link, now_s) for each in bundles.values() for link in each)
+        self._started_at_s = min(self._started_at_s, now_s)
         timeout_s = GROUP_RETURN_TIMEOUT_S if self._is_in_group else RETURN_TIMEOUT_S
-        return_at_s = min(times_s, default=-math.inf) + timeout_s
-        if not any(self._is_down(n, links) for n, links in bundles.items()):
+        return_at_s, bundles = self._started_at_s + timeout_s, self._returning_bundles.items()
+        if not any(links - failed_links and self._is_down(n, links) for n, links in bundles):
             quiet_at_s = changed_at_s + GROUP_QUIET_TIME_S if self._is_in_group else -math.inf
             return_at_s = min(return_at_s, quiet_at_s)
         if now_s >= return_at_s:

@@ -274,7 +274,8 @@ class Synchronizer:
         if now_s >= self._get_completion_time() and not self.clocks.correction_s:
             if was_starting:
                 self._change_adjacencies(AdjacencyState.PENDING, AdjacencyState.DOWN)
-                self._heal_checks.record_start(self._find_synchronized_bundles(), len(self.bundles))
+                bundles = self._find_synchronized_bundles()
+                self._heal_checks.record_start(bundles, len(self.bundles), now_s)
             self.state, self._timeout_at_s = SynchronizationState.SYNCHRONIZED, math.inf
             self._awaits_first_responses = False
             self._select_time()

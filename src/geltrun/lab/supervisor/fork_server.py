@@ -12,10 +12,13 @@ import logging
 import os
 import signal
 import socket
+import threading
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
+
+import psutil
 
 from geltrun.lab.supervisor.host_faults import HostFaults
 from geltrun.lab.supervisor.roles import RoleLoader
@@ -28,6 +31,9 @@ from geltrun.storage.background_log import CompletionFlag
 NODE_LOG_NAME = "node.log"
 # At equal priority, hundreds of busy routers would leave a controller a few percent of one core.
 ROUTER_NICENESS = 12
+# A router that starts has ten times the work of the others, and the network waits for it.
+START_NICENESS = 2
+START_DURATION_S = 6.0
 MAX_REQUEST_BYTES = 32
 MAX_ERROR_LENGTH = 2000
 
@@ -83,15 +89,27 @@ def _run_child(group_id: int, connection_descriptor: int, flag_descriptor: int) 
     return 0
 
 
+def _lower_priority() -> None:
+    """On Linux each thread has its own niceness."""
+    niceness = os.nice(ROUTER_NICENESS - START_NICENESS)
+    for thread in psutil.Process().threads():
+        with suppress(OSError):  # It may have ended.
+            os.setpriority(os.PRIO_PROCESS, thread.id, niceness)
+
+
 def _run_job(job: NodeJob, connection: Connection, completion_flag: CompletionFlag) -> None:
     options, faults = job.options, job.faults
     if options.node.role is Role.ROUTER:
-        os.nice(ROUTER_NICENESS)
+        os.nice(START_NICENESS)
     if any(fault.kind in (FaultKind.CLOCK_STEP, FaultKind.ROUTER_POWER_LOSS) for fault in faults):
         HostFaults(options).intercept_system_calls()
     rogue_faults = [fault for fault in faults if fault.kind is FaultKind.CONTROLLER_ROGUE]
 
     def wait_for_start() -> None:
+        if options.node.role is Role.ROUTER:
+            timer = threading.Timer(START_DURATION_S, _lower_priority)
+            timer.daemon = True
+            timer.start()
         with suppress(OSError):  # The node does not depend on its supervisor.
             connection.send(None)
         if job.waits_for_start:
