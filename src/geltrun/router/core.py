@@ -130,7 +130,7 @@ class Router:
     @property
     def is_caught_up(self) -> bool:
         """Whether the router relies on its clock, its link state and its deployments."""
-        return self.synchronizer.is_synchronized and self._intent.is_current(self._now_s)
+        return self.synchronizer.has_joined and self._intent.is_current(self._now_s)
 
     @property
     def admits_traffic(self) -> bool:

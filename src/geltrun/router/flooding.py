@@ -4,7 +4,7 @@ Each neighbour has a *backlog*: the newest version of every advertisement that i
 hold. An update carries the whole backlog, so flooding preserves causal order however the updates
 are timed. Only the timing differs, as in RFC 9667:
 
-- Neighbours in the *flooding topology*, and those that are unreachable, get an update at once.
+- Neighbours in the *flooding topology* get an update at once.
 - The others get one with their next hello, or after a *repair delay*. That covers a stopped router
   of the topology. The end with the higher site index waits twice as long, and so rarely sends one.
 - All neighbours get the router's own link advertisement at once, and also an isolated failure.
@@ -344,7 +344,7 @@ class Flooder:
 def find_flooding_neighbours(
     topology: Topology, down_links: Collection[int], site: int
 ) -> frozenset[int]:
-    """Return the neighbours of ``site`` in the flooding topology, and those that are unreachable.
+    """Return the neighbours of ``site`` in the flooding topology.
 
     The root is the reachable site with the most bundles. Each other site has ``UPLINK_COUNT``
     *uplinks*: the first hops of its shortest paths to the root, among neighbours that are nearer.
@@ -365,5 +365,4 @@ def find_flooding_neighbours(
     arcs = arcs[np.lexsort((distance_ms[head[arcs]] + cost_ms[arcs], tail[arcs]))]
     uplinks = arcs[np.arange(len(arcs)) - np.searchsorted(tail[arcs], tail[arcs]) < UPLINK_COUNT]
     tail, head = tail[uplinks], head[uplinks]
-    ends = head[tail == site], tail[head == site], neighbours[~is_reachable[neighbours]]
-    return frozenset(np.concatenate(ends).tolist())
+    return frozenset(np.concatenate([head[tail == site], tail[head == site]]).tolist())

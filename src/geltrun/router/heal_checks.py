@@ -41,6 +41,10 @@ class HealChecks:
         self._returning_bundles: dict[int, frozenset[int]] = {}  # by neighbour
         self._is_in_group, self._started_at_s = False, -math.inf
 
+    @property
+    def is_returning(self) -> bool:
+        return bool(self._returning_bundles)
+
     def record_start(
         self, bundles: Mapping[int, frozenset[int]], bundle_count: int, now_s: float
     ) -> None:
@@ -94,7 +98,8 @@ class HealChecks:
         if len(held_links) < len(release_at_s):
             self._backoff.record_event(now_s)
         self.healing_links = frozenset(healing_links & held_links)
-        self.next_deadline_s = min((release_at_s[link] for link in held_links), default=math.inf)
+        deadlines_s = [release_at_s[link] for link in held_links]
+        self.next_deadline_s = min([*deadlines_s, return_at_s if self.is_returning else math.inf])
         self._down_links = down_links = down_links | held_links
         partial_bundles = (links for links in bundles.values() if not links <= down_links)
         self._probed_links = down_links & self._probed_links.union(*partial_bundles)

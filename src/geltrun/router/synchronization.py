@@ -119,6 +119,11 @@ class Synchronizer:
         return self.state is SynchronizationState.STARTING
 
     @property
+    def has_joined(self) -> bool:
+        """Whether it is synchronized, and its view of the network is not about to grow."""
+        return self.is_synchronized and not self._heal_checks.is_returning
+
+    @property
     def has_adjacency(self) -> bool:
         return AdjacencyState.UP in self._adjacencies.values()
 

@@ -241,7 +241,7 @@ class TransitShareSpeaker(TransitSpeaker):
     def _build_inputs(self) -> ShareInputs:
         database, settings = self.synchronizer.database, self._network.settings
         return ShareInputs.from_database(
-            self._config, settings, database, self.synchronizer.is_synchronized
+            self._config, settings, database, self.synchronizer.has_joined
         )
 
 
