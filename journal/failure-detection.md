@@ -1,6 +1,7 @@
 # Detecting a silent neighbour, and surviving the flood
 
 **Partly reversed.** The hold time is now [under one second](#later-a-hold-time-under-one-second), and routers on one host [send hellos too](losses-under-faults.md#after-the-changes) if the network is small.
+[Flooding](flooding.md) has since replaced the token bucket, and detects a pause on one host at every size.
 
 [On real machines](real-machines.md) a partition took 20 s to detect, a power loss mostly went
 unnoticed, and the advertisements of a heal slowed the controllers' planning eightfold.
