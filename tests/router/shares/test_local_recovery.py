@@ -95,6 +95,32 @@ def test_slow_share_messages_revoke_nothing(delay_s):
     assert not ring.cluster.routers[2].synchronizer.database.revocations
 
 
+def test_a_restarted_relay_resumes_its_role_only_after_a_lease_and_ends_no_loan():
+    def list_relays():
+        views = (each.sequencer.share_agent._view for each in ring.cluster.routers.values())
+        return {view.relays[1] for view in views}
+
+    ring = start_loan()
+    restart_router(ring, 1)
+    for delay_s in range(2, 100):
+        ring.run_until(LOAN_AT_S + delay_s)
+        assert ring.get_admitted_gbps(2) == pytest.approx(150), delay_s
+        assert delay_s > 40 or list_relays() == {3}
+    assert list_relays() == {1}
+
+
+def test_routers_that_start_as_a_minority_leave_the_floor_within_five_seconds():
+    ring = start_loan()
+    for site in range(6):
+        ring.cluster.stop_router(site)
+    for site in 1, 2:
+        ring.cluster.start_router(site)
+    ring.run_until(LOAN_AT_S + 5)
+    for site in 1, 2:
+        assert ring.get_granted_share(site)[np.isin(TOPOLOGY.arc_tail, [1, 2])].all()
+    assert not ring.cluster.routers[1].synchronizer.database.revocations
+
+
 def test_adjacent_dead_routers_are_not_awaited_a_second_after_their_failure():
     ring = Ring()
     ring.run_until(STEP_AT_S + 25)

@@ -5,6 +5,7 @@ calls ``update_inputs``. It calls ``run_protocol`` then too, or later if it is s
 applies ``shares`` before it sends the messages, which acknowledge them. The clock must not step.
 """
 
+import logging
 import math
 from collections.abc import Mapping
 from dataclasses import replace
@@ -39,13 +40,15 @@ from geltrun.router.shares.membership import Membership
 from geltrun.router.shares.owner import ShareOwner
 from geltrun.router.shares.relay import Relay
 from geltrun.router.shares.reporting import ReportSchedule
-from geltrun.router.shares.resets import ResetHistory
+from geltrun.router.shares.resets import ResetHistory, find_new_sites
 from geltrun.router.shares.revocation import RevocationState
 from geltrun.router.shares.timing import MIN_BATCH_DELAY_S, ShareTiming
 from geltrun.router.shares.view import ShareConfig, build_view, sort_relay_candidates
 from geltrun.te.shares.jobs import BidJob, BidResult
 
 _FLOODED_INPUTS = "link_state", "revocations", "resets", "share_records", "own_down_links"
+
+logger = logging.getLogger(__name__)
 
 
 class ShareInputs(NamedTuple):
@@ -110,7 +113,7 @@ class ShareAgent:
         self._view = build_view(config, inputs.link_state)
         self._request: GrantRequest | None = None  # since the floor's last start
         self._confirmed_cut_id = 0  # by this router
-        self._resume_loans_at_s = math.inf
+        self._resume_loans_at_s = self._rank_at_s = math.inf
         self.is_overloaded = False  # set by the caller
         self.advertisements: list[Advertisement] = []  # its own that the database lacks
         self._shares_change_at_s = -math.inf
@@ -243,7 +246,10 @@ class ShareAgent:
             self._reports.is_urgent = True
             self._resets.set_intent(inputs.intent_records)
         is_changed |= inputs.link_state != previous.link_state
-        if is_changed or self._view.cut != previous_view.cut:
+        if is_changed or (self._view.cut, self._view.relays) != (
+            previous_view.cut,
+            previous_view.relays,
+        ):
             self._publish_view(now_s)
         elif inputs.revocations is not previous.revocations:
             self._owner.request_division(now_s)
@@ -301,12 +307,17 @@ class ShareAgent:
             self.advertisements.append(frozen_shares)
 
     def _get_advertisement_deadline(self) -> float:
-        return min(self._revocation.next_deadline_s, self._resume_loans_at_s)
+        return min(self._revocation.next_deadline_s, self._resume_loans_at_s, self._rank_at_s)
 
     def _update_view(self, now_s: float) -> None:
         network, cuts, previous = self._config.network, self._cuts, self._view
-        view = build_view(self._config, self._inputs.link_state)
-        is_excluding = cuts.update_cuts(network, view.is_reachable, now_s)
+        new_sites, self._rank_at_s = find_new_sites(
+            self._inputs.resets, self._timing.lease_s, now_s
+        )
+        view = build_view(self._config, self._inputs.link_state, new_sites)
+        if view.link_state != previous.link_state:
+            self._fallback.link_state_at_s = now_s
+        is_excluding = cuts.update_cuts(network.topology, view, now_s)
         self._view = replace(view, is_isolated=cuts.find_isolated_sites(), cut=cuts.cut)
         # A relay may still have acknowledged for this router while an owner was unreachable.
         was_reachable = resize_with_zeros(previous.is_reachable, len(view.is_reachable))
@@ -337,10 +348,9 @@ class ShareAgent:
 
     def _find_responder(self, site: int) -> int | None:
         """Return the router that answers the flooded requests of ``site``."""
-        network = self._config.network
-        sites = sort_relay_candidates(network)
-        is_candidate = self._view.is_reachable & (network.site_slice == network.site_slice[site])
-        return next(iter(sites[is_candidate[sites] & (sites != site)].tolist()), None)
+        sites, site_slice = self._view.ranking, self._config.network.site_slice
+        is_candidate = (site_slice[sites] == site_slice[site]) & (sites != site)
+        return next(iter(sites[is_candidate].tolist()), None)
 
     def _is_responder(self, request: GrantRequest, now_s: float) -> bool:
         is_recent = request.fresh_at_s + self._timing.floor_lease_s > now_s
@@ -360,11 +370,16 @@ class ShareAgent:
         fallback.flood_request(*arguments)
         is_limited = self._held.find_limited_owners(self._revocation.revoked_until_s, now_s)
         is_limited &= view.is_reachable
-        fields = is_limited, self._config.network, view, now_s - timing.peer_timeout_s
-        is_silent = partial(self._membership.has_silent_source, *fields)
-        is_due = fallback.is_revocation_due(is_silent, *arguments)
-        if is_due and self._relay_site == site and is_limited.any():
-            self._revocation.revoke_loans(now_s + timing.floor_lease_s)
+        is_stalled = fallback.is_stalled(self.is_overloaded, now_s) and is_limited.any()
+        if is_stalled and self._relay_site == site:
+            fields = is_limited, self._config.network, view, now_s - timing.peer_timeout_s
+            if self._cuts.write_at_s < math.inf:  # Restarted owners await the unreachable routers.
+                self._cuts.write_cut(now_s)
+            elif fallback.is_revocation_due(
+                self._membership.has_silent_source(*fields), *arguments
+            ):
+                logger.warning("no router of the slice has grants; revoking all loans")
+                self._revocation.revoke_loans(now_s + timing.floor_lease_s)
         self._update_advertisements(now_s)
 
     def _update_shares(self, now_s: float) -> None:

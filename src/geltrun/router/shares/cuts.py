@@ -9,23 +9,23 @@ A router that hears of a cut which excludes it goes to the floor (see ``grants``
 owners inside. ``experiments/shares/cut_model.py`` checks these rules.
 
 Every part of a partition can do this. But the routers outside an *early* cut, which precedes the
-longest time for detecting a failure, must echo it (see ``hold_down``). Only a part with most of the
-routers writes those, so that no heal makes most routers advertise.
+longest time for detecting a failure, must echo it (see ``hold_down``). A part with at most half
+of the routers writes one only to leave the floor, since its heal makes most routers advertise.
 """
 
+import logging
 import math
 from collections.abc import Collection, Iterable
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray
-from geltrun.model.deployment import Network
+from geltrun.model.arrays import BoolArray, IntArray
 from geltrun.model.limits import MAX_SITE_COUNT
 from geltrun.model.shares import Cut
 from geltrun.model.topology import Topology
 from geltrun.router.shares.flooded import FloodedValues, RecordKind
 from geltrun.router.shares.timing import DETECTION_BOUND_S
-from geltrun.router.shares.view import sort_relay_candidates
+from geltrun.router.shares.view import NetworkView
 
 # A record repeats its origin's earlier cuts, because flooding can skip a record.
 MAX_CUT_COUNT = 16
@@ -36,6 +36,8 @@ RETURN_DELAY_S = 1.0
 MAX_RETURN_DELAY_S = 5.0
 # The first of the reachable routers writes the cut. The n-th waits this times log2(n) longer.
 RANK_DELAY_S = 2.0
+
+logger = logging.getLogger(__name__)
 
 
 class CutHistory:
@@ -53,9 +55,10 @@ class CutHistory:
         self._failed_at_s = self._returned_at_s = -math.inf  # when it last lost or gained a site
         self._needed_at_s = self.write_at_s = math.inf
 
-    def update_cuts(self, network: Network, is_reachable: BoolArray, now_s: float) -> BoolArray:
+    def update_cuts(self, topology: Topology, view: NetworkView, now_s: float) -> BoolArray:
         """Return the owners inside the new cuts that exclude this router. Arrays are by site."""
-        site_count, was_reachable = len(is_reachable), self._is_reachable
+        is_reachable, was_reachable = view.is_reachable, self._is_reachable
+        site_count = len(is_reachable)
         if len(was_reachable) != site_count or (was_reachable > is_reachable).any():
             self._failed_at_s = now_s
         elif (was_reachable < is_reachable).any():
@@ -67,8 +70,8 @@ class CutHistory:
         self._intact = [c for c in self._intact if c.find_inside(site_count)[is_reachable].all()]
         if (newest := max(self._intact, default=None)) != self.cut:
             self.cut, self.cut_at_s = newest, now_s
-        self.is_boundary = _find_boundary(network.topology, self.cut)
-        self._schedule_write(network, now_s)
+        self.is_boundary = _find_boundary(topology, self.cut)
+        self._schedule_write(view.ranking, now_s)
         return is_excluding
 
     def write_cut(self, now_s: float) -> None:
@@ -76,10 +79,12 @@ class CutHistory:
         last_ids = (cuts[-1].cut_id for cuts in self._known.values() if cuts)
         number = max(int(1000 * now_s), max(last_ids, default=0) // MAX_SITE_COUNT + 1)
         # One router alone gets the cut from the neighbour to which it returns.
-        is_early = np.count_nonzero(~self._is_reachable) > 1 and self._is_reachable.mean() > 0.5
+        is_early = np.count_nonzero(~self._is_reachable) > 1
+        is_early &= now_s < self._failed_at_s + DETECTION_BOUND_S
         early_until_s = self._failed_at_s + DETECTION_BOUND_S + self._clock_margin_s
         cut_id, inside = number * MAX_SITE_COUNT + self._site, np.packbits(self._is_reachable)
         cut = Cut(cut_id, inside.tobytes(), early_until_s if is_early else -math.inf)
+        logger.info("flooding a cut without %d sites", np.count_nonzero(~self._is_reachable))
         cuts = *self._known.get(self._site, ()), cut
         self._flooded.flood_value(RecordKind.CUTS, cuts[-MAX_CUT_COUNT:])
         self._needed_at_s = self.write_at_s = math.inf
@@ -124,16 +129,16 @@ class CutHistory:
         self._known[origin], self._needed_at_s = cuts, math.inf
         return is_excluding
 
-    def _schedule_write(self, network: Network, now_s: float) -> None:
-        is_reachable, ranking = self._is_reachable, sort_relay_candidates(network)
-        is_awaited = self.cut.find_inside(len(ranking)) if self.cut else np.ones(len(ranking), bool)
+    def _schedule_write(self, ranking: IntArray, now_s: float) -> None:
+        is_reachable, site_count = self._is_reachable, len(self._is_reachable)
+        is_awaited = self.cut.find_inside(site_count) if self.cut else np.ones(site_count, bool)
         is_needed = is_reachable.sum() > 1 and (is_awaited > is_reachable).any()
         self._needed_at_s = needed_at_s = min(self._needed_at_s, now_s) if is_needed else math.inf
         settled_at_s = min(self._returned_at_s + RETURN_DELAY_S, needed_at_s + MAX_RETURN_DELAY_S)
         write_at_s = max(needed_at_s + WRITE_DELAY_S, settled_at_s)
         if is_reachable.mean() <= 0.5:
             write_at_s = max(write_at_s, self._failed_at_s + DETECTION_BOUND_S)
-        rank = int(np.argmax(ranking[is_reachable[ranking]] == self._site))
+        rank = int(np.argmax(ranking == self._site))
         self.write_at_s = write_at_s + RANK_DELAY_S * math.log2(1 + rank)
 
 

@@ -16,7 +16,9 @@ REVOCATION_TIMEOUT_S = 3.5
 MESSAGE_FACTOR = 4  # of that timeout, while all relays are heard
 # A router that is short of CPU time expects late messages, and waits this many times as long.
 OVERLOAD_FACTOR = 4
-_MIN_ANSWER_INTERVAL_S = 0.5
+# While link state changes, routers are still returning, and grants are expected to be late.
+QUIET_TIME_S = 1.5
+_MIN_ANSWER_INTERVAL_S = _CHECK_INTERVAL_S = 0.5
 
 
 class FloorFallback:
@@ -24,21 +26,22 @@ class FloorFallback:
         self._site, self._flooded = site, flooded
         self._request: GrantRequest | None = None  # while the floor limits this router
         self._since_s = self._answered_at_s = -math.inf
-        self._request_at_s = self._revoke_at_s = math.inf
+        self._request_at_s = self._check_at_s = math.inf
+        self.link_state_at_s = -math.inf  # its last change
         self._request_count = 0
         self._is_flooded_copy_received = False
         self._unanswered: dict[int, GrantRequest] = {}  # of other routers, by site
         self._answer_at_s = math.inf
 
     def get_next_deadline(self) -> float:
-        return min(self._request_at_s, self._revoke_at_s, self._answer_at_s)
+        return min(self._request_at_s, self._check_at_s, self._answer_at_s)
 
     def set_request(self, request: GrantRequest | None, now_s: float) -> None:
         if request != self._request:
             self._request, self._since_s = request, now_s if request else math.inf
             self._request_count, self._is_flooded_copy_received = 0, False
             self._request_at_s = self._since_s + REQUEST_TIMEOUT_S
-            self._revoke_at_s = self._since_s + REVOCATION_TIMEOUT_S
+            self._check_at_s = self._since_s + QUIET_TIME_S + _CHECK_INTERVAL_S
 
     def record_relay_copy(self, now_s: float) -> None:
         """The relay has answered, so it will also send what it still lacks itself."""
@@ -76,16 +79,20 @@ class FloorFallback:
                 self._flooded.flood_value(RecordKind.REQUEST, self._request)
                 self._request_count += 1
 
-    def is_revocation_due(
-        self, is_silent: Callable[[], bool], has_responder: bool, is_overloaded: bool, now_s: float
-    ) -> bool:
-        """Return whether neither share messages nor link state have ended the floor in time."""
-        if now_s < self._revoke_at_s:
+    def is_stalled(self, is_overloaded: bool, now_s: float) -> bool:
+        """Return, at intervals, whether the floor lasts although link state has settled."""
+        if now_s < self._check_at_s:
             return False
-        self._revoke_at_s = now_s + REQUEST_TIMEOUT_S
-        timeout_s = REVOCATION_TIMEOUT_S * (1 if is_silent() else MESSAGE_FACTOR)
+        self._check_at_s = now_s + _CHECK_INTERVAL_S
+        quiet_s = QUIET_TIME_S * (OVERLOAD_FACTOR if is_overloaded else 1)
+        return now_s >= max(self.link_state_at_s, self._since_s) + quiet_s
+
+    def is_revocation_due(
+        self, is_silent: bool, has_responder: bool, is_overloaded: bool, now_s: float
+    ) -> bool:
+        timeout_s = REVOCATION_TIMEOUT_S * (1 if is_silent else MESSAGE_FACTOR)
         is_answered = self._is_flooded_copy_received or not has_responder
-        return is_answered and self._is_overdue(timeout_s, is_overloaded, now_s)
+        return is_answered and self._is_overdue(timeout_s, is_overloaded, now_s + 1e-6)
 
     def _is_overdue(self, timeout_s: float, is_overloaded: bool, now_s: float) -> bool:
         return now_s >= self._since_s + timeout_s * (OVERLOAD_FACTOR if is_overloaded else 1)

@@ -51,3 +51,17 @@ class ResetHistory:
         last_at_s = max(self._flooded_at_s, self.own_reset.time_s)
         time_s = max(now_s + 2 * self._clock_error_s, last_at_s + _RESET_STEP_S)
         self.own_reset = GrantReset(self.own_reset.origin, time_s)
+
+
+def find_new_sites(
+    resets: Mapping[int, GrantReset], period_s: float, now_s: float
+) -> tuple[list[int], float]:
+    """Return the sites with a reset in this period or the last one, and when that next changes.
+
+    Routers that start together thus stop being new together, which moves each relay's role once.
+    """
+    start_s = math.floor(now_s / period_s) * period_s
+    if start_s + period_s <= now_s:  # by rounding
+        start_s += period_s
+    sites = [site for site, reset in resets.items() if reset.time_s >= start_s - period_s]
+    return sites, start_s + period_s if sites else math.inf

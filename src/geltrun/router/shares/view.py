@@ -1,7 +1,7 @@
 """What the share protocol derives from a router's deployments and link state."""
 
 import zlib
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -75,7 +75,8 @@ class NetworkView:
     link_state: LinkState
     is_drained: BoolArray  # [arc], wholly or by a site at one end
     is_reachable: BoolArray  # [site]
-    relays: dict[int, int]  # by slice, its most central reachable site
+    ranking: IntArray  # the reachable sites, by preference as a relay
+    relays: dict[int, int]  # by slice, its first site of those
     is_isolated: BoolArray  # [site], outside ``cut`` once that is confirmed
     active_gbps: FloatArray  # [arc], the capacity that this slice's active deployment has
     cut: Cut | None = None  # the newest intact one; see ``cuts``
@@ -94,12 +95,17 @@ class NetworkView:
         return is_isolated
 
 
-def build_view(config: ShareConfig, link_state: LinkState) -> NetworkView:
+def build_view(
+    config: ShareConfig, link_state: LinkState, new_sites: Collection[int] = ()
+) -> NetworkView:
+    """``new_sites`` have restarted recently, and are relays only if their slice has no other."""
     network, topology = config.network, config.network.topology
     capacity_gbps, is_drained, component = _evaluate_links(topology, link_state)
     is_reachable = component == component[config.site]
-    sites = sort_relay_candidates(network)[::-1]
+    sites = sort_relay_candidates(network)
     sites = sites[is_reachable[sites]]
+    ranking = sites[np.isin(sites, list(new_sites)).argsort(kind="stable")]
+    sites = ranking[::-1]
     relays = dict(zip(network.site_slice[sites].tolist(), sites.tolist(), strict=True))
     is_isolated = np.zeros_like(is_reachable)
     active_gbps = capacity_gbps
@@ -113,6 +119,7 @@ def build_view(config: ShareConfig, link_state: LinkState) -> NetworkView:
         link_state,
         is_drained,
         is_reachable,
+        ranking,
         relays,
         is_isolated,
         active_gbps,
