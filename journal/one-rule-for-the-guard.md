@@ -33,6 +33,10 @@ every subset on random faults. They agreed on all 50 cases that were run, half o
 A stopped router never fits the bound, because its pairs are connected in the best case only. Each one doubles the search, so the limit of 64 bounds
 admits five. Counting it as a drained site in the worst case would remove that limit, but is unsound for frozen plans, which cross drained sites.
 
+On `backbone` (seed 8123, 600 Tbps, scripted router states, one core), a harmless drain takes 3 predictions and 2.2 to 2.5 s beside 10 down links, a stopped router, or both,
+and 4 predictions and 4.1 s with all 8 slices frozen. 45 stopped routers are refused in 8 s. That run showed that no router reports a link between two stopped ones,
+so such routers counted as forwarding, as in 0.5.0. A router now counts as stopped unless a live path leads to it.
+
 ## One command at a time
 
 0.5.0 let commands overlap. Each stored a proposal per link, checked the joint loss, and `circuit` completed the migration of a command that it had stopped.
@@ -62,5 +66,7 @@ suspended for 15 s just before it; that command then checks again, and exits wit
 - **Adding a site beside a stopped controller needed `--force`.** The error blamed safe plans that cross the added site, and I first gave each such policy a backup
   path in `provision`. The test still failed, and in 8 random networks no policy needed one, so I removed it. The cause was an added link between two old sites.
   It is reported down while only one of its routers is prepared, and the guard took that for a failure.
+  That network showed another unpredicted state: from the commit to the finish a safe allowance is the smaller of both, which was 0 on every added bundle. It now keeps those bundles, and the guard checks that state.
+- **A drain that predicted no loss delivered 73%, and a retirement lost 12%.** Both reproduced: see [detours-before-drains.md](detours-before-drains.md).
 
 The guard of 0.5.0 is in commit 2586a361.

@@ -6,8 +6,14 @@ extends the bridge time. A router that got both in the first phase gets no secon
 waits for a slow router, which withholds only its own reservation. Outside mode budgeted allowances
 are empty, so the first phase is the last.
 
+Maintenance is the exception. A router whose traffic leaves a drained or retired link, which still
+forwards, gets its first plan once the others have released their allowances for the detour.
+
 Invariant: the last plan of a completed rollout holds the planner's routing, unchanged.
 """
+
+import math
+from collections.abc import Mapping
 
 import numpy as np
 
@@ -19,10 +25,12 @@ from geltrun.model.events import RolloutFinished
 from geltrun.model.link_state import LinkState
 from geltrun.model.plan import Allowance, Plan, Routing
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings, Mode
+from geltrun.model.topology import Topology
 
 # A further partial grant must halve a router's shortfall and add this fraction of its target.
 # Otherwise each late acknowledgment would cost every router a plan.
 MIN_PARTIAL_GAIN = 0.02
+MAX_DETOUR_WAIT_S = 0.5  # in scenario seconds, for that release
 
 
 class Rollout:
@@ -33,6 +41,7 @@ class Rollout:
         reservation_table: ReservationTable,
         election: Election,
         result: PlanningResult,
+        last_routings: Mapping[int, Routing],
         now_s: float,
     ) -> None:
         self._config = config
@@ -47,6 +56,10 @@ class Rollout:
         self.bridge_at_s = reservation_table.compute_bridge_time(self._safe_at_s)
         self._drained_links = tuple(sorted(result.inputs.link_state.drained_links))
         self._bridge_leads_s: dict[int, float] = {}  # by site; see ``_compute_bridge_time``
+        topology, link_state = config.network.topology, result.inputs.link_state
+        self._detoured_sites = _find_detoured_sites(topology, link_state, last_routings)
+        wait_s = MAX_DETOUR_WAIT_S * settings.reaction_scale
+        self.detour_at_s = now_s + wait_s if self._detoured_sites else -math.inf  # at the latest
 
     def find_unfinished_sites(self) -> list[int]:
         return [site for site in self.result.routings if not self._is_finished(site)]
@@ -68,8 +81,11 @@ class Rollout:
         ):
             return []
         self._extend_bridge(quorum.time_s >= self.cycle_start_s, now_s)
-        targets = {}
-        for site in self.find_unfinished_sites():
+        targets, sites = {}, self.find_unfinished_sites()
+        if now_s < self.detour_at_s:
+            others = [site for site in sites if site not in self._detoured_sites]
+            sites = sites if all(map(self._get_installed, others)) else others
+        for site in sites:
             session = self._election.sessions[site]
             is_connected = site not in self._election.disconnected_sites
             if session.is_fenced and is_connected and session.is_idle(now_s):
@@ -164,3 +180,24 @@ class Rollout:
     def _is_finished(self, site: int) -> bool:
         installed = self._get_installed(site)
         return installed is not None and self._is_final(installed)
+
+
+def _find_detoured_sites(
+    topology: Topology, link_state: LinkState, routings: Mapping[int, Routing]
+) -> set[int]:
+    """Return those with over the mean load on drained or retired arcs, and none on failed ones."""
+    if not (link_state.drained_links or link_state.drained_sites or topology.retired_links):
+        return set()
+    is_removed = topology.compute_arc_capacity(link_state.drained_links) == 0
+    is_failed = ~is_removed & (topology.compute_arc_capacity(link_state.down_links) == 0)
+    is_drained_tail = np.isin(topology.arc_tail, list(link_state.drained_sites))
+    detoured_gbps = dict.fromkeys(routings, 0.0)
+    for site, routing in routings.items():
+        policies, paths = routing.policies, routing.policies.paths
+        flow_gbps = policies.rate_limit_gbps[paths.path_demand] * policies.compute_splits()
+        load_gbps = paths.compute_arc_load(flow_gbps, topology.arc_count)
+        if not load_gbps[is_failed].any():
+            is_left = is_removed | (is_drained_tail & (topology.arc_tail != site))
+            detoured_gbps[site] = load_gbps[is_left].sum()
+    total_gbps = sum(detoured_gbps.values())
+    return {site for site, gbps in detoured_gbps.items() if gbps * len(routings) > total_gbps}

@@ -123,7 +123,15 @@ class PlanningScheduler:
         self._update_healing_sites(link_state.down_links)
         self._is_reachable = self._find_reachable_pairs(link_state)
         self._inputs = replace(self._inputs, link_state=link_state)
-        self._request_job("link_state", now_s, MIN_REPAIR_DELAY_S, is_paced)
+        # A drained link still forwards, so the plan for a drain waits for the detour's loans.
+        is_drain = link_state.down_links == previous.down_links and (
+            link_state.drained_links - previous.drained_links
+            or link_state.drained_sites - previous.drained_sites
+        )
+        delay_s = (
+            SHARE_TRANSFER_S if is_drain and self._shares.granted_units else MIN_REPAIR_DELAY_S
+        )
+        self._request_job("link_state", now_s, delay_s, is_paced)
         if (planned := self._get_planned_inputs()) and planned.link_state == link_state:
             del self._requests["link_state"]
         self._update_gain(now_s)

@@ -1,0 +1,32 @@
+"""A drain moves traffic only once its detour has room, on a ring of six sites."""
+
+import numpy as np
+import pytest
+
+from geltrun.model.intent import IntentKind
+from tests.intent_writes import build_write
+from tests.router.shares.test_lending import start_cluster
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
+
+RING_LINKS = [(site, (site + 1) % 6, 400, 2) for site in range(6)]
+RATES_GBPS = {(a, b): [1.0] for a in range(6) for b in range(6) if a != b} | {(0, 1): [300.0]}
+HISTORY_GBPS = {pair: rates[0] for pair, rates in RATES_GBPS.items()} | {(4, 3): 380, (3, 2): 380}
+
+
+@pytest.mark.parametrize("site_slice", [(0,) * 6, (0, 0, 1, 1, 2, 2)], ids=["allowances", "loans"])
+def test_drain_loses_no_traffic_while_its_detour_is_released(site_slice):
+    def compute_admitted_gbps():
+        offered_gbps = np.array([0.0, 300.0, 1.0, 1.0, 1.0, 1.0])
+        return router.core.policies.compute_path_flow(offered_gbps).sum()
+
+    cluster = start_cluster(RATES_GBPS, RING_LINKS, site_slice, HISTORY_GBPS)
+    cluster.environment.draw_message_delays = lambda *_: (0.02,)
+    cluster.scheduler.run_until(50)
+    router, write, samples_gbps = cluster.routers[0], build_write(IntentKind.LINK_DRAIN, 0), []
+    router.run_step(lambda now_s: router.core.receive_intent(write, now_s))
+    for time_s in np.arange(50, 55, 0.01):
+        cluster.scheduler.run_until(time_s)
+        samples_gbps.append(compute_admitted_gbps())
+    assert router.core.get_operational_state().avoided_links == {0}
+    assert min(samples_gbps) > 0.98 * 304
