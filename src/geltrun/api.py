@@ -12,7 +12,7 @@ from geltrun.model.classes import CLASS_NAMES, LatencyBound
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_RATE_GBPS, check_load
-from geltrun.model.shares import ShareMode
+from geltrun.model.shares import ClassPriority, ShareMode
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, TrafficSeries
 from geltrun.ops.formats.poll_matrix import PollOptions
@@ -35,6 +35,7 @@ from geltrun.te.offline.traffic_plan import (
 from geltrun.te.offline.what_if import FailureImpact, FailureKind, Upgrade, WhatIfAnalysis
 
 __all__ = [
+    "ClassPriority",
     "ClassSummary",
     "DemandPlan",
     "Demands",
@@ -108,6 +109,7 @@ class PlanOptions(WhatIfOptions, total=False):
     max_utilization: float  # of every link; default 1
     deployment: Deployment | None  # route inside its slices' shares; default: one central solve
     share_mode: ShareMode  # of the deployment; default DYNAMIC
+    class_priority: ClassPriority  # of its dynamic shares; default NETWORK
     latency_bound: LatencyBound  # of interactive traffic; default: the deployment's, if any
     earlier_demands: Sequence[Demands]  # that the deployment has carried since its start, in order
 
@@ -212,6 +214,9 @@ def _build_predictor(
     share_mode = options.get("share_mode", ShareMode.DYNAMIC)
     if share_mode not in list(ShareMode):
         raise InputError(f"share_mode is {share_mode!r}; expected {', '.join(ShareMode)}")
+    priority = options.get("class_priority", ClassPriority.NETWORK)
+    if priority not in list(ClassPriority):
+        raise InputError(f"class_priority is {priority!r}; expected {', '.join(ClassPriority)}")
     damaged, demands = _apply_what_if(topology, demands, options, PlanOptions.__optional_keys__)
     earlier = [
         _apply_what_if(topology, matrix, {"load": options.get("load", 1.0)})[1]
@@ -230,6 +235,12 @@ def _build_predictor(
         damaged = topology.fail_links(alignment.link_index[down_links].tolist())
     bound = options.get("latency_bound")
     predictor = Predictor(
-        demands, deployment, max_utilization, ShareMode(share_mode), bound, earlier_demands=earlier
+        demands,
+        deployment,
+        max_utilization,
+        ShareMode(share_mode),
+        bound,
+        earlier_demands=earlier,
+        class_priority=ClassPriority(priority),
     )
     return predictor, topology, damaged

@@ -23,7 +23,7 @@ from geltrun.ops.formats.scenario import read_latency_bound, read_settings
 from geltrun.ops.formats.topology_csv import read_topology
 from geltrun.te.offline.what_if import FailureKind
 
-# With --deployment, each costs one plan of every controller.
+# With --deployment, each costs a solve of the shares, and two plans of every controller.
 MAX_MATRIX_COUNT = 12
 
 
@@ -34,6 +34,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--max-utilization FRACTION", float, "keep every link at or below this", default=1.0)
     add("--deployment DIRECTORY", Path, "predict its slices and shares")
     add("--shares", str, "of --deployment", choices=SHARE_MODES, default=api.ShareMode.DYNAMIC)
+    priorities, default = list(map(str, api.ClassPriority)), api.ClassPriority.NETWORK
+    add("--class-priority", str, "of --deployment", choices=priorities, default=default)
     summary = "of interactive traffic's latency bound (default: as deployed or in the scenario)"
     add("--latency-factor FACTOR", float, summary, default=argparse.SUPPRESS)
     add("--latency-slack-ms MS", float, summary, default=argparse.SUPPRESS)
@@ -84,6 +86,7 @@ def run_command(arguments: argparse.Namespace) -> None:
             getattr(arguments, "latency_slack_ms", bound.slack_ms),
         ),
         share_mode=arguments.shares,
+        class_priority=arguments.class_priority,
         earlier_demands=earlier_demands,
     )
     options: api.PlanOptions = {**baseline_options, **what_if}

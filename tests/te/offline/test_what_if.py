@@ -316,3 +316,15 @@ def test_the_repair_of_a_bundle_gains_during_a_failure_that_disconnects_traffic(
     assert rank_swept_upgrades(topology, {("s0", "s1"): 80}, ["bundle"], down_links=[1]) == [
         ("s0", "s2", 80, ["s0 - s1"])
     ]
+
+
+@pytest.mark.parametrize(("priority", "expected_gbps"), [("network", 90), ("slice", 50)])
+def test_a_deployment_is_predicted_with_its_class_priority(priority, expected_gbps):
+    topology = build_topology([(0, 2, 400, 1), (1, 2, 400, 1), (2, 3, 100, 1)])
+    keys = ("s0", "s3", "interactive"), ("s1", "s3", "bulk")
+    history = api.build_demands(topology, dict.fromkeys(keys, 50))
+    series = history.build_series(history.rate_gbps[None], 0.0, 300.0)
+    deployment = provision_deployment(topology, series, ProvisionSettings(2, 4, worker_count=1))
+    demands = api.build_demands(topology, dict.fromkeys(keys, 90))
+    plan = api.plan_traffic(topology, demands, deployment=deployment, class_priority=priority)
+    assert plan.classes["interactive"].carried_gbps == pytest.approx(expected_gbps, abs=7)

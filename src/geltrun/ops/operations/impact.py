@@ -150,6 +150,7 @@ class ClusterModel:
             share_mode=share_mode,
             drained_sites=drained_sites,
             held_share=self.held_share,
+            class_priority=self.settings.class_priority,
         )
         routing = predictor.predict_baseline(self.usable_topology)
         delivered_gbps = np.zeros((routing.topology.site_count, CLASS_COUNT))

@@ -7,6 +7,7 @@ one, the whole network is a single slice.
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
+from itertools import pairwise
 
 import numpy as np
 
@@ -15,7 +16,7 @@ from geltrun.model.classes import LatencyBound
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.paths import PathSet
-from geltrun.model.shares import ShareMode
+from geltrun.model.shares import ClassPriority, ShareMode
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
 from geltrun.solver.compiled_paths import merge_paths
@@ -67,6 +68,7 @@ class Predictor:
     drained_sites: frozenset[int] = frozenset()
     held_share: FloatArray | None = None  # [slice, arc], the dynamic shares that frozen slices keep
     earlier_demands: Sequence[Demands] = ()  # for which the controllers have planned, oldest first
+    class_priority: ClassPriority = ClassPriority.NETWORK  # of the dynamic shares
 
     def predict_baseline(
         self, topology: Topology, previous: NetworkRouting | None = None
@@ -108,25 +110,24 @@ class Predictor:
     def _list_planning_steps(
         self, deployment: Deployment, routing: NetworkRouting, intact: Topology
     ) -> list[PlanningStep]:
-        """A controller plans before its shares follow, both at its start and after a failure."""
+        """After each change of the traffic or the links, controllers plan before shares follow."""
+        states = [(intact, demands) for demands in self.earlier_demands]
         capacity_gbps = intact.compute_arc_capacity()
-        has_failure = not np.array_equal(capacity_gbps, routing.topology.compute_arc_capacity())
-        intact_share = self._settle_shares(capacity_gbps) if has_failure else routing.share
-        first, *others = *(self.earlier_demands or [self.demands]), self.demands
-        inputs = [(intact, first, deployment.share)]
-        inputs += [(intact, demands, intact_share) for demands in others]
-        if has_failure:
-            shares = intact_share, routing.share
-            inputs += [(routing.topology, self.demands, share) for share in shares]
+        if not np.array_equal(capacity_gbps, routing.topology.compute_arc_capacity()):
+            states.append((intact, self.demands))
+        shares = [self._settle_shares(demands, capacity_gbps) for _, demands in states]
+        share_pairs = pairwise([deployment.share, *shares, routing.share])
+        states.append((routing.topology, self.demands))
         return [
             PlanningStep(self._build_network(topology), demands, self.max_utilization * share)
-            for topology, demands, share in inputs
+            for (topology, demands), (old, new) in zip(states, share_pairs, strict=True)
+            for share in ([old] if np.array_equal(old, new) else [old, new])
         ]
 
     def _build_finders(self, topology: Topology) -> tuple[FloatArray, list[PathFinder]]:
         """Return ``share[slice, arc]``, and each slice's demands and limits."""
         capacity_gbps, network = topology.compute_arc_capacity(), self._build_network(topology)
-        share = self._settle_shares(capacity_gbps)
+        share = self._settle_shares(self.demands, capacity_gbps)
         demand_slice = network.site_slice[self.demands.source]
         return share, [
             PathFinder(
@@ -184,7 +185,7 @@ class Predictor:
             network = replace(network, latency_bound=self.latency_bound)
         return network
 
-    def _settle_shares(self, capacity_gbps: FloatArray) -> FloatArray:
+    def _settle_shares(self, demands: Demands, capacity_gbps: FloatArray) -> FloatArray:
         """Return ``share[slice, arc]``."""
         if self.deployment is None:
             return np.ones((1, len(capacity_gbps)))
@@ -192,7 +193,13 @@ class Predictor:
         if self.share_mode is not ShareMode.DYNAMIC:
             return share
         return compute_settled_shares(
-            network, share, self.demands, capacity_gbps, self.drained_sites, self.held_share
+            network,
+            share,
+            demands,
+            capacity_gbps,
+            self.drained_sites,
+            self.held_share,
+            self.class_priority,
         )
 
 

@@ -4,6 +4,7 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
+from geltrun.model.shares import ClassPriority
 from geltrun.model.traffic import Demands
 from geltrun.te.shares.allocation import NetworkTraffic, ShareAllocator
 from geltrun.te.shares.division import divide_arcs
@@ -17,6 +18,7 @@ def compute_settled_shares(
     capacity_gbps: FloatArray,
     drained_sites: frozenset[int] = frozenset(),
     held_share: FloatArray | None = None,
+    priority: ClassPriority = ClassPriority.NETWORK,
 ) -> FloatArray:
     """Return ``share[slice, arc]``. A frozen slice keeps its row of ``held_share``."""
     site_count = network.topology.site_count
@@ -24,6 +26,6 @@ def compute_settled_shares(
     rate_gbps = select_class_rows(rate_gbps, network)
     is_pooled = np.ones(network.slice_count, bool)
     traffic = NetworkTraffic(rate_gbps, rate_gbps, capacity_gbps, drained_sites, is_pooled)
-    allocator = ShareAllocator(network, provisioned_share)
+    allocator = ShareAllocator(network, provisioned_share, priority)
     bid = allocator.compute_bids(allocator.allocate_flows(traffic), traffic)
     return divide_arcs(bid[:-1], bid[-1], provisioned_share, held_share)
