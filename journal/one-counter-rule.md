@@ -49,6 +49,20 @@ failover as 61 of 70. The bound now includes each step that lasts half an update
 The earlier code (2586a361) has no wrong poll in these runs, and reports none as unknown. It was fitted to this generator, whose traffic never stops.
 So the rule is less exact on combined faults of slow collectors, and that is its price.
 
+A real Prometheus 2.42 held three hours of other inputs: a sine of ±30%, jittered and missed scrapes, caches, resets and junk values. Of 280 polls:
+
+| Series | 95th percentile of the error, before | Now |
+| --- | --- | --- |
+| Two replicas with a cache of 10 s and scrapes of 15 s, beside a counter with a cache of 60 s | 58% | 5.3% |
+| A cache of 300 s, with a change of `instance` | 16%, and no rate in 5% of the polls | 12% |
+| Reset every 100 s | 0.9%, but sometimes refused as a gauge | 0.4% |
+| 2% junk values | 0.4% | 0.5% |
+
+That run found two bugs, now fixed: a missed scrape at a reset read as a pause, and a cached counter's first step was reported as impossible.
+
+Converting a poll of 30,276 series with two scrapes each takes 1.0 to 1.2 s of CPU instead of 2.6 to 2.8 s, and the process peaks at 201 MB instead of 452
+(four polls each, on a busy machine).
+
 ## What stays open
 
 - A stall of an idle or new counter has the samples of an idle one. No rule can find the traffic before the stall ends; a declared period waits for it.

@@ -107,6 +107,8 @@ def test_every_view_shows_the_mapped_live_traffic(command, directory, capsys):
     assert run_command("report", directory.root, "--since", "1h") == 0
     assert run_command("report", directory.root) == 0
     report = json.loads(directory.shadow_report_path.read_text())
+    period_s = 2 * (report["last_cycle"] + 1 - report["first_cycle"])
+    assert report["sampled_s"] + report["unknown_s"] == pytest.approx(period_s, abs=0.5)
     baseline = report["shortest_path"]
     assert baseline["class_throughput_vs_offered"] == pytest.approx(
         {"interactive": 1, "default": 1, "bulk": 70 / 120}, rel=0.01
@@ -150,6 +152,7 @@ def test_resets_missing_series_and_an_outage(command, directory, exporter, prome
 
         del exporter.rate_gbps["C", "A", "scavenger"]
         wait_until(lambda: "geltrun_shadow_held_pairs 1" in scrape_metrics(directory, "replayer-0"))
+        read_until(process, "no sample: .* 12% of the traffic is unknown .* most of all C > A")
         wait_for_full_delivery(process, 150)
 
         prometheus.kill_process()

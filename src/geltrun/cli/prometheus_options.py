@@ -24,6 +24,7 @@ from geltrun.storage.identifiers import IdentifierTables
 DEFAULT_POLL_S = 30.0
 # A controller discards a read that follows another within a hundredth of a cycle.
 MAX_POLLS_PER_CYCLE = 60
+MAX_CACHE_POLL_COUNT = 40  # so that the first poll's samples show whether a counter is idle
 
 
 def add_prometheus_options(parser: argparse.ArgumentParser) -> None:
@@ -60,6 +61,11 @@ def build_traffic_source(
     poll_s = arguments.poll_seconds or min(DEFAULT_POLL_S, cycle_s)
     if not (min_poll_s := cycle_s / MAX_POLLS_PER_CYCLE) <= poll_s <= cycle_s:
         raise InputError(f"--poll-seconds is {poll_s:g}; expected {min_poll_s:g} to {cycle_s:g}")
+    if (cache_s := arguments.counter_cache_seconds) and cache_s > MAX_CACHE_POLL_COUNT * poll_s:
+        raise InputError(
+            f"--counter-cache-seconds is {cache_s:g}; expected at most"
+            f" {MAX_CACHE_POLL_COUNT} times --poll-seconds, which is {poll_s:g}"
+        )
     labels = arguments.source_label, arguments.target_label, arguments.class_label
     if len({"", *labels}) <= len(labels):
         raise InputError(
@@ -87,7 +93,7 @@ def build_traffic_source(
     mapping = LabelMapping(
         *labels, topology.site_count, site_index, class_index, max_gbps, *declared
     )
-    return TrafficSource(query, mapping, poll_s, cache_s=arguments.counter_cache_seconds)
+    return TrafficSource(query, mapping, poll_s, cache_s=cache_s)
 
 
 def _parse_header(text: str) -> tuple[str, str]:

@@ -225,13 +225,14 @@ def _list_steps(changes: list[FloatArray], limit_gbps: FloatArray, timing: _Timi
     end_s, gigabits, repeated_s, gap_s = changes
     start_s, earlier_gigabits = _shift_right(end_s), _shift_right(gigabits)
     increase, is_first = gigabits - earlier_gigabits, np.isnan(_shift_right(start_s))
-    max_increase = limit_gbps * (end_s - start_s + timing.error_s)
+    max_error_s = np.where(is_first, timing.max_age_s, timing.error_s)
+    max_increase = limit_gbps * (end_s - start_s + max_error_s)
     # A counter restarts at 0, and takes more than one step to regain its value.
     is_reset = (gigabits <= np.minimum(max_increase, earlier_gigabits / 2)) & (increase < 0)
     is_reset &= ~(_shift_left(gigabits) >= earlier_gigabits)
     is_decrease, is_excess = (increase < 0) & ~is_reset, increase > max_increase
     follows_gap = ~(gap_s <= MAX_SAMPLE_JITTER * timing.sample_s)
-    was_absent = is_reset & follows_gap
+    was_absent = is_reset & (gap_s > (1 + MAX_SAMPLE_JITTER) * timing.sample_s)
     is_resumed = timing.is_pause(repeated_s, is_first) | was_absent
     paused_until_s = end_s - np.where(was_absent, timing.sample_s, gap_s) - timing.max_age_s
     start_s = np.where(is_resumed, np.maximum(paused_until_s, start_s), start_s)

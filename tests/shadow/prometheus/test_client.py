@@ -136,3 +136,8 @@ def test_a_lasting_error_names_its_status(measure_traffic, monkeypatch, status, 
 def test_a_label_cannot_both_add_up_and_name_replicas(measure_traffic, options):
     with serve_response() as (url, _), pytest.raises(InputError, match="--replica-label zone"):
         measure_traffic(url, "--replica-label", "zone", *options)
+
+
+def test_a_cache_period_beyond_the_window_is_refused(measure_traffic):
+    with serve_response() as (url, _), pytest.raises(InputError, match="40 times --poll-seconds"):
+        measure_traffic(url, "--poll-seconds", "5", "--counter-cache-seconds", "300")

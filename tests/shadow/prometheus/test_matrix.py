@@ -219,6 +219,17 @@ def test_a_counter_that_is_often_reset_has_its_rate(period_s):
     assert_true_rate(build_series(lambda t: count_bytes(t % period_s + 0.4) - INITIAL_BYTES))
 
 
+def test_a_missed_scrape_at_a_reset_is_no_pause():
+    times_s = [time_s for time_s in range(130) if time_s != 60]
+    assert_true_rate(build_series(lambda t: count_bytes(t % 60 + 0.4) - INITIAL_BYTES, times_s))
+
+
+def test_the_first_value_of_a_slow_counter_is_not_reported_as_impossible():
+    slow = build_series(lambda time_s: count_bytes(time_s // 10 * 10))
+    for time_s in range(60, 70):
+        assert not any("impossible" in text for text in measure_traffic([slow], time_s).warnings)
+
+
 @pytest.mark.parametrize("value", [0, -5, math.nan, 2**64 - 1])
 def test_a_few_impossible_samples_are_reported_and_skipped(value):
     series = build_series(lambda t: value if t in (51, 54, 57) else count_bytes(t))

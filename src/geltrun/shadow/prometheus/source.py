@@ -159,7 +159,8 @@ class TrafficSource:
         result = measure_matrix(state.store, self.mapping, self.cache_s)
         state.polls_with_late_series -= 1
         since_s = state.store.now_s - WINDOW_POLL_COUNT * self.poll_s / 2
-        if late := [series.labels for series in updated if series.last_sample_s < since_s]:
+        late = [series.labels for series in updated if series.last_sample_s < since_s]
+        if late and state is self._live_state:
             state.polls_with_late_series = WINDOW_POLL_COUNT // 2
             result.warnings.append(
                 f"{len(late)} series, such as {min(map(format_labels, late))}, have ended or their"
