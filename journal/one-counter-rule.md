@@ -61,7 +61,8 @@ A real Prometheus 2.42 held three hours of other inputs: a sine of ±30%, jitter
 That run found two bugs, now fixed: a missed scrape at a reset read as a pause, and a cached counter's first step was reported as impossible.
 
 Converting a poll of 30,276 series with two scrapes each takes 1.0 to 1.2 s of CPU instead of 2.6 to 2.8 s, and the process peaks at 201 MB instead of 452
-(four polls each, on a busy machine).
+(four polls each, on a busy machine). A controller's gNMI read of `backbone` takes 257 and 264 ms of CPU, against 213 and 261
+(`python -m benchmarks.integration`, alternately, on the same machine).
 
 ## What stays open
 

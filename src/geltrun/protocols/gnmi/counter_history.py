@@ -54,9 +54,17 @@ class CounterHistory:
         self._counters: _Counters = np.zeros(0, self._dtype)  # ascending; every one ever listed
         self._first_time_s, self._last_time_s = np.full((2, site_count), np.nan)  # [site]
 
-    def add_sample(self, site: int, sample: CounterSample) -> None:
-        """A counter that ``sample`` omits is 0."""
-        counters = self._register_counters(site, sample.key)
+    def add_samples(self, samples: dict[int, CounterSample]) -> None:
+        """``samples`` is by site. A counter that one omits is 0."""
+        added = [self._build_new_counters(site, sample.key) for site, sample in samples.items()]
+        if any(map(len, added)):
+            counters = np.concatenate([self._counters, *added])
+            self._counters = counters[np.lexsort((counters["key"], counters["site"]))]
+        for site, sample in samples.items():
+            self._add_sample(site, sample)
+
+    def _add_sample(self, site: int, sample: CounterSample) -> None:
+        counters = self._select_site(site)
         byte_count, age_s = np.zeros((2, len(counters)))
         index = np.searchsorted(counters["key"], sample.key)
         byte_count[index], age_s[index] = sample.byte_count, sample.age_s
@@ -111,20 +119,19 @@ class CounterHistory:
         is_listed = np.isin(rows["site"], sites) & (rows["byte_count"][:, -1] > 0)
         return earlier, _build_reads(cycle, rows[is_listed])
 
-    def _register_counters(self, site: int, key: IntArray) -> _Counters:
-        """Return a view of the site's counters. A new one was 0 at the previous read."""
+    def _select_site(self, site: int) -> _Counters:
+        """Return a view."""
         start, end = (bisect_left(self._counters["site"], index) for index in (site, site + 1))
-        known_key = self._counters["key"][start:end]
-        if np.array_equal(key, known_key):
-            return self._counters[start:end]
-        new_key = np.setdiff1d(key, known_key, assume_unique=True)
+        return self._counters[start:end]
+
+    def _build_new_counters(self, site: int, key: IntArray) -> _Counters:
+        """A new counter was 0 at the previous read."""
+        new_key = np.setdiff1d(key, self._select_site(site)["key"], assume_unique=True)
         added = np.zeros(len(new_key), self._dtype)
         added["site"], added["key"], added["time_s"] = site, new_key, np.nan
         added["time_s"][:, -1] = self._last_time_s[site]
         added["total_bytes"], added["total_time_s"] = 1.0, _UNMEASURED_TIME_S
-        position = start + np.searchsorted(known_key, new_key)
-        self._counters = np.insert(self._counters, position, added)
-        return self._counters[start : end + len(added)]
+        return added
 
 
 def _build_reads(cycle: int, counters: _Counters) -> CounterReads:

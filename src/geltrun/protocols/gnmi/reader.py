@@ -122,8 +122,7 @@ class GnmiReader:
                 failures[site] = f"malformed response: {error}"
 
         await asyncio.gather(*map(read_router, sites))
-        for site, sample in samples.items():
-            self._history.add_sample(site, sample)
+        self._history.add_samples(samples)
         if failures:
             site, reason = min(failures.items())
             logger.warning("lost %d gNMI reads; router-%d: %s", len(failures), site, reason)
