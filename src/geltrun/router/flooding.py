@@ -95,7 +95,7 @@ class Flooder:
         # A starting router first awaits their databases, which have most of what it would send.
         self.unheard_neighbours: set[int] = set()
         self.awaits_advertisements = False  # for a heal; none is then latent
-        self.link_advertised_at_s = -math.inf  # when the last new link advertisement arrived
+        self.link_advertised_at_s = -math.inf  # when the last one of a reachable site arrived
         self.has_partial_heal = False  # among those merged; the caller resets it
         self._site = site
         self._database = database
@@ -147,7 +147,9 @@ class Flooder:
                 priority = self._queue_advertisement(advertisement)
                 self._unmerged[key] = advertisement
                 self._schedule_merge(priority, now_s)
-                if isinstance(advertisement, LinkAdvertisement):
+                if isinstance(advertisement, LinkAdvertisement) and self._reaches(
+                    advertisement.origin
+                ):
                     self.link_advertised_at_s = now_s
             if (queued := backlog.get(key)) is advertisement or queued == advertisement:
                 del backlog[key]
@@ -270,9 +272,8 @@ class Flooder:
             return Priority.NORMAL
         if isinstance(advertisement, ShareRecord) and advertisement.kind == RecordKind.CUTS:
             return Priority.NORMAL  # A heal can await its echo.
-        self._update_view()
         database, origin = self._database, advertisement.origin
-        is_reachable = origin < len(self._is_reachable) and self._is_reachable[origin]
+        is_reachable = self._reaches(origin)
         if not isinstance(advertisement, LinkAdvertisement):
             return Priority.NORMAL if is_reachable else Priority.LATENT
         down_links, previous = database.link_state.down_links, self._get_link_advertisement(origin)
@@ -292,9 +293,7 @@ class Flooder:
         for link in select_own_links(topology, origin, healed_links):
             other_end = int(topology.link_source[link] + topology.link_target[link]) - origin
             is_up = link not in self._get_link_advertisement(other_end).down_links
-            if other_end == self._site or (
-                is_up and (is_reachable or self._is_reachable[other_end])
-            ):
+            if other_end == self._site or (is_up and (is_reachable or self._reaches(other_end))):
                 return Priority.DEFERRED
         return Priority.LATENT
 
@@ -324,6 +323,10 @@ class Flooder:
 
     def _get_factor(self) -> float:
         return OVERLOAD_FACTOR if self.is_overloaded else 1
+
+    def _reaches(self, site: int) -> bool:
+        self._update_view()
+        return site < len(self._is_reachable) and bool(self._is_reachable[site])
 
     def _update_view(self) -> None:
         topology, down_links = self._database.topology, self._database.link_state.down_links

@@ -67,7 +67,7 @@ class HealChecks:
     ) -> frozenset[int]:
         """Return ``down_links`` and those that are held down. All are this router's own.
 
-        ``changed_at_s`` is when a link advertisement last arrived, or inf while a neighbour starts.
+        ``changed_at_s`` is when a reachable site last advertised, or inf while a neighbour starts.
         """
         healed_links = self._down_links - down_links
         healed_bundles = {n: links for n, links in bundles.items() if links & healed_links}

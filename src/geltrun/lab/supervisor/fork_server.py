@@ -31,8 +31,9 @@ from geltrun.storage.background_log import CompletionFlag
 NODE_LOG_NAME = "node.log"
 # At equal priority, hundreds of busy routers would leave a controller a few percent of one core.
 ROUTER_NICENESS = 12
-# A router that starts has ten times the work of the others, and the network waits for it.
-START_NICENESS = 2
+# A router that starts has ten times the work of the others, and the network waits for it. At
+# a lower value, a restart of all routers would starve the supervisor that starts them.
+START_NICENESS = 6
 START_DURATION_S = 6.0
 MAX_REQUEST_BYTES = 32
 MAX_ERROR_LENGTH = 2000
