@@ -88,7 +88,7 @@ class Forwarding:
         has_grants = now_s < shares.expires_at_s
         source = config if self.kind is ForwardingKind.SAFE else record.empty_until_s
         routing_key = self.kind, record.plan, source
-        budget_key = (
+        budget_key: object = (
             config,
             link_state,
             shares.granted_units,
@@ -97,6 +97,8 @@ class Forwarding:
             delayed_sites,
             inputs.enforced_drains,
         )
+        if not admits_traffic:  # The budget is then 0, whatever the link state and the shares.
+            budget_key = config
         if routing_key != self._routing_key:
             self._refit_policies(self.kind)
         elif budget_key != self._budget_key:

@@ -389,7 +389,9 @@ class ShareAgent:
         if self._request:
             held.expire_floor(self._view.is_reachable, now_s)
             is_limited = self._find_limited_owners(now_s).any()
-            self._fallback.set_request(self._request if is_limited else None, now_s)
+            self._fallback.set_request(
+                self._request if is_limited and self._is_active else None, now_s
+            )
             self._request = self._request if held.is_on_floor.any() else None
         units, expires_at_s, changes_at_s = held.compute_units(
             now_s, revocation.revoked_until_s, revocation.released_until_s
