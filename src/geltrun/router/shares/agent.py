@@ -282,9 +282,13 @@ class ShareAgent:
         if record and step == expected_step and previous.mode is self._inputs.mode:
             revocation.repeat_mode(record)
             return
-        is_released = resize_with_zeros(revocation.released_until_s, len(self._held.is_on_floor))
-        self._held.limit_floor(is_released == math.inf, now_s)  # Static shares have no leases.
+        site_count = len(self._view.is_reachable)
+        is_released = resize_with_zeros(revocation.released_until_s, site_count) == math.inf
         revocation.set_mode(record, now_s)
+        # Static shares have ended every lease in this router's name.
+        self._held.limit_floor(
+            is_released, resize_with_zeros(revocation.released_until_s, site_count)
+        )
         if step and step != expected_step:
             # Routers that have missed a concurrent command take the record for a repeat.
             revocation.revoke_loans(revocation.revoked_until_s)

@@ -16,6 +16,7 @@ of the routers writes one only to leave the floor, since its heal makes most rou
 import logging
 import math
 from collections.abc import Collection, Iterable
+from functools import lru_cache
 
 import numpy as np
 
@@ -70,7 +71,7 @@ class CutHistory:
         self._intact = [c for c in self._intact if c.find_inside(site_count)[is_reachable].all()]
         if (newest := max(self._intact, default=None)) != self.cut:
             self.cut, self.cut_at_s = newest, now_s
-        self.is_boundary = _find_boundary(topology, self.cut)
+        self.is_boundary = _find_boundary(topology, self.cut, ())
         self._schedule_write(view.ranking, now_s)
         return is_excluding
 
@@ -105,7 +106,8 @@ class CutHistory:
     def get_confirmed_id(self, topology: Topology, own_down_links: Collection[int]) -> int:
         """Return the ID of the cut that this router confirms, or 0."""
         if self.cut and self.is_boundary[self._site]:
-            links = [link for link in own_down_links if link < topology.link_count]
+            link_count = topology.link_count
+            links = tuple(link for link in own_down_links if link < link_count)
             if not _find_boundary(topology, self.cut, links)[self._site]:
                 return self.cut.cut_id
         return 0
@@ -142,13 +144,12 @@ class CutHistory:
         self.write_at_s = write_at_s + RANK_DELAY_S * math.log2(1 + rank)
 
 
-def _find_boundary(
-    topology: Topology, cut: Cut | None, down_links: Collection[int] = ()
-) -> BoolArray:
+@lru_cache(maxsize=4)
+def _find_boundary(topology: Topology, cut: Cut | None, down_links: tuple[int, ...]) -> BoolArray:
     """Return for each site whether it is inside ``cut``, with a link across it that is up."""
     if cut is None:
         return np.zeros(topology.site_count, bool)
     is_inside = cut.find_inside(topology.site_count)
-    is_live = (topology.compute_arc_capacity(down_links) > 0).reshape(-1, 2).any(axis=1).repeat(2)
+    is_live = topology.find_connecting_arcs(down_links)
     is_crossing = is_live & is_inside[topology.arc_tail] & ~is_inside[topology.arc_head]
     return np.bincount(topology.arc_tail[is_crossing], minlength=len(is_inside)) > 0

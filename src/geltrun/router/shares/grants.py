@@ -150,7 +150,8 @@ class HeldGrants:
         """Extend the leases of recent grants, and return ``MemberReport.acknowledged_s``."""
         held_s, timing = self._time_s, self._timing
         is_recent = (held_s[_ISSUED] > now_s - timing.peer_timeout_s) & (held_s[_LOAN_END] > now_s)
-        self._extend_leases(is_recent, now_s)
+        # On the floor, its grant may be older than one that was acknowledged in its name.
+        self._extend_leases(is_recent & ~self.is_on_floor, now_s)
         # The floor after a restart might not cover a longer lease.
         return np.array([held_s[_ISSUED], np.minimum(held_s[_LEASE_END], now_s + timing.lease_s)])
 

@@ -46,7 +46,11 @@ class HoldDown:
         # The minimum bounds the delay after a backward step of the clock.
         self._down_at_s = {link: min(self._down_at_s.get(link, now_s), now_s) for link in links}
         self._partitioned_links &= links
-        if not has_loans or all(s + DETECTION_BOUND_S <= now_s for s in self._down_at_s.values()):
+        self._flooded.set_records(database.share_records)
+        self._cuts.update(self._flooded.take_values(RecordKind.CUTS, tuple[Cut, ...]))
+        is_early = any(cut.early_until_s > now_s for cuts in self._cuts.values() for cut in cuts)
+        max_hold_s = DETECTION_BOUND_S if is_early else FLOODING_BOUND_S
+        if not has_loans or all(at_s + max_hold_s <= now_s for at_s in self._down_at_s.values()):
             return
         is_live = topology.find_connecting_arcs(down_links)
         is_reachable = topology.find_reachable_sites([self._site], is_live)
@@ -66,8 +70,6 @@ class HoldDown:
 
     def _find_echo_timeout(self, is_reachable: BoolArray, now_s: float) -> float:
         """Return until when a missing echo is awaited."""
-        self._flooded.set_records(self._database.share_records)
-        self._cuts.update(self._flooded.take_values(RecordKind.CUTS, tuple[Cut, ...]))
         self._echoes.update(self._flooded.take_values(RecordKind.ECHO, dict[int, float]))
         timeout_s = now_s
         for origin, cuts in self._cuts.items():

@@ -30,6 +30,8 @@ class RevocationState:
         self.released_until_s: FloatArray = np.zeros(0)  # [owner]
         # [site]. One that is unreachable at the start has been so for long enough.
         self._awaited_until_s: FloatArray = np.zeros(0)
+        self._entries_key: object = None
+        self._times_s: FloatArray = np.zeros((2, 0))  # of those entries
         self.next_deadline_s = math.inf  # for ``merge_advertisements``, even without a change
 
     @property
@@ -59,16 +61,9 @@ class RevocationState:
     ) -> None:
         own, site_count = self.advertisement, len(is_reachable)
         is_awaited = self._find_awaited_sites(is_reachable, now_s)
-        revoked_s, released_s = times_s = np.full((2, site_count), -math.inf)
-        # A later end comes from a clock that was wrong.
-        max_until_s = now_s + 2 * self._timing.floor_lease_s
-        for site, entry in entries.items():
-            if site < site_count:
-                is_current = entry.mode_version == own.mode_version
-                is_current &= not max_until_s < entry.until_s < math.inf
-                times_s[:, site] = (
-                    (entry.until_s, entry.released_until_s) if is_current else -np.inf
-                )
+        if (key := (entries, own.mode_version, site_count)) != self._entries_key:
+            self._entries_key, self._times_s = key, self._read_entries(entries, site_count, now_s)
+        revoked_s, released_s = times_s = self._times_s.copy()
         revoked_s[own.origin] = max(revoked_s.max(), own.until_s)
         released_s[own.origin] = max(released_s[own.origin], revoked_s[is_awaited].min())
         known = entries.get(own.origin, LoanRevocation(own.origin))
@@ -82,6 +77,19 @@ class RevocationState:
         is_pending = self.advertisement.released_until_s < self.advertisement.until_s
         until_s = self._awaited_until_s[is_awaited & is_pending]
         self.next_deadline_s = float(until_s.min(initial=math.inf))
+
+    def _read_entries(
+        self, entries: Mapping[int, LoanRevocation], site_count: int, now_s: float
+    ) -> FloatArray:
+        """Return ``[2, site]``: what each router has revoked and released in the present mode."""
+        times_s = np.full((2, site_count), -math.inf)
+        # A later end comes from a clock that was wrong.
+        max_until_s = now_s + 2 * self._timing.floor_lease_s
+        for site, entry in entries.items():
+            is_current = site < site_count and entry.mode_version == self.advertisement.mode_version
+            if is_current and not max_until_s < entry.until_s < math.inf:
+                times_s[:, site] = entry.until_s, entry.released_until_s
+        return times_s
 
     def _find_awaited_sites(self, is_reachable: BoolArray, now_s: float) -> BoolArray:
         """A router that has only just become unreachable may in fact have another route."""
