@@ -1,0 +1,39 @@
+# Faults of elections and leases that stay open
+
+Each was examined for a fix. None was built, so these are arguments and not measurements. Their tests remain expected failures.
+
+**A new leader sends no plans while most routers cannot write.** After a restart, those routers forget their volatile fences, and are a majority for the previous leader.
+It has reserved only the last plan and the safe allowance of each other router. So the new leader could grant no more than the safe allowance, which the router gets without it.
+
+**A router that has lost its store and cannot write admits nothing for a lease.** A volatile fence could start its safe plan, with the same reservation as a resumption.
+That would keep the share. But it breaks the invariant `recovery`: during the lease of an acknowledged plan, the router would forward by another that no controller has sent.
+
+**A revoked router that cannot write does not resume in a slice that was frozen meanwhile.** The frozen plans hold its allowance. They would have to shrink
+to make room for the whole stored plan, whereas a freeze yields only the safe allowance. Resuming the safe plan instead has the problem above.
+
+**An idle router with a full disk keeps its safe allowance reserved.** A restart returns it to what its disk says, so no message can reduce that.
+Extending the bridge time later would help only during its lease, and would put the other routers on their bridges early if the controller stopped.
+A complete fix exists: the router joins a generation in memory, so that a restart revokes it, and then accepts allowances in memory. But promise 2 forbids
+counting such a plan as installed, and a restart without a controller would then stop a router that today keeps its traffic.
+
+**A forgotten generation stops routers when it returns.** In each open case it returns with a member whose plan holds the allowance that the revoked router has resumed.
+One of the two must stop. Stopping the member would need it to know that all other members are gone, which it cannot tell from a partition.
+
+**A late first start waits for the controller.** It looks like the loss of the disk, after which another router may hold this one's safe allowance. Only reports
+from all routers of the slice exclude that, and the controller's fence is what collects them.
+
+**A router that misses two migrations, or one that removes bundles, stops briefly.** It has no deployment in which its neighbours' shares are known, until they have heard of the same steps.
+
+**A cycle can have over 60 plans.** If demand swaps every 5 s, following it takes 120 plans, and not following it loses far more than 5%.
+
+## A lead that was false
+
+`Recovery.record_response` returns to the saved record, which would drop a volatile fence. It does so only in the state `UNVERIFIED`. But a volatile fence follows a failed write,
+`begin_write` leaves that state, and nothing returns to it.
+
+## The checker's exemptions
+
+`limits` counts no traffic over a bundle that its head blocks. That is what the data plane does: the runtime programs it with `blocked_links`, and the forwarder discards
+the flows from those neighbours. The two sets differ only while a router starts, and `share` has always used the blocked links. The earlier rule reported traffic that could not arrive.
+
+`is_admitting` trusted a router whose safe allowance is empty in a loaded deployment. It now also requires the allowance of a plan in force there. What remains is a router that no plan entitles to anything.
