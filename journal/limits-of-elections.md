@@ -16,13 +16,14 @@ Extending the bridge time later would help only during its lease, and would put 
 A complete fix exists: the router joins a generation in memory, so that a restart revokes it, and then accepts allowances in memory. But promise 2 forbids
 counting such a plan as installed, and a restart without a controller would then stop a router that today keeps its traffic.
 
-**A forgotten generation stops routers when it returns.** In each open case it returns with a member whose plan holds the allowance that the revoked router has resumed.
-One of the two must stop. Stopping the member would need it to know that all other members are gone, which it cannot tell from a partition.
+**A forgotten generation stops routers when it returns.** If it returns with a member whose plan holds the allowance that the revoked router has resumed, one of the two must stop.
+Otherwise the stop is needless, but a router cannot tell that case from the heal of a partition in which the members still run. A later election ID is no evidence,
+because a majority on the other side of a cut has one too. A plan could state that all routers were in its quorum, which would cover the case of the cut-off group.
 
 **A late first start waits for the controller.** It looks like the loss of the disk, after which another router may hold this one's safe allowance. Only reports
 from all routers of the slice exclude that, and the controller's fence is what collects them.
 
-**A router that misses two migrations, or one that removes bundles, stops briefly.** It has no deployment in which its neighbours' shares are known, until they have heard of the same steps.
+**A router that misses two migrations, or one that removes bundles, stops briefly.** It keeps two deployments loaded, and these cases need a third, or bundles that it has unloaded. No fix was designed.
 
 **A cycle can have over 60 plans.** If demand swaps every 5 s, following it takes 120 plans, and not following it loses far more than 5%.
 
