@@ -145,3 +145,15 @@ def test_a_returning_site_whose_backup_policies_suffice_needs_no_prompt_repair()
     assert run_job(scheduler, 2) == "link_state"
     scheduler.set_link_state(LinkState(), 20)
     assert scheduler.get_start_time(20) == 23
+
+
+def test_a_change_among_sites_that_no_planned_router_reaches_causes_no_plan():
+    scheduler, ends = start_scheduler(), np.array([LADDER.link_source, LADDER.link_target])
+    inner_link = int(np.flatnonzero((ends == 3).any(axis=0) & (ends > 1).all(axis=0))[0])
+    sites = frozenset(ends[:, inner_link].tolist())
+    links = frozenset(np.flatnonzero(np.isin(ends, list(sites)).any(axis=0)).tolist())
+    scheduler.set_link_state(LinkState(links - {inner_link}), 1)
+    scheduler.set_unresponsive_sites(sites, 1)
+    assert run_job(scheduler, 2) == "link_state"
+    scheduler.set_link_state(LinkState(links), 20)
+    assert scheduler.get_start_time(20) == math.inf

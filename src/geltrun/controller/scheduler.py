@@ -132,7 +132,7 @@ class PlanningScheduler:
             SHARE_TRANSFER_S if is_drain and self._shares.granted_units else MIN_REPAIR_DELAY_S
         )
         self._request_job("link_state", now_s, delay_s, is_paced)
-        if (planned := self._get_planned_inputs()) and planned.link_state == link_state:
+        if (planned := self._get_planned_inputs()) and self._is_equivalent(planned.link_state):
             del self._requests["link_state"]
         self._update_gain(now_s)
 
@@ -286,6 +286,14 @@ class PlanningScheduler:
         timeout_s = HEAL_REPORT_TIMEOUT_S if self._healing_sites else FAILURE_REPORT_TIMEOUT_S
         end_s = self._policy.link_state_at_s + timeout_s * scale
         return min(end_s, request.triggered_at_s + MAX_COLLECTION_S * scale)
+
+    def _is_equivalent(self, planned: LinkState) -> bool:
+        """Return whether link state differs only in links that no planned router can reach."""
+        link_state, excluded_sites = self._inputs.link_state, self._inputs.unresponsive_sites
+        rows = [row for row, site in enumerate(self._sites) if site not in excluded_sites]
+        ends = self._find_ends(planned.down_links ^ link_state.down_links)
+        is_relevant = self._is_reachable[rows][:, sorted(ends)].any()
+        return not is_relevant and replace(planned, down_links=link_state.down_links) == link_state
 
     def _update_healing_sites(self, down_links: frozenset[int]) -> None:
         """A router that starts among stopped ones first reports its links to those as down."""
