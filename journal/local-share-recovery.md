@@ -48,6 +48,7 @@ Version 4 is also simpler: any return ends a cut, where version 3 tracked each r
 | On `backbone`, 45 returning routers stayed on the floor for 9 s after their links were up | Three of them were relays. Each took its role back at once, without grants, so its slice waited for every owner | A router that has restarted in the last one to two leases is a relay only after all others |
 | Two routers that started as a minority stayed on the floor for over 5 s (seed 7022 with `--shares`) | Their recalls awaited the dead routers for 14 s | A relay on the floor writes an early cut, which is cheaper than a revocation |
 | A policer dropped a provisioned share (seed 5193) | Brief static shares ended a floor outright, and the router renewed its lease on a grant from before the cut | Static shares only release the floor, and no lease is renewed on it |
+| Shares summed to 1.07 (seed 7053 with `--shares`) | All other routers restarted during one router's pause. Their new cut had a lower sequence than a record that only the paused router remembered | The sequence includes the clock, as that of link state does |
 | A router stayed below its provisioned share 49 s into an outage (seed 1116) | It had copied the lease of an owner that was its own relay, and so renewed without a network | A lease is extended only within 0.4 leases of another router's message |
 | A slice in an outage would keep every cut unconfirmed (by reading) | Its boundary routers confirm in share messages | After 14 s a cut counts as confirmed, on the old assumptions |
 

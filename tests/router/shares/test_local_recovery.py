@@ -161,6 +161,26 @@ def test_a_heal_puts_no_router_on_the_floor_inside_its_own_side():
     assert len([site for site in list_share_origins(ring, 2) if site not in (2, 3)]) == 1
 
 
+def test_a_cut_replaces_an_older_record_that_only_the_router_outside_remembers():
+    ring = start_loan()
+    link_layer = ring.cluster.link_layer
+    for time_s, site in (5, 5), (15, 4), (25, 5):  # Router 0 writes three cuts.
+        link_layer.set_paused(site, True)
+        ring.cluster.scheduler.run_until(LOAN_AT_S + time_s)
+        link_layer.set_paused(site, False)
+        ring.cluster.scheduler.run_until(LOAN_AT_S + time_s + 5)
+    link_layer.set_paused(5, True)
+    for change_router in ring.cluster.stop_router, ring.cluster.start_router:
+        for site in range(5):
+            change_router(site)
+    ring.cluster.scheduler.run_until(LOAN_AT_S + 45)
+    records = ring.cluster.routers[0].synchronizer.database.share_records
+    record = records[ShareRecord(0, RecordKind.CUTS, 0, b"").key]
+    link_layer.set_paused(5, False)
+    ring.cluster.scheduler.run_until(LOAN_AT_S + 46)
+    assert ring.cluster.routers[5].synchronizer.database.share_records[record.key] == record
+
+
 def test_a_copy_for_an_earlier_run_of_a_router_is_ignored():
     ring, updates = start_loan(), []
     ring.is_lost = lambda _, each: (

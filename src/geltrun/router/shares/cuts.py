@@ -87,7 +87,7 @@ class CutHistory:
         cut = Cut(cut_id, inside.tobytes(), early_until_s if is_early else -math.inf)
         logger.info("flooding a cut without %d sites", np.count_nonzero(~self._is_reachable))
         cuts = *self._known.get(self._site, ()), cut
-        self._flooded.flood_value(RecordKind.CUTS, cuts[-MAX_CUT_COUNT:])
+        self._flooded.flood_value(RecordKind.CUTS, cuts[-MAX_CUT_COUNT:], now_s)
         self._needed_at_s = self.write_at_s = math.inf
 
     def find_isolated_sites(self) -> BoolArray:
@@ -126,7 +126,9 @@ class CutHistory:
                     self._echoes[origin] = max(
                         self._echoes.get(origin, -math.inf), cut.early_until_s
                     )
-                    self._flooded.flood_value(RecordKind.ECHO, self._echoes, is_repeated=False)
+                    self._flooded.flood_value(
+                        RecordKind.ECHO, self._echoes, now_s, is_repeated=False
+                    )
         self._intact = [cut for cut in self._intact if cut in cuts or cut not in known] + new_cuts
         self._known[origin], self._needed_at_s = cuts, math.inf
         return is_excluding

@@ -50,10 +50,16 @@ class FloodedValues:
             except (msgspec.DecodeError, TypeError, ValueError):
                 continue
 
-    def flood_value(self, kind: RecordKind, value: object, is_repeated: bool = True) -> None:
-        """Unless ``is_repeated``, a value that the database already has is not flooded again."""
+    def flood_value(
+        self, kind: RecordKind, value: object, now_s: float, is_repeated: bool = True
+    ) -> None:
+        """Unless ``is_repeated``, a value that the database already has is not flooded again.
+
+        With the clock in it, the sequence also exceeds those of records that only others remember.
+        """
         first = ShareRecord(self._site, int(kind), 0, b"")
         known, payload = self._records.get(first.key, first), encode_value(value)
         self.unflooded.pop(kind, None)
         if is_repeated or payload != known.payload:
-            self.unflooded[kind] = replace(first, sequence=known.sequence + 1, payload=payload)
+            sequence = max(known.sequence + 1, int(1000 * now_s))
+            self.unflooded[kind] = replace(first, sequence=sequence, payload=payload)

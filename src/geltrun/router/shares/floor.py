@@ -68,7 +68,7 @@ class FloorFallback:
     ) -> None:
         if now_s >= self._answer_at_s:
             if requests := tuple(filter(is_responder, self._unanswered.values())):
-                self._flooded.flood_value(RecordKind.COPY, build_copy(requests))
+                self._flooded.flood_value(RecordKind.COPY, build_copy(requests), now_s)
                 self._answered_at_s = now_s
             self._unanswered, self._answer_at_s = {}, math.inf
 
@@ -76,7 +76,7 @@ class FloorFallback:
         if now_s >= self._request_at_s:
             self._request_at_s = now_s + REQUEST_TIMEOUT_S * 2**self._request_count
             if has_responder and self._is_overdue(REQUEST_TIMEOUT_S, is_overloaded, now_s):
-                self._flooded.flood_value(RecordKind.REQUEST, self._request)
+                self._flooded.flood_value(RecordKind.REQUEST, self._request, now_s)
                 self._request_count += 1
 
     def is_stalled(self, is_overloaded: bool, now_s: float) -> bool:
