@@ -7,23 +7,16 @@ another release, put its ``src`` first in ``PYTHONPATH``. See journal/electing-o
 """
 
 import logging
-import random
 import sys
 from collections import Counter
 
-from tests.router.test_clock_votes import NETWORKS, provision_network, run_first_start
+from tests.router.test_clock_votes import run_random_first_start
 
 
 def count_outcomes(seeds: range) -> Counter[str]:
     counts = Counter[str]()
     for seed in seeds:
-        generator = random.Random(seed)
-        name = generator.choice(list(NETWORKS))
-        site_count = provision_network(name)[0].topology.site_count
-        sites = generator.sample(range(site_count), generator.randint(1, (site_count - 1) // 2))
-        errors_s = {site: generator.choice([-1, 1]) * generator.uniform(1.1, 4.5) for site in sites}
-        start_times_s = [generator.choice([0.0, 8.1, 10.0, 13.0]) for _ in range(site_count)]
-        cluster = run_first_start(name, errors_s, start_times_s)
+        cluster = run_random_first_start(seed, min_error_s=1.1)
         routers, now_s = cluster.routers.values(), cluster.scheduler.now_s
         counts["starts"] += 1
         counts["a router over 1 s off"] += any(abs(r.read_clock() - now_s) > 1 for r in routers)

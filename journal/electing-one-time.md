@@ -41,6 +41,9 @@ A controller now steps to the median of its routers, not to the middle of their 
 
 The two changes were not measured apart. 300 schedules with `--faults wrong_clock clock_error suspend clock_drift crash mass_reboot` from seed 56000 had no violation.
 
+On processes with wall clocks that `faketime` shifts, `early-wrong-clocks-split-network` admitted 100%, and the controller of `one-wrong-router-shifts-controller-clock` ended 0.01 s off.
+Six routers, half of them on 0.5.0, all held plans after a first start, single restarts and a blackout, each with errors of 1.8 to 500 s.
+
 ## Not fixed: the first step after late responses
 
 A starting router whose clock is wrong, and which reads two responses in a row 0.6 s late, steps 0.6 s too far back. If instead the neighbour reads both requests 0.6 s late, the router sees the same

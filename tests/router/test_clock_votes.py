@@ -55,6 +55,18 @@ def run_first_start(name, errors_s, start_times_s):
     return cluster
 
 
+def run_random_first_start(seed, min_error_s):
+    generator = random.Random(seed)
+    name = generator.choice(list(NETWORKS))
+    site_count = provision_network(name)[0].topology.site_count
+    sites = generator.sample(range(site_count), generator.randint(1, (site_count - 1) // 2))
+    errors_s = {
+        site: generator.choice([-1, 1]) * generator.uniform(min_error_s, 4.5) for site in sites
+    }
+    start_times_s = [generator.choice([0.0, 8.1, 10.0, 13.0]) for _ in range(site_count)]
+    return run_first_start(name, errors_s, start_times_s)
+
+
 def assert_one_time(cluster):
     processes = [*cluster.routers.values(), *cluster.controllers[0]]
     errors_s = [process.read_clock() - cluster.scheduler.now_s for process in processes]
@@ -81,13 +93,7 @@ def test_a_controller_follows_the_median_after_a_wrong_first_router(error_s):
 
 @pytest.mark.parametrize("seed", range(30))
 def test_no_order_of_starts_leaves_a_minority_of_wrong_clocks_in_force(seed):
-    generator = random.Random(seed)
-    name = generator.choice(list(NETWORKS))
-    site_count = provision_network(name)[0].topology.site_count
-    sites = generator.sample(range(site_count), generator.randint(1, (site_count - 1) // 2))
-    errors_s = {site: generator.choice([-1, 1]) * generator.uniform(2.1, 4.5) for site in sites}
-    start_times_s = [generator.choice([0.0, 8.1, 10.0, 13.0]) for _ in range(site_count)]
-    assert_one_time(run_first_start(name, errors_s, start_times_s))
+    assert_one_time(run_random_first_start(seed, min_error_s=2.1))
 
 
 def test_routers_of_release_5_that_send_no_offsets_count_as_voters(monkeypatch):
