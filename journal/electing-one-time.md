@@ -13,7 +13,7 @@ of right clocks, and so could one that was 1.8 s behind. Earlier fixes halved th
 | Option | Result |
 | --- | --- |
 | Half the band in every state | Not built. Right clocks at +0.9 s and −0.9 s would never confirm a time, since neither is within 1 s of a majority. A set of voters cannot show the time between them. |
-| Any point that a majority's intervals contain (Marzullo) | Rejected on paper. Four clocks at +1.5 s and the first two right ones agree on +1 s, so the first region after a blackout would decide. |
+| Any point that a majority's intervals contain (Marzullo) | Not as the first choice. Four clocks at +1.5 s and the first two right ones agree on +1 s, so the first region after a blackout would decide. |
 | Always step to the elected time | Not built. A first start at cycle 0 would interrupt traffic for a tolerated error. |
 | **Exchange the votes, and elect their median once a majority is within one clock error of it** | Chosen. |
 
@@ -25,6 +25,9 @@ The first design had rejected a table for its versions and its size. Neither is 
 - The table holds only votes near the router's own clock, and only until the time is confirmed. Of two votes of one router, the nearer counts.
 - A vote within 5 ms of the sender's clock is sent only as a member of the old set of voters. With right clocks an update is therefore as large as before. 0.5.0 reads that set, and its own voters count as votes for its clock.
 - An update's delay is unknown, and would drag the median back on a starved machine. So a neighbour's votes are placed by its last response, whose round trip is known.
+
+The first version elected only the median. Mixed seed 57034 then left a router with a wrong clock without any time: the four right clocks that ran were at +1, +1, +0.3 and −1 s, and no majority supported their median.
+After 5 s without a new vote, the nearest supported point is now elected, which has the same bound. That seed also had a controller 2.09 s from one router, for which the step was below the smallest that it takes. It now aims 0.25 s inside the tolerance.
 
 A controller now steps to the median of its routers, not to the middle of their range, and also while they all tolerate it, if it is over half a clock error away.
 

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from geltrun.lab.simulation.cluster import SimulatedCluster
+from geltrun.model.clock import MIN_CORRECTION_FRACTION, PeerClocks
 from geltrun.model.events import ClockOffsetMeasured
 from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.node import NodeId, Role
@@ -94,6 +95,24 @@ def test_a_controller_follows_the_median_after_a_wrong_first_router(error_s):
 @pytest.mark.parametrize("seed", range(30))
 def test_no_order_of_starts_leaves_a_minority_of_wrong_clocks_in_force(seed):
     assert_one_time(run_random_first_start(seed, min_error_s=2.1))
+
+
+def test_a_bare_majority_of_distant_right_clocks_confirms_a_time_for_a_wrong_one():
+    ring = Ring()
+    ring.stop_routers(SITES)
+    for site, error_s in enumerate([1.0, 1.0, 1.0, 0.3, 0.3, -1.0, 50.0]):
+        ring.step_wall_clocks([site], error_s)
+    ring.start_routers(range(7))
+    ring.run_for(10)
+    assert ring.list_clock_errors() == pytest.approx([0] * 7, abs=1.0)
+    assert all(router.core.admits_traffic for router in ring.routers.values())
+
+
+def test_a_controller_leaves_a_time_that_one_router_barely_rejects():
+    clocks = PeerClocks(1.0)
+    for site, offset_s in enumerate([-0.11, -0.11, -2.09]):
+        clocks.record_response(site, offset_s, 0.0)
+    assert clocks.compute_correction() < -MIN_CORRECTION_FRACTION * clocks.tolerance_s
 
 
 def test_routers_of_release_5_that_send_no_offsets_count_as_voters(monkeypatch):

@@ -34,6 +34,8 @@ SLEW_MARGIN = 1 + 1 / 16
 VOTE_RADIUS = 1 + 1 / 32
 MAX_UPDATE_ERROR_S = 0.1  # An update whose clock is further off is checked before its votes count.
 ANNOUNCEMENT_INTERVAL_S = 0.1
+# Without a new vote for this long, any time that a majority supports can be elected.
+VOTE_TIMEOUT_S = 5.0
 MIN_CORRECTION_FRACTION = 0.125  # of the tolerated difference of two clocks
 # An update whose clock is behind may only be late, so it is checked this rarely.
 CHECK_INTERVAL_S = 30.0
@@ -150,13 +152,14 @@ class PeerClocks:
     def compute_correction(self) -> float:
         """Return the step to the median of the largest group of clocks, if that is a majority.
 
-        The step deviates from the median only as far as the clocks of that group need to agree.
+        The step deviates from the median as far as that group needs to agree, with some slack.
         """
         offsets_s = sorted(sample.estimate_offset() for sample in self._samples.values())
-        radius_s = self.tolerance_s * (1 - MIN_CORRECTION_FRACTION / 2)
-        groups = ([e for e in offsets_s if 0 <= e - low <= 2 * radius_s] for low in offsets_s)
+        width_s = 2 * self.tolerance_s
+        groups = ([e for e in offsets_s if 0 <= e - low <= width_s] for low in offsets_s)
         if 2 * len(group := max(groups, key=len, default=[])) <= len(offsets_s):
             return 0.0
+        radius_s = max(self.tolerance_s * (1 - MIN_CORRECTION_FRACTION), (group[-1] - group[0]) / 2)
         return min(max(statistics.median(group), group[-1] - radius_s), group[0] + radius_s)
 
     def compute_slew(self, wall_offset_s: float) -> float:
@@ -229,6 +232,7 @@ class ClockVoting(PeerClocks):
         self._report_at_s = -math.inf  # likewise
         self._unlogged_offset_s = 0.0
         self._announced_votes: object = None
+        self._vote_timeout_at_s, self._has_vote_timed_out = math.inf, False
         self.set_topology(topology)
 
     @property
@@ -261,10 +265,15 @@ class ClockVoting(PeerClocks):
     def get_announcement_time(self) -> float:
         """Return when the neighbours are due an update with this router's votes."""
         is_announced = (self.state, self.table.version, self.vote_s) == self._announced_votes
-        return math.inf if is_announced else self._announce_at_s
+        return self._vote_timeout_at_s if is_announced else self._announce_at_s
 
     def record_announcement(self, now_s: float) -> None:
         self._announced_votes = self.state, self.table.version, self.vote_s
+        if now_s >= self._vote_timeout_at_s:  # The next announcement selects the time again.
+            self._has_vote_timed_out, self._announced_votes = True, None
+        is_open = self.is_provisional and not self._has_vote_timed_out
+        is_open = is_open and self.table.has_quorum(self._site_count)
+        self._vote_timeout_at_s = now_s + VOTE_TIMEOUT_S if is_open else math.inf
         self._announce_at_s = now_s + ANNOUNCEMENT_INTERVAL_S
 
     def detect_wall_step(self, wall_offset_s: float, now_s: float) -> bool:
@@ -281,7 +290,7 @@ class ClockVoting(PeerClocks):
         """The boot clock may have stopped or jumped."""
         self.state = self.state if self.is_provisional else ClockState.HOLDOVER
         self._is_first_start &= self.state is ClockState.UNSET
-        self._samples = {}
+        self._samples, self._has_vote_timed_out = {}, False
         self.table.clear_votes()
         self._max_lags_s, self._lag_s = {}, 0.0
 
@@ -364,7 +373,7 @@ class ClockVoting(PeerClocks):
         if is_final and not self.correction_s:
             if self.is_provisional and not self._is_first_start:
                 self.table.clear_votes()
-            self.state = ClockState.CONFIRMED
+            self.state, self._has_vote_timed_out = ClockState.CONFIRMED, False
 
     def record_correction(self) -> None:
         """The clock has stepped by ``correction_s``."""
@@ -383,6 +392,7 @@ class ClockVoting(PeerClocks):
         time_s, wall_offset_s = self._wall_step
         self._wall_step = _WallStep(time_s + step_s, wall_offset_s - step_s)
         self._wall_offset_s -= step_s
+        self._vote_timeout_at_s += step_s
         self._check_at_s = self._announce_at_s = self._report_at_s = -math.inf
         self.record_slew(step_s)
 
@@ -413,6 +423,8 @@ class ClockVoting(PeerClocks):
         if is_holdover and table.has_majority(0.0, self.tolerance_s, site_count):
             return 0.0
         offset_s = table.find_elected_offset(site_count)
+        if offset_s is None and self._has_vote_timed_out:
+            offset_s = table.find_supported_offset(site_count)
         # The median moves with each measurement, and each step back would repeat a start.
         is_near = offset_s is not None and abs(offset_s) <= min(table.radius_s / 2, MIN_STEP_S)
         return 0.0 if is_near else offset_s

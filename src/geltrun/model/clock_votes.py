@@ -72,6 +72,9 @@ class VoteTable:
         for peer, (votes, peer_offset_s) in peer_votes.items():
             self.merge_votes(peer, votes, peer_offset_s - step_s)
 
+    def has_quorum(self, site_count: int) -> bool:
+        return 2 * len(self._offsets_s) > site_count
+
     def has_majority(self, time_offset_s: float, radius_s: float, site_count: int) -> bool:
         """Return whether most of ``site_count`` votes are within ``radius_s`` of that time."""
         offsets_s = self._offsets_s.values()
@@ -84,11 +87,22 @@ class VoteTable:
         middle between two equal groups is no candidate: one of them may be wrong.
         """
         offsets_s = self._offsets_s.values()
-        if 2 * len(offsets_s) <= site_count:
+        if not self.has_quorum(site_count):
             return None
         is_complete = len(offsets_s) >= site_count
         median_s = (statistics.median if is_complete else statistics.median_low)(offsets_s)
         return median_s if self.has_majority(median_s, self.radius_s, site_count) else None
+
+    def find_supported_offset(self, site_count: int) -> float | None:
+        """Return the time nearest to the median vote that a majority supports, if there is one."""
+        offsets_s, radius_s = sorted(self._offsets_s.values()), self.radius_s
+        median_s = statistics.median(offsets_s or [0.0])
+        candidates_s = (
+            min(max(median_s, high_s - radius_s), low_s + radius_s)
+            for low_s, high_s in zip(offsets_s, offsets_s[site_count // 2 :], strict=False)
+            if high_s - low_s <= 2 * radius_s
+        )
+        return min(candidates_s, key=lambda each: abs(each - median_s), default=None)
 
     def _add_votes(self, votes: Votes, peer_offset_s: float) -> None:
         """Of two different votes of one router, the one that is nearer to this clock counts."""
