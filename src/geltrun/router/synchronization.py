@@ -196,6 +196,7 @@ class Synchronizer:
         self._timeout_at_s += step_s
         self._max_timeout_at_s += step_s
         self.probes.record_clock_step(step_s)
+        self.flooder.link_advertised_at_s += step_s
         if not 0 < step_s <= self.clocks.tolerance_s:  # That would only be a short pause.
             self.damper = FlapDamper(self.damper.cycle_s)
             self._desynchronize(SynchronizationState.STARTING)
