@@ -1,5 +1,7 @@
 # An overloaded slice with classes carried 87 to 95% of the maximum
 
+**Partly reversed** by [one limit on priorities](one-limit-on-priorities.md): the exact solve and its limit of 100 pairs are gone.
+
 Found by comparing the planner with HiGHS on random networks of one slice: 10 of 400 had a plan under 95.5%.
 
 **Cause.** Interactive traffic is solved first. That fixed its detours above the bound, and which pairs lose it, without regard to lower classes.

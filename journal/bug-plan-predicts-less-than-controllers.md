@@ -1,5 +1,7 @@
 # `plan` predicted less traffic than controllers carry
 
+**Partly reversed** by [one limit on priorities](one-limit-on-priorities.md): `plan` no longer keeps every floor and bound.
+
 Found by a model that tested the running cluster and its commands.
 
 - **Symptom:** On a line of two overloaded links, `plan` carried 180 Gbps where a controller carries 196. At five times its load,

@@ -21,11 +21,41 @@ A busy link is above three quarters of the peak.
 | Also the matrix before it | 2.5 | 10.0 | 12 | 1.9 | 12 |
 | **Every earlier matrix** | **1.6** | **6.0** | **13** | **1.6** | **13** |
 
-The command replays at most 12 evenly spaced matrices, since each costs a plan of every controller.
+The command replays at most 12 evenly spaced matrices. On `backbone` that takes it from 5.3 to 8.4 CPU seconds.
 
-These gained nothing on the first six networks, and were dropped: the settled shares of every matrix instead of the last one's (2.2 against 2.1), the deployment's
-forecast as the first matrix (2.8 against 2.5), and the mean of five replays with noisy estimates and the headends' refits (2.0, at five times the cost).
-Those first runs had a flaw. `demo` includes a controller's kill, so one slice was on its safe plan in cycle 7. The table above is without faults.
+Two ideas gained nothing on six of those networks: the deployment's forecast as the first matrix (2.8 against 2.5), and the mean of five replays with noisy
+estimates and the headends' refits (2.0 against 2.2, at five times the cost). Those first runs had a flaw. `demo` includes a controller's kill, so one slice was on its safe plan
+in cycle 7. The table above is without faults.
+
+The shares of each step matter too. A controller plans within 0.1 s of a change, before its shares follow, and then keeps that plan's detours.
+Each row has 14 networks of `demo` with two simulations each:
+
+| Runs | Shares of a step | Mean error of the peak | Of busy links | Within 3, of 28 |
+| --- | --- | --- | --- | --- |
+| a bundle fails | those after the failure | 4.4 | 3.1 | 13 |
+| | **one plan before they follow, and one after** | 2.0 | 1.6 | 22 |
+| no failure, networks that included the worst so far | those of the last matrix | 3.6 | 4.5 | 13 |
+| | those of its own matrix | 2.7 | 3.9 | 17 |
+| | **one plan before they follow, and one after** | 2.7 | 3.2 | 18 |
+
+## Result
+
+On 26 generated networks that no choice was based on, 40 of 50 runs are within 3 points, and the worst is 8.9 off ([table](../docs/benchmarks/offline-commands.md#link-loads)).
+Six public topologies, imported with `--slices 4 --utilization 0.55`, in cycle 7 of one simulation each. Only Abilene's traffic is measured:
+
+| Network | Simulated peak | Predicted | By release 0.5.0 |
+| --- | --- | --- | --- |
+| Abilene | 78.8 | 78.9 | 69.6 |
+| B4 | 72.0 | 72.5 | 62.3, on another link |
+| Rediris | 58.4 | 62.4 | 61.9 |
+| AttMpls | 94.6 | 99.2 | 99.7 |
+| Uninett2010 | 83.0 | 83.5 | 60.1, on another link |
+| rf1755 | 98.1 | 97.0 | 91.6, on another link |
+
+Two runs as processes, with the price rounds and before the last change of the steps, had peaks of 88.4 and 94.1 where 89.0 and 95.1 were predicted.
+
+**No prediction can be within 3 points of every run.** Two simulations of one network that differ only in the counters' noise had peaks of 75.8 and 88.4, and of 88.6 and 99.9 in another.
+Some misses are not noise, though: seed 316 is 8.9 points high in both runs, and was not traced.
 
 A controller whose loads are unique would be easier to predict. It needs an accurate first solve and a small churn penalty, which
 [was rejected](proximal-term.md) for the traffic that it moves. It was not tried again.
