@@ -590,3 +590,24 @@ def test_router_that_starts_beside_a_paused_one_gets_no_generation_from_it():
     run_seconds(cluster, 5)
     assert list_kinds(cluster, [4]) == ["plan"]
     assert not cluster.routers[2].synchronizer.down_links
+
+
+def test_router_that_holds_its_links_down_joins_no_generation():
+    """The routers behind those links would seem disconnected, and be revoked."""
+    cluster, replies = start_cluster(), []
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    cluster.stop_router(2)
+    run_seconds(cluster, 10)
+    cluster.start_router(2)
+    router = cluster.routers[2]
+    while not router.synchronizer.is_synchronized:
+        run_seconds(cluster, 0.0001)
+    cluster.link_layer._delay_s[1, 2] = 3.0
+    election_id = router.status.election_id
+    fence = Fence(router.status.deployment_id, 0, 2, election_id + 1, election_id)
+    fence = replace(fence, next_generation_id=fence.election_id)
+    router.run_step(lambda _: router.sequencer.submit_request(fence, replies.append))
+    run_seconds(cluster, 0.9)
+    assert router.synchronizer.down_links and router.status.election_id == election_id
+    run_seconds(cluster, 5)
+    assert [reply.refusal for reply in replies] == [None]

@@ -76,3 +76,20 @@ def test_a_restart_costs_a_bounded_number_of_messages_per_bundle(
     messages_per_site = 8 if outage_s else 4
     bundle_count = network.topology.arc_count // 2
     assert network.message_count <= bundle_count + messages_per_site * site_count
+
+
+def test_neighbours_that_restart_in_turn_do_not_wait_for_each_other():
+    """Each ends its start while the other is synchronized and advertises their bundle as down."""
+    network = CountedNetwork(30, (1, 2, 5, 11))
+    for site in SITE, SITE + 1, SITE + 2:
+        network.detach_speaker(site)
+    network.run_seconds(5)
+    network.start_routers([SITE + 1])
+    network.run_seconds(5)
+    network.start_routers([SITE])
+    while not network.speakers[SITE].synchronizer.is_synchronized:
+        network.run_seconds(0.001)
+    network.detach_speaker(SITE + 1)
+    network.start_routers([SITE + 1])
+    network.run_seconds(3)
+    assert all(network.speakers[site].synchronizer.has_joined for site in (SITE, SITE + 1))

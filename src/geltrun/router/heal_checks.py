@@ -57,6 +57,10 @@ class HealChecks:
         links = frozenset[int]().union(*self._returning_bundles.values())
         self._down_links, self._probed_links = self._down_links | links, self._probed_links | links
 
+    def record_neighbour_start(self, neighbour: int) -> None:
+        """It may wait for this router's advertisement, so this router must not wait for it."""
+        self._returning_bundles.pop(neighbour, None)
+
     def advance(
         self,
         bundles: Mapping[int, frozenset[int]],

@@ -21,7 +21,7 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
 from geltrun.model.errors import RunError
 from geltrun.model.flows import TrafficReading
-from geltrun.model.messages import RouterReply, RouterRequest, RouterStatus, is_status_poll
+from geltrun.model.messages import Fence, RouterReply, RouterRequest, RouterStatus, is_status_poll
 from geltrun.model.shares import Envelope, ShareMessage
 from geltrun.router.core import PendingWrite, Router
 from geltrun.router.pauses import PauseDetector
@@ -199,7 +199,10 @@ class Sequencer:
         if pending := self._router.begin_unsolicited_write():
             return pending, None
         while self._requests and self._synchronizer.is_synchronized:
-            send_reply = next(iter(self._requests))
+            send_reply, request = next(iter(self._requests.items()))
+            is_revoking = isinstance(request, Fence) and request.next_generation_id
+            if is_revoking and not self._synchronizer.has_joined:
+                break  # The routers behind the links that it holds down only seem disconnected.
             outcome = self._router.begin_request(self._requests.pop(send_reply), now_s)
             if isinstance(outcome, PendingWrite):
                 return outcome, send_reply

@@ -237,6 +237,7 @@ class Synchronizer:
         if not update.is_synchronized:  # The neighbour has restarted, so the links did not flap.
             self.damper.forget_failures(self.bundles.get(neighbour, frozenset()))
             self._unsynchronized_neighbours.add(neighbour)
+            self._heal_checks.record_neighbour_start(neighbour)
         elif neighbour in self._unsynchronized_neighbours:  # It checks its clock by an update.
             self._unsynchronized_neighbours.remove(neighbour)
             self.witnesses.receivers.add(neighbour)
