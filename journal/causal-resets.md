@@ -1,5 +1,7 @@
 # Resets and revocations without timers
 
+**Partly reversed:** [copies and cuts](local-share-recovery.md) have replaced the digest of resets and the isolation marks.
+
 ## The problem
 
 [Expiring loans](expiring-loans.md) ordered three things by waiting, and each wait was either too long or too short.

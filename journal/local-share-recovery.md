@@ -49,8 +49,36 @@ Version 4 is also simpler: any return ends a cut, where version 3 tracked each r
 | Two routers that started as a minority stayed on the floor for over 5 s (seed 7022 with `--shares`) | Their recalls awaited the dead routers for 14 s | A relay on the floor writes an early cut, which is cheaper than a revocation |
 | A policer dropped a provisioned share (seed 5193) | Brief static shares ended a floor outright, and the router renewed its lease on a grant from before the cut | Static shares only release the floor, and no lease is renewed on it |
 | Shares summed to 1.07 (seed 7053 with `--shares`) | All other routers restarted during one router's pause. Their new cut had a lower sequence than a record that only the paused router remembered | The sequence includes the clock, as that of link state does |
+| A policer dropped a loan for one flooding delay (seed 6185) | Two routers restarted in a partition, forgot a revocation and lent. At the heal, the echoes of their previous runs released it at once | An echo counts only if its sequence is at least its origin's reset |
 | A router stayed below its provisioned share 49 s into an outage (seed 1116) | It had copied the lease of an owner that was its own relay, and so renewed without a network | A lease is extended only within 0.4 leases of another router's message |
 | A slice in an outage would keep every cut unconfirmed (by reading) | Its boundary routers confirm in share messages | After 14 s a cut counts as confirmed, on the old assumptions |
+
+## Measurements
+
+`backbone` as processes on 10 cores, seed 8123, which was also used for tuning. Cycles last 30 s, and each cell is one run, some with a profiler.
+Flooding, the controllers and the share rule changed between the rows, so no row shows one change alone, except the second.
+
+| Code | One router returns | 45 stop | 45 return |
+| --- | --- | --- | --- |
+| 2586a361, cycles of 60 s | 23 s, 544 Tb | 34 s | 138 s |
+| Copies and cuts alone | 5.8 s, 119 Tb | 22 s | over 30 s |
+| With sparse flooding | 4.8 s, 88 Tb | 24 s | over 30 s |
+| With paced plans, share work every 0.1 s, and one echo per cut | | 10.8 s | 35.5 s |
+| With one echo per failure | | 9.7 s | 28.2 s |
+| With relays that stay, updates with news only, grouped returns and the new share rule | | 22.4 s | 17.5 s |
+
+The first 45 restarts of a rolling restart carried 99.3% on average, on about 6 cores. A restart of all routers had not recovered in 45 s: links kept coming up for 39 s,
+each return broke the cut, and no restarted owner could grant. That run predates the last row.
+
+In the last row, returning routers reached the others at 5 s, began the share protocol at 8 s, had their copies at 9 to 12.5 s, and the grants of their own links at 17 s. The CPUs were saturated throughout.
+
+## Not built
+
+- **A recall that keeps the loans.** A restarted owner could read its last grant from its relay, and recall to that instead of to the provisioned shares. Then no other router would refit, which was 18% of the routers' time in a rolling restart.
+  Its policers would rest on a grant that may be stale.
+- **Cuts that survive a return,** as in version 3 of the model. They would let owners grant while routers still return one by one.
+- **No floor at all after a restart without share messages.** A router cannot know what its slice has lent without one message. Flooding the request at once would make every restart cost a copy of 10 kB per router.
+- **A policer that passes a restarted owner's loans.** It needs the same stored grant, or links that stay down until every router has heard of the reset.
 
 ## Updates without news
 

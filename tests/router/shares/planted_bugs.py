@@ -103,9 +103,9 @@ def omit_floor_after_cut(monkeypatch):
 
 
 def release_leases_at_once(monkeypatch):
-    def await_nobody(state, entries, is_reachable, now_s):
+    def await_nobody(state, entries, is_reachable, *arguments):
         is_own = np.arange(len(is_reachable)) == state.advertisement.origin
-        merge_advertisements(state, entries, is_own, now_s)
+        merge_advertisements(state, entries, is_own, *arguments)
 
     merge_advertisements = RevocationState.merge_advertisements
     monkeypatch.setattr(RevocationState, "merge_advertisements", await_nobody)

@@ -296,7 +296,10 @@ class ShareAgent:
 
     def _update_advertisements(self, now_s: float) -> None:
         inputs, revocation = self._inputs, self._revocation
-        revocation.merge_advertisements(inputs.revocations, self._view.is_reachable, now_s)
+        resets = inputs.resets
+        if self._resets.is_unflooded:
+            resets = {**resets, self._config.site: self._resets.own_reset}
+        revocation.merge_advertisements(inputs.revocations, self._view.is_reachable, now_s, resets)
         # Loans resume with the first leases that outlast the revocation.
         self._reports.is_urgent |= now_s >= self._resume_loans_at_s
         resume_at_s = revocation.revoked_until_s - self._timing.lease_s + MIN_BATCH_DELAY_S

@@ -17,7 +17,7 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
 from geltrun.model.intent import IntentRecord
-from geltrun.model.messages import LoanRevocation
+from geltrun.model.messages import GrantReset, LoanRevocation
 from geltrun.model.shares import ShareMode
 from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
 
@@ -57,12 +57,19 @@ class RevocationState:
         self.advertisement = replace(self.advertisement, mode_version=mode_record.version)
 
     def merge_advertisements(
-        self, entries: Mapping[int, LoanRevocation], is_reachable: BoolArray, now_s: float
+        self,
+        entries: Mapping[int, LoanRevocation],
+        is_reachable: BoolArray,
+        now_s: float,
+        resets: Mapping[int, GrantReset],
     ) -> None:
         own, site_count = self.advertisement, len(is_reachable)
         is_awaited = self._find_awaited_sites(is_reachable, now_s)
-        if (key := (entries, own.mode_version, site_count)) != self._entries_key:
-            self._entries_key, self._times_s = key, self._read_entries(entries, site_count, now_s)
+        if (key := (entries, resets, own.mode_version, site_count)) != self._entries_key:
+            self._entries_key, self._times_s = (
+                key,
+                self._read_entries(entries, resets, site_count, now_s),
+            )
         revoked_s, released_s = times_s = self._times_s.copy()
         revoked_s[own.origin] = max(revoked_s.max(), own.until_s)
         released_s[own.origin] = max(released_s[own.origin], revoked_s[is_awaited].min())
@@ -70,7 +77,10 @@ class RevocationState:
         own = LoanRevocation(
             own.origin, known.sequence, own.mode_version, *times_s[:, own.origin].tolist()
         )
-        self.advertisement = replace(own, sequence=own.sequence + (own != known))
+        first_sequence = _get_first_sequence(own.origin, resets)
+        if own != known or (known.sequence < first_sequence and now_s < own.until_s < math.inf):
+            own = replace(own, sequence=max(known.sequence + 1, first_sequence))
+        self.advertisement = own
         self.policed_until_s = max(self.policed_until_s, self.advertisement.released_until_s)
         known_s = resize_with_zeros(self.released_until_s, site_count)
         self.released_until_s = np.maximum(known_s, released_s)
@@ -79,7 +89,11 @@ class RevocationState:
         self.next_deadline_s = float(until_s.min(initial=math.inf))
 
     def _read_entries(
-        self, entries: Mapping[int, LoanRevocation], site_count: int, now_s: float
+        self,
+        entries: Mapping[int, LoanRevocation],
+        resets: Mapping[int, GrantReset],
+        site_count: int,
+        now_s: float,
     ) -> FloatArray:
         """Return ``[2, site]``: what each router has revoked and released in the present mode."""
         times_s = np.full((2, site_count), -math.inf)
@@ -87,6 +101,9 @@ class RevocationState:
         max_until_s = now_s + 2 * self._timing.floor_lease_s
         for site, entry in entries.items():
             is_current = site < site_count and entry.mode_version == self.advertisement.mode_version
+            is_current &= entry.until_s == math.inf or entry.sequence >= _get_first_sequence(
+                site, resets
+            )
             if is_current and not max_until_s < entry.until_s < math.inf:
                 times_s[:, site] = entry.until_s, entry.released_until_s
         return times_s
@@ -98,6 +115,11 @@ class RevocationState:
         until_s = until_s[: len(is_reachable)].clip(max=now_s + 2 * FLOODING_BOUND_S)
         self._awaited_until_s = np.where(is_reachable, math.inf, until_s)
         return self._awaited_until_s > now_s
+
+
+def _get_first_sequence(site: int, resets: Mapping[int, GrantReset]) -> int:
+    """An earlier run's advertisement is no echo: this run may have borrowed without knowing it."""
+    return int(1000 * max(resets[site].time_s, 0.0)) if site in resets else 0
 
 
 def _build_advertisement(site: int, mode_record: IntentRecord | None) -> LoanRevocation:
