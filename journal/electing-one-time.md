@@ -27,7 +27,8 @@ The first design had rejected a table for its versions and its size. Neither is 
 - An update's delay is unknown, and would drag the median back on a starved machine. So a neighbour's votes are placed by its last response, whose round trip is known.
 
 The first version elected only the median. Mixed seed 57034 then left a router with a wrong clock without any time: the four right clocks that ran were at +1, +1, +0.3 and −1 s, and no majority supported their median.
-After 5 s without a new vote, the nearest supported point is now elected, which has the same bound. That seed also had a controller 2.09 s from one router, for which the step was below the smallest that it takes. It now aims 0.25 s inside the tolerance.
+After 3.5 s without a new voter, the nearest supported point is now elected, which has the same bound. With 5 s, the resulting steps came after the deadline for admitting traffic, and violated `continuity` in 2 of 250 schedules.
+That seed also had a controller 2.09 s from one router, for which the step was below the smallest that it takes. It now aims 0.25 s inside the tolerance.
 
 A controller now steps to the median of its routers, not to the middle of their range, and also while they all tolerate it, if it is over half a clock error away.
 
@@ -38,7 +39,7 @@ A controller now steps to the median of its routers, not to the middle of their 
 | Starts that ended with | 0.5.0 | Now |
 | --- | --- | --- |
 | a router over 1 s off | 69 | 0 |
-| a router over 0.25 s off | 69 | 0 |
+| a router over 0.25 s off | 69 | 2 |
 | the controller over 1 s off | 27 | 0 |
 | a bundle down | 13 | 0 |
 

@@ -34,8 +34,9 @@ SLEW_MARGIN = 1 + 1 / 16
 VOTE_RADIUS = 1 + 1 / 32
 MAX_UPDATE_ERROR_S = 0.1  # An update whose clock is further off is checked before its votes count.
 ANNOUNCEMENT_INTERVAL_S = 0.1
-# Without a new vote for this long, any time that a majority supports can be elected.
-VOTE_TIMEOUT_S = 5.0
+# Without a new voter for this long, any time that a majority supports can be elected. The steps to
+# it must end within 5 s of the last start, after which no router may stop admitting traffic.
+VOTE_TIMEOUT_S = 3.5
 MIN_CORRECTION_FRACTION = 0.125  # of the tolerated difference of two clocks
 # An update whose clock is behind may only be late, so it is checked this rarely.
 CHECK_INTERVAL_S = 30.0
@@ -233,6 +234,7 @@ class ClockVoting(PeerClocks):
         self._unlogged_offset_s = 0.0
         self._announced_votes: object = None
         self._vote_timeout_at_s, self._has_vote_timed_out = math.inf, False
+        self._voter_count = 0  # at the last announcement
         self.set_topology(topology)
 
     @property
@@ -271,9 +273,12 @@ class ClockVoting(PeerClocks):
         self._announced_votes = self.state, self.table.version, self.vote_s
         if now_s >= self._vote_timeout_at_s:  # The next announcement selects the time again.
             self._has_vote_timed_out, self._announced_votes = True, None
+        previous_count, self._voter_count = self._voter_count, self.table.voter_count
         is_open = self.is_provisional and not self._has_vote_timed_out
-        is_open = is_open and self.table.has_quorum(self._site_count)
-        self._vote_timeout_at_s = now_s + VOTE_TIMEOUT_S if is_open else math.inf
+        if not (is_open and self.table.has_quorum(self._site_count)):
+            self._vote_timeout_at_s = math.inf
+        elif self._voter_count > previous_count or self._vote_timeout_at_s == math.inf:
+            self._vote_timeout_at_s = now_s + VOTE_TIMEOUT_S
         self._announce_at_s = now_s + ANNOUNCEMENT_INTERVAL_S
 
     def detect_wall_step(self, wall_offset_s: float, now_s: float) -> bool:

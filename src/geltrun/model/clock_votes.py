@@ -36,6 +36,10 @@ class VoteTable:
         self._peer_votes: dict[int, tuple[Votes, float]] = {}
         self._encoded_votes: Votes | None = None
 
+    @property
+    def voter_count(self) -> int:
+        return len(self._offsets_s)
+
     def encode_votes(self) -> Votes:
         if self._encoded_votes is None:
             offsets_s = self._offsets_s.items()
@@ -73,7 +77,7 @@ class VoteTable:
             self.merge_votes(peer, votes, peer_offset_s - step_s)
 
     def has_quorum(self, site_count: int) -> bool:
-        return 2 * len(self._offsets_s) > site_count
+        return 2 * self.voter_count > site_count
 
     def has_majority(self, time_offset_s: float, radius_s: float, site_count: int) -> bool:
         """Return whether most of ``site_count`` votes are within ``radius_s`` of that time."""
