@@ -79,12 +79,7 @@ def overload_router(router):
     router.sequencer.is_overloaded = True
 
 
-FROZEN_BUG = expect_missed_cycle("a slice lends nothing more while it is frozen")
-
-
-@pytest.mark.parametrize(
-    "apply_fault", [pytest.param(freeze_slice, marks=FROZEN_BUG), overload_router]
-)
+@pytest.mark.parametrize("apply_fault", [freeze_slice, overload_router])
 def test_a_slice_lends_its_idle_shares(apply_fault):
     ring = Ring()
     ring.run_until(30)
@@ -93,6 +88,15 @@ def test_a_slice_lends_its_idle_shares(apply_fault):
     ring.run_until(200)
     ratio = (ring.get_admitted_gbps(1) + ring.get_admitted_gbps(2)) / 160
     assert ratio >= 0.95, f"{ratio:.1%} of central"
+
+
+def test_a_frozen_slice_regains_its_shares_when_its_traffic_returns():
+    ring = Ring(traffic=build_traffic([[60, 40]] * 2 + [[10, 150]] * 3 + [[60, 150]] * 5))
+    ring.run_until(30)
+    freeze_slice(ring.cluster.routers[1])
+    for time_s, expected_gbps in (100, 10), (149, 10), (154, 60), (250, 60):
+        ring.run_until(time_s)
+        assert ring.get_admitted_gbps(1) == pytest.approx(expected_gbps), time_s
 
 
 @pytest.mark.parametrize("is_overloaded", [False, True])

@@ -141,6 +141,7 @@ class SliceClaims(Message, frozen=True):
     # [class + 1, arc], of the claims and then the retained share; empty before the first solve.
     bid_root: FloatArray
     requested_at_s: float  # it changes with each bid that needs new bids of the other slices
+    held_fraction: float = 1.0  # of its shares at its freeze, that a frozen slice still needs
 
 
 class RelayUpdate(Message, frozen=True):
@@ -151,6 +152,7 @@ class RelayUpdate(Message, frozen=True):
     claim: FloatArray | None  # [class, slice, outgoing arc], fractions of usable capacity
     cut_id: int = 0  # of the cut that all routers at its boundary have confirmed
     copy: GrantCopy | None = None  # while the receiver requests it
+    held_fraction: tuple[float, ...] = ()  # by slice; see ``SliceClaims``
 
 
 ShareMessage = MemberReport | RelayReport | SliceClaims | RelayUpdate

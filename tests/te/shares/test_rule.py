@@ -10,7 +10,7 @@ from geltrun.model.shares import ClassPriority
 from geltrun.model.traffic import Demands
 from geltrun.te.shares.allocation import NetworkTraffic, ShareAllocator
 from geltrun.te.shares.deadband import TRAFFIC_DEADBAND, exceeds_deadband
-from geltrun.te.shares.division import divide_arcs
+from geltrun.te.shares.division import compute_held_fraction, divide_arcs
 from geltrun.te.shares.settings import ShareRuleSettings
 from geltrun.te.shares.settled import compute_settled_shares
 from tests.topologies import build_topology
@@ -137,6 +137,21 @@ def test_only_a_large_change_of_the_bids_is_published(arcs, change, expected):
     bid = published_bid + np.outer([change, -change], np.isin(range(100), arcs))
     arguments = published_bid[0], np.ones(100), TRAFFIC_DEADBAND
     assert exceeds_deadband(published_bid, bid, *arguments) == expected
+
+
+@pytest.mark.parametrize(
+    ("rate_gbps", "previous", "expected"),
+    [
+        ([40, 40], 1, 1),
+        ([10, 10], 1, 0.3),
+        ([10, 40], 1, 1),
+        ([10, 10], 0.4, 0.4),
+        ([14, 9], 0.3, 0.4),
+    ],
+)
+def test_a_frozen_slice_holds_what_its_least_fallen_pairs_need(rate_gbps, previous, expected):
+    fraction = compute_held_fraction(np.array(rate_gbps), np.full(2, 40.0), previous)
+    assert fraction == pytest.approx(expected)
 
 
 def test_a_slice_drops_nothing_for_one_that_floods_their_common_link():

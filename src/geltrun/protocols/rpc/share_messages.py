@@ -34,6 +34,8 @@ def decode_share_message(content: bytes, network: Network, sender: int, site: in
     is_same_slice = network.site_slice[sender] == network.site_slice[site]
     if isinstance(message, MemberReport | RelayUpdate) and not is_same_slice:
         raise InputError(f"a {type(message).__name__} comes from router-{sender} of another slice")
+    if isinstance(message, SliceClaims | RelayUpdate):
+        _check_array("held_fraction", np.array(message.held_fraction, ndmin=1), "f", (None,))
     if isinstance(message, SliceClaims):
         _check_claims(message)
         return message

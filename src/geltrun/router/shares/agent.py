@@ -17,7 +17,13 @@ from msgspec.structs import replace as replace_fields
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
-from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord, compute_repeat_step
+from geltrun.model.intent import (
+    SHARE_MODE_KEY,
+    IntentKey,
+    IntentKind,
+    IntentRecord,
+    compute_repeat_step,
+)
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import Advertisement, FrozenShares, GrantReset, LoanRevocation
 from geltrun.model.migration import LoadedDeployments
@@ -87,6 +93,11 @@ class ShareInputs(NamedTuple):
             database.command_records,
             is_synchronized,
         )
+
+
+def _is_frozen(inputs: ShareInputs) -> bool:
+    key = IntentKey(IntentKind.FREEZE, inputs.config.slice_index)
+    return any(record.key == key and record.is_set for record in inputs.intent_records)
 
 
 class ShareAgent:
@@ -245,6 +256,8 @@ class ShareAgent:
         if is_changed := inputs != previous._replace(**flooded):
             self._reports.is_urgent = True
             self._resets.set_intent(inputs.intent_records)
+            if self._relay and _is_frozen(inputs) != _is_frozen(previous):
+                self._relay.lending.set_frozen(_is_frozen(inputs))
         is_changed |= inputs.link_state != previous.link_state
         if is_changed or (self._view.cut, self._view.relays) != (
             previous_view.cut,

@@ -15,6 +15,7 @@ from geltrun.model.shares import SliceClaims
 from geltrun.router.shares.timing import MIN_BATCH_DELAY_S, ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig
 from geltrun.te.latency import compute_sample_latency
+from geltrun.te.shares.division import compute_held_fraction
 from geltrun.te.shares.jobs import BidderConfig, BidJob, BidResult, select_class_rows
 
 START_TIMEOUT_S = (
@@ -55,6 +56,8 @@ class SliceLending:
         self._rate_root: FloatArray | None = None
         self._bid_root: FloatArray = np.zeros((0, 0), np.float16)
         self._requested_at_s = 0.0
+        self._frozen_root: FloatArray | None = None  # the rates at a freeze that this relay saw
+        self._held_fraction = np.ones(network.slice_count)
         self._is_requested = self._is_send_due = False
         self._rates_at_s = now_s
         self._claim = np.zeros((self._class_count, *config.min_share.shape), np.float32)
@@ -67,6 +70,10 @@ class SliceLending:
         elif not view.has_same_links(previous):
             self._schedule_job(now_s + self._peer_delay_s)
         self._is_send_due |= view.relays != previous.relays
+
+    def set_frozen(self, is_frozen: bool) -> None:
+        self._frozen_root = self._rate_root if is_frozen else None
+        self._held_fraction[self._config.slice_index], self._is_send_due = 1.0, True
 
     def record_rates(self, site: int, rate_gbps: FloatArray, now_s: float) -> None:
         """Equal rates also renew the message, and start the check of the shares in force."""
@@ -92,6 +99,7 @@ class SliceLending:
         ):
             return False
         self._claims[slice_index], self._heard_at_s[slice_index] = claims, now_s
+        self._held_fraction[slice_index] = claims.held_fraction
         is_request = bool(previous and claims.requested_at_s != previous.requested_at_s)
         self._is_requested |= is_request
         if is_request or not previous or not np.array_equal(previous.rate_root, claims.rate_root):
@@ -157,7 +165,12 @@ class SliceLending:
             return None
         self._is_send_due = False
         return SliceClaims(
-            config.site, now_s, self._rate_root, self._bid_root, self._requested_at_s
+            config.site,
+            now_s,
+            self._rate_root,
+            self._bid_root,
+            self._requested_at_s,
+            float(self._held_fraction[config.slice_index]),
         )
 
     def get_next_deadline(self) -> float:
@@ -167,6 +180,9 @@ class SliceLending:
     def get_claims(self) -> FloatArray | None:
         """Return ``claim[class, slice, arc]``. Until its first bid, the owners keep older ones."""
         return self._claim * self._participants[1, :, None] if self._bid_root.size else None
+
+    def get_held_fractions(self) -> tuple[float, ...]:
+        return tuple(np.where(self._participants[1], self._held_fraction, 1.0).tolist())
 
     def get_retained_share(self, granted_share: FloatArray, now_s: float) -> FloatArray:
         """A new relay continues its predecessor's loans until it has a bid.
@@ -212,6 +228,10 @@ class SliceLending:
             True,
         )
         self._schedule_job(now_s + self._peer_delay_s)
+        if self._frozen_root is not None:
+            index, fractions = self._config.slice_index, self._held_fraction
+            rates = rate_gbps, _square(self._frozen_root)
+            fractions[index] = compute_held_fraction(*rates, fractions[index])
 
     def _start_job(self, own_root: FloatArray, granted_share: FloatArray, now_s: float) -> None:
         config, view, site_count = self._config, self._view, len(self._read_at_s)

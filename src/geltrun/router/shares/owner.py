@@ -40,6 +40,7 @@ class ShareOwner:
         self._claim: FloatArray = np.zeros_like(self._min_share)[None]
         self._target = self._retained_share = self._min_share
         self._retained_at_s = np.full(config.network.slice_count, -math.inf)
+        self._held_fraction: tuple[float, ...] = ()
         self._frozen_share: dict[int, FloatArray] = {}  # [arc], by freeze ID
         self._acknowledgments: Records | None = None  # of the last update
         self._challenge_s = np.full(config.network.slice_count, -math.inf)  # the last of each
@@ -87,6 +88,8 @@ class ShareOwner:
         claim, retained_share = self._claim, self._retained_share
         if update.claim is not None and update.claim.shape[-1] == len(self._arcs):
             self._claim = np.minimum(update.claim, _MAX_CLAIM)
+        if update.claim is not None and update.held_fraction != self._held_fraction:
+            self._held_fraction, self._is_settled = update.held_fraction, False
         self._acknowledgments = update.acknowledgments
         self.accept_acknowledgments(view)
         if self._is_challenged or not (
@@ -193,6 +196,8 @@ class ShareOwner:
         held_share = np.zeros_like(provisioned)
         for freeze_id, share in self._frozen_share.items():
             held_share[freeze_id & _SLICE_MASK] = resize_with_zeros(share, len(self._arcs))
+        if len(self._held_fraction) == len(held_share):
+            held_share *= np.minimum(self._held_fraction, 1.0)[:, None]
         claim, drained_share = self._claim * is_lending, self._target * view.is_drained[self._arcs]
         return divide_arcs(claim, retained, provisioned, held_share, preferred_share=drained_share)
 

@@ -104,7 +104,11 @@ class Relay:
         sites = self._membership.list_unanswered_sites(view)  # They wait for no batch.
         if (is_due := batches.take_updates(now_s)) or sites:
             updates = tables.build_updates(
-                view, self.lending.get_claims(), now_s, None if is_due else sites
+                view,
+                self.lending.get_claims(),
+                now_s,
+                None if is_due else sites,
+                self.lending.get_held_fractions(),
             )
             if now_s >= batches.renew_at_s and is_due:
                 batches.renew_at_s, self._summaries = math.inf, {}

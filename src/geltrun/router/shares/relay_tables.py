@@ -112,6 +112,7 @@ class RelayTables:
         claim: FloatArray | None,
         now_s: float,
         sites: Collection[int] | None = None,
+        held_fraction: tuple[float, ...] = (),
     ) -> list[Envelope]:
         """Return the updates to ``sites``, which are all reachable members by default."""
         cut_id = view.cut.cut_id if view.cut and view.is_isolated.any() else 0
@@ -121,7 +122,7 @@ class RelayTables:
             if view.is_reachable[site] and (sites is None or site in sites):
                 acknowledgments = self._acknowledgments.select_records(ALL_SLICES, owner)
                 own_claim = None if claim is None else claim.take(owner.arcs, axis=2)
-                fields = grants, acknowledgments, own_claim, cut_id
+                fields = grants, acknowledgments, own_claim, cut_id, None, held_fraction
                 envelopes.append((site, RelayUpdate(self.config.site, now_s, *fields)))
         return envelopes
 

@@ -8,6 +8,7 @@ from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, MIN_SHARE_FRACTION, S
 # Keeps an arc's shares at or below 1 in any order of addition.
 SHARE_TOTAL = 1 - 1e-12
 _EPSILON = 1e-30
+_HELD_STEP = 0.1
 
 
 def raise_shares(share: FloatArray, target: FloatArray) -> FloatArray:
@@ -45,3 +46,18 @@ def divide_arcs(
     if preferred_share is not None:
         share = raise_shares(share, preferred_share)
     return raise_shares(share, provisioned_share)
+
+
+def compute_held_fraction(rate_gbps: FloatArray, frozen_gbps: FloatArray, previous: float) -> float:
+    """Return the part of its shares at its freeze that a slice needs, on whatever paths.
+
+    Allowances scale with the shares, so that is the factor by which nearly all pairs have fallen.
+    It falls only by two steps or more, so that noise moves no shares.
+    """
+    settings = DEFAULT_SHARE_RULE
+    needed_gbps = (1 + settings.reading_error) * rate_gbps
+    for fraction in np.arange(_HELD_STEP, 1.0, _HELD_STEP).tolist():
+        lost_gbps = np.maximum(needed_gbps - fraction * frozen_gbps, 0.0).sum()
+        if lost_gbps <= settings.tolerated_loss * rate_gbps.sum():
+            return previous if 0 < previous - fraction < 1.5 * _HELD_STEP else float(fraction)
+    return 1.0
