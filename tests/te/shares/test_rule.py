@@ -25,7 +25,12 @@ NO_MARGINS = ShareRuleSettings(reading_error=0.0, interactive_margin=(0.0, 0.0))
 
 
 def compute_claims(
-    links, rates, priority=ClassPriority.NETWORK, failed_links=(), drained_sites=frozenset()
+    links,
+    rates,
+    priority=ClassPriority.NETWORK,
+    settings=NO_MARGINS,
+    failed_links=(),
+    drained_sites=frozenset(),
 ):
     """Return ``claim_gbps[class, slice, arc]``. ``rates`` has Gbps by class for each pair."""
     topology, class_count = build_topology(links), len(next(iter(rates.values())))
@@ -37,7 +42,7 @@ def compute_claims(
     capacity_gbps = topology.compute_arc_capacity(failed_links)
     traffic = NetworkTraffic(rate_gbps, rate_gbps, capacity_gbps, drained_sites, np.ones(2, bool))
     share = EVEN_SHARE.repeat(topology.arc_count, axis=1)
-    allocator = ShareAllocator(network, share, priority, NO_MARGINS)
+    allocator = ShareAllocator(network, share, priority, settings)
     return allocator.compute_bids(allocator.allocate_flows(traffic), traffic)[:-1] * capacity_gbps
 
 
@@ -91,6 +96,12 @@ def test_a_higher_class_displaces_the_bulk_of_another_slice(class_gbps, priority
         BOTTLENECK_LINKS, {(0, 3): [0, 0, 200], (1, 3): class_gbps}, priority
     )
     assert claim_gbps[:, :, 4].sum(axis=0) == pytest.approx(expected, abs=0.5)
+
+
+def test_the_margin_of_interactive_traffic_displaces_no_interactive_traffic():
+    rates, settings = {(0, 3): [45, 0, 0], (1, 3): [54, 0, 0]}, ShareRuleSettings(budget=1.0)
+    claim_gbps = compute_claims(BOTTLENECK_LINKS, rates, settings=settings)
+    assert (claim_gbps[0, :, 4] > [44.9, 53.9]).all()
 
 
 @pytest.mark.parametrize("flood_gbps", [301, 1e9])

@@ -15,12 +15,17 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, sum_by_index
+from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.deployment import Network
-from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.shares import ClassPriority
 from geltrun.te.shares.flows import Flows, FlowSolver, Limits, Tier
-from geltrun.te.shares.margins import add_margins, bound_rates, compute_margins, limit_margins
+from geltrun.te.shares.margins import (
+    BoundedRates,
+    add_margins,
+    bound_rates,
+    compute_margins,
+    limit_margins,
+)
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, MIN_SHARE_FRACTION, ShareRuleSettings
 from geltrun.te.traffic_change import find_steps
 
@@ -70,7 +75,7 @@ class ShareAllocator:
 
         def solve(solver: FlowSolver, gbps: FloatArray, static_gbps: FloatArray) -> Flows:
             is_protected = solver is not self._maximum
-            tiers = self._build_network_tiers(gbps, static_gbps, peak_gbps, is_flood, is_protected)
+            tiers = self._build_network_tiers(gbps, static_gbps, peak_gbps, rates, is_protected)
             solver.solution = solver.solution or self._first.solution
             # Interactive traffic then exceeds its bound only instead of being dropped.
             return solver.solve_tiers(tiers, limits, is_protected * settings.class_factor**2 / 2)
@@ -134,23 +139,33 @@ class ShareAllocator:
         rate_gbps: FloatArray,
         static_gbps: FloatArray,
         peak_gbps: FloatArray,
-        is_flood: BoolArray,
+        readings: BoundedRates,
         is_protected: bool,
     ) -> list[Tier]:
         """A flood has the lowest priority, except for its part of ``static_gbps``."""
+        is_flood, margin_tiers = readings.is_flood, []
+        if len(rate_gbps) > 1:  # The margin of interactive traffic displaces none of its class.
+            margin_gbps = np.maximum(rate_gbps[0] - readings.rate_gbps[0], 0.0)
+            rate_gbps = np.vstack([rate_gbps[0] - margin_gbps, rate_gbps[1:]])
+            value = self.settings.margin_value * self.settings.class_factor**2
+            margin_tiers = [Tier(value, 0, margin_gbps * ~is_flood)]
         guaranteed_gbps = np.minimum(static_gbps, rate_gbps)
         excess_gbps = rate_gbps - guaranteed_gbps
         excess_gbps[-1] += (excess_gbps[:-1] * is_flood).sum(axis=0)
         excess_gbps[:-1] *= ~is_flood
         tiers = self.build_tiers(excess_gbps, peak_gbps)
         if not guaranteed_gbps.any():
-            return tiers
+            return tiers + margin_tiers
         factor = self.settings.guarantee_factor if is_protected else self.settings.tie_factor
         min_value = tiers[0].value if self._priority is ClassPriority.SLICE else 0.0
-        return tiers + [
-            Tier(factor * max(tier.value, min_value), tier.row, gbps)
-            for tier, gbps in zip(tiers[:-1], guaranteed_gbps, strict=True)
-        ]
+        return (
+            tiers
+            + margin_tiers
+            + [
+                Tier(factor * max(tier.value, min_value), tier.row, gbps)
+                for tier, gbps in zip(tiers[:-1], guaranteed_gbps, strict=True)
+            ]
+        )
 
     def _compute_floor_cost(self, flows: Flows, traffic: NetworkTraffic) -> float:
         claim = self.compute_bids(flows, traffic)[:-1].sum(axis=0)
@@ -169,10 +184,10 @@ class ShareAllocator:
         for index, has_only_own_drops in enumerate(has_drops & (has_drops.sum(axis=0) == 1)):
             arc_price = flows.price * ~has_only_own_drops
             path_price += paths.sum_along_paths(arc_price) * (path_slice == index)
-        weight = flows.flow_gbps.sum(axis=0) + EPSILON_GBPS
-        total_gbps = sum_by_index(flows.pair, weight, len(is_dropped))
-        cost_gbps = sum_by_index(flows.pair, weight * path_price, len(is_dropped))
-        return cost_gbps / np.where(total_gbps > 0, total_gbps, np.inf)
+        pair_price = np.zeros(len(is_dropped))  # An unused claim leaves the costliest path idle.
+        is_used = flows.flow_gbps.sum(axis=0) >= _MIN_LOSS * flows.carried_gbps.sum(0)[flows.pair]
+        np.maximum.at(pair_price, flows.pair, path_price * is_used)
+        return pair_price
 
 
 def _sum_useful_flows(flows: Flows, rate_gbps: FloatArray) -> float:

@@ -2,6 +2,7 @@
 
 It is ``solver.problem`` with the curvature ``link_penalty / limit_gbps``. With the split penalty it
 has one optimum, which moves little when the rates do. So relays agree without exchanging prices.
+The churn penalty makes each solve a proximal step from the last one toward that optimum.
 
 A pair is one demand, whose tiers are its classes. With classes, its interactive traffic is another
 demand, which pays for each path above the latency bound.

@@ -12,11 +12,12 @@ class ShareRuleSettings:
     # The objective.
     latency_cost: float = 0.05  # of a path with the mean latency between sites
     link_penalty: float = 0.1  # the marginal cost of squared utilization on a full arc
-    split_penalty: float = 0.05  # the marginal cost of sending all of a demand on one path
-    churn_penalty: float = 0.0  # the same for moving all of it from the last solution's paths
+    split_penalty: float = 0.03  # the marginal cost of sending all of a demand on one path
+    churn_penalty: float = 0.15  # the same for moving all of it from the last solution's paths
     class_factor: float = 6.0  # a class is worth this many times the next one
     guarantee_factor: float = 3.0  # the same for traffic that provisioned shares would carry
     tie_factor: float = 1.4  # replaces it beyond the budget; below 2, so it yields to two full arcs
+    margin_value: float = 0.4  # of interactive traffic's, for its margin
     peak_value: float = 0.3  # of capacity for a recent peak; below 1, so it displaces no traffic
 
     # The margins, and their budget.
