@@ -55,7 +55,9 @@ Checking each drain only by itself would pass two concurrent drains of 0.8% each
 but only if it loses traffic itself. That excuse was unsound for overlapping commands, and is sound in turns.
 
 **Costs.** A command waits 15 s after a killed one. An unforced `freeze` waits for a running migration, which can take its whole `--timeout`.
-A renewal is one flooded record every 3 s. A router that is cut off from the next holder, or runs 0.5.0, still accepts the write of a command that was
+A renewal is one flooded record every 4 s. It first went to every router, which took 1 to 2 s on `backbone` as processes, so it now goes to five.
+There, on 10 cores and before that change, a drain took 13 s and a `circuit resize` 113 s, behind which a second drain waited. Most of the 113 s were rounds of calls to all routers; 0.5.0 was not timed.
+ A router that is cut off from the next holder, or runs 0.5.0, still accepts the write of a command that was
 suspended for 15 s just before it; that command then checks again, and exits with 2.
 
 ## Leads

@@ -238,6 +238,24 @@ def test_suspended_drain_loses_its_turn_and_is_checked_again(
     assert all(4 not in change.drained_links for change in changes)
 
 
+def test_slow_command_keeps_its_turn_by_renewing_it(cluster, run_operation, monkeypatch):
+    async def check_slowly(preview):
+        monkeypatch.setattr(Preview, "check_change", check_change)
+        later.append(executor.submit(run_command, "drain", cluster.directory, "--link", 2))
+        await asyncio.sleep(2 * turn.TURN_TIMEOUT_S)
+        await preview.client.fetch_quorum()  # It raises if the turn is lost.
+        finished.append(later[0].done())
+
+    check_change, later, finished = Preview.check_change, [], []
+    monkeypatch.setattr(Preview, "check_change", check_slowly)
+    monkeypatch.setattr(turn, "RENEWAL_INTERVAL_S", 1.0)
+    monkeypatch.setattr(turn, "TURN_TIMEOUT_S", 6.0)
+    with ThreadPoolExecutor(1) as executor:
+        run_operation("drain CLUSTER --link 5")
+        assert (finished, later[0].result()) == ([False], 0)
+    run_operation("undrain CLUSTER --link 2 5")
+
+
 def test_undrain_and_forced_commands_take_no_turn(run_operation, monkeypatch):
     async def run_others(preview):
         monkeypatch.undo()

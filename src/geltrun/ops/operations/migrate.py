@@ -146,7 +146,7 @@ class Migration:
                 continue
             awaited_slices = [each for each in committed_slices if each in controlled_slices]
             await self._run_steps(ballot.wait_for_new_plans(awaited_slices))
-            await self._run_steps(ballot.read_states())
+            await self._client.run_command(ballot.read_states())
             try:
                 await self._check_removals(Step.COMMIT, [index])
                 if check:

@@ -10,6 +10,7 @@ that knows of a later turn ignores the write. The command then waits for a new t
 """
 
 import asyncio
+import random
 import time
 from collections.abc import Awaitable, Callable
 from contextlib import suppress
@@ -27,7 +28,8 @@ from geltrun.ops.operations.commands import (
     store_records,
 )
 
-RENEWAL_INTERVAL_S = 3.0
+RENEWAL_INTERVAL_S = 4.0
+RENEWAL_ROUTER_COUNT = 5  # It floods from these. Only the claim needs a majority.
 TURN_TIMEOUT_S = 15.0
 POLL_INTERVAL_S = 0.5
 
@@ -63,27 +65,34 @@ async def _hold_turn(
 ) -> Result:
     """Without a majority, all responding routers store the record. The guard then refuses."""
 
-    async def write_record(version: Version, is_set: bool = True, copy_count: int = 0) -> States:
+    async def write_record(
+        routers: States, version: Version, is_set: bool = True, copy_count: int = 0
+    ) -> States:
         records = (replace(record, version=version, is_set=is_set),)
-        return await client.run_command(store_records(states, records, copy_count))
+        return await client.run_command(store_records(routers, records, copy_count))
 
     async def renew_record() -> None:
         for step in count(1):
             await asyncio.sleep(RENEWAL_INTERVAL_S)
-            with suppress(InputError, RunError):
-                await write_record(record.version._replace(step=step))
+            sites = random.sample(sorted(states), min(RENEWAL_ROUTER_COUNT, len(states)))
+            routers = {site: states[site] for site in sites}
+            with suppress(InputError, RunError, TimeoutError):
+                async with asyncio.timeout(RENEWAL_INTERVAL_S):
+                    await write_record(routers, record.version._replace(step=step))
 
     record = client.turn_record = _build_record(states, create_version())
     majority_count = len(client.catalog.read_active_network().topology.linked_sites) // 2 + 1
     renewal = asyncio.create_task(renew_record())
     try:
-        replies = await write_record(record.version, copy_count=min(majority_count, len(states)))
+        copy_count = min(majority_count, len(states))
+        replies = await write_record(states, record.version, copy_count=copy_count)
         return await apply_change({**states, **replies})
     finally:
         renewal.cancel()
         client.turn_record = None
         with suppress(InputError, RunError):  # The next command then waits for the timeout.
-            await write_record(Version(record.version.sequence, record.version.nonce + 1), False)
+            sequence, nonce, _ = record.version
+            await write_record(states, Version(sequence, nonce + 1), is_set=False)
 
 
 def _build_record(states: States, clock: Version) -> IntentRecord:
