@@ -11,6 +11,7 @@ from geltrun.router.flooding import (
     BACKOFF_DOUBLING_COUNT,
     MAX_MERGE_INTERVAL_S,
     OVERLOAD_FACTOR,
+    QUIET_TIME_S,
     REPAIR_DELAY_S,
     UPLINK_COUNT,
     Flooder,
@@ -79,6 +80,14 @@ def test_a_backward_clock_step_delays_a_batch_by_one_interval():
     flooder, _ = start_storm()
     assert not flooder.take_batch(90.0)
     assert flooder.take_batch(90.0 + MAX_MERGE_INTERVAL_S)
+
+
+def test_a_backward_clock_step_delays_a_heal_by_one_quiet_time():
+    flooder, _ = build_flooder()
+    flooder.merge_advertisements([LinkAdvertisement(2, 1, (2,))])
+    flooder.receive_advertisements(2, [LinkAdvertisement(2, 2, ())], 100.0)
+    assert not flooder.take_batch(50.0)
+    assert flooder.take_batch(50.0 + QUIET_TIME_S)
 
 
 @pytest.mark.parametrize("factor", [1, OVERLOAD_FACTOR])

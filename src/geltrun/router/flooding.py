@@ -176,6 +176,8 @@ class Flooder:
         self._merge_backoff.limit_wait(now_s)
         max_wait_s = OVERLOAD_FACTOR * DEFERRED_REPAIR_DELAY_S
         self._deferred_until_s = min(self._deferred_until_s, now_s + max_wait_s)
+        if self._quiet_at_s < math.inf:
+            self._quiet_at_s = min(self._quiet_at_s, now_s + self._get_factor() * QUIET_TIME_S)
         if now_s < self.get_merge_deadline() and not is_forced:
             return []
         self._merge_backoff.record_event(now_s, self._get_factor())
