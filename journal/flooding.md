@@ -24,9 +24,17 @@ What counts is the number of messages and merges, and that the others stay idle 
 | a connection wakes the timer; the returning router advertises last; latent advertisements; witness notices every 3 s | 0.42 s | the same, with 45 false timeouts | yes |
 | a reconnection cancels no attempt | | 17 s, no false timeout | no |
 | routers that return together wait for each other; a start waits 1 s after the last response | | 9 s (median), 14 s | no |
-| a starting router has priority on its machine for 6 s | | 7 s (median), 12 s | no |
+| a starting router has priority on its machine for 6 s (niceness 2) | | 7 s (median), 12 s | no |
+| no share protocol and no flooding to the outside before they join | | 6.2 s (median), 7.5 s | no |
 
 The fourth row cut the loss of one router's return from 265 to 38 Tb (0.5.0: 379), and the time to 99% from 10.6 to 2.5 s.
+
+After the last row, the network still delivered only 77% after 15 s: grants and plans kept the CPUs saturated. The niceness is now 6, because at 2 a restart
+of all routers took 11.6 s to start their processes, and at 6 it took 9.4 s. The return of 45 was not timed again.
+
+With the 45 routers on a second address, their pause was detected after 6.3 s (median), since the starved neighbours had negotiated slow hellos. On resuming, their links were
+up after 3.7 s (median), and throughput stayed at 99% after 21 s. On `demo`, a pause on two addresses was detected in 0.44 to 0.74 s, with routers of both releases.
+The case `lost-hello-takes-long-link-down` carries 99.3% with the round trip in the hold time.
 
 In the simulation, on 150 sites with 1,350 bundles, a router's return after an outage costs 2,059 messages. Sending each of its 19 advertisements on each arc
 would be 51,300 without batching. About one message per bundle is the repair that a hello carries on processes. `tests/router/test_restart_cost.py` bounds it.
@@ -54,10 +62,15 @@ would be 51,300 without batching. About one message per bundle is the repair tha
 - **Restarting a connection when the neighbour's stream arrived.** On starved CPUs the two ends cancelled each other's attempts, until the hold time of a closed stream expired.
 - **Flooding at once to unreachable neighbours**, as RFC 9667 does temporarily. While 45 routers waited for each other, it sent the others 13,600 messages in 5 s.
 - **Advertising members of unknown signal while starting.** Two such routers made an urgent partial failure, and all slices replanned 0.5 s into a return. They now block the bundle until one of them knows.
+- **Answering controllers while holding links down.** A fault schedule showed a controller that reached only the returning router, took the others for disconnected, and revoked them. Such a router now defers that fence.
+  In another, two neighbours that restarted in turn waited 5 s for each other.
 - Weak dictionaries as the cache of encodings took 6% of the routers' time during a return. A plain one by key needs no weak references.
 
 ## Left open
 
+- **A restart of all routers** had not recovered after 45 s on 10 cores. Their processes start over 8 s, so the first ones time their neighbours out: 4,899 changes of a link's status.
+  `experiments/pending/longer-start-in-a-full-restart.diff` waits 4 s instead of 1 s while most responses come from starting neighbours. One run had 57 changes, recovered in 35 s,
+  and lost 15,200 instead of 23,200 Tb. It has not run the tests or the fault schedules, and it delays a group that restarts beside a dead router by 3 s.
 - A failed member between two paused routers on different machines, or behind a starved one, still overloads its bundle until a hold time has passed. No message can arrive earlier.
 - A step of a router can refit up to three times: for link state, for the floor of unreachable owners, and for grants. One refit at its end would save perhaps a quarter of them.
 - The emulated data plane was at most a tenth of the routers' time in every storm, since its steps already back off. It is unchanged.
