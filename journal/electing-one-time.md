@@ -34,16 +34,16 @@ A controller now steps to the median of its routers, not to the middle of their 
 
 ## Results
 
-`python -m experiments.first_start_clocks 1000 300` simulates 300 first starts on a star, a chain and a grid. A minority has errors of 1.1 to 4.5 s, and the routers start in a random order. None of these seeds was used during the work.
+`python -m experiments.first_start_clocks 1000 300` simulates 300 first starts on a star, a chain and a grid. A minority has errors of 1.1 to 4.5 s, and the routers start in a random order. No rule was tuned on these seeds.
 
 | Starts that ended with | 0.5.0 | Now |
 | --- | --- | --- |
 | a router over 1 s off | 69 | 0 |
-| a router over 0.25 s off | 69 | 2 |
+| a router over 0.25 s off | 69 | 3 |
 | the controller over 1 s off | 27 | 0 |
 | a bundle down | 13 | 0 |
 
-The two changes were not measured apart. 300 schedules with `--faults wrong_clock clock_error suspend clock_drift crash mass_reboot` from seed 56000 had no violation.
+The two changes were not measured apart. 300 schedules with `--faults wrong_clock clock_error suspend clock_drift crash mass_reboot image_restore empty_disk` from seed 60000 had no violation.
 
 On processes with wall clocks that `faketime` shifts, `early-wrong-clocks-split-network` admitted 100%, and the controller of `one-wrong-router-shifts-controller-clock` ended 0.01 s off.
 Six routers, half of them on 0.5.0, all held plans after a first start, single restarts and a blackout, each with errors of 1.8 to 500 s.
