@@ -40,12 +40,25 @@ Simulated. "First" is commit 26c5c020, with a split penalty of 0.05 and no churn
 The one miss, seed 20081, priced a lender's margin by the mean over its paths, although an unused claim idles the costliest one. With the maximum it carries 96.5% (0.5.0: 96.1%).
 
 On `heavy-drift-1.3` the shares now lose only 0.16 points, and the rest of the gap is the controllers' estimates and lag. So no share rule can bring that row to much over 99%.
-Churn and plans rose there, and the least served pairs get less. That is open. The other overloaded rows, `growth`, and the times until shares settle were not measured.
+Churn and plans rose there, and the least served pairs get less. That is open. A deadband of 1.6% instead of 0.8% changed neither.
+The other overloaded rows of `backbone`, `growth`, and the time from a failure to the final shares were not measured.
+
+With the final settings, on seed 211:
+
+| Measure | 0.5.0 | Final |
+| --- | --- | --- |
+| `demo-step`: of the optimum; churn of all changes; p1 satisfaction; seconds from a step to within 1% | 99.80%; 13.8%; 96%; 11 | 99.83%; 13.3%; 89%; 31 |
+| `demo-cuts`: of the optimum; churn of all changes; refits per router | 99.72%; 107.7%; 65.6 | 99.77%; 92.6%; 35.5 |
+| `share_guarantee` traffic on `shared-link`, 20 cases: worst cycle, of static | | 100.0% |
+| Random networks 30000 to 30049: worst cycle | | 97.8% |
+
+The step settles more slowly because of the capacity for recent peaks: with `peak_value` near 0 it takes 11 s, and the row carries 99.86%.
+Remembering a peak only once a pair has returned to it should keep the bursts' protection without that cost. It was not tried.
 
 With one slice of `backbone` entirely unforecast `interactive` at 1.3 times its traffic, and the others' `bulk` at 2.5 times, an LP inside the settled shares carries 99.96% of that slice (static shares: 94.2%).
 On one link, 85 Gbps of unforecast `interactive` beside a flood of `bulk` gets over 98% in the simulation (0.5.0: 7 Gbps).
 
-The rule has about 1,100 lines and 40 parameters. The same files had about 1,500 lines, and 69 parameters in the part that was replaced. The aim was half.
+The rule has 1,089 lines and 46 named parameters. The files that it replaces had 1,493 and 90. The aim was half of both.
 
 ## Ablations
 
