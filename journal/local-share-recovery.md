@@ -50,6 +50,7 @@ Version 4 is also simpler: any return ends a cut, where version 3 tracked each r
 | A policer dropped a provisioned share (seed 5193) | Brief static shares ended a floor outright, and the router renewed its lease on a grant from before the cut | Static shares only release the floor, and no lease is renewed on it |
 | Shares summed to 1.07 (seed 7053 with `--shares`) | All other routers restarted during one router's pause. Their new cut had a lower sequence than a record that only the paused router remembered | The sequence includes the clock, as that of link state does |
 | A policer dropped a loan for one flooding delay (seed 6185) | Two routers restarted in a partition, forgot a revocation and lent. At the heal, the echoes of their previous runs released it at once | An echo counts only if its sequence is at least its origin's reset |
+| A slice's only router stayed on the floor for 14 s, in 3 of 12 schedules of share faults | The revocation waited four times as long while the other relays were heard | That rule is gone. Only overload and changing link state delay it |
 | A router stayed below its provisioned share 49 s into an outage (seed 1116) | It had copied the lease of an owner that was its own relay, and so renewed without a network | A lease is extended only within 0.4 leases of another router's message |
 | A slice in an outage would keep every cut unconfirmed (by reading) | Its boundary routers confirm in share messages | After 14 s a cut counts as confirmed, on the old assumptions |
 

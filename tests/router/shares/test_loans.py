@@ -33,6 +33,7 @@ def test_the_schedules_detect_a_headend_that_uses_a_larger_floor_than_owners_res
         pytest.param(3022, (), id="a relay is on the floor of only its own arcs"),
         pytest.param(5193, (), id="brief static shares follow a cut"),
         pytest.param(6185, (), id="a side has forgotten a revocation that it has echoed"),
+        pytest.param(9296, (), id="a relay answers just before it knows its leases"),
         pytest.param(2400, (), id="a revocation reaches a distant owner late"),
         pytest.param(3119, (), id="a loan closely follows static shares"),
         pytest.param(3568, (), id="static shares follow a revocation"),

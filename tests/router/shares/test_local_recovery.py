@@ -211,7 +211,7 @@ def test_a_router_without_share_messages_ends_the_floor_after_a_restart_of_all_r
     ring = start_loan(lambda receiver, _: receiver == 5)
     for site in range(6):
         restart_router(ring, site)
-    ring.run_until(LOAN_AT_S + 16)
+    ring.run_until(LOAN_AT_S + 6)
     assert all(has_provisioned_shares(ring, site) for site in range(6))
 
 

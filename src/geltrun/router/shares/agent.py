@@ -392,12 +392,9 @@ class ShareAgent:
         is_limited &= view.is_reachable
         is_stalled = fallback.is_stalled(self.is_overloaded, now_s) and is_limited.any()
         if is_stalled and self._relay_site == site:
-            fields = is_limited, self._config.network, view, now_s - timing.peer_timeout_s
             if self._cuts.write_at_s < math.inf:  # Restarted owners await the unreachable routers.
                 self._cuts.write_cut(now_s)
-            elif fallback.is_revocation_due(
-                self._membership.has_silent_source(*fields), *arguments
-            ):
+            elif fallback.is_revocation_due(*arguments):
                 logger.warning("no router of the slice has grants; revoking all loans")
                 self._revocation.revoke_loans(now_s + timing.floor_lease_s)
         self._update_advertisements(now_s)

@@ -2,7 +2,7 @@
 
 It floods its request, and the first other router of its slice floods a copy of its grants. That
 costs two advertisements, and ends no loan. If that router has no grants either, the relay revokes
-the loans (see ``revocation``). It waits longer while share messages still arrive.
+the loans (see ``revocation``).
 """
 
 import math
@@ -11,9 +11,8 @@ from collections.abc import Callable
 from geltrun.model.shares import GrantCopy, GrantRequest
 from geltrun.router.shares.flooded import FloodedValues, RecordKind
 
-REQUEST_TIMEOUT_S = 1.5  # it doubles with each flooded request
+REQUEST_TIMEOUT_S = 1.5  # it doubles with each flooded request after the third
 REVOCATION_TIMEOUT_S = 3.5
-MESSAGE_FACTOR = 4  # of that timeout, while all relays are heard
 # A router that is short of CPU time expects late messages, and waits this many times as long.
 OVERLOAD_FACTOR = 4
 # While link state changes, routers are still returning, and grants are expected to be late.
@@ -74,7 +73,7 @@ class FloorFallback:
 
     def flood_request(self, has_responder: bool, is_overloaded: bool, now_s: float) -> None:
         if now_s >= self._request_at_s:
-            self._request_at_s = now_s + REQUEST_TIMEOUT_S * 2**self._request_count
+            self._request_at_s = now_s + REQUEST_TIMEOUT_S * 2 ** max(self._request_count - 1, 0)
             if has_responder and self._is_overdue(REQUEST_TIMEOUT_S, is_overloaded, now_s):
                 self._flooded.flood_value(RecordKind.REQUEST, self._request, now_s)
                 self._request_count += 1
@@ -87,12 +86,9 @@ class FloorFallback:
         quiet_s = QUIET_TIME_S * (OVERLOAD_FACTOR if is_overloaded else 1)
         return now_s >= max(self.link_state_at_s, self._since_s) + quiet_s
 
-    def is_revocation_due(
-        self, is_silent: bool, has_responder: bool, is_overloaded: bool, now_s: float
-    ) -> bool:
-        timeout_s = REVOCATION_TIMEOUT_S * (1 if is_silent else MESSAGE_FACTOR)
+    def is_revocation_due(self, has_responder: bool, is_overloaded: bool, now_s: float) -> bool:
         is_answered = self._is_flooded_copy_received or not has_responder
-        return is_answered and self._is_overdue(timeout_s, is_overloaded, now_s + 1e-6)
+        return is_answered and self._is_overdue(REVOCATION_TIMEOUT_S, is_overloaded, now_s + 1e-6)
 
     def _is_overdue(self, timeout_s: float, is_overloaded: bool, now_s: float) -> bool:
         return now_s >= self._since_s + timeout_s * (OVERLOAD_FACTOR if is_overloaded else 1)

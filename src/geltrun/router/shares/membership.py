@@ -1,11 +1,9 @@
 """What a relay does for the routers that leave and return: it confirms cuts, and copies grants."""
 
-import math
-
 import numpy as np
 from msgspec.structs import replace
 
-from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
 from geltrun.model.shares import Envelope, GrantRequest, MemberReport, RelayReport
 from geltrun.router.shares.cuts import CutHistory
@@ -19,13 +17,11 @@ class Membership:
         self._site, self._held, self._cuts = site, held, cuts
         self._member_cut_ids: dict[int, int] = {}  # by site, of its last report
         self._relay_cut_ids: dict[int, int] = {}  # likewise
-        self._heard_at_s: dict[int, float] = {}  # by site
         self._requests: dict[int, GrantRequest] = {}  # by site
         self._unanswered: set[int] = set()
 
-    def record_report(self, report: MemberReport | RelayReport, now_s: float) -> None:
+    def record_report(self, report: MemberReport | RelayReport) -> None:
         sender = report.sender
-        self._heard_at_s[sender] = now_s
         if isinstance(report, RelayReport):
             self._relay_cut_ids[sender] = report.cut_id
             return
@@ -77,14 +73,3 @@ class Membership:
         # A slice in a share outage confirms nothing, and must not keep the others from lending.
         is_overdue = now_s > self._cuts.cut_at_s + DETECTION_BOUND_S
         return view.cut.cut_id if is_overdue or cut_ids <= {view.cut.cut_id} else 0
-
-    def has_silent_source(
-        self, is_awaited: BoolArray, network: Network, view: NetworkView, since_s: float
-    ) -> bool:
-        """Return whether a relay or one of those members is silent since ``since_s``.
-
-        An owner that has restarted grants nothing until every slice has acknowledged.
-        """
-        is_member = network.site_slice == network.site_slice[self._site]
-        sources = *view.relays.values(), *np.flatnonzero(is_awaited & is_member).tolist()
-        return any(self._heard_at_s.get(site, -math.inf) < since_s for site in sources)

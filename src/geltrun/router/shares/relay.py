@@ -72,7 +72,7 @@ class Relay:
             if self.lending.receive_claims(slice_index, message, now_s):
                 self._batches.schedule_updates(True, now_s)
             return
-        self._membership.record_report(message, now_s)
+        self._membership.record_report(message)
         if isinstance(message, RelayReport):
             tables.merge_relay_report(slice_index, message, max_time_s)
             self._heard_at_s[slice_index] = now_s
