@@ -237,9 +237,9 @@ class PlanningScheduler:
     def finish_job(self, result: PlanningResult) -> bool:
         """Return whether to roll ``result`` out. A failure preempts it, but not twice in a row."""
         self._planner, self._result = result.planner, result
-        for site, routing in result.routings.items():
-            if self._was_reachable[row := self._sites.index(site)].sum() > 1:  # not itself cut off
-                self._is_planned[row, routing.policies.endpoint] = True
+        for row, site in enumerate(self._sites):
+            if site in result.routings and self._was_reachable[row].sum() > 1:  # not itself cut off
+                self._is_planned[row, result.routings[site].policies.endpoint] = True
         if self._job:
             self._policy.record_result(self._job, result.routings)
         if self._change:
