@@ -64,3 +64,13 @@ def test_the_index_links_to_every_page_of_the_manual():
     pages = {page for page in manual.rglob("*.md") if page.parent.name != "benchmarks"}
     linked_pages = {target for target, _ in list_links(manual / "README.md")}
     assert pages - linked_pages == {manual / "README.md"}
+
+
+def test_the_known_issues_name_existing_tests():
+    names = re.findall(r"`([^` ]+)`", (REPOSITORY / "docs/known-issues.md").read_text())
+    source = "".join(path.read_text() for path in (REPOSITORY / "tests").rglob("test_*.py"))
+    test_names = {name for name in names if name.startswith("test_")}
+    assert test_names
+    assert test_names - set(re.findall(r"def (test_\w+)", source)) == set()
+    paths = [name if name.startswith("tests/") else f"tests/cases/{name}" for name in names]
+    assert [path for path in paths if path.count("/") > 2 and not (REPOSITORY / path).exists()] == []
