@@ -8,11 +8,13 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Shares and provisioning
 
-- [The share rule: logit claims over all walks](share-rule.md)
+- [Claims from one whole-network solve in each relay](independent-claims.md)
+- [Share recovery that concerns only the routers involved](local-share-recovery.md)
+- [The share rule: logit claims over all walks](share-rule.md) (reversed)
 - [Dynamic shares as expiring loans](expiring-loans.md) (partly reversed)
-- [Resets and revocations without timers](causal-resets.md)
+- [Resets and revocations without timers](causal-resets.md) (partly reversed)
 - [Transfers after a failure or a heal](transfers-after-faults.md)
-- [What a slice lends](what-a-slice-lends.md)
+- [What a slice lends](what-a-slice-lends.md) (partly reversed)
 - [Moving shares: relays, revisions and leases](share-transfer.md) (partly reversed)
 - [Shares that change at run time](dynamic-shares.md) (reversed)
 - [How much better can static shares be?](static-share-limits.md)
@@ -23,6 +25,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Planner and headend
 
+- [One limit on the cost of priorities](one-limit-on-priorities.md)
 - [Allowances and hedging](allowances-and-hedging.md) (partly reversed)
 - [Dividing allowances on sampled demands](sampled-allowances.md) (reversed except for safe plans)
 - [How a headend fits its policies](headend-fitting.md) (partly reversed)
@@ -48,6 +51,11 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Rollout and recovery
 
+- [Flooding that does not collapse when routers return](flooding.md)
+- [Controllers that do less under overload](recovery-of-controllers.md)
+- [Faults of elections and leases that stay open](limits-of-elections.md)
+- [Electing one time](electing-one-time.md)
+- [Disk images that are restored together](restored-regions.md)
 - [The rollout protocol](rollout-protocol.md) (partly reversed)
 - [One reservation rule for allowances and shares](one-reservation-rule.md)
 - [Continuing without a router or a controller](revocation-and-takeover.md)
@@ -65,6 +73,10 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Operations
 
+- [One rule for the guard](one-rule-for-the-guard.md)
+- [The policers of an open migration](policers-of-an-open-migration.md)
+- [Release a detour before a drain's traffic moves](detours-before-drains.md)
+- [One rule from counters to rates](one-counter-rule.md)
 - [One mechanism for drains, freezes and deployments](operator-intent.md)
 - [Moving a running cluster to a new deployment](migration.md)
 - [Authentication by default](authentication.md) (partly reversed)
@@ -79,6 +91,9 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Importing and offline planning
 
+- [One rule for the rows of a traffic file](one-rule-for-traffic-rows.md)
+- [Predicting a deployment's link loads](predicting-link-loads.md)
+- [Upgrades during swept failures](upgrades-during-failures.md)
 - [Files as people export them](exported-files.md)
 - [Site names in CSV files](site-names.md)
 - [Scaling imported traffic to a load](scaling-to-a-load.md)
@@ -88,6 +103,8 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Emulation and evaluation
 
+- [Verdicts from recorded facts](verdicts-from-recorded-facts.md)
+- [One numbering of links for a whole run](run-numbering.md)
 - [Scenario generator](scenario-generator.md)
 - [Traffic, faults and reads inside a cycle](emulation-inside-a-cycle.md)
 - [A data plane that never double counts, and that stays out of the way](data-plane.md) (partly reversed)
