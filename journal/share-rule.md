@@ -1,6 +1,6 @@
 # The share rule: logit claims over all walks
 
-> The claims and prices still hold. [What a slice lends](what-a-slice-lends.md) adds a guarantee to them.
+**Reversed:** [one solve in each relay](independent-claims.md) has replaced the claims and prices.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # What a slice lends
 
+**Partly reversed:** [one budget for all margins](independent-claims.md) has replaced most of these rules.
+
 ## The problem
 
 With one common price, a slice that floods a site prices the others out of it, and a slice that was idle for 10 s loses its next burst.
