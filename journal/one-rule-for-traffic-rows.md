@@ -20,6 +20,10 @@ repeat without an option only as (1) equally many adjacent, different rows in ev
 column differs, since that may name a poller. Equality of two rows is the only use of a value. The first version of (1) had no limit on the span of a poll, and
 summed a site that was polled every minute beside sites polled every five; an old test caught it.
 
+A second reader found two wrong results in the first version, both with unnamed routers beside long blanks. The search for spikes took its quantile over all
+routers' rows, so nine polls of one busy router were "impossible". And a blank standby router counted as 0. The quantile now uses each poll's largest row, and the
+test of 0.5.0 for a stable order of rows is back. It affects only the estimate of a missing value.
+
 ## Results
 
 `experiments/generated_exports.py 9000 500`, seeds not used while writing the rule, no options. Right / refused / wrong:
@@ -34,7 +38,7 @@ summed a site that was polled every minute beside sites polled every five; an ol
 | redundant pollers, named in a column | 0 / 53 / 447 | 0 / 435 / 65 |
 | periodic bins | 0 / 208 / 292 | 0 / 261 / 239 |
 
-The package lost about 220 lines, far fewer than a review expected: the handling of times, which needs no values, is most of what remains.
+The package lost about 180 lines, far fewer than a review expected: the handling of times, which needs no values, is most of what remains.
 
 ## What no rule can decide
 

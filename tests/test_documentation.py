@@ -73,4 +73,6 @@ def test_the_known_issues_name_existing_tests():
     assert test_names
     assert test_names - set(re.findall(r"def (test_\w+)", source)) == set()
     paths = [name if name.startswith("tests/") else f"tests/cases/{name}" for name in names]
-    assert [path for path in paths if path.count("/") > 2 and not (REPOSITORY / path).exists()] == []
+    assert [
+        path for path in paths if path.count("/") > 2 and not (REPOSITORY / path).exists()
+    ] == []

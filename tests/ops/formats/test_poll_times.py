@@ -131,13 +131,16 @@ def test_snmp_counters_are_not_read_as_bins(import_polls):
 
 @pytest.mark.parametrize("blank_polls", [range(3, 48), range(3, 40), range(9, 11), range(30)])
 @pytest.mark.parametrize("standby_gbps", [0, 5])
-def test_a_blank_rate_is_interpolated_from_its_own_router(tmp_path, blank_polls, standby_gbps):
+@pytest.mark.parametrize(("has_names", "is_shuffled"), [(True, True), (False, False)])
+def test_a_blank_rate_is_interpolated_from_its_own_router(
+    tmp_path, blank_polls, standby_gbps, has_names, is_shuffled
+):
     rng, ends = np.random.default_rng(0), ",".join(TOPOLOGY.site_names[:2])
     active_gbps, lines = np.where(np.arange(48) < 9, 90, 10), []
     for poll, rate_gbps in enumerate(active_gbps):
         cells = rate_gbps, "" if poll in blank_polls else standby_gbps
-        for router in rng.permutation(2):
-            lines.append(f"{START_S + 300 * poll},{ends},{cells[router]},r{router}")
+        for router in rng.permutation(2) if is_shuffled else range(2):
+            lines.append(f"{START_S + 300 * poll},{ends},{cells[router]},r{router * has_names}")
     (tmp_path / "a.csv").write_text("\n".join(["time,source,target,rate_gbps,router", *lines]))
     series = api.import_traffic(tmp_path / "a.csv", TOPOLOGY)
     assert series.rate_gbps[:, 0] == pytest.approx(active_gbps + standby_gbps)

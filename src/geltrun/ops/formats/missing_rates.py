@@ -18,12 +18,17 @@ MAX_IMPOSSIBLE_FRACTION = 0.1  # of a series; more such rates are demand that do
 MIN_SPIKE_RATIO = 2.0  # to both the site's capacity and the other rates of the series
 
 
-def find_spikes(rate: FloatArray, series: IntArray, max_rate: FloatArray) -> BoolArray:
-    """Select the samples that are far above both ``max_rate`` and the rest of their series."""
+def find_spikes(
+    rate: FloatArray, series: IntArray, cell: IntArray, max_rate: FloatArray
+) -> BoolArray:
+    """Select the samples that are far above both ``max_rate`` and their series in other polls."""
     is_spike: BoolArray = rate > MIN_SPIKE_RATIO * max_rate
     selected = np.flatnonzero(np.isin(series, series[is_spike]) & ~np.isnan(rate))
     for samples in split_by_key(selected, series) if len(selected) else ():
-        usual_rate = np.quantile(rate[samples], 1 - MAX_IMPOSSIBLE_FRACTION, method="lower")
+        cells, index = np.unique(cell[samples], return_inverse=True)
+        largest_rate = np.zeros(len(cells))
+        np.maximum.at(largest_rate, index, rate[samples])
+        usual_rate = np.quantile(largest_rate, 1 - MAX_IMPOSSIBLE_FRACTION, method="lower")
         is_spike[samples] &= rate[samples] > MIN_SPIKE_RATIO * usual_rate
     return is_spike
 
@@ -101,6 +106,33 @@ def estimate_missing_rates(rate_gbps: FloatArray, poll: IntArray, series: IntArr
         is_own = router == index
         estimate_gbps[is_own] = _interpolate_router(table_gbps, polls, index)[poll_index[is_own]]
     return estimate_gbps
+
+
+def estimate_unnamed_rates(rate_gbps: FloatArray, cell: IntArray, series_count: int) -> FloatArray:
+    """Fill the blank samples of each series whose unnamed routers keep their order in its polls."""
+    estimate_gbps, (poll, series) = rate_gbps.copy(), np.divmod(cell, series_count)
+    selected = np.flatnonzero(np.isin(series, series[np.isnan(rate_gbps)]))
+    for own in split_by_key(selected[np.argsort(cell[selected], kind="stable")], series):
+        _, index, count = np.unique(cell[own], return_inverse=True, return_counts=True)
+        router_count = np.bincount(count[index]).argmax()
+        own = own[count[index] == router_count]
+        if router_count > 1 and _has_stable_order(rate_gbps[own].reshape(-1, router_count)):
+            position = np.arange(len(own)) % router_count
+            estimate_gbps[own] = estimate_missing_rates(rate_gbps[own], poll[own], position)
+    return estimate_gbps
+
+
+def _has_stable_order(rate_gbps: FloatArray) -> bool:
+    """Return whether the columns of ``rate_gbps[poll, position]`` each follow one router."""
+    is_blank = np.isnan(rate_gbps)
+    complete_gbps = rate_gbps[~is_blank.any(axis=1)]
+    variation_gbps, sorted_variation_gbps = (
+        np.abs(np.diff(table, axis=0)).sum() for table in (complete_gbps, np.sort(complete_gbps))
+    )
+    change = np.diff(is_blank.astype(int), axis=0)
+    swap_count = np.sum((change > 0).any(axis=1) & (change < 0).any(axis=1))
+    has_moving_blanks = swap_count > 1 + is_blank.any(axis=1).sum() / 4
+    return bool(variation_gbps <= 2 * sorted_variation_gbps and not has_moving_blanks)
 
 
 def _interpolate_router(rate_gbps: FloatArray, polls: IntArray, router: int) -> FloatArray:

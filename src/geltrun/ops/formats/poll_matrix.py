@@ -92,7 +92,7 @@ class PollMatrix:
             missing_rates.check_bin_lengths(self._origin, polls, interval_s)
         self._check_periodic_gaps(cells, interval_s, len(polls) < shape[0])
         is_kept = self._select_samples(cells, first_sample, sample_cell, interval_s)
-        value = self._remove_impossible_values(interval_s)
+        value = self._remove_impossible_values(sample_cell, interval_s)
         filled_cells, cell_value = self._fill_cells(
             cells, sample_cell[is_kept], value[is_kept], polls
         )
@@ -191,11 +191,13 @@ class PollMatrix:
         log_count(self._origin, added_count, "rows repeat a pair and are added to its rate")
         return is_kept
 
-    def _remove_impossible_values(self, interval_s: float) -> FloatArray:
+    def _remove_impossible_values(self, sample_cell: IntArray, interval_s: float) -> FloatArray:
         """Return the values, with NaN for those that a counter's reset or wrap has caused."""
         samples, scale = self._samples, interval_s if self._layout.is_volume else 1.0
         max_value = scale * samples.pair_capacity_gbps[samples.series_pair[samples.series]]
-        is_impossible = missing_rates.find_spikes(samples.value, samples.series, max_value)
+        is_impossible = missing_rates.find_spikes(
+            samples.value, samples.series, sample_cell, max_value
+        )
         is_impossible |= samples.value < 0
         is_excessive = (samples.value > max_value) & (samples.time_s > 0) & ~is_impossible
         for is_selected, message in (
@@ -215,6 +217,10 @@ class PollMatrix:
     ) -> tuple[IntArray, FloatArray]:
         """Return ``cells`` and the missed ones, and their sums, estimated where incomplete."""
         count, mode = self._series_count, self._options.absent_rates
+        if (blank_count := np.isnan(value).sum()) and len(value) > len(cells):
+            value = missing_rates.estimate_unnamed_rates(value, cells[sample_cell], count)
+            message = "blank rates are interpolated from the rows with their position in a poll"
+            log_count(self._origin, blank_count - np.isnan(value).sum(), message)
         row_count, known_count = (np.bincount(sample_cell, w) for w in (None, ~np.isnan(value)))
         usual_count = row_count if mode == "zero" else compute_usual_count(row_count, cells % count)
         is_complete = known_count >= np.maximum(usual_count, row_count)
