@@ -71,7 +71,7 @@ Seed 8123, 10 cores of a busy machine, cycles of 30 s, one run each. Flooding an
 
 - Every target for 10 cores was missed with seed 9417, on a machine that five clusters saturated. Alone on its cores, seed 8123 met two: one router returned in 1.6 s,
   before the share rule changed, and the first 45 restarts of a rolling restart carried 99.2% on average.
-- A cluster on 4 cores of that machine installed no plan, even before its fault, and 54 more routers restarted than the schedule named. Another run there lost a process of its analysis. The cause was not traced, and may be the shared machine.
+- A cluster on 4 cores of that machine installed no plan, even before its fault. 54 of its routers first started after cycle 0. Another run there lost a process of its analysis. The cause was not traced, and may be the shared machine.
 - The audit `random` (226, cycles of 20 s, 4 cores of that machine) still fails: 82% of the optimum after a drill, 6 of 30 restarts without a plan after 5 s, and 2 needless takeovers. They were not traced.
-- Of 200 new mixed schedules, seed 7300037 violated `floor` and 7300059 `progress`. The second passes on later code, which may only have shifted its timing.
+- Of 200 new mixed schedules, seed 7300037 violated `floor` and 7300059 `progress`. The second passes on later code, which may only have shifted its timing; the first remains.
 - A revocation takes 4 to 5 s after 45 routers stop, because each of four generations makes 77 routers advertise an echo. It is repeated in every cycle. That is the controllers' next bottleneck.
