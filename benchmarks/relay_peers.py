@@ -9,6 +9,7 @@ import numpy as np
 from geltrun.model.arrays import BoolArray
 from geltrun.model.deployment import Network
 from geltrun.model.shares import (
+    RECORD_TIME_COUNT,
     MemberReport,
     Records,
     RelayReport,
@@ -71,13 +72,13 @@ class RelayPeer:
         is_owner = np.arange(site_count) == self._site
         grants = self._draw_records(is_owner, range(network.slice_count), now_s)
         rate_gbps = self._generator.uniform(0, 5, (self._class_count, site_count))
-        acknowledged_s = grants.time_s[1:, 0].repeat(site_count, axis=1)
+        acknowledged_s = grants.time_s[1:3, 0].repeat(site_count, axis=1)
         return MemberReport(self._site, now_s, rate_gbps, grants, acknowledged_s, True)
 
     def _draw_records(self, is_owner: BoolArray, slices: Sequence[int], now_s: float) -> Records:
         owners = OwnerSet.from_sites(self._network.topology, np.flatnonzero(is_owner))
         share = self._generator.random((len(slices), len(owners.arcs))) / self._network.slice_count
-        time_s = np.full((3, len(slices), len(owners.sites)), now_s)
+        time_s = np.full((RECORD_TIME_COUNT, len(slices), len(owners.sites)), now_s)
         time_s[2] += LEASE_S
         return RecordChecksum(owners, np.array(slices)).build_records(
             time_s, quantize_shares(share)
