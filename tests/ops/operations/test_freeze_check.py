@@ -12,14 +12,14 @@ import pytest
 
 from geltrun.cli import change_preview, freeze_command
 from geltrun.model.errors import InputError
-from geltrun.model.intent import IntentKind, Version
+from geltrun.model.intent import TURN_KEY, IntentKind, Version
 from geltrun.model.messages import ControllerState
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, PolicyTable, Routing
 from geltrun.ops.operations import circuits, drain
-from geltrun.ops.operations.commands import collect_intent
+from geltrun.ops.operations.commands import collect_intent, collect_records
 from tests.ops.operations import test_guard
 from tests.ops.operations.test_guard import TOPOLOGY, build_policies
 
@@ -81,9 +81,12 @@ def test_freeze_is_refused_while_a_change_needs_new_plans(
     cluster, run_freeze, remove_links, forced_links
 ):
     remove_links(cluster, [0, *forced_links])
+    previous_records = collect_records(cluster.states)
     with pytest.raises(InputError, match=r"no plans yet .* cut off site"):
         run_freeze()
-    assert not collect_intent(cluster.states).frozen_slices
+    records = collect_records(cluster.states)
+    assert not records.pop(TURN_KEY).is_set
+    assert records == previous_records
     run_freeze(force=True)
 
 

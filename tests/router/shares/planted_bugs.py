@@ -181,10 +181,11 @@ COMMON_BUGS = [
     forget_grants_at_restart,
     omit_floor,
     accept_grants_from_before_floor,
+    borrow_despite_revocation,
     omit_checksums,
     acknowledge_for_any_member,
 ]
-EXPLORED_BUGS = [*COMMON_BUGS, use_loans_beyond_the_margin, borrow_despite_revocation]
-SHARE_BUGS = [*COMMON_BUGS, omit_floor_after_cut]
+EXPLORED_BUGS = [*COMMON_BUGS, use_loans_beyond_the_margin]
+SHARE_BUGS = [*COMMON_BUGS, omit_floor_after_cut, release_leases_at_once]
 # Few schedules expose these, so their search starts at one that does.
 FIRST_SEEDS = {omit_grant_expiry: 177, forget_grants_at_restart: 41}

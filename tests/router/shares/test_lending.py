@@ -183,19 +183,22 @@ def test_a_lost_reading_after_a_restart_does_not_count_as_no_traffic(site_slice)
 
 
 @pytest.mark.parametrize(
-    "rates",
+    ("rates", "priority"),
     [
-        {(*FIRST_PAIR, TrafficClass.INTERACTIVE): [110], (*SECOND_PAIR, TrafficClass.BULK): [2]},
-        {FIRST_PAIR: [350], SECOND_PAIR: [5]},
-        {FIRST_PAIR: [350], SECOND_PAIR: [30]},
+        (
+            {
+                (*FIRST_PAIR, TrafficClass.INTERACTIVE): [110],
+                (*SECOND_PAIR, TrafficClass.BULK): [2],
+            },
+            ClassPriority.SLICE,
+        ),
+        ({FIRST_PAIR: [350], SECOND_PAIR: [5]}, ClassPriority.NETWORK),
+        ({FIRST_PAIR: [350], SECOND_PAIR: [30]}, ClassPriority.NETWORK),
     ],
     ids=["interactive", "flood", "flood beside a busy lender"],
 )
-def test_traffic_above_the_capacity_of_a_link_fills_it(rates):
-    cluster, (_, (lender_gbps,)) = (
-        start_cluster(rates, class_priority=ClassPriority.SLICE),
-        rates.values(),
-    )
+def test_traffic_above_the_capacity_of_a_link_fills_it(rates, priority):
+    cluster, (_, (lender_gbps,)) = start_cluster(rates, class_priority=priority), rates.values()
     assert measure_admitted_gbps(cluster, [SECOND_PAIR], 0, 150) > 0.99 * lender_gbps
     assert measure_bottleneck_gbps(cluster, 150, 200) > 95
 

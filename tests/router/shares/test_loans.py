@@ -28,6 +28,11 @@ def test_the_schedules_detect_a_headend_that_uses_a_larger_floor_than_owners_res
     [
         pytest.param(113, ["pause", "pause"], id="a paused router delays a revocation"),
         pytest.param(29, ["migration", "reboot", "partition"], id="a grant follows a rollback"),
+        pytest.param(46, ["one_sided_partition"], id="a cut is detected on one side"),
+        pytest.param(262, ["successive_failures"], id="successive failures isolate a router"),
+        pytest.param(2, PARTITIONS, id="two partitions, seed 2"),
+        pytest.param(18, PARTITIONS, id="two partitions, seed 18"),
+        pytest.param(2891, (), id="mixed faults, seed 2891"),
         pytest.param(1032, (), id="a region heals at both of its ends"),
         pytest.param(1116, (), id="a copy comes from an owner that was its own relay"),
         pytest.param(3022, (), id="a relay is on the floor of only its own arcs"),
@@ -59,7 +64,7 @@ def test_a_rare_schedule_keeps_every_invariant(seed, kinds):
         (planted_bugs.release_leases_at_once, 0, ["mode_change"], "division|policer"),
         (planted_bugs.release_leases_before_their_owners, 0, ["mode_change"], "policer"),
         (planted_bugs.borrow_despite_revocation, 0, ["mode_change"], "division|policer"),
-        (planted_bugs.keep_cut_after_return, 2, PARTITIONS, "division|policer"),
+        (planted_bugs.keep_cut_after_return, 5, PARTITIONS, "division|policer"),
         (planted_bugs.copy_grants_without_leases, 0, OUTAGE, "policer"),
         (planted_bugs.omit_flooded_requests, 0, OUTAGE, "provisioned"),
         (planted_bugs.police_a_revocation_at_once, 3, ["mode_change"], "policer"),
@@ -69,19 +74,10 @@ def test_a_rare_schedule_keeps_every_invariant(seed, kinds):
     ],
 )
 def test_a_recorded_schedule_detects_a_planted_bug(monkeypatch, plant_bug, seed, kinds, invariant):
-    """A change of timing can move the first such schedule to one of the next seeds."""
-    seeds, run_seeds = range(seed, seed + 30), []
-
-    def run_schedules():
-        for each in seeds:
-            run_seeds.append(each)
-            LoanSchedule(each, kinds).run()
-
+    LoanSchedule(seed, kinds).run()
     plant_bug(monkeypatch)
     with pytest.raises(InvariantError, match=invariant):
-        run_schedules()
-    monkeypatch.undo()
-    LoanSchedule(run_seeds[-1], kinds).run()
+        LoanSchedule(seed, kinds).run()
 
 
 def run_double_failure():

@@ -50,7 +50,7 @@ def compute_claims(
 def test_claims_conserve_flow_at_every_site(seed):
     rng = np.random.default_rng(seed)
     ends = [(site, (site + 1) % 20) for site in range(20)] + rng.integers(20, size=(40, 2)).tolist()
-    links = [(*end, rng.uniform(100, 400), rng.uniform(0, 30)) for end in ends]
+    links = [(*end, rng.uniform(10, 400), rng.uniform(0, 30)) for end in ends]
     rate_gbps, topology = rng.uniform(0, 5, (2, 20)), build_topology(links)
     rates = {(s, t): [rate_gbps[row, t]] for row, s in enumerate((3, 7)) for t in range(20)}
     claim_gbps = compute_claims(links, rates)[0, 1]
