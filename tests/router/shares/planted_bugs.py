@@ -188,4 +188,4 @@ COMMON_BUGS = [
 EXPLORED_BUGS = [*COMMON_BUGS, use_loans_beyond_the_margin]
 SHARE_BUGS = [*COMMON_BUGS, omit_floor_after_cut, release_leases_at_once]
 # Few schedules expose these, so their search starts at one that does.
-FIRST_SEEDS = {omit_grant_expiry: 177, forget_grants_at_restart: 41}
+FIRST_SEEDS = {omit_grant_expiry: 177, forget_grants_at_restart: 41, release_leases_at_once: 49}
