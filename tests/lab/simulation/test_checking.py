@@ -212,6 +212,12 @@ class ShareFaultSchedule(DynamicShareSchedule):
         self.cluster.run_until(self.cluster.settings.get_cycle_start(5))
 
 
+@pytest.mark.parametrize("seed", [4, 9, 11, 17, 25, 27, 48])
+def test_a_restart_among_lost_share_messages_keeps_every_invariant(seed):
+    """The search for planted bugs skips a schedule that violates only the ``floor`` invariant."""
+    ShareFaultSchedule(seed).run()
+
+
 @pytest.mark.parametrize("plant_bug", SHARE_BUGS)
 def test_random_schedules_detect_a_bug_in_the_share_protocol(monkeypatch, plant_bug):
     plant_bug(monkeypatch)
