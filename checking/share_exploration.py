@@ -199,7 +199,7 @@ def _restart_node(state: State, index: int) -> State:
         state.now_s + offsets_s[index],
     )
     resets = copy.deepcopy(state.resets)
-    resets[index].start_reset(clock_s)
+    resets[index].start_reset(clock_s, is_dynamic=True)
     state = replace(state, resets=resets)
     if index == OWNER:
         time_s = resets[OWNER].own_reset.time_s

@@ -68,6 +68,7 @@ class GrantReset:
     origin: int
     time_s: float = -math.inf  # later than all of those, and than its previous reset
     is_isolated: bool = False  # ignored; release 0.5.0 sets it
+    is_dynamic: bool = False  # its share mode at the restart; release 0.5.0 does not set it
 
     @property
     def key(self) -> tuple[str, int]:

@@ -80,6 +80,7 @@ class Cut(msgspec.Struct, frozen=True, order=True, array_like=True):
     cut_id: int  # positive; its origin is the remainder by ``MAX_SITE_COUNT``
     inside: bytes  # one bit per site
     early_until_s: float  # until then, routers outside may not have heard of the last failure
+    reset_sum_s: float  # of the reset times of the routers at its boundary, as its origin knew them
 
     def find_inside(self, site_count: int) -> BoolArray:
         return np.unpackbits(np.frombuffer(self.inside, np.uint8), count=site_count).view(bool)

@@ -69,7 +69,7 @@ def test_a_restart_voids_the_acknowledgments_of_the_previous_run():
 
 def test_an_owner_refuses_an_acknowledgment_under_a_cut_that_it_has_seen_end():
     tables, is_isolated = RelayTables(CONFIGS[RELAY_SITE]), np.arange(3) == MEMBER_SITE
-    cut = Cut(5000, np.packbits(~is_isolated).tobytes(), -math.inf)
+    cut = Cut(5000, np.packbits(~is_isolated).tobytes(), -math.inf, 0.0)
     view = replace(VIEW, cut=cut, is_isolated=is_isolated)
     report_acknowledgment(tables, RELAY_SITE, 5.0)
     assert find_acknowledged_time(tables, view, view) == 5.0

@@ -282,6 +282,7 @@ class ShareAgent:
         times_s = {site: reset.time_s for site, reset in previous.items()}
         origins = [site for site, e in resets.items() if e.time_s > times_s.get(site, -math.inf)]
         self._held.end_loans(np.isin(range(len(self._view.is_reachable)), origins))
+        self._revocation.discard_static_releases([e for e in origins if resets[e].is_dynamic])
         self._resets.set_resets(resets)
         if self._resets.is_superseded:
             self._restart(now_s)
@@ -337,7 +338,7 @@ class ShareAgent:
         view = build_view(self._config, self._inputs.link_state, new_sites)
         if view.link_state != previous.link_state:
             self._fallback.link_state_at_s = now_s
-        is_excluding = cuts.update_cuts(network.topology, view, now_s)
+        is_excluding = cuts.update_cuts(network.topology, view, self._inputs.resets, now_s)
         self._view = replace(view, is_isolated=cuts.find_isolated_sites(), cut=cuts.cut)
         # A relay may still have acknowledged for this router while an owner was unreachable.
         was_reachable = resize_with_zeros(previous.is_reachable, len(view.is_reachable))
@@ -349,7 +350,7 @@ class ShareAgent:
         self._confirmed_cut_id = cut_id
 
     def _restart(self, now_s: float) -> None:
-        self._resets.start_reset(now_s)
+        self._resets.start_reset(now_s, self._inputs.mode is ShareMode.DYNAMIC)
         self._start_floor(np.ones_like(self._view.is_reachable), now_s)
         # A reset can date from a clock so far ahead that no headend has accepted its grants.
         issued_at_s = min(self._resets.own_reset.time_s, now_s + 2 * self._timing.clock_margin_s)
@@ -380,7 +381,7 @@ class ShareAgent:
     def _flood_values(self, now_s: float) -> None:
         fallback, view, timing, site = self._fallback, self._view, self._timing, self._config.site
         if now_s >= self._cuts.write_at_s:
-            self._cuts.write_cut(now_s)
+            self._cuts.write_cut(self._config.network.topology, now_s)
         fallback.answer_requests(
             partial(self._is_responder, now_s=now_s),
             partial(self._held.build_copy, is_reachable=view.is_reachable, now_s=now_s),
@@ -393,7 +394,7 @@ class ShareAgent:
         is_stalled = fallback.is_stalled(self.is_overloaded, now_s) and is_limited.any()
         if is_stalled and self._relay_site == site:
             if self._cuts.write_at_s < math.inf:  # Restarted owners await the unreachable routers.
-                self._cuts.write_cut(now_s)
+                self._cuts.write_cut(self._config.network.topology, now_s)
             elif fallback.is_revocation_due(*arguments):
                 logger.warning("no router of the slice has grants; revoking all loans")
                 self._revocation.revoke_loans(now_s + timing.floor_lease_s)

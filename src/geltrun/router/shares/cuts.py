@@ -3,7 +3,8 @@
 One router of the part floods a *cut*: the set of sites that it reaches. A cut is *intact* at a
 router until that router reaches a site outside it. Each router with a link across the cut
 *confirms* it while its own ends of those links are down. A link comes up only after the databases
-have crossed it, so once all have confirmed, the cut precedes any traffic from outside.
+have crossed it, so once all have confirmed, the cut precedes any traffic from outside. A restart of
+one of those routers also breaks the cut, since it no longer knows whether the cut has healed.
 
 A router that hears of a cut which excludes it goes to the floor (see ``grants``) on the arcs of the
 owners inside. ``experiments/shares/cut_model.py`` checks these rules.
@@ -15,13 +16,15 @@ of the routers writes one only to leave the floor, since its heal makes most rou
 
 import logging
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 from functools import lru_cache
 
 import numpy as np
+from msgspec.structs import replace
 
 from geltrun.model.arrays import BoolArray, IntArray
 from geltrun.model.limits import MAX_SITE_COUNT
+from geltrun.model.messages import GrantReset
 from geltrun.model.shares import Cut
 from geltrun.model.topology import Topology
 from geltrun.router.shares.flooded import FloodedValues, RecordKind
@@ -55,8 +58,11 @@ class CutHistory:
         self._is_reachable: BoolArray = np.zeros(0, bool)
         self._failed_at_s = self._returned_at_s = -math.inf  # when it last lost or gained a site
         self._needed_at_s = self.write_at_s = math.inf
+        self._resets: Mapping[int, GrantReset] = {}
 
-    def update_cuts(self, topology: Topology, view: NetworkView, now_s: float) -> BoolArray:
+    def update_cuts(
+        self, topology: Topology, view: NetworkView, resets: Mapping[int, GrantReset], now_s: float
+    ) -> BoolArray:
         """Return the owners inside the new cuts that exclude this router. Arrays are by site."""
         is_reachable, was_reachable = view.is_reachable, self._is_reachable
         site_count = len(is_reachable)
@@ -69,13 +75,18 @@ class CutHistory:
             if all(cut.cut_id % MAX_SITE_COUNT == origin for cut in cuts):
                 is_excluding |= self._merge_cuts(origin, cuts, now_s)
         self._intact = [c for c in self._intact if c.find_inside(site_count)[is_reachable].all()]
-        if (newest := max(self._intact, default=None)) != self.cut:
+        self._resets = resets
+        while (newest := max(self._intact, default=None)) and (
+            newest.reset_sum_s < self._sum_reset_times(topology, newest)
+        ):
+            self._intact.remove(newest)
+        if newest != self.cut:
             self.cut, self.cut_at_s = newest, now_s
         self.is_boundary = _find_boundary(topology, self.cut, ())
         self._schedule_write(view.ranking, now_s)
         return is_excluding
 
-    def write_cut(self, now_s: float) -> None:
+    def write_cut(self, topology: Topology, now_s: float) -> None:
         """The time in its ID orders it after the cuts that a restart has made it forget."""
         last_ids = (cuts[-1].cut_id for cuts in self._known.values() if cuts)
         number = max(int(1000 * now_s), max(last_ids, default=0) // MAX_SITE_COUNT + 1)
@@ -84,7 +95,8 @@ class CutHistory:
         is_early &= now_s < self._failed_at_s + DETECTION_BOUND_S
         early_until_s = self._failed_at_s + DETECTION_BOUND_S + self._clock_margin_s
         cut_id, inside = number * MAX_SITE_COUNT + self._site, np.packbits(self._is_reachable)
-        cut = Cut(cut_id, inside.tobytes(), early_until_s if is_early else -math.inf)
+        cut = Cut(cut_id, inside.tobytes(), early_until_s if is_early else -math.inf, 0.0)
+        cut = replace(cut, reset_sum_s=self._sum_reset_times(topology, cut))
         logger.info("flooding a cut without %d sites", np.count_nonzero(~self._is_reachable))
         cuts = *self._known.get(self._site, ()), cut
         self._flooded.flood_value(RecordKind.CUTS, cuts[-MAX_CUT_COUNT:], now_s)
@@ -111,6 +123,11 @@ class CutHistory:
             if not _find_boundary(topology, self.cut, links)[self._site]:
                 return self.cut.cut_id
         return 0
+
+    def _sum_reset_times(self, topology: Topology, cut: Cut) -> float:
+        """Each restart of a router at the boundary of ``cut`` raises the result."""
+        sites = np.flatnonzero(_find_boundary(topology, cut, ())).tolist()
+        return math.fsum(max(self._resets[e].time_s, 0.0) for e in sites if e in self._resets)
 
     def _merge_cuts(self, origin: int, cuts: tuple[Cut, ...], now_s: float) -> BoolArray:
         known, site_count = self._known.get(origin, ()), len(self._is_reachable)

@@ -46,11 +46,11 @@ class ResetHistory:
         if self.digest not in self.accepted_digests:
             self.accepted_digests.append(self.digest)
 
-    def start_reset(self, now_s: float) -> None:
+    def start_reset(self, now_s: float, is_dynamic: bool) -> None:
         """The clock before a restart may have been ahead, and so may the last reset's time."""
         last_at_s = max(self._flooded_at_s, self.own_reset.time_s)
         time_s = max(now_s + 2 * self._clock_error_s, last_at_s + _RESET_STEP_S)
-        self.own_reset = GrantReset(self.own_reset.origin, time_s)
+        self.own_reset = GrantReset(self.own_reset.origin, time_s, is_dynamic=is_dynamic)
 
 
 def find_new_sites(

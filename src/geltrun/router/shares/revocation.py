@@ -10,7 +10,7 @@ revocation without an end. Each step waits for the advertisements of the previou
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -56,6 +56,11 @@ class RevocationState:
         """Keep the loans and any revocation, because ``mode_record`` repeats the previous one."""
         self.advertisement = replace(self.advertisement, mode_version=mode_record.version)
 
+    def discard_static_releases(self, owners: Sequence[int]) -> None:
+        """``owners`` have restarted without the record of static shares, and may have lent."""
+        released_s = self.released_until_s
+        released_s[np.isin(range(len(released_s)), owners) & (released_s == math.inf)] = -math.inf
+
     def merge_advertisements(
         self,
         entries: Mapping[int, LoanRevocation],
@@ -77,8 +82,8 @@ class RevocationState:
         own = LoanRevocation(
             own.origin, known.sequence, own.mode_version, *times_s[:, own.origin].tolist()
         )
-        first_sequence = _get_first_sequence(own.origin, resets)
-        if own != known or (known.sequence < first_sequence and now_s < own.until_s < math.inf):
+        first_sequence = _get_first_sequence(own, resets)
+        if own != known or (known.sequence < first_sequence and now_s < own.until_s):
             own = replace(own, sequence=max(known.sequence + 1, first_sequence))
         self.advertisement = own
         self.policed_until_s = max(self.policed_until_s, self.advertisement.released_until_s)
@@ -101,9 +106,7 @@ class RevocationState:
         max_until_s = now_s + 2 * self._timing.floor_lease_s
         for site, entry in entries.items():
             is_current = site < site_count and entry.mode_version == self.advertisement.mode_version
-            is_current &= entry.until_s == math.inf or entry.sequence >= _get_first_sequence(
-                site, resets
-            )
+            is_current &= entry.sequence >= _get_first_sequence(entry, resets)
             if is_current and not max_until_s < entry.until_s < math.inf:
                 times_s[:, site] = entry.until_s, entry.released_until_s
         return times_s
@@ -117,9 +120,15 @@ class RevocationState:
         return self._awaited_until_s > now_s
 
 
-def _get_first_sequence(site: int, resets: Mapping[int, GrantReset]) -> int:
-    """An earlier run's advertisement is no echo: this run may have borrowed without knowing it."""
-    return int(1000 * max(resets[site].time_s, 0.0)) if site in resets else 0
+def _get_first_sequence(entry: LoanRevocation, resets: Mapping[int, GrantReset]) -> int:
+    """An earlier run's advertisement is no echo: this run may have borrowed without knowing it.
+
+    The exception is an echo of static shares, if this run has started with static shares too.
+    """
+    reset = resets.get(entry.origin)
+    if reset is None or (entry.until_s == math.inf and not reset.is_dynamic):
+        return 0
+    return int(1000 * max(reset.time_s, 0.0))
 
 
 def _build_advertisement(site: int, mode_record: IntentRecord | None) -> LoanRevocation:

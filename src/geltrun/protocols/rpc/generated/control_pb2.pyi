@@ -229,14 +229,16 @@ class LoanRevocation(_message.Message):
     def __init__(self, origin: _Optional[int] = ..., mode_version: _Optional[_Iterable[int]] = ..., until_s: _Optional[float] = ..., released_until_s: _Optional[float] = ..., sequence: _Optional[int] = ...) -> None: ...
 
 class GrantReset(_message.Message):
-    __slots__ = ("origin", "time_s", "is_isolated")
+    __slots__ = ("origin", "time_s", "is_isolated", "is_dynamic")
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     TIME_S_FIELD_NUMBER: _ClassVar[int]
     IS_ISOLATED_FIELD_NUMBER: _ClassVar[int]
+    IS_DYNAMIC_FIELD_NUMBER: _ClassVar[int]
     origin: int
     time_s: float
     is_isolated: bool
-    def __init__(self, origin: _Optional[int] = ..., time_s: _Optional[float] = ..., is_isolated: bool = ...) -> None: ...
+    is_dynamic: bool
+    def __init__(self, origin: _Optional[int] = ..., time_s: _Optional[float] = ..., is_isolated: bool = ..., is_dynamic: bool = ...) -> None: ...
 
 class FrozenShares(_message.Message):
     __slots__ = ("origin", "sequence", "freeze_ids", "share_units")
