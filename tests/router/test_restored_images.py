@@ -4,6 +4,7 @@ import copy
 
 import pytest
 
+from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import LEASE_CYCLES
 from tests.router.test_clocks import SITES, Ring
@@ -82,6 +83,19 @@ def test_a_power_loss_of_all_routers_resumes_the_plans_of_the_intact_stores(ring
     power_off(ring, SITES, restored_sites)
     ring.start_routers(SITES)
     assert list_admitting_sites(ring) == [site for site in SITES if site not in restored_sites]
+
+
+def test_a_restore_stops_no_rebooted_neighbour_that_has_witnessed_the_lost_write(ring):
+    power_off(ring, [3])
+    ring.start_routers([3])
+    status = ring.routers[4].status
+    fence = Fence(status.deployment_id, 0, 4, status.election_id + 1, status.election_id)
+    ring.routers[4].receive_request(fence, ring.controller)
+    ring.run_for(3)
+    assert ring.routers[4].status.election_id == fence.election_id
+    power_off(ring, [4], [4])
+    ring.start_routers([4])
+    assert list_admitting_sites(ring) == [site for site in SITES if site != 4]
 
 
 def test_a_process_that_is_restored_with_its_memory_discards_its_plan(ring):

@@ -34,6 +34,7 @@ class Witnesses:
         self.has_unsaved_sequence = False  # of a neighbour
         # Of a write that a restored image lacks (see ``router.recovery``): sent, and highest heard.
         self.lost_sequence = self.heard_lost_sequence = 0
+        self._witnessed_losses: set[tuple[int, int]] = set()  # neighbour and lost sequence
         self._overdue_sequence = 0  # announced to all neighbours
         self._notified_sequence = 0  # sent to all neighbours, without asking for a confirmation
         self._notified_at_s = -math.inf
@@ -68,6 +69,12 @@ class Witnesses:
         return announced_sequence > self.confirmed_sequences.get(neighbour, 0)
 
     def record_update(self, neighbour: int, update: LinkStateUpdate) -> None:
+        # A neighbour that has told this router of a write was restored after this router started,
+        # unless the store has that write too. So its loss is no evidence against the store.
+        if update.lost_sequence == self.heard_sequences.get(neighbour):
+            self._witnessed_losses.add((neighbour, update.lost_sequence))
+        if (neighbour, update.lost_sequence) not in self._witnessed_losses:
+            self.heard_lost_sequence = max(self.heard_lost_sequence, update.lost_sequence)
         is_new = update.record_sequence > self.heard_sequences.get(neighbour, INITIAL_SEQUENCE)
         self.has_unsaved_sequence |= is_new
         for sequences, sequence in (
@@ -75,7 +82,6 @@ class Witnesses:
             (self.confirmed_sequences, update.witnessed_sequence),
         ):
             sequences[neighbour] = max(sequences.get(neighbour, 0), sequence)
-        self.heard_lost_sequence = max(self.heard_lost_sequence, update.lost_sequence)
         if update.needs_confirmation:
             self.receivers.add(neighbour)
 
