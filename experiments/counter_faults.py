@@ -16,7 +16,7 @@ RUN_COUNT, MAX_ERROR = 60, 0.12
 def main() -> None:
     first_seed = int(sys.argv[1]) if sys.argv[1:] else 0
     print("faults  update_s  unknown polls  wrong polls  runs with a wrong poll")
-    for fault_count in 1, 2:
+    for fault_count in 0, 1, 2:
         for update_s in 1, 2.7, 10:
             results = []
             for seed in range(first_seed, first_seed + RUN_COUNT):

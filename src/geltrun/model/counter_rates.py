@@ -23,6 +23,7 @@ BOUND_STEP_COUNT = 3  # the newest steps, which bound a rate
 MAX_SAMPLE_JITTER = 1.5  # in sample intervals; samples that are further apart have a gap
 SPAN_ERRORS = 20  # the span in errors of a value's time, so that a rate errs by at most 5%
 MAX_SPAN_MOVES = 3  # of one end of a span, out of the undated steps of several counters
+MIN_SPORADIC_STEPS = 2  # late steps without more bytes; one may be a pause
 
 _Array = TypeVar("_Array", FloatArray, BoolArray)
 
@@ -43,17 +44,20 @@ class Counters(NamedTuple):
     dated_at_s: FloatArray  # the last known time before a step with an undated end; otherwise NaN
     # [counter]
     group: IntArray
+    sample_s: FloatArray  # between its samples
     known_until_s: FloatArray
     time_error_s: FloatArray  # of its values; above 0 if it is cached
     recent_gbps: FloatArray  # the mean of its newest steps; NaN without any
     min_gbps: FloatArray
     max_gbps: FloatArray  # NaN if it is new, or if its declared cache may hide new traffic
     is_held: BoolArray  # its present rate is unknown
+    lost_until_s: FloatArray  # the end of its newest lost step, or NaN
     changed_at_s: FloatArray
     step_count: IntArray
     reset_count: IntArray
     decrease_count: IntArray  # of the steps that are no reset
     excess_count: IntArray  # of the steps above the limit
+    stray_count: IntArray  # of the discarded samples
 
     def select_rows(self, is_selected: BoolArray) -> "Counters":
         arrays: list[Any] = [array[is_selected] for array in self]
@@ -86,12 +90,13 @@ class _Steps(NamedTuple):
     is_resumed: BoolArray  # it follows a pause
     is_long: BoolArray  # it spans a missed update
     is_undated: BoolArray  # the time of the value at its end is unknown
-    counts: list[IntArray]  # the last fields of Counters
+    is_lost: BoolArray  # a decrease or its neighbour, with a gap or an undated value
+    counts: list[IntArray]  # from step_count to excess_count of Counters
 
 
 def parse_counters(
     samples: Samples,
-    cache_s: float | None,
+    cache_s: float | FloatArray | None,
     now_s: float = np.nan,
     ended_after_s: float = np.inf,
     needs_confirmation: bool = False,
@@ -103,9 +108,13 @@ def parse_counters(
     """
     is_sample = np.isfinite(samples.time_s + samples.byte_count) & (samples.byte_count >= 0)
     time_s, gigabits = _select(is_sample, samples.time_s, samples.byte_count / BYTES_PER_GIGABIT)
+    is_stray = _find_stray_samples(time_s, gigabits, samples.limit_gbps[:, None])
+    if is_stray.any():
+        time_s, gigabits = _select(~is_stray & ~np.isnan(time_s), time_s, gigabits)
     is_change = (gigabits != _shift_right(gigabits)) & ~np.isnan(time_s)
     unchanged_s = time_s - np.fmax.accumulate(np.where(is_change, time_s, np.nan), axis=1)
-    timing = _measure_timing(time_s, is_change, unchanged_s, samples.group, cache_s)
+    period_s = None if cache_s is None else np.zeros(len(time_s)) + cache_s
+    timing = _measure_timing(time_s, is_change, unchanged_s, samples.group, period_s)
     changes = _select(
         is_change, time_s, gigabits, _shift_right(unchanged_s), time_s - _shift_right(time_s)
     )
@@ -125,6 +134,11 @@ def parse_counters(
 
     is_undated = steps.is_undated
     is_undated[:, -1:] |= is_overdue & ~is_idle
+    # A span that avoided every long step of sporadic traffic would overestimate its rate.
+    is_sporadic = _find_sporadic_counters(steps, timing) & (not is_declared)
+    is_undated &= ~is_sporadic
+    mean_gbps = _compute_mean_rate(steps)
+    error_s = np.where(is_sporadic, np.fmax(timing.update_s / 2, timing.error_s), timing.error_s)
     resumed_at_s = steps.start_s + _mask(steps.is_resumed & steps.is_valid)
     dated_s = np.fmax(steps.end_s + _mask(is_usable & ~is_undated), resumed_at_s)
     dated_s = np.fmax.accumulate(dated_s, axis=1)
@@ -138,29 +152,34 @@ def parse_counters(
         dated_s[:, -1:],
     )
     recent_gbps, min_gbps, max_gbps = _compute_bounds(steps, timing)
+    burst_gigabits = (steps.gbps * (steps.end_s - steps.start_s))[:, -1:]
+    max_gbps = np.fmax(max_gbps, (burst_gigabits / timing.update_s + _mask(is_sporadic))[:, 0])
     is_first = ~np.isnan(steps.start_s) & np.isnan(_shift_right(steps.start_s))
     return Counters(
         np.where(is_first & ~steps.is_resumed, samples.started_at_s[:, None], steps.start_s),
         steps.end_s,
-        np.nan_to_num(steps.gbps),
+        np.nan_to_num(np.where(is_sporadic & ~steps.is_valid, mean_gbps, steps.gbps)),
         np.fmax(_shift_right(dated_s), resumed_at_s)
         + _mask(is_undated | _shift_right(is_undated, False)),
         samples.group,
+        timing.sample_s[:, 0],
         known_until_s[:, 0],
-        np.where(is_zero, 0.0, timing.error_s[:, 0]),
+        np.where(is_zero, 0.0, error_s[:, 0]),
         np.where(is_zero, 0.0, recent_gbps + _mask(~is_new[:, 0])),
-        np.where(is_zero | is_held | is_new[:, 0], 0.0, min_gbps),
-        np.where(is_zero, _mask(has_ended[:, 0] | (not cache_s)), max_gbps),
+        np.where(is_zero | is_held | (is_new | is_sporadic)[:, 0], 0.0, min_gbps),
+        np.where(is_zero, _mask(has_ended[:, 0] | (period_s is None or period_s == 0)), max_gbps),
         is_held,
+        np.fmax.reduce(steps.end_s + _mask(steps.is_lost), axis=1),
         (steps.end_s[:, -1:] - timing.max_age_s)[:, 0],
         *steps.counts,
+        is_stray.sum(axis=1),
     )
 
 
 def sum_rates(
     counters: Counters, group_count: int, min_span_s: float | FloatArray
 ) -> tuple[FloatArray, FloatArray]:
-    """Return each group's Gbps or NaN, and the part of that which only held counters explain."""
+    """Return each group's Gbps or NaN, and the part of that which only unknown counters explain."""
     group, start_s, end_s = counters.group, counters.start_s, counters.end_s
 
     def sum_values(values: FloatArray) -> FloatArray:
@@ -177,8 +196,11 @@ def sum_rates(
     until_s = move_to_dated_time(until_s + _mask(until_s < np.inf))
     error_s = _reduce_groups(np.fmax, counters.time_error_s, group, group_count)
     since_s = move_to_dated_time(until_s - np.fmax(min_span_s, SPAN_ERRORS * error_s))
-    first_s = _reduce_groups(np.fmin, np.fmin.reduce(start_s, axis=1), group, group_count)
-    since_s = np.fmax(since_s, first_s)
+    # A counter that starts within one sample of the first one had traffic before that, too.
+    started_s = np.fmin.reduce(start_s, axis=1)
+    first_s = _reduce_groups(np.fmin, started_s, group, group_count)
+    started_s += _mask(started_s <= first_s[group] + counters.sample_s)
+    since_s = np.fmax(since_s, _reduce_groups(np.fmax, started_s, group, group_count))
     overlap_s = np.minimum(end_s, until_s[group, None]) - np.maximum(start_s, since_s[group, None])
     gigabits = sum_values((counters.step_gbps * np.fmax(overlap_s, 0.0)).sum(axis=1))
     gbps = gigabits / (until_s - since_s + _mask(until_s > since_s))
@@ -187,9 +209,22 @@ def sum_rates(
     gbps = np.clip(gbps, sum_values(np.nan_to_num(counters.min_gbps)), max_gbps)
     # A group is not idle while one of its counters has no rate.
     gbps[(gbps == 0) & np.isnan(sum_values(counters.recent_gbps))] = np.nan
-    held_gbps = sum_values(np.nan_to_num(counters.max_gbps) * counters.is_held)
+    is_unknown = counters.is_held | (counters.lost_until_s > since_s[group])
+    held_gbps = sum_values(np.nan_to_num(counters.max_gbps) * is_unknown)
     explained_gbps = sum_values(np.nan_to_num(counters.max_gbps)) - held_gbps
     return gbps, np.clip(np.nan_to_num(gbps - explained_gbps), 0.0, held_gbps)
+
+
+def _find_stray_samples(
+    time_s: FloatArray, gigabits: FloatArray, limit_gbps: FloatArray
+) -> BoolArray:
+    """Return the samples between two impossible steps whose sum is possible."""
+    gbps = (gigabits - _shift_right(gigabits)) / (time_s - _shift_right(time_s))
+    is_impossible = (gbps < 0) | (gbps > limit_gbps)
+    is_stray: BoolArray = is_impossible & _shift_left(is_impossible, False)
+    is_stray &= gbps * _shift_left(gbps) < 0
+    is_stray &= _shift_left(gigabits) >= _shift_right(gigabits)
+    return is_stray
 
 
 def _measure_timing(
@@ -197,18 +232,18 @@ def _measure_timing(
     is_change: BoolArray,
     unchanged_s: FloatArray,
     group: IntArray,
-    cache_s: float | None,
+    cache_s: FloatArray | None,
 ) -> _Timing:
     sample_s = _compute_median(np.diff(time_s))
     (change_s,) = _select(is_change & ~np.isnan(_shift_right(time_s)), time_s)
     update_s = _compute_median(np.diff(change_s)[:, -UPDATE_STEP_COUNT:])
     # A counter that has not changed twice is probably collected like the others of its group.
     group_s = _reduce_groups(np.fmax, update_s[:, 0], group, group.max(initial=0) + 1)[group, None]
-    default_s = np.fmax(group_s, np.fmax(2 * sample_s, cache_s or 0.0))
+    default_s = np.fmax(group_s, np.fmax(2 * sample_s, 0 if cache_s is None else cache_s[:, None]))
     update_s = np.where(np.isnan(update_s), default_s, update_s)
     if cache_s is not None:
-        age_s, error_s = np.full_like(sample_s, cache_s), np.fmin(sample_s, cache_s)
-        overdue_s = OVERDUE_UPDATES * update_s + (error_s if cache_s else np.inf)
+        age_s, error_s = cache_s[:, None], np.fmin(sample_s, cache_s[:, None])
+        overdue_s = OVERDUE_UPDATES * update_s + np.where(age_s > 0, error_s, np.inf)
         return _Timing(sample_s, update_s, age_s, error_s, overdue_s, age_s, age_s, error_s > 0)
     idle_s, repeated_s = IDLE_UPDATES * update_s - sample_s, _shift_right(unchanged_s)
     ends_repetition = is_change & (repeated_s > 0) & (repeated_s <= idle_s)
@@ -247,10 +282,38 @@ def _list_steps(changes: list[FloatArray], limit_gbps: FloatArray, timing: _Timi
     # A value on either side of a long step may be that of a stalled collector.
     is_long = (duration_s > timing.overdue_s + timing.sample_s * (repeated_s == 0)) & ~is_resumed
     is_undated |= is_long | _shift_left(is_long, False) | (is_resumed & (timing.overdue_s < np.inf))
+    # A step that shares an undated value with a decrease has an unknown duration.
+    is_lost = (increase < 0) & ~is_resumed
+    for _ in range(MAX_SPAN_MOVES):
+        is_lost |= _shift_right(is_lost & is_undated, False)
+        is_lost |= _shift_left(is_lost, False) & is_undated
+    is_valid &= ~is_lost
+    is_lost &= is_undated | _shift_right(is_undated, False)
+    is_lost |= was_absent
     gbps = _compute_step_rates(increase, duration_s, is_valid)
     masks = ~np.isnan(increase), is_reset, is_decrease, is_excess
     counts = [mask.sum(axis=1) for mask in masks]
-    return _Steps(start_s, end_s, gbps, is_valid, is_resumed, is_long, is_undated, counts)
+    return _Steps(start_s, end_s, gbps, is_valid, is_resumed, is_long, is_undated, is_lost, counts)
+
+
+def _find_sporadic_counters(steps: _Steps, timing: _Timing) -> BoolArray:
+    """Return [counter, 1]: whether its steps have similar sizes and very different durations."""
+    duration_s = steps.end_s - _shift_right(steps.end_s) + _mask(steps.is_valid)
+    gigabits = steps.gbps * (steps.end_s - steps.start_s)
+    # A collector's late update has the bytes of the missed ones.
+    is_late = duration_s > OVERDUE_UPDATES * timing.update_s
+    is_small = gigabits < OVERDUE_UPDATES * _compute_median(gigabits + _mask(duration_s > 0))
+    is_sporadic: BoolArray = (is_late & is_small).sum(axis=1, keepdims=True) >= MIN_SPORADIC_STEPS
+    return is_sporadic & timing.is_slow
+
+
+def _compute_mean_rate(steps: _Steps) -> FloatArray:
+    """Return [counter, 1]: the mean of all valid steps and of the pauses before them."""
+    gigabits = np.where(steps.is_valid, steps.gbps * (steps.end_s - steps.start_s), 0.0)
+    duration_s = np.where(steps.is_valid, steps.end_s - _shift_right(steps.end_s), 0.0)
+    total_s = duration_s.sum(axis=1, keepdims=True)
+    mean_gbps: FloatArray = gigabits.sum(axis=1, keepdims=True) / (total_s + _mask(total_s > 0))
+    return mean_gbps
 
 
 def _compute_step_rates(

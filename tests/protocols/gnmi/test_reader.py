@@ -162,7 +162,22 @@ def estimate_cached_rates(estimate_rates, cache_s, has_cache_timestamp, first_ag
 
 @pytest.mark.parametrize("cache_s", [3, 7, 9.7])
 @pytest.mark.parametrize("has_cache_timestamp", [False, True])
-def test_cached_counters_give_no_wrong_rate(estimate_rates, cache_s, has_cache_timestamp):
+def test_cached_counters_give_no_wrong_rate(estimate_rates, cache_s, has_cache_timestamp, caplog):
+    def get_response(time_s):
+        cached_at_s = time_s - (time_s - 0.3) % cache_s
+        timestamp_s = cached_at_s if has_cache_timestamp else time_s
+        return build_response(timestamp_s, count_bytes(cached_at_s), now_s=time_s)
+
+    rate_gbps = estimate_rates(get_response)[:, 1]
+    is_forecast = rate_gbps == OFFERED_GBPS
+    assert np.allclose(rate_gbps[~is_forecast], 20, 0.05)
+    assert not is_forecast[len(rate_gbps) // 3 :].any()
+    assert ("--gnmi-cache-seconds" in caplog.text) != has_cache_timestamp
+
+
+@pytest.mark.parametrize("cache_s", [3, 7, 9.7])
+@pytest.mark.parametrize("has_cache_timestamp", [False, True])
+def test_a_declared_cache_has_an_early_rate(estimate_rates, cache_s, has_cache_timestamp):
     rate_gbps = estimate_cached_rates(estimate_rates, cache_s, has_cache_timestamp, -0.3)
     settled_index = math.ceil(len(rate_gbps) / 9)  # after 200 s
     assert np.allclose(
@@ -237,6 +252,27 @@ def test_a_baseline_still_gives_a_rate_after_a_lost_read(estimate_rates):
 @pytest.mark.parametrize("has_cache_timestamp", [False, True])
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
 def test_a_long_lived_cache_is_not_idle(estimate_rates, cache_s, first_age_s, has_cache_timestamp):
+    """Without its timestamp, a cache looks like an idle pair until it has changed once."""
+
+    def get_response(time_s):
+        cached_at_s = time_s - (time_s + first_age_s) % cache_s
+        timestamp_s = cached_at_s if has_cache_timestamp else time_s
+        return build_response(timestamp_s, count_bytes(cached_at_s), now_s=time_s)
+
+    rate_gbps = estimate_rates(get_response)[:, 1]
+    is_forecast = rate_gbps == OFFERED_GBPS
+    is_unknown = (rate_gbps == 0) & (first_age_s > 0 and not has_cache_timestamp)
+    assert np.allclose(rate_gbps[~is_forecast & ~is_unknown], 20, 0.05)
+    assert not (is_forecast | is_unknown)[len(rate_gbps) // 2 :].any()
+
+
+@pytest.mark.parametrize("cache_s", [35, 60, 120, 280])
+@pytest.mark.parametrize("first_age_s", [0.3, -20])
+@pytest.mark.parametrize("has_cache_timestamp", [False, True])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_long_lived_declared_cache_is_never_idle(
+    estimate_rates, cache_s, first_age_s, has_cache_timestamp
+):
     rate_gbps = estimate_cached_rates(estimate_rates, cache_s, has_cache_timestamp, first_age_s)
     is_forecast = rate_gbps == OFFERED_GBPS
     assert np.allclose(rate_gbps[~is_forecast], 20, 0.05 if has_cache_timestamp else 0.2)
@@ -255,9 +291,7 @@ def test_a_counter_for_an_added_site_leaves_the_others_measured(estimate_rates):
 
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
 def test_a_cache_without_timestamps_is_not_idle_before_its_first_change(estimate_rates):
-    rate_gbps = estimate_rates(
-        lambda t: build_response(t, count_bytes(t // 120 * 120)), cache_s=120
-    )
+    rate_gbps = estimate_rates(lambda t: build_response(t, count_bytes(t // 120 * 120)))
     assert rate_gbps[:, 1].all()
 
 
@@ -282,8 +316,8 @@ def test_a_router_that_starts_to_cache_regains_its_rates(estimate_rates, cache_s
         age_s = (time_s - 600.5) % cache_s if time_s > 600.5 else 0
         return build_response(time_s, count_bytes(time_s - age_s))
 
-    rate_gbps = estimate_rates(get_response, cache_s=cache_s)[:, 1]
-    assert rate_gbps.min() > 9
+    rate_gbps = estimate_rates(get_response)[:, 1]
+    assert np.count_nonzero(rate_gbps < 9) <= 1  # At first, it looks like a stop.
     assert np.allclose(rate_gbps[81:], 20, 0.05)
 
 
@@ -303,13 +337,26 @@ def test_a_cached_counter_has_its_rate_after_one_window(estimate_rates, cache_s)
     def get_response(time_s):
         return build_response(time_s, count_bytes(time_s - (time_s - 0.3) % cache_s))
 
-    assert np.allclose(estimate_rates(get_response, cache_s=cache_s)[22:], EXPECTED_GBPS, 0.05)
+    assert np.allclose(estimate_rates(get_response)[22:], EXPECTED_GBPS, 0.05)
 
 
 @pytest.mark.parametrize("cache_s", [12, 15, 25, 60, 120])
 @pytest.mark.parametrize("start_s", [600.5, 607])
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
-def test_a_new_cache_never_looks_like_a_stop(estimate_rates, cache_s, start_s):
+def test_a_new_cache_looks_like_a_stop_for_one_lifetime_only(estimate_rates, cache_s, start_s):
+    def get_response(time_s):
+        age_s = (time_s - start_s) % cache_s if time_s > start_s else 0
+        return build_response(time_s, count_bytes(time_s - age_s))
+
+    rate_gbps = estimate_rates(get_response)[:, 1]
+    assert np.count_nonzero(rate_gbps < 9) <= np.ceil(cache_s / 10)
+    assert np.allclose(rate_gbps[150:], 20, 0.05)
+
+
+@pytest.mark.parametrize("cache_s", [12, 15, 25, 60, 120])
+@pytest.mark.parametrize("start_s", [600.5, 607])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_new_declared_cache_never_looks_like_a_stop(estimate_rates, cache_s, start_s):
     def get_response(time_s):
         age_s = (time_s - start_s) % cache_s if time_s > start_s else 0
         return build_response(time_s, count_bytes(time_s - age_s))
@@ -344,7 +391,25 @@ def test_an_idle_router_beside_live_ones_never_has_its_forecast(estimate_rates, 
 @pytest.mark.parametrize("cache_s", [3, 7, 9.7, 60])
 @pytest.mark.parametrize("has_cache_timestamp", [False, True])
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
-def test_a_cache_beside_live_routers_never_looks_idle(estimate_rates, cache_s, has_cache_timestamp):
+def test_a_cache_beside_live_routers_looks_idle_for_one_lifetime_only(
+    estimate_rates, cache_s, has_cache_timestamp
+):
+    def get_response(time_s):
+        cached_at_s = time_s // cache_s * cache_s
+        timestamp_s = cached_at_s if has_cache_timestamp else time_s
+        return build_response(timestamp_s, count_bytes(cached_at_s), now_s=time_s)
+
+    rate_gbps = estimate_rates(get_response, build_response)[:, 1]
+    assert np.count_nonzero(rate_gbps < 9) <= (0 if has_cache_timestamp else np.ceil(cache_s / 10))
+    assert np.allclose(rate_gbps[90:], 20, 0.05)
+
+
+@pytest.mark.parametrize("cache_s", [3, 7, 9.7, 60])
+@pytest.mark.parametrize("has_cache_timestamp", [False, True])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_declared_cache_beside_live_routers_never_looks_idle(
+    estimate_rates, cache_s, has_cache_timestamp
+):
     options = cache_s, has_cache_timestamp, 0, build_response
     rate_gbps = estimate_cached_rates(estimate_rates, *options)
     assert rate_gbps.min() > 9
@@ -357,6 +422,18 @@ def test_a_short_cache_beside_live_routers_never_looks_idle(estimate_rates):
         lambda t: build_response(t, count_bytes(t // 7 * 7)), build_response, cache_s=7
     )
     assert rate_gbps[:, 1].min() >= 9
+
+
+@pytest.mark.parametrize("cache_s", [35, 60, 280, 300])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_an_unchanged_counter_is_idle_only_after_its_cache_has_changed(estimate_rates, cache_s):
+    def get_response(time_s):
+        return build_response(time_s, count_bytes(time_s // cache_s * cache_s) | idle_counters)
+
+    idle_counters = {}
+    assert estimate_rates(get_response)[:, 1].min() >= 19
+    idle_counters = {3: 10**12}
+    assert not estimate_rates(get_response)[cache_s // 10 + 1 :, 1].any()
 
 
 @pytest.mark.parametrize("cache_s", [35, 60, 280, 300])
@@ -407,6 +484,10 @@ def test_a_cache_with_timestamps_is_measured_after_two_steps(estimate_rates, cac
             for step_s in (-3600, -5, -0.5, 0.5, 5, 3600)
         ),
         *(
+            lambda t, units=units: build_cached_response(t, 7, units_per_s=units)
+            for units in (0, 1, 1e3, 1e6)
+        ),
+        *(
             lambda t, stray_s=stray_s: build_cached_response(
                 t, 7, lambda cached_at_s: count_bytes(cached_at_s + stray_s * (15 < t < 25))
             )
@@ -430,6 +511,16 @@ def test_a_plausible_wrong_value_has_a_small_and_brief_effect(estimate_rates, st
     rate_gbps = estimate_rates(lambda t: build_cached_response(t, 7, get_counters))[:, 1]
     assert np.allclose(rate_gbps, 20, 0.15)
     assert np.allclose(rate_gbps[7:], 20, 0.05)
+
+
+@pytest.mark.parametrize("cache_s", [3, 7, 8, 9.7, 35])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_rounded_timestamp_is_not_that_of_the_cache(estimate_rates, cache_s):
+    def get_response(time_s):
+        return build_response(int(time_s), count_bytes(time_s - (time_s - 0.3) % cache_s))
+
+    rate_gbps = estimate_rates(get_response)[:, 1]
+    assert np.allclose(rate_gbps[rate_gbps != OFFERED_GBPS], 20, 0.05)
 
 
 @pytest.mark.parametrize("units_per_s", [0, 1, 1e3, 1e6])

@@ -103,14 +103,14 @@ def find_largest_error(seed, faults, update_s, **options):
     all_series = generate_series(random.Random(seed), faults, update_s, end_s)
     rates_gbps = poll_rates(all_series, range(50, end_s), **options)
     assert "1" * 30 not in "".join(map(str, np.isnan(rates_gbps).astype(int)))
-    rates_gbps = poll_rates(all_series, range(50, end_s), omits_held=True, **options)
-    assert np.isnan(rates_gbps).mean() < 0.4
+    known_gbps = poll_rates(all_series, range(50, end_s), omits_held=True, **options)
+    assert np.isnan(known_gbps).mean() < 0.4
     return np.nanmax(np.abs(rates_gbps / RATE_GBPS - 1))
 
 
 def get_tolerance(faults, update_s):
     """A span may end inside the step in which traffic moved."""
-    return 0.12 if update_s > 1 or "failover" in faults else 1e-6
+    return 0.12 if update_s > 1 else 0.05 if "failover" in faults else 1e-6
 
 
 @pytest.mark.parametrize("update_s", [1, 2.7, 8, 10])
@@ -159,12 +159,39 @@ def test_two_faults_do_not_change_the_rate(seed, faults, update_s):
     assert find_largest_error(seed, faults, update_s) < get_tolerance(faults, update_s)
 
 
+@pytest.mark.parametrize(
+    ("seed", "update_s"),
+    [
+        (5010, 2.7),  # a stray value directly after a failover
+        (5017, 10),  # a stall outlasts the series from before a relabeling
+        (5018, 10),
+        (5019, 10),
+        (5029, 2.7),  # a reset within a gap
+        (5029, 10),
+        (5035, 2.7),  # a reset within a stall
+        (5050, 10),  # a stall and a pause outlast the retained samples
+        (5051, 2.7),
+        (5084, 1),  # a span of one poll divides the step of a failover
+        (5111, 10),  # a pause directly after a reset
+    ],
+)
+def test_a_rate_is_right_or_unknown_after_two_faults(seed, update_s):
+    generator, end_s = random.Random(seed), 90 + round(20 * update_s)
+    all_series = generate_series(generator, generator.sample(FAULTS, 2), update_s, end_s)
+    rates_gbps = poll_rates(all_series, range(50, end_s), omits_held=True)
+    assert np.isnan(rates_gbps).mean() < 0.4
+    assert rates_gbps[~np.isnan(rates_gbps)] == pytest.approx(RATE_GBPS, rel=0.12)
+
+
 def test_traffic_may_move_during_a_stall():
     assert find_largest_error(910177, ["failover", "stall"], 1) < 1e-6
 
 
-def test_a_slow_counter_may_have_a_stall_and_a_gap():
-    assert find_largest_error(950500, ["stall", "gap"], 10) < 0.12
+@pytest.mark.parametrize(
+    ("seed", "faults"), [(950500, ["stall", "gap"]), (950612, ["failover", "stall"])]
+)
+def test_a_slow_counter_may_have_a_stall_and_another_fault(seed, faults):
+    assert find_largest_error(seed, faults, 10) < 0.12
 
 
 def test_a_declared_cache_period_covers_a_stall_that_hides_the_return_of_traffic():
@@ -179,8 +206,7 @@ def test_a_label_may_change_and_return(duration_s, update_s):
 
     original = build_series(get_value, [*range(60), *range(60 + duration_s, 130)])
     changed = build_series(get_value, range(60, 60 + duration_s), state="backup")
-    rates_gbps = poll_rates([original, changed], range(50, 130))
-    assert rates_gbps == pytest.approx([40] * 80, rel=get_tolerance([], update_s))
+    assert poll_rates([original, changed], range(50, 130)) == pytest.approx([40] * 80)
 
 
 def test_a_relabeling_does_not_merge_the_counters_of_another_router():
@@ -235,6 +261,10 @@ def test_a_slow_counter_that_pauses_in_every_third_update_keeps_a_rate():
         lambda t: count_bytes(t // 30 * 20 + min(t % 30 // 10, 1) * 10, 60), range(300)
     )
     assert poll_rates([series], range(50, 300))[40:].mean() == pytest.approx(40, rel=0.05)
+
+
+def test_a_slow_series_may_be_relabelled_during_a_stall():
+    assert find_largest_error(5, ["stall", "relabel"], 10) < 0.12
 
 
 @pytest.mark.parametrize("steady_gbps", [0, 10])
@@ -469,6 +499,9 @@ def test_the_updates_of_an_irregular_collector_are_no_bursts(seed, steady_gbps):
 def test_a_pair_of_only_rare_bursts_has_their_mean(seed):
     has_burst = np.random.default_rng(seed).random((3, 500)) < 0.1
     all_series = [build_burst_series(each, color=str(i)) for i, each in enumerate(has_burst)]
+    rates_gbps = poll_rates(all_series, range(100, 500, 4))[25:]
+    assert np.isnan(rates_gbps).mean() < 0.05
+    assert np.nanmean(rates_gbps) == pytest.approx(12 * has_burst[:, 190:490].mean(), rel=0.1)
     rates_gbps = poll_rates(all_series, range(100, 500), cache_s=0)[100:]
     assert np.isnan(rates_gbps).mean() < 0.05
     assert np.nanmean(rates_gbps) == pytest.approx(12 * has_burst[:, 200:].mean(), rel=0.1)

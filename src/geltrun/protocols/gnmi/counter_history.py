@@ -31,39 +31,50 @@ MIN_SPAN_ERRORS = 5
 # The estimator takes an omitted pair for idle and ignores a repeated read, so a counter without a
 # rate repeats its total. Until its first rate that is 1 byte at this time, and the 0 is a reset.
 _UNMEASURED_TIME_S = -1e9
+# Of a detected cache: the longest period, and its period in intervals between changes.
+MAX_CACHE_S, CACHE_INTERVAL_COUNT = 300.0, 2
+MIN_IDLE_S = 30.0  # in which such a cache refreshes all counters, if it does so in turn
+_SAMPLE_FIELDS = "time_s", "byte_count"
 
 _Counters = np.ndarray[tuple[int, ...], np.dtype[np.void]]
 
 
 class CounterHistory:
     def __init__(self, site_count: int, cache_s: float, read_interval_s: float) -> None:
-        self._cache_s, self._read_interval_s = cache_s, read_interval_s
-        error_s = min(cache_s, read_interval_s)
-        self._warm_up_s = max(MIN_SPAN_ERRORS * error_s, cache_s)
-        span_s = SPAN_ERRORS * error_s + BOUND_STEP_COUNT * cache_s
-        shape = (math.ceil(span_s / read_interval_s) + BOUND_STEP_COUNT + 2,)
-        self._dtype = np.dtype(
-            [
-                *((name, np.int32) for name in ("site", "key")),
-                *((name, float, shape) for name in ("time_s", "byte_count")),  # oldest first
-                *((name, bool) for name in ("has_new_sample", "is_idle")),
-                ("max_age_s", float),
-                *((name, float) for name in ("total_bytes", "total_time_s")),  # in scenario time
-            ]
-        )
+        """``cache_s`` is the declared cache period."""
+        self._declared_cache_s, self._read_interval_s = cache_s, read_interval_s
+        self._cache_s = np.full(site_count, float(cache_s))  # [site], declared or measured
+        self._has_changed = np.zeros(site_count, bool)  # [site], any of its counters
+        self._dtype = _build_dtype(cache_s, read_interval_s)
         self._counters: _Counters = np.zeros(0, self._dtype)  # ascending; every one ever listed
         self._first_time_s, self._last_time_s = np.full((2, site_count), np.nan)  # [site]
 
-    def add_samples(self, samples: dict[int, CounterSample]) -> None:
-        """``samples`` is by site. A counter that one omits is 0."""
+    def add_samples(self, samples: dict[int, CounterSample], cached_sites: set[int]) -> None:
+        """``samples`` is by site, and omits counters that are 0.
+
+        ``cached_sites`` have a cache that is not declared.
+        """
+        if cached_sites:
+            self._extend_history()
         added = [self._build_new_counters(site, sample.key) for site, sample in samples.items()]
         if any(map(len, added)):
             counters = np.concatenate([self._counters, *added])
             self._counters = counters[np.lexsort((counters["key"], counters["site"]))]
         for site, sample in samples.items():
-            self._add_sample(site, sample)
+            self._add_sample(site, sample, site in cached_sites)
 
-    def _add_sample(self, site: int, sample: CounterSample) -> None:
+    def _extend_history(self) -> None:
+        """Allocate the samples that the longest cache period needs."""
+        cache_s = max(self._cache_s.max(), self._read_interval_s)
+        dtype, earlier = _build_dtype(cache_s, self._read_interval_s), self._counters
+        if dtype.itemsize > self._dtype.itemsize:
+            self._dtype, self._counters = dtype, np.zeros(len(earlier), dtype)
+            self._counters["time_s"] = np.nan
+            for name in dtype.names or ():
+                columns = np.s_[:, -earlier[name].shape[-1] :] if name in _SAMPLE_FIELDS else ...
+                self._counters[name][columns] = earlier[name]
+
+    def _add_sample(self, site: int, sample: CounterSample, is_cached: bool) -> None:
         counters = self._select_site(site)
         byte_count, age_s = np.zeros((2, len(counters)))
         index = np.searchsorted(counters["key"], sample.key)
@@ -71,11 +82,32 @@ class CounterHistory:
         counters["max_age_s"] = np.maximum(AGE_DECAY * counters["max_age_s"], age_s)
         time_s, is_repeated = sample.time_s - age_s, byte_count == counters["byte_count"][:, -1]
         is_new = ~(time_s <= counters["time_s"][:, -1] + MAX_TIME_ERROR_S * is_repeated)
+        has_changed = ~is_repeated & ~np.isnan(counters["time_s"][:, -1])
+        if not is_cached:
+            self._cache_s[site] = self._declared_cache_s
+        elif has_changed.any():
+            self._measure_cache_period(site, has_changed, sample.time_s)
+        self._has_changed[site] |= has_changed.any()
+        counters["changed_at_s"][~is_repeated] = time_s[~is_repeated]
         for name, values in ("time_s", time_s), ("byte_count", byte_count):
             counters[name][is_new] = np.column_stack([counters[name][:, 1:], values])[is_new]
         counters["has_new_sample"] = is_new
         self._first_time_s[site] = np.fmin(self._first_time_s[site], sample.time_s)
         self._last_time_s[site] = sample.time_s
+
+    def _measure_cache_period(self, site: int, has_changed: BoolArray, time_s: float) -> None:
+        counters = self._select_site(site)
+        interval_s = time_s - float(np.median(counters["changed_at_s"][has_changed]))
+        cache_s = CACHE_INTERVAL_COUNT * max(interval_s, self._read_interval_s)
+        if (counters["total_time_s"] == _UNMEASURED_TIME_S).all() and not self._has_changed[site]:
+            cache_s = MAX_CACHE_S  # The first value had an unknown age.
+        elif self._cache_s[site] == 0:
+            # Such a counter was taken for idle. Its rate is that since its last change.
+            was_idle = has_changed & (counters["changed_at_s"] < counters["time_s"][:, -1])
+            counters["time_s"][was_idle, :-1] = np.nan
+            counters["time_s"][was_idle, -1] = counters["changed_at_s"][was_idle]
+            cache_s = interval_s
+        self._cache_s[site] = min(cache_s, MAX_CACHE_S)
 
     def measure_rates(self) -> tuple[FloatArray, list[int]]:
         """Return each counter's Gbps or NaN, and the sites at which one has an impossible value."""
@@ -83,20 +115,40 @@ class CounterHistory:
         time_s, limit_gbps = rows["time_s"], np.full(count, MAX_RATE_GBPS)
         started_at_s = np.fmin.reduce(time_s, axis=1)
         samples = Samples(time_s, rows["byte_count"], np.arange(count), limit_gbps, started_at_s)
-        counters = parse_counters(samples, self._cache_s)
+        counters = parse_counters(samples, self._cache_s[rows["site"]])
         max_span_s = MAX_DATED_SPAN_READS * self._read_interval_s
         min_span_s = np.clip(DATED_SPAN_AGES * rows["max_age_s"], 1e-3, max_span_s)
         gbps, _ = sum_rates(counters, count, min_span_s)
-        is_measured = rows["has_new_sample"] & self.is_warmed_up[rows["site"]] & ~counters.is_held
+        is_warmed_up = self.is_warmed_up[rows["site"]] | (
+            rows["total_time_s"] != _UNMEASURED_TIME_S
+        )
+        is_measured = rows["has_new_sample"] & is_warmed_up & ~counters.is_held
         fault_count = counters.reset_count + counters.decrease_count + counters.excess_count
         is_faulty = rows["has_new_sample"] & counters.is_held & (fault_count > 0)
+        gbps = np.where(is_measured, gbps, np.nan)
+        gbps[rows["has_new_sample"] & self._find_unchanged_counters()] = 0.0
         rows["has_new_sample"] = False
-        return np.where(is_measured, gbps, np.nan), np.unique(rows["site"][is_faulty]).tolist()
+        return gbps, np.unique(rows["site"][is_faulty]).tolist()
+
+    def _find_unchanged_counters(self) -> BoolArray:
+        """Return those that have never changed, although a detected cache has been refreshed."""
+        site = self._counters["site"]
+        is_refreshed = self._has_changed & (self._cache_s > 0) & (self._declared_cache_s == 0)
+        is_refreshed &= self._last_time_s - self._first_time_s > MIN_IDLE_S
+        is_unchanged: BoolArray = self._counters["changed_at_s"] == self._first_time_s[site]
+        is_unchanged &= is_refreshed[site]
+        return is_unchanged
 
     @property
     def is_warmed_up(self) -> BoolArray:
-        """[site]: whether its samples span enough time for rates, despite the declared cache."""
-        is_warmed_up: BoolArray = self._last_time_s - self._first_time_s > self._warm_up_s
+        """[site]: whether its samples span enough time for rates, despite its cache."""
+        error_count = MIN_SPAN_ERRORS if self._declared_cache_s else SPAN_ERRORS
+        warm_up_s = error_count * np.minimum(self._cache_s, self._read_interval_s)
+        warm_up_s = np.maximum(warm_up_s, self._cache_s)
+        if not (self._declared_cache_s or self._has_changed[self._cache_s == 0].any()):
+            # No router is known to be live, so one without a change may have any cache.
+            warm_up_s[~self._has_changed] = MAX_CACHE_S
+        is_warmed_up: BoolArray = self._last_time_s - self._first_time_s > warm_up_s
         return is_warmed_up
 
     def integrate_rates(
@@ -129,7 +181,7 @@ class CounterHistory:
         new_key = np.setdiff1d(key, self._select_site(site)["key"], assume_unique=True)
         added = np.zeros(len(new_key), self._dtype)
         added["site"], added["key"], added["time_s"] = site, new_key, np.nan
-        added["time_s"][:, -1] = self._last_time_s[site]
+        added["time_s"][:, -1] = added["changed_at_s"] = self._last_time_s[site]
         added["total_bytes"], added["total_time_s"] = 1.0, _UNMEASURED_TIME_S
         return added
 
@@ -143,4 +195,18 @@ def _build_reads(cycle: int, counters: _Counters) -> CounterReads:
         (counters["total_bytes"] % 2.0**64).astype(np.uint64),
         counters["total_time_s"].copy(),
         pair_class if np.any(pair_class != TrafficClass.DEFAULT) else NO_CLASSES,
+    )
+
+
+def _build_dtype(cache_s: float, read_interval_s: float) -> np.dtype[np.void]:
+    span_s = SPAN_ERRORS * min(cache_s, read_interval_s) + BOUND_STEP_COUNT * cache_s
+    shape = (math.ceil(span_s / read_interval_s) + BOUND_STEP_COUNT + 2,)
+    return np.dtype(
+        [
+            *((name, np.int32) for name in ("site", "key")),
+            *((name, float, shape) for name in _SAMPLE_FIELDS),  # oldest first
+            *((name, bool) for name in ("has_new_sample", "is_idle")),
+            *((name, float) for name in ("max_age_s", "changed_at_s")),
+            *((name, float) for name in ("total_bytes", "total_time_s")),  # in scenario time
+        ]
     )

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import replace
 
 import grpc
@@ -13,6 +14,7 @@ from pygnmi.spec.v080 import gnmi_pb2, gnmi_pb2_grpc
 from geltrun.clock import node_clock
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import MIN_READ_INTERVAL_S, Telemetry
+from geltrun.protocols.gnmi.cache_detector import CacheDetector
 from geltrun.protocols.gnmi.counter_history import CounterHistory
 from geltrun.protocols.gnmi.counter_samples import (
     CLOCK_PATH,
@@ -25,6 +27,8 @@ from geltrun.protocols.gnmi.counter_samples import (
 READ_TIMEOUT_S = 2.0
 # A starting controller reads twice, at least this far apart. The same cap applies.
 BASELINE_INTERVAL_S = 0.5
+# Timestamps that disagree more with the local clock, as in a wrong unit, date no cache.
+MAX_TIMESTAMP_ERROR_S = 0.2
 DEMANDS_REQUEST = gnmi_pb2.GetRequest(
     path=[{"elem": [{"name": name} for name in path]} for path in (DEMANDS_PATH, CLOCK_PATH)],
     encoding=gnmi_pb2.JSON,
@@ -36,14 +40,25 @@ logger = logging.getLogger(__name__)
 class _Router:
     def __init__(self, channel: grpc.aio.Channel, site_count: int) -> None:
         channel.get_state(try_to_connect=True)
-        self.clock_change_s = 0.0  # the correction of the last timestamp
+        self.clock_change_s = 0.0  # the largest correction of a timestamp in the last read
+        self.detector = CacheDetector()
         self._stub = gnmi_pb2_grpc.gNMIStub(channel)
         self._site_count = site_count
         self._clock_offset_s = time.monotonic() - node_clock.read_time()
 
-    async def fetch_sample(self, timeout_s: float) -> CounterSample:
+    async def read_counters(self, timeout_s: float, detects_cache: bool) -> CounterSample:
+        self.clock_change_s, deadline_s = 0.0, time.monotonic() + timeout_s
+        sample = await self._fetch_sample(timeout_s)
+        has_valid_ages = self.clock_change_s < MAX_TIMESTAMP_ERROR_S
+        if detects_cache and self.detector.add_sample(sample, has_valid_ages):
+            with suppress(grpc.aio.AioRpcError, ValueError):  # A lost probe loses no read.
+                probe = await self._fetch_sample(max(deadline_s - time.monotonic(), 0.0))
+                self.detector.add_probe(sample, probe, has_valid_ages)
+        return sample
+
+    async def _fetch_sample(self, timeout_s: float) -> CounterSample:
         """Return a sample on the local monotonic clock."""
-        sent_at_s, self.clock_change_s = time.monotonic(), 0.0
+        sent_at_s = time.monotonic()
         try:
             response = await self._stub.Get(DEMANDS_REQUEST, timeout=timeout_s)
         except grpc.aio.AioRpcError as error:
@@ -56,7 +71,7 @@ class _Router:
         claimed_time_s = sample.time_s + self._clock_offset_s
         time_s = min(max(claimed_time_s, sent_at_s), time.monotonic())
         self._clock_offset_s += time_s - claimed_time_s
-        self.clock_change_s = abs(time_s - claimed_time_s)
+        self.clock_change_s = max(self.clock_change_s, abs(time_s - claimed_time_s))
         return replace(sample, time_s=time_s)
 
 
@@ -74,6 +89,7 @@ class GnmiReader:
         self._settings = settings
         self._max_timeout_s = min(max_timeout_s, settings.cycle_s / 8)
         self._has_baseline = False
+        self._cached_sites: set[int] = set()
 
     async def read(
         self, first_cycle: int, last_cycle: int, timeout_s: float, offset_s: float = 0.0
@@ -112,17 +128,25 @@ class GnmiReader:
     async def _read_routers(self, sites: Sequence[int], timeout_s: float) -> list[int]:
         """Return the sites whose read was not lost."""
         samples, failures = dict[int, CounterSample](), dict[int, str]()
+        detects_cache = not self._settings.gnmi_cache_s
 
         async def read_router(site: int) -> None:
             try:
-                samples[site] = await self._routers[site].fetch_sample(timeout_s)
+                samples[site] = await self._routers[site].read_counters(timeout_s, detects_cache)
             except grpc.aio.AioRpcError as error:
                 failures[site] = str(error.details())
             except ValueError as error:
                 failures[site] = f"malformed response: {error}"
 
         await asyncio.gather(*map(read_router, sites))
-        self._history.add_samples(samples)
+        cached_sites = {site for site, each in enumerate(self._routers) if each.detector.is_cached}
+        self._history.add_samples(samples, cached_sites)
+        _log_fault(
+            sorted(cached_sites - self._cached_sites),
+            "a counter is cached under new timestamps, so its rate is a mean of many reads;"
+            " pass the cache period as --gnmi-cache-seconds to configure",
+        )
+        self._cached_sites = cached_sites
         if failures:
             site, reason = min(failures.items())
             logger.warning("lost %d gNMI reads; router-%d: %s", len(failures), site, reason)

@@ -8,10 +8,17 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.classes import NO_CLASSES
-from geltrun.model.counter_rates import Counters, Samples, parse_counters, sum_rates
+from geltrun.model.counter_rates import (
+    BOUND_STEP_COUNT,
+    Counters,
+    Samples,
+    parse_counters,
+    sum_rates,
+)
 from geltrun.model.traffic import Demands
 from geltrun.ops.formats.columns import format_names
 from geltrun.shadow.prometheus.labels import LabelMapping, Labels, Pair, format_labels
+from geltrun.shadow.prometheus.relabeling import join_relabeled_series
 from geltrun.shadow.prometheus.replicas import select_replicas
 from geltrun.shadow.prometheus.samples import WINDOW_POLL_COUNT, SampleStore, SeriesSamples
 
@@ -51,6 +58,8 @@ def measure_matrix(store: SampleStore, mapping: LabelMapping, cache_s: float | N
             pair_series[pair].append(series)
         else:
             counts["local" if pair else "unknown_site"] += not store.has_ended(series)
+    for pair, members in pair_series.items():
+        pair_series[pair] = join_relabeled_series(members, mapping)
     rate_gbps, held_gbps = np.full(mapping.shape, np.nan), np.zeros(mapping.shape)
     errors, label_errors, faulty_labels = dict[str, str](), dict[str, str](), list[Labels]()
     ended_after_s = WINDOW_POLL_COUNT * store.poll_s
@@ -69,7 +78,11 @@ def measure_matrix(store: SampleStore, mapping: LabelMapping, cache_s: float | N
         counts["no_rate"] += int((is_current & ~has_rate).sum())
         is_used &= select_replicas(members, counters, is_used, mapping, label_errors)
         pair_count = len(index[0])
-        gbps, held_gbps[index] = sum_rates(counters.select_rows(is_used), pair_count, store.poll_s)
+        # An end of the span may divide a step in which traffic moved to another counter.
+        is_shared = np.bincount(samples.group, is_used & (counters.max_gbps > 0), pair_count) > 1
+        is_shared &= np.bincount(samples.group, is_used & (counters.min_gbps > 0), pair_count) > 0
+        min_span_s = store.poll_s * np.where(is_shared, BOUND_STEP_COUNT, 1)
+        gbps, held_gbps[index] = sum_rates(counters.select_rows(is_used), pair_count, min_span_s)
         is_measured = np.bincount(samples.group, is_used & is_current, pair_count) > 0
         rate_gbps[index] = np.where(is_measured, gbps, np.nan)
     if faulty_labels:
@@ -113,7 +126,8 @@ def _generate_batches(
 def _find_faulty_series(counters: Counters, samples: Samples) -> BoolArray:
     is_number = np.isfinite(samples.byte_count) & (samples.byte_count >= 0)
     has_wrong_value = (~np.isnan(samples.time_s) & ~is_number).any(axis=1)
-    is_faulty: BoolArray = has_wrong_value | (counters.decrease_count + counters.excess_count > 0)
+    fault_count = counters.decrease_count + counters.excess_count + counters.stray_count
+    is_faulty: BoolArray = has_wrong_value | (fault_count > 0)
     return is_faulty
 
 

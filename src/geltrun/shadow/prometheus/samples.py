@@ -14,6 +14,7 @@ from geltrun.shadow.prometheus.labels import Labels
 WINDOW_POLL_COUNT = 12
 # A series keeps the samples of the last window and of its last changes, up to an age in polls.
 RETAINED_CHANGE_COUNT, RETAINED_POLL_COUNT = 24, 144
+RETAINED_CHANGE_POLL_COUNT = 2 * RETAINED_POLL_COUNT  # the age of the two samples at a change
 # A series has a late clock if its new samples precede the previous poll by this many polls.
 MAX_DELAY_POLL_COUNT = 1.0
 
@@ -58,7 +59,7 @@ class SampleStore:
         self._series = {
             labels: series
             for labels, series in self._series.items()
-            if not self.has_ended(series, RETAINED_POLL_COUNT / 2)
+            if not self.has_ended(series, RETAINED_POLL_COUNT)
         }
         return updated
 
@@ -77,9 +78,16 @@ class SampleStore:
 
     def _discard_old_samples(self, series: SeriesSamples) -> None:
         time_s, value = series.values.T
-        change_s = time_s[:-1][value[1:] != value[:-1]]
+        index = np.flatnonzero(value[1:] != value[:-1])  # of the sample before each change
+        change_s = time_s[index]
         since_s = time_s[-1] - RETAINED_POLL_COUNT * self.poll_s
         if len(change_s) >= RETAINED_CHANGE_COUNT:
             window_start_s = time_s[-1] - WINDOW_POLL_COUNT * self.poll_s
             since_s = max(since_s, min(change_s[-RETAINED_CHANGE_COUNT], window_start_s))
-        series.values = series.values[time_s >= since_s]
+        is_retained = time_s >= since_s
+        if len(change_s) < RETAINED_CHANGE_COUNT:
+            # Older changes still give the update interval after a stall or a pause.
+            is_recent = change_s >= time_s[-1] - RETAINED_CHANGE_POLL_COUNT * self.poll_s
+            first_index = np.append(0, index + 1)[:-1]  # of the value before each change
+            is_retained[np.stack([first_index, index, index + 1])[:, is_recent]] = True
+        series.values = series.values[is_retained]
