@@ -64,10 +64,67 @@ Converting a poll of 30,276 series with two scrapes each takes 1.0 to 1.2 s of C
 (four polls each, on a busy machine). A controller's gNMI read of `backbone` takes 257 and 264 ms of CPU, against 213 and 261
 (`python -m benchmarks.integration`, alternately, on the same machine).
 
+## Repair of the regressions
+
+That price was too high: those polls were wrong and not marked. Their samples showed six causes.
+
+| Cause | Change | Effect, in the order applied |
+| --- | --- | --- |
+| A relabelled series lost its update interval and a part of a step | Join series whose values continue | With the next three, 13 wrong runs of 180 (seeds from 5000) became 3 |
+| After a stall and a pause, the regular updates were no longer retained | Retain the samples at changes for 288 polls | Seeds 5050 and 950612 |
+| A stray value gave its neighbours an older rate | Discard it | Seeds 5010 and 5019 |
+| A reset next to a stall counted the delayed bytes twice | Steps that share an undated value with a decrease are lost | Seed 5035 |
+| The old series expired during a stall | Retain it for 144 polls | Seeds 5017 and 5 |
+| A span contained a lost step, or divided the step of a failover | Mark the first; use three polls for the second | Seeds 5029, 5051, 5111 and 5084 |
+
+Two attempts failed. Retaining a change without the start of the previous value hid a pause, and read 96 for 70 Gbps.
+A span of three polls for every pair with two counters lowered rare bursts by 11%, so it now needs a steady counter.
+
+`python -m experiments.counter_faults 20000`, on seeds that were not used for tuning. Without a fault, no poll is unknown or wrong.
+
+| Faults | Scrapes per update | Unknown polls before | Now | Wrong polls before | Now |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 1 | 2.8% | 1.8% | 0 | 0 |
+| 1 | 2.7 | 3.1% | 2.1% | 0.04% | 0 |
+| 1 | 10 | 4.4% | 2.8% | 0 | 0 |
+| 2 | 1 | 4.2% | 3.5% | 0.11% | 0.06% |
+| 2 | 2.7 | 5.0% | 3.9% | 1.42% | 0 |
+| 2 | 10 | 6.4% | 4.6% | 1.77% | 0 |
+
+**Rare bursts.** Spans avoided long steps, and so selected the high rates. A counter with two late steps of the usual size is now sporadic.
+The ratio of the measured to the true mean, for series that burst in a given share of the scrapes (the last column has six seeds, the others three of them):
+
+| Series | 2586a361 | Before | Now |
+| --- | --- | --- | --- |
+| 3, at 10% | 0.99 to 1.00 | 1.16 to 1.22 | 0.91 to 1.13 |
+| 1, at 10% | 0.98 to 1.21 | 0.81 to 1.05 | 0.83 to 1.15 |
+| 1, at 4% (three seeds, with the span of 20) | 2.0 to 3.4 | 0.97 to 1.39 | 0.86 to 1.39 |
+| 6, at 3% | 0.46 to 1.33, mostly without a rate | 1.46 to 1.90 | 0.89 to 1.67 |
+
+A span of 20 update intervals lagged more (0.69 for one series), so it is 10.
+
+**Undeclared gNMI caches.** The probe is back, as one more Get after a router's total rate has changed by 5%. It only selects the router's
+cache period for the shared rule, and logs a warning. The release's tests of undated caches pass again without a declaration.
+
+## Second reading of the changed tests
+
+Restored: the two deleted runs, the judging of held polls too, the returning label, undeclared rare bursts, and nine tests of undeclared gNMI caches with the rows for wrong units.
+
+| Still looser | Verdict |
+| --- | --- |
+| Declared `instance` labels; no comparison of values | Agreed. The start is refused with the option's name, so nothing is silent. |
+| A slow counter that pauses every third update is right in the mean | Agreed. Its traffic does alternate. |
+| Up to four polls without a rate beside new sporadic series | Agreed. They are marked as unknown. |
+| The refusal with a change every 130 polls; the windows of queries; no warning for a dated cache; per-counter timestamps | Agreed. The mechanism changed, and the result is right. |
+| A live failover within 5%, not 1e-6 | Agreed, reluctantly. Two scrapes at different times do not show the moment of the move. |
+| The end of a pause is followed one poll later | Not agreed, but small. |
+| Seed 1200040, and a move to an idle counter with a slower collector, need a declared period | Not agreed: four polls at half the rate, and three that are 17% low, are not marked. A longer idle time would lengthen every stop. |
+| A move to a bursty series within 20%; returning traffic at 75% for 16 polls after frequent probes | Not agreed. The release was right. |
+| A wrong value of 3 s of traffic behind a dated cache causes 15% | Not agreed. The release required two steps to agree. |
+| An undeclared driver that polls a caching device errs by 20% per read | Not agreed. The probe cannot see it, since the counters are dated. The release averaged rates that alternated. |
+
 ## What stays open
 
 - A stall of an idle or new counter has the samples of an idle one. No rule can find the traffic before the stall ends; a declared period waits for it.
-- A slow counter that stalls while it is relabelled or fails over was wrong by a factor of 2 for 20 to 50 polls, also with a declared period.
-  The earlier code joined such series by their values.
-- A driver that polls a caching device errs by up to 20% in single reads unless the cache is declared; the mean is within 5%.
-  The earlier code averaged rates that alternated.
+- A stray value of a live counter during a failover or a stall gave one wrong poll (58 and 92 for 70 Gbps; seeds 20023 and 20029).
+- The rows above that are not agreed.
