@@ -171,8 +171,7 @@ def parse_counters(
         is_held,
         np.fmax.reduce(steps.end_s + _mask(steps.is_lost), axis=1),
         (steps.end_s[:, -1:] - timing.max_age_s)[:, 0],
-        *steps.counts,
-        is_stray.sum(axis=1),
+        *[*steps.counts, is_stray.sum(axis=1)],
     )
 
 
