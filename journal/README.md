@@ -122,6 +122,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Audits
 
+- [A second reading of the checks of 0.6](second-reading-of-the-0-6-checks.md)
 - [An independent audit of the promises](promise-audit.md)
 - [An audit of dynamic shares, classes and replicated commands](audit-of-dynamic-shares.md)
 - [An audit of loans, recovery and standby controllers](audit-of-loans-and-standbys.md)
