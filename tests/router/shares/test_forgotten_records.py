@@ -68,3 +68,18 @@ def test_a_healed_cut_isolates_no_router_after_its_boundary_has_restarted():
     line.set_link_failure(7, False)
     line.run_until(33)
     line.cluster.check_grants()
+
+
+@pytest.mark.parametrize("links", [(5, 7), (7, 5)])
+def test_a_cut_that_its_restarted_writer_replaces_still_limits_the_routers_outside(links):
+    line = Line()
+    line.run_until(3)
+    line.set_link_failure(5, True)
+    line.run_until(25)
+    line.set_link_failure(7, True)
+    line.restart_routers([6, 7])
+    for time_s, link in zip((32, 32.2), links, strict=True):
+        line.run_until(time_s)
+        line.set_link_failure(link, False)
+    line.run_until(70)
+    line.cluster.check_grants()

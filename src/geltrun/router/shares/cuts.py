@@ -7,7 +7,9 @@ have crossed it, so once all have confirmed, the cut precedes any traffic from o
 one of those routers also breaks the cut, since it no longer knows whether the cut has healed.
 
 A router that hears of a cut which excludes it goes to the floor (see ``grants``) on the arcs of the
-owners inside. ``experiments/shares/cut_model.py`` checks these rules.
+owners inside. It does so for the owners that it did not reach too: they may rely on an earlier cut,
+which the writer has forgotten in a restart. ``experiments/shares/cut_model.py`` checks the rules
+that involve no forgotten cut.
 
 Every part of a partition can do this. But the routers outside an *early* cut, which precedes the
 longest time for detecting a failure, must echo it (see ``hold_down``). A part with at most half
@@ -63,7 +65,7 @@ class CutHistory:
     def update_cuts(
         self, topology: Topology, view: NetworkView, resets: Mapping[int, GrantReset], now_s: float
     ) -> BoolArray:
-        """Return the owners inside the new cuts that exclude this router. Arrays are by site."""
+        """Return the owners on whose arcs new cuts start the floor. Arrays are by site."""
         is_reachable, was_reachable = view.is_reachable, self._is_reachable
         site_count = len(is_reachable)
         if len(was_reachable) != site_count or (was_reachable > is_reachable).any():
@@ -74,6 +76,8 @@ class CutHistory:
         for origin, cuts in self._flooded.take_values(RecordKind.CUTS, tuple[Cut, ...]):
             if all(cut.cut_id % MAX_SITE_COUNT == origin for cut in cuts):
                 is_excluding |= self._merge_cuts(origin, cuts, now_s)
+        if is_excluding.any() and len(was_reachable) == site_count:
+            is_excluding |= ~was_reachable
         self._intact = [c for c in self._intact if c.find_inside(site_count)[is_reachable].all()]
         self._resets = resets
         while (newest := max(self._intact, default=None)) and (
