@@ -17,6 +17,7 @@ from geltrun.router.flooding import (
     Flooder,
     find_flooding_neighbours,
 )
+from geltrun.router.overload import MAX_OVERLOAD_RATIO
 from tests.topologies import build_topology
 
 # Links 0 and 1 form one bundle.
@@ -66,8 +67,10 @@ def test_an_advertisement_is_forwarded_once_and_before_it_is_merged():
 @pytest.mark.parametrize(
     "urgent", [LinkAdvertisement(0, 1, (0,)), IntentRecord(SHARE_MODE_KEY, Version(1))]
 )
-def test_a_partial_failure_or_a_command_is_never_delayed(urgent):
+@pytest.mark.parametrize("overload_ratio", [1, MAX_OVERLOAD_RATIO])
+def test_a_partial_failure_or_a_command_is_never_delayed(urgent, overload_ratio):
     flooder, _ = start_storm()
+    flooder.is_overloaded, flooder.overload_ratio = overload_ratio > 1, overload_ratio
     flooder.receive_advertisements(0, [LinkAdvertisement(1, 1, (0, 1, 99))], 0.0)
     assert not flooder.take_batch(100.01)
     take_updates(flooder, 100.01)
@@ -90,10 +93,10 @@ def test_a_backward_clock_step_delays_a_heal_by_one_quiet_time():
     assert flooder.take_batch(50.0 + QUIET_TIME_S)
 
 
-@pytest.mark.parametrize("factor", [1, OVERLOAD_FACTOR])
+@pytest.mark.parametrize("factor", [1, OVERLOAD_FACTOR, 4 * OVERLOAD_FACTOR])
 def test_an_overloaded_router_merges_less_often(factor):
     (flooder, _), batch_count = build_flooder(), 0
-    flooder.is_overloaded = factor > 1
+    flooder.is_overloaded, flooder.overload_ratio = factor > 1, max(factor / OVERLOAD_FACTOR, 1)
     for index in range(10_000):
         flooder.receive_advertisements(2, [Generation(0, index + 1)], index / 1000)
         batch_count += bool(flooder.take_batch(index / 1000))

@@ -1,14 +1,17 @@
 """What a router does when it is short of CPU time."""
 
+import numpy as np
 import pytest
 from msgspec import structs
 
+from checking.share_exploration import CONFIGS, TIMING
 from geltrun.lab.dataplane.pacing import MAX_BACKOFF_STEPS, StepPacer
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import RelayUpdate
-from geltrun.router.overload import OverloadDetector
+from geltrun.router.overload import MAX_OVERLOAD_RATIO, OverloadDetector
 from geltrun.router.pauses import PauseDetector
-from geltrun.router.sequencer import OVERLOADED_SHARE_INTERVAL_S
+from geltrun.router.sequencer import OVERLOADED_INTERVAL_S, OVERLOADED_SHARE_INTERVAL_S
+from geltrun.router.shares.grants import _LEASE_END, _LOAN_END, HeldGrants
 from tests.router.shares.test_reactions import LOAN_AT_S, start_loan
 
 
@@ -130,3 +133,58 @@ def test_a_pause_or_a_clock_correction_postpones_no_step_unless_it_repeats(laten
         pacer.start_step(now_s := pacer.get_next_deadline() + lateness_s)
         pacer.request_step(now_s, is_urgent=False)
         assert pacer.get_next_deadline() == now_s + 1 + skipped_count
+
+
+@pytest.mark.parametrize(("wait_s", "expected"), [(0.05, 1), (0.4, 4), (3.0, MAX_OVERLOAD_RATIO)])
+def test_the_overload_ratio_follows_the_delay_and_falls_before_the_overload_ends(wait_s, expected):
+    thread = ProbedThread()
+    thread.run_for(120, wait_s)
+    assert thread.detector.overload_ratio == pytest.approx(expected, rel=0.01)
+    thread.run_for(6)
+    assert thread.detector.overload_ratio == 1
+
+
+def test_one_stall_does_not_raise_the_overload_ratio():
+    thread = ProbedThread()
+    thread.run_for(60, wait_s=30.0)
+    assert thread.detector.overload_ratio == 1
+
+
+def set_max_overload(router):
+    router.sequencer.is_overloaded = router.core.synchronizer.flooder.is_overloaded = True
+    router.core.synchronizer.flooder.overload_ratio = MAX_OVERLOAD_RATIO
+
+
+def test_routers_at_the_highest_overload_ratio_keep_their_loans():
+    ring = start_loan()
+    for router in ring.cluster.routers.values():
+        set_max_overload(router)
+    for time_s in range(int(LOAN_AT_S) + 1, 190):
+        ring.run_until(time_s)
+        assert ring.get_admitted_gbps(2) >= 0.95 * 150, time_s
+
+
+def test_share_work_is_rarer_at_a_higher_overload_ratio():
+    ring = start_loan()
+    receiver, update = ring.messages[RelayUpdate]
+    set_max_overload(router := ring.cluster.routers[receiver])
+    for now_s in LOAN_AT_S + 2, LOAN_AT_S + 2.5:
+        router.sequencer.receive_share_message(update)
+        router.sequencer.advance(now_s)
+    assert router.sequencer.get_share_deadline() == LOAN_AT_S + 2 + OVERLOADED_INTERVAL_S
+
+
+@pytest.mark.parametrize(("expiry_batch_s", "expected_count"), [(0.0, 6), (2.0, 2)])
+def test_grants_that_expire_together_share_a_refit_and_no_loan_ends_later(
+    expiry_batch_s, expected_count
+):
+    """The loans of three owners end 0.5 s apart, and so do their leases."""
+    held = HeldGrants(CONFIGS[1], TIMING, 0.0)
+    held.expiry_batch_s = expiry_batch_s
+    end_s = held._time_s[_LOAN_END] = held._time_s[_LEASE_END] = 100 + np.arange(3) / 2
+    now_s, change_count = 0.0, 0
+    while (now_s := held.compute_units(now_s, -np.inf, np.full(3, -np.inf))[2]) < np.inf:
+        change_count += 1
+        assert held.find_ungranted_owners(now_s)[end_s - TIMING.expiry_guard_s <= now_s].all()
+        assert change_count > 1 or now_s == end_s[0] - TIMING.expiry_guard_s
+    assert change_count == expected_count

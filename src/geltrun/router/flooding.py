@@ -42,7 +42,7 @@ REPAIR_DELAY_S = 0.2
 DEFERRED_REPAIR_DELAY_S = 4.0  # usually a hello comes first; also the longest wait for a merge
 QUIET_TIME_S = 0.1
 MAX_DEFERRAL_S = 0.6
-OVERLOAD_FACTOR = 3  # of those six, while the router is short of CPU time
+OVERLOAD_FACTOR = 3  # of those six, per unit of the overload ratio (see ``overload``)
 BACKOFF_DOUBLING_COUNT = 2
 HOP_COST_MS = 10.0  # it keeps the flooding topology shallow
 UPLINK_COUNT = 2
@@ -91,7 +91,7 @@ class Backoff:
 
 class Flooder:
     def __init__(self, site: int, database: LinkStateDatabase) -> None:
-        self.is_overloaded = False  # set by the adapter
+        self.is_overloaded, self.overload_ratio = False, 1.0  # set by the adapter
         # A starting router first awaits their databases, which have most of what it would send.
         self.unheard_neighbours: set[int] = set()
         self.awaits_advertisements = False  # for a heal; none is then latent
@@ -324,7 +324,7 @@ class Flooder:
         return [e for e in entries if e and (isinstance(e, Generation) or e.key == DEPLOYMENT_KEY)]
 
     def _get_factor(self) -> float:
-        return OVERLOAD_FACTOR if self.is_overloaded else 1
+        return OVERLOAD_FACTOR * self.overload_ratio if self.is_overloaded else 1
 
     def _reaches(self, site: int) -> bool:
         self._update_view()

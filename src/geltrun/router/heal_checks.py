@@ -34,6 +34,7 @@ class HealChecks:
         self._database = database
         self.healing_links: frozenset[int] = frozenset()
         self.next_deadline_s = math.inf
+        self.overload_ratio = 1.0  # set by the caller; see ``overload``
         self._down_links: frozenset[int] = frozenset()  # the last result
         self._probed_links: frozenset[int] = frozenset()  # of those, beside a member that was up
         self._healed_at_s: dict[int, float] = {}  # by link that is held down
@@ -100,7 +101,7 @@ class HealChecks:
             release_at_s = {link: max(at_s, ready_at_s) for link, at_s in release_at_s.items()}
         held_links = {link for link, at_s in release_at_s.items() if at_s > now_s}
         if len(held_links) < len(release_at_s):
-            self._backoff.record_event(now_s)
+            self._backoff.record_event(now_s, self.overload_ratio)
         self.healing_links = frozenset(healing_links & held_links)
         deadlines_s = [release_at_s[link] for link in held_links]
         self.next_deadline_s = min([*deadlines_s, return_at_s if self.is_returning else math.inf])

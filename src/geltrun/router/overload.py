@@ -10,6 +10,10 @@ MAX_SAMPLE_S = 0.3
 SMOOTHING_GAIN = 0.125
 # An overload ends once the mean delay has been below its bound for this long.
 HOLD_DOWN_S = 8.0
+# The *overload ratio* is the recent delay over MAX_MEAN_DELAY_S. Batching intervals grow with it,
+# since one that is shorter than the delay batches nothing. See journal/recovery-on-four-cores.md.
+MAX_OVERLOAD_RATIO = 10.0
+RATIO_SMOOTHING_GAIN = 0.25
 
 logger = logging.getLogger(__name__)
 
@@ -19,6 +23,7 @@ class OverloadDetector:
 
     def __init__(self) -> None:
         self.is_overloaded = False
+        self.overload_ratio = self._mean_ratio = 1.0  # 1 unless it is overloaded
         self._probe_at_s = self._cpu_s = math.nan
         self._mean_delay_s = 0.0
         self._overloaded_until_s = -math.inf
@@ -44,3 +49,6 @@ class OverloadDetector:
         elif self.is_overloaded and not is_overloaded:
             logger.info("resuming share work")
         self.is_overloaded = is_overloaded
+        ratio = min(max(delay_s / MAX_MEAN_DELAY_S, 0.0), MAX_OVERLOAD_RATIO)
+        self._mean_ratio += RATIO_SMOOTHING_GAIN * (ratio - self._mean_ratio)
+        self.overload_ratio = max(self._mean_ratio * is_overloaded, 1.0)

@@ -34,8 +34,8 @@ MAX_QUEUED_REQUESTS = 16
 # An overloaded router waits this long for its witnesses before it asks all neighbours, which
 # multiplies the messages per plan.
 OVERLOADED_INTERVAL_S = 2.0
-# It runs the share protocol this often. A transfer takes about ten runs in sequence. The relays
-# also send less while messages are queueing (see ``shares.batching``).
+# By its overload ratio, it runs the share protocol between this interval and that one. A transfer
+# takes about ten runs. The relays also send less while messages queue (see ``shares.batching``).
 OVERLOADED_SHARE_INTERVAL_S = 0.1
 
 SendReply = Callable[[RouterReply], None]
@@ -171,9 +171,12 @@ class Sequencer:
         if not self.share_agent:
             return math.inf
         due_at_s = -math.inf if self._share_inbox else self.share_agent.get_protocol_deadline()
-        return max(
-            due_at_s, self._shares_ran_at_s + OVERLOADED_SHARE_INTERVAL_S * self.is_overloaded
-        )
+        return max(due_at_s, self._shares_ran_at_s + self._compute_share_interval())
+
+    def _compute_share_interval(self) -> float:
+        """It must grow faster than the delay of the router's timers, or it batches nothing."""
+        interval_s = OVERLOADED_SHARE_INTERVAL_S * self._synchronizer.flooder.overload_ratio**2
+        return min(interval_s, OVERLOADED_INTERVAL_S) * self.is_overloaded
 
     def _start_share_agent(self, now_s: float) -> None:
         inputs, is_first_start = self._router.get_share_inputs(), self._router.is_first_start
@@ -191,6 +194,7 @@ class Sequencer:
         if agent := self.share_agent:
             if agent.advertisements:
                 self._router.receive_advertisements(agent.advertisements, now_s)
+            agent.set_expiry_batch(self._compute_share_interval())
             agent.update_inputs(self._router.get_share_inputs(), now_s)
             self._router.set_shares(agent.shares, now_s)
 

@@ -329,6 +329,7 @@ class Synchronizer:
         )
         has_starting_neighbour = any(map(self._is_live, self._unsynchronized_neighbours))
         changed_at_s = math.inf if has_starting_neighbour else self.flooder.link_advertised_at_s
+        self._heal_checks.overload_ratio = self.flooder.overload_ratio
         self.down_links = self._heal_checks.advance(
             self.bundles, down_links, self._failed_links, changed_at_s, now_s
         )

@@ -25,14 +25,15 @@ from geltrun.lab.supervisor.roles import RoleLoader
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import Role
 from geltrun.model.scenario import Fault, FaultKind
-from geltrun.node.entry import NodeCrashError, NodeOptions, run_node
+from geltrun.node.entry import NodeCrashError, NodeOptions, is_before_first_cycle, run_node
 from geltrun.storage.background_log import CompletionFlag
 
 NODE_LOG_NAME = "node.log"
 # At equal priority, hundreds of busy routers would leave a controller a few percent of one core.
 ROUTER_NICENESS = 12
 # A router that starts has ten times the work of the others, and the network waits for it. At
-# a lower value, a restart of all routers would starve the supervisor that starts them.
+# a lower value, a restart of all routers would starve the supervisor that starts them. Before
+# cycle 0 the network waits for the controllers instead, so the value does not apply.
 START_NICENESS = 6
 START_DURATION_S = 6.0
 MAX_REQUEST_BYTES = 32
@@ -100,14 +101,16 @@ def _lower_priority() -> None:
 
 def _run_job(job: NodeJob, connection: Connection, completion_flag: CompletionFlag) -> None:
     options, faults = job.options, job.faults
-    if options.node.role is Role.ROUTER:
-        os.nice(START_NICENESS)
+    is_router = options.node.role is Role.ROUTER
+    has_start_priority = is_router and not is_before_first_cycle(options.directory)
+    if is_router:
+        os.nice(START_NICENESS if has_start_priority else ROUTER_NICENESS)
     if any(fault.kind in (FaultKind.CLOCK_STEP, FaultKind.ROUTER_POWER_LOSS) for fault in faults):
         HostFaults(options).intercept_system_calls()
     rogue_faults = [fault for fault in faults if fault.kind is FaultKind.CONTROLLER_ROGUE]
 
     def wait_for_start() -> None:
-        if options.node.role is Role.ROUTER:
+        if has_start_priority:
             timer = threading.Timer(START_DURATION_S, _lower_priority)
             timer.daemon = True
             timer.start()

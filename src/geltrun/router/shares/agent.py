@@ -188,6 +188,9 @@ class ShareAgent:
         if self._relay:
             self._relay.receive_bid(result, now_s)
 
+    def set_expiry_batch(self, duration_s: float) -> None:
+        self._held.expiry_batch_s = min(duration_s, self._timing.expiry_guard_s)
+
     def update_inputs(self, inputs: ShareInputs, now_s: float) -> None:
         """Do what safety needs at once. It takes little time, and sends nothing."""
         self._ran_at_s = now_s

@@ -42,6 +42,9 @@ class HeldGrants:
         self._timing = timing
         self._load_config(config)
         self._share_units = self.provisioned_units
+        # Each owner's grant expires at its own time, and costs a refit. To share one, loans may be
+        # returned this much earlier, and lent shares taken back this much later.
+        self.expiry_batch_s = 0.0
         self.heard_at_s = start_at_s  # when another router's share message last arrived
         self._time_s = np.full((6, config.network.topology.site_count), -math.inf)  # [6, owner]
         self._time_s[:_FRESH] = start_at_s + timing.lease_s * np.array([[0.0], [0.0], [1.0], [1.0]])
@@ -172,8 +175,8 @@ class HeldGrants:
         expires_at_s = loan_end_s.take(self._arc_owner[is_borrowed & is_held]).min(initial=math.inf)
         changes_at_s = min(
             loan_end_s[is_loaned].min(initial=math.inf) - timing.expiry_guard_s,
-            lease_end_s[is_leased].min(initial=math.inf),
-            floor_end_s[floor_end_s > now_s].min(initial=math.inf),
+            lease_end_s[is_leased].min(initial=math.inf) + self.expiry_batch_s,
+            floor_end_s[floor_end_s > now_s].min(initial=math.inf) + self.expiry_batch_s,
         )
         units = np.where(is_held, self._share_units, self.provisioned_units)
         if is_limited.any():
@@ -186,7 +189,8 @@ class HeldGrants:
         return is_limited
 
     def find_ungranted_owners(self, now_s: float) -> BoolArray:
-        is_expired: BoolArray = self._time_s[_LOAN_END] - self._timing.expiry_guard_s <= now_s
+        return_at_s = self._time_s[_LOAN_END] - self._timing.expiry_guard_s
+        is_expired: BoolArray = return_at_s <= now_s + self.expiry_batch_s
         return is_expired | self.is_on_floor
 
     def _extend_leases(self, is_extended: BoolArray, start_s: FloatArray | float) -> None:
