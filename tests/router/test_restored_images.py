@@ -85,9 +85,16 @@ def test_a_power_loss_of_all_routers_resumes_the_plans_of_the_intact_stores(ring
     assert list_admitting_sites(ring) == [site for site in SITES if site not in restored_sites]
 
 
-def test_a_restore_stops_no_rebooted_neighbour_that_has_witnessed_the_lost_write(ring):
+UNWITNESSED_WRITE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="its store may be from the same snapshot"
+)
+
+
+@pytest.mark.parametrize("is_link_down", [False, pytest.param(True, marks=UNWITNESSED_WRITE)])
+def test_a_restore_stops_no_neighbour_that_has_rebooted_before_the_lost_write(ring, is_link_down):
     power_off(ring, [3])
     ring.start_routers([3])
+    ring.link_layer.set_link_failure(3, is_link_down)
     status = ring.routers[4].status
     fence = Fence(status.deployment_id, 0, 4, status.election_id + 1, status.election_id)
     ring.routers[4].receive_request(fence, ring.controller)
@@ -95,6 +102,8 @@ def test_a_restore_stops_no_rebooted_neighbour_that_has_witnessed_the_lost_write
     assert ring.routers[4].status.election_id == fence.election_id
     power_off(ring, [4], [4])
     ring.start_routers([4])
+    ring.link_layer.set_link_failure(3, False)
+    ring.run_for(3)
     assert list_admitting_sites(ring) == [site for site in SITES if site != 4]
 
 
