@@ -53,3 +53,11 @@ Each worker took consecutive seeds from its own thousand. *Sides* is `experiment
 
 They had 0 violations. That is weak evidence: the first two commits had all three bugs above, and 146 further schedules of *Sides* on b04080d8 had 0 violations.
 Two of the three came from reading the rules and scripting the sequence. `experiments/shares/cut_model.py` found neither; extending it to forgotten cuts is the next step.
+
+## Equal generation IDs in two slices
+
+With `experiments/pending/controllers-wait-for-slow-routers.diff`, plain seed 50 violates `share` (1.35 of 0.9). Both slices had a generation with the ID 2197815297, and an advertisement's
+`generation_ids` name no slice. So a controller took a returning router's echo of the other slice's generation for its own, and gave that router's allowance away.
+
+The IDs are equal because the simulation numbers each slice's controller instances from 1. With distinct nonces the seed passes. Real instances draw 24 random bits,
+so two slices share a nonce with a probability of 6e-8 per pair, and must then also revoke in the same round. It is not fixed: an echo should name its slice, or an ID should contain it.
