@@ -53,6 +53,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 - [Flooding that does not collapse when routers return](flooding.md)
 - [Controllers that do less under overload](recovery-of-controllers.md)
+- [Recovery on four cores](recovery-on-four-cores.md)
 - [Faults of elections and leases that stay open](limits-of-elections.md)
 - [Electing one time](electing-one-time.md)
 - [Disk images that are restored together](restored-regions.md)
@@ -122,6 +123,8 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Audits
 
+- [An audit of 0.6](audit-of-0-6.md)
+- [Fault schedules after the redesign of recovery](schedules-after-local-recovery.md)
 - [A second reading of the checks of 0.6](second-reading-of-the-0-6-checks.md)
 - [An independent audit of the promises](promise-audit.md)
 - [An audit of dynamic shares, classes and replicated commands](audit-of-dynamic-shares.md)
