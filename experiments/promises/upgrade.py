@@ -5,8 +5,6 @@ python -m experiments.promises.upgrade OLD_GELTRUN_PROGRAM OUTPUT_DIRECTORY --se
 
 import argparse
 import asyncio
-import itertools
-import shutil
 import sys
 import time
 from dataclasses import replace
@@ -18,6 +16,7 @@ from experiments.promises.machines import configure_machines
 from experiments.promises.recording import Action, Record, poll_cluster
 from experiments.promises.workload import build_scenario, write_workload
 from geltrun.model.node import Role
+from geltrun.model.software import SOFTWARE_VERSION
 
 CYCLE_COUNT, CYCLE_S = 45, 20.0
 POLL_INTERVAL_S = 0.2
@@ -37,6 +36,14 @@ async def wait_for_plans(record, nodes, since_s):
             await asyncio.sleep(POLL_INTERVAL_S)
 
 
+def check_router_versions(record):
+    """Raise ``RuntimeError`` unless each router's last reply names ``SOFTWARE_VERSION``."""
+    for node, polls in record.polls.items():
+        reply = next(call.reply for call in reversed(polls) if call.reply)
+        if node.role is Role.ROUTER and reply.status.software_version != SOFTWARE_VERSION:
+            raise RuntimeError(f"{node} runs {reply.status.software_version} after the upgrade")
+
+
 async def upgrade_cluster(machines, record, old_program):
     directory, network = machines.directory, machines.network
     old_operator, operator = Operator(directory, record, old_program), Operator(directory, record)
@@ -48,10 +55,7 @@ async def upgrade_cluster(machines, record, old_program):
     await old_operator.repeat_command("drain --link", 7)
     await old_operator.repeat_command("drain --site", network.topology.site_names[-1])
     await old_operator.repeat_command("freeze --slice", 1)
-    await old_operator.repeat_command("shares", "static")
-    for path, node in itertools.product(directory.root.rglob("share-*"), machines.nodes):
-        if node.role is Role.ROUTER:
-            shutil.copy(path, machines.get_root(node) / path.relative_to(directory.root))
+    await operator.repeat_command("shares", "static")  # The operator's machine is upgraded first.
     await asyncio.sleep(2 * CYCLE_S)
     for index, node in enumerate(reversed(machines.nodes)):
         start_s = time.time()
@@ -64,6 +68,7 @@ async def upgrade_cluster(machines, record, old_program):
         if index == network.topology.site_count // 2:
             await operator.repeat_command("drain --link", 40)
     await asyncio.sleep(CYCLE_S)
+    check_router_versions(record)
     await operator.repeat_command("shares", "dynamic")
     await asyncio.sleep(3 * CYCLE_S)
     await operator.repeat_command("unfreeze --slice", 1)
