@@ -133,6 +133,8 @@ def print_checks(audit):
     print("Router restarts, by first state:", dict(restart_kinds))
     print("Faults:", dict(Counter(f"{each.target.role} {each.name}" for each in record.faults)))
     print("Commands:", dict(Counter(c.name + " failed" * bool(c.error) for c in record.commands)))
+    revocation_times_s = np.array(recovery_checks.list_revocation_times(audit))
+    print("Loan revocations at, s:", (revocation_times_s - audit.settings.epoch_s).round(1))
     for fault, delay_s in recovery_checks.list_takeovers(audit):
         print(f"Takeover after {fault.name} of {fault.target}: {delay_s:.1f} s")
     print("\n| Promise | Cases | Violations | In cycles | First |\n" + "| --- " * 5 + "|")

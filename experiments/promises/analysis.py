@@ -28,6 +28,7 @@ STORE_LOSSES = ("wipe_store", "corrupt_store", "restore_store")
 
 class Audit:
     def __init__(self, directory, record):
+        self.directory = directory
         self.record, self.settings = record, directory.read_manifest().settings
         self.deployment = read_deployment(directory.deployment_directory)
         later = sorted(directory.migration_directory.glob("*/manifest.json"))

@@ -81,6 +81,14 @@ def check_policer_shares(audit):
         yield excess <= TOLERANCE, time_s, f"router-{owner} passes {excess:.2%} too little"
 
 
+def check_policer_sums(audit):
+    """1: the policers of an arc pass at most its capacity, also during a migration"""
+    for site, time_s, state in audit.list_states():
+        if state.policer_share is not None:
+            total = state.policer_share.sum(axis=0).max()
+            yield total <= 1 + TOLERANCE, time_s, f"router-{site} passes {total:.3%}"
+
+
 def follows_member_failure(audit, site, state):
     """Return whether the router first reported a reduced capacity in the last second."""
     return any(

@@ -12,11 +12,12 @@ import random
 import shutil
 import sys
 import time
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
+import psutil
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import breadth_first_order
 
@@ -24,7 +25,7 @@ from experiments.promise_audit import check_record, save_record
 from experiments.promises.commands import Operator
 from experiments.promises.machines import configure_machines, map_stopped_time
 from experiments.promises.recording import Action, Record, poll_cluster
-from experiments.promises.workload import build_scenario, write_workload
+from experiments.promises.workload import SHIFT_PERIOD_S, build_scenario, write_workload
 from geltrun.lab.generator.dynamics import divide_cycles
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault, FaultKind
@@ -189,6 +190,31 @@ class Drills:
             for _ in range(6):
                 await self._reboot_nodes([self._generator.choice(self._list_nodes(Role.ROUTER, 1))])
 
+    async def kill_solvers(self):
+        """Kill every relay's solver just before a shift. No node fails, so nothing is excused."""
+        await self._sleep_until(SHIFT_PERIOD_S - 1)
+        for process in self._list_solvers():
+            process.kill()
+        await asyncio.sleep(3 * OBSERVATION_S)
+
+    async def pause_solver(self):
+        """Stop the solvers of one slice before a shift, for half of the time until the next one."""
+        await self._sleep_until(2 * SHIFT_PERIOD_S - 1)
+        processes = self._list_solvers(1)
+        for process in processes:
+            process.suspend()
+        await asyncio.sleep(SHIFT_PERIOD_S / 2)
+        for process in processes:
+            with suppress(psutil.NoSuchProcess):  # Its router may have replaced it.
+                process.resume()
+
+    def _list_solvers(self, slice_index=None):
+        routers = map(self._machines.get_process, self._list_nodes(Role.ROUTER, slice_index))
+        processes = [child for router in routers for child in router.children()]
+        if not processes:
+            raise RuntimeError(f"no router has a solver process (slice_index={slice_index})")
+        return processes
+
     async def _sleep_until(self, offset_s):
         await asyncio.sleep(self._epoch_s + offset_s - time.time())
 
@@ -275,6 +301,7 @@ SUITES = {
     "partitions": [Drills.fail_nodes_in_partitions],  # in cycles of at most PARTITION_S
     "standbys": [Drills.kill_leaders, Drills.pause_leader, Drills.kill_leaders_with_router],
     "outages": [Drills.reboot_in_share_outages],
+    "solvers": [Drills.kill_solvers, Drills.pause_solver],
 }
 CONTROLLERS_PER_SLICE = {"standbys": 3, "random": 2, "partitions": 2}
 

@@ -1,6 +1,8 @@
 """What recovery, standbys and expiring loans promise, in the form of ``checks``."""
 
+import json
 import math
+from datetime import datetime
 from functools import partial
 from itertools import pairwise
 from typing import NamedTuple
@@ -21,6 +23,7 @@ MAX_RECOVERY_S = 5.0
 MISSED_MIGRATION_S = 5.0  # the further wait of a router whose disk predates a migration step
 MAX_TAKEOVER_S = 10.0
 MAX_LOAN_EXPIRY_S = 60.0
+MAX_REVOCATION_S = 15.0  # from a restart to the revocation that it can cause
 RESTARTS = ("power_loss", "kill_process", "upgrade", *STORE_LOSSES)
 RESTRICTIONS = ("link_drain", "site_drain", "freeze")
 
@@ -203,6 +206,32 @@ def check_share_outages(audit):
             owners = [NodeId(Role.ROUTER, each) for each in set(audit.topology.arc_tail[is_short])]
             is_held = all(audit.has_fault([n], time_s - MAX_RECOVERY_S, time_s) for n in owners)
             yield is_held, time_s, f"router-{site} has less on {is_short.sum()} arcs"
+
+
+def list_revocation_times(audit):
+    """Return when a relay revoked all loans. No reply shows that, so this reads the text logs."""
+    root = audit.directory.root
+    paths = [*root.parent.glob("machines/router-*.log"), *root.glob("nodes/router-*/node.log")]
+    lines = (line for path in paths for line in path.read_text().splitlines())
+    entries = (json.loads(line) for line in lines if "revoking all loans" in line)
+    return sorted(datetime.fromisoformat(entry["time"]).timestamp() for entry in entries)
+
+
+def check_local_restarts(audit):
+    """A restart revokes no loans, unless a second router of some slice or a command is involved"""
+    revocation_times_s = list_revocation_times(audit)
+    faults = [each for each in audit.record.faults if each.target.role is Role.ROUTER]
+    for restart in (each for each in faults if each.name in RESTARTS):
+        start_s, end_s = restart.start_s - MAX_REVOCATION_S, restart.end_s + MAX_REVOCATION_S
+        sites = {f.target.index for f in faults if f.start_s < end_s and start_s < f.end_s}
+        has_command = any(
+            command.start_s < end_s and start_s < command.end_s
+            for command in audit.record.commands
+            if command.name.startswith(("shares", "migrate", "circuit"))
+        )
+        if len(set(audit.site_slice[list(sites)])) == len(sites) and not has_command:
+            is_held = not any(restart.end_s < each < end_s for each in revocation_times_s)
+            yield is_held, restart.end_s, f"loans were revoked after {restart.target} restarted"
 
 
 def compute_delivered_fraction(audit, time_s):
