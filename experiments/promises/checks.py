@@ -251,6 +251,25 @@ def check_total_allowances(audit):
         yield total.max() <= 1 + TOLERANCE, time_s, f"arc {total.argmax()} has {total.max():.3%}"
 
 
+def check_reachable_allowances(audit):
+    """3: those allowances sum to at most 1, counting only the routers that reach the arc"""
+    slices, topology = range(len(audit.max_share)), audit.topology
+
+    @cache
+    def find_reachable_arcs(site, down_links):
+        is_live = topology.compute_arc_capacity(down_links) > 0
+        return topology.find_reachable_sites([site], is_live)[topology.arc_tail]
+
+    def compute_fraction(site, state):
+        is_reachable = find_reachable_arcs(site, find_down_links(state))
+        return state.allowance.to_dense(topology.arc_count) * is_reachable
+
+    for time_s, _, fraction in audit.list_simultaneous_values(compute_fraction):
+        is_rogue = [audit.has_scheduled_fault("controller_rogue", each, time_s) for each in slices]
+        total = fraction[~np.array(is_rogue)[audit.site_slice]].sum(axis=0)
+        yield total.max() <= 1 + TOLERANCE, time_s, f"arc {total.argmax()} has {total.max():.3%}"
+
+
 def check_grant_renewals(audit):
     """Half a share lease after a node's outage, and 30 s after a share outage, no grant lacks"""
     min_share = np.min([each.share for each in audit.deployments], axis=0)

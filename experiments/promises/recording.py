@@ -1,6 +1,7 @@
 """What the audit's clients sent and received. ``sent_s`` and ``received_s`` are on their clock."""
 
 import asyncio
+import gc
 import time
 from collections import defaultdict
 from dataclasses import dataclass, field, replace
@@ -18,6 +19,7 @@ from geltrun.protocols.rpc.generated.operations_pb2_grpc import RouterOperations
 from geltrun.protocols.rpc.operations_messages import decode_operational_state
 
 POLL_TIMEOUT_S = 1.0
+GC_FREEZE_INTERVAL_S = 2.0
 INTERNED_FIELDS = ("policies", "allowance", "offered_gbps")
 UNUSED_FIELDS = ("offered_byte_count", "admitted_byte_count", "sent_byte_count")
 
@@ -84,10 +86,18 @@ async def poll_cluster(directory, network, record, interval_s):
                 polls[node].append(Call(sent_s, time.time(), reply))
                 await asyncio.sleep(interval_s - time.time() % interval_s)
 
+    async def freeze_objects():
+        """A full garbage collection of a long record would stop all polls for seconds."""
+        while True:
+            await asyncio.sleep(GC_FREEZE_INTERVAL_S)
+            gc.collect()
+            gc.freeze()
+
     nodes = read_inventory(directory.inventory_path).list_nodes(network)
     nodes = [node for node in nodes if node.role is not Role.REPLAYER]
     routers = [node for node in nodes if node.role is Role.ROUTER]
     await asyncio.gather(
+        freeze_objects(),
         *(poll_node(node, fetch_state, record.polls) for node in nodes),
         *(poll_node(node, fetch_intent, record.intent_polls) for node in routers),
     )
