@@ -55,6 +55,39 @@ Seed 8123, 10 cores of a busy machine, cycles of 30 s, one run each. Flooding an
 
 **Pacing alone gained no traffic.** It cut the rollouts by a factor of 2 to 4, but flooding and the revocation of loans still saturated the cores.
 
+## Three runs against 0.5.0
+
+0.5.0 (2586a361) and 4fb94645 alternated on a 32-core virtual machine that ran nothing else, with the new seed 5531 and 4 cycles of 60 s. Each run had three clusters, on 10 cores each:
+the two outages after 35 s, the full restart after 50 s, and the rolling restart after 50 s. The script was the single-file predecessor of `experiments.fault_costs`, the same for both commits.
+
+A cell gives the seconds until throughput stays at 99% of the optimum (in parentheses, until it first gets there, if that differs), the loss in Tb, and the phase's mean and final percentage.
+"No" means not within the phase.
+
+| Phase | 0.5.0, run 1 | 0.5.0, run 2 | 0.5.0, run 3 | 4fb94645, run 1 | 4fb94645, run 2 | 4fb94645, run 3 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Start of the outages' cluster, 35 s | no; 6,464; 69.3, 64.9 | 2.6; 105; 99.5, 100 | 2.5; 103; 99.5, 100 | 19.1; 707; 96.6, 99.5 | 15.9 (2.7); 220; 99.0, 100 | 11.9 (6.2); 189; 99.1, 100 |
+| One router stops, 60 s | no; 12,753; 63.5, 64.6 | 4.3; 46; 99.9, 100 | 4.3; 51; 99.9, 100 | 23.8 (19.2); 317; 99.1, 100 | 2.7; 34; 99.9, 100 | 2.2; 28; 99.9, 100 |
+| It returns, 30 s | no; 6,637; 63.2, 63.7 | 26.5 (24.7); 612; 96.6, 99.7 | 22.3; 667; 96.3, 99.6 | 6.8; 142; 99.2, 100 | 2.1; 33; 99.8, 100 | 1.5; 26; 99.9, 100 |
+| 45 routers stop, 60 s | no; 6,064; 68.1, 78.2 | 27.5; 319; 98.3, 100 | 31.1; 348; 98.2, 100 | 25.7; 329; 98.3, 100 | 9.3; 119; 99.4, 100 | 11.6; 133; 99.3, 100 |
+| They return, 55 s | no; 18,786; 43.2, 43.9 | no; 15,657; 52.6, 54.3 | no; 15,650; 52.6, 53.9 | 41.6 (32.7); 7,090; 78.5, 100 | 16.3; 3,106; 90.6, 100 | 27.5 (16.1); 3,624; 89.0, 100 |
+| Start of the full restart's cluster, 50 s | no; 10,520; 65.0, 59.2 | 2.5; 106; 99.6, 100 | 4.1 (1.8); 83; 99.7, 100 | 39.1 (20.3); 877; 97.1, 99.8 | 17.1 (2.7); 226; 99.2, 100 | 10.8 (2.1); 172; 99.4, 100 |
+| Full restart, 190 s | no; 113,209; 0.8, 1.6 | no; 100,973; 11.6, 30.4 | no; 106,550; 6.7, 12.8 | 106.6 (85.5); 39,505; 65.4, 100 | 59.0; 26,287; 77.0, 100 | 70.6 (59.2); 26,497; 76.8, 100 |
+| Start of the rolling restart's cluster, 50 s | no result | 2.4; 100; 99.7, 100 | 2.3; 98; 99.7, 100 | 47.5 (16.0); 684; 97.7, 99.3 | 16.8 (2.8); 240; 99.2, 100 | 18.8 (1.6); 243; 99.2, 100 |
+| Rolling restart, 180 s and 10 s after it | no result | no (0.1); 62,285; 45.4, 18.6 | no (0.2); 66,231; 42.0, 9.3 | 183.6; 23,251; 79.6, 99.6 | 179.4 (0.2); 1,941; 98.3, 100 | 179.3 (0.1); 1,313; 98.8, 100 |
+| Worst cycle of the outages | 44.7% | 54.8% | 54.8% | 79.5% | 91.0% | 89.5% |
+| Worst cycle of the full restart | 0.2% | 4.5% | 2.8% | 9.4% | 43.7% | 43.2% |
+| Worst cycle of the rolling restart | no result | 23.8% | 15.5% | 62.2% | 98.0% | 98.7% |
+| CPU seconds used, with the analysis | 5,326 | 6,871 | 7,189 | 5,868 | 5,770 | 5,676 |
+| CPU seconds that the virtual machine waited for its host | 3,995 | 3 | 22 | 2,163 | 101 | 52 |
+
+- **Run 1 was short of CPU time in both versions, and unequally.** It is kept in the medians. In 0.5.0's, both restart clusters reached the limit of 305 s for a run, and the rolling restart's analysis reached its limit of 110 s.
+- Durability and overload held in all 17 analyzed clusters. The throughput promise held only in runs 2 and 3 of 4fb94645's rolling restart. Every other cluster had a cycle below 95% of the optimum.
+- In every run, 4fb94645 missed the targets for one router's loss (20 Tb), the stop of 45 routers (6 s), their return (8 s, 1,500 Tb) and the full restart (20 s).
+  It met one router's time (2 s) in one run and the rolling restart's worst cycle (98%) in two, one of them only to the printed precision.
+  These times include the start of the processes, which the targets leave out.
+- **A cluster's first start regressed.** In runs 2 and 3 it lost 172 to 243 Tb against 83 to 106 Tb, and 8 to 24 routers logged a shortage of CPU time against at most 1. The cause was not traced.
+- Pauses, partitions, `--two-hosts`, 4 cores and 32 cores were not measured in these runs.
+
 ## Wrong guesses
 
 - The first hold lasted until a rollout's last reply. A few slow routers then delayed the next job by 10 s. It now lasts only while most routers are busy.
