@@ -89,6 +89,13 @@ def list_requests(status):
     ]
 
 
+def has_settled_plan(state):
+    """Router 3 does not run, so the policies change until both of its neighbours have said so."""
+    advertisements = state.status.advertisements
+    down_links = {link for each in advertisements for link in getattr(each, "down_links", ())}
+    return len(state.policies.weight) and down_links == {1, 3}
+
+
 async def send_bytes(channel, caller, method, content):
     """Return the status code, and the response or the error's text."""
     metadata = [(SENDER_METADATA_KEY, caller)]
@@ -103,7 +110,7 @@ async def send_bytes(channel, caller, method, content):
 async def test_malformed_calls_get_short_refusals_and_leave_the_plan_in_force(tmp_path):
     async with LoopbackCluster(tmp_path, ["router-0", "router-1", "router-2"], (), 300) as cluster:
         await cluster.install_plan()
-        before = await cluster.wait_for_state("router-0", lambda state: len(state.policies.weight))
+        before = await cluster.wait_for_state("router-0", has_settled_plan)
         for caller, method, message in list_requests(before.status):
             channel = await cluster.connect(caller, "router-0")
             for mutant in mutate_fields(message):
