@@ -48,7 +48,7 @@ Two changes of the controller were in the measured run, but are **not merged**: 
 - A change of links polls a router later by the lateness of its last reply.
 
 With both, `FaultSchedule` seed 50 violates `share` at 162.4 s: routers 2 and 4, on plan versions 20 and 19, hold 1.35 of an arc whose share is 0.9. With either alone it passes.
-They only move solves and polls in time, on which safety must not depend. So this is probably a bug that exists without them, and the diff reproduces it. It has not been traced.
+They only move solves and polls in time, on which safety must not depend. So this is probably a bug that exists without them, and the diff reproduces it. [The cause](schedules-after-local-recovery.md) is a generation ID that two slices share.
 
 There was time for one profiled run and one long run, so the gain of each of these alone is not known. In the profiled run, link-state messages fell to 3.7 per router and second, nearly all of them hellos.
 
@@ -56,7 +56,7 @@ The cost: at a ratio of 10, a router merges a series of failures every 6 s, so t
 
 ## Left open
 
-- Trace seed 50, merge the controller's part, and repeat the run. The merged part has not been measured alone.
+- Fix that, merge the controller's part, and repeat the run. The merged part alone, in one run, had a first plan after 2 s, and 56.0%, 95.5% and 97.4% at 60, 120 and 150 s after the return.
 - Recovery takes two minutes, and 10 cores were not measured again. The ratio exceeds 1 there too, in a storm.
 - The relays stay starved afterwards, as they have the same share of the CPUs as any router and several times the work. They missed most reads of 3 s, and
   grants on up to a quarter of the arcs kept lapsing. A supervisor could start relays at a lower niceness.
