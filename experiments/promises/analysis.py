@@ -150,12 +150,12 @@ class Audit:
                     # A renewal with the same links down ends a failure that no poll saw.
                     last = previous.get(origin)
                     if not last or (each != last and each.down_links == last.down_links):
-                        links.update(topology.find_site_links(origin))
+                        links.update(topology.find_router_links(origin))
                 generation = state.status.find_generation(int(self.site_slice[site]))
                 is_revoking = state.time_s < generation.until_s + RECONNECTION_DELAY_S
                 if links != down_links and is_revoking:
                     is_live = topology.compute_arc_capacity(links) > 0
-                    was_cut_off = ~topology.find_reachable_sites([site], is_live)
+                    was_cut_off = ~topology.find_reachable_routers([site], is_live)
                     end_s[was_cut_off] = state.time_s + RECONNECTION_DELAY_S + MAX_STALL_S
                 previous = current
                 yield site, time_s, state, state.time_s < end_s[topology.arc_tail]

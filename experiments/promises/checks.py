@@ -258,7 +258,7 @@ def check_reachable_allowances(audit):
     @cache
     def find_reachable_arcs(site, down_links):
         is_live = topology.compute_arc_capacity(down_links) > 0
-        return topology.find_reachable_sites([site], is_live)[topology.arc_tail]
+        return topology.find_reachable_routers([site], is_live)[topology.arc_tail]
 
     def compute_fraction(site, state):
         is_reachable = find_reachable_arcs(site, find_down_links(state))

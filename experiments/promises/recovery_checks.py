@@ -40,7 +40,7 @@ def has_shares(audit, site, state):
     """Return whether the router admits traffic, and is on the floor of no arc that it reaches."""
     topology, units = audit.topology, state.status.granted_units
     is_live = topology.compute_arc_capacity(find_down_links(state)) > 0
-    is_live &= topology.find_reachable_sites([site], is_live)[topology.arc_tail]
+    is_live &= topology.find_reachable_routers([site], is_live)[topology.arc_tail]
     is_live &= audit.deployment.share[audit.site_slice[site]] > 0.01
     return admits_traffic(state) and (not units or decode_share(units)[is_live].all())
 

@@ -134,8 +134,8 @@ def test_the_flooding_topology_is_sparse_and_connects_every_component(down_fract
     is_flooded = np.array([head in neighbours[tail] for tail, head in arcs]) & is_live
     assert is_flooded.sum() <= 2 * UPLINK_COUNT * topology.site_count
     for site in sites:
-        expected = topology.find_reachable_sites([site], is_live)
-        assert np.array_equal(topology.find_reachable_sites([site], is_flooded), expected)
+        expected = topology.find_reachable_routers([site], is_live)
+        assert np.array_equal(topology.find_reachable_routers([site], is_flooded), expected)
 
 
 @pytest.mark.parametrize(("gap_s", "expected_count"), [(0.5, 12), (0.04, 1), (0.09, 2)])

@@ -84,7 +84,7 @@ def _describe_faults(scenario: Scenario, cycle: int) -> list[str]:
     descriptions = []
     for fault in scenario.faults:
         is_site = fault.kind.target_key == "site"
-        target = scenario.topology.site_names[fault.target] if is_site else fault.target
+        target = scenario.topology.router_names[fault.target] if is_site else fault.target
         if cycle in (fault.start_cycle, fault.end_cycle):
             suffix = "" if cycle == fault.start_cycle else " ends"
             descriptions.append(f"[{fault.kind} {target}{suffix}]")

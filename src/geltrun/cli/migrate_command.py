@@ -180,7 +180,7 @@ async def _print_slices(client: OperatorClient) -> dict[NodeId, str]:
     """Return the nodes that lag behind the last step, with the deployment that each should run."""
     network = client.catalog.read_active_network()
     states, controllers = await asyncio.gather(
-        client.run_command(read_states(range(network.topology.site_count))),
+        client.run_command(read_states(range(network.topology.router_count))),
         client.fetch_controller_states(),
     )
     if not states:

@@ -119,7 +119,7 @@ def _format_capacity(direction_gbps: list[float]) -> str:
 
 def _format_slices(deployment: Deployment) -> str:
     network, forecast = deployment.network, deployment.planning_model.build_estimate().demands
-    rate_gbps = forecast.to_dense(network.topology.site_count)
+    rate_gbps = forecast.to_dense(network.topology.site_count, network.topology.router_count)
     rows = []
     for slice_index in range(network.slice_count):
         sites = network.find_slice_sites(slice_index)

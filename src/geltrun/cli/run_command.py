@@ -42,7 +42,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     run.write_cluster_files(cycle_s)
     instance_count = run.scenario.controllers_per_slice
     print(
-        f"Starting {network.topology.site_count} routers,"
+        f"Starting {network.topology.router_count} routers,"
         f" {instance_count * network.slice_count} controllers and"
         f" {network.slice_count} replayers for {run.cycle_count} cycles of {cycle_s:g} s",
         flush=True,

@@ -84,8 +84,8 @@ def run_command(arguments: argparse.Namespace) -> None:
             create_cluster(directory, deployment, settings)
         write_identifiers(directory, identifiers)
         print(
-            f"{'Resuming' if is_resumed else 'Starting'} {topology.site_count} emulated routers in"
-            f" {arguments.output}, with cycles of {settings.cycle_s:g} s. Ctrl-C stops them.",
+            f"{'Resuming' if is_resumed else 'Starting'} {topology.router_count} emulated routers"
+            f" in {arguments.output}, with cycles of {settings.cycle_s:g} s. Ctrl-C stops them.",
             flush=True,
         )
         options = arguments.gobgp_port, arguments.retained_log_mib, SamplePrinter().print_sample

@@ -19,7 +19,7 @@ async def run_command(arguments: argparse.Namespace) -> None:
         states = await client.fetch_quorum()
         network = read_network(client.find_active_directory(states))
         # The router of a site whose circuits are all retired may be gone for good.
-        sites, mode = network.topology.linked_sites.union(states), ShareMode(arguments.mode)
+        sites, mode = network.topology.linked_routers.union(states), ShareMode(arguments.mode)
         await client.run_command(
             change_share_mode(sites, mode, client.version, client.start_states)
         )

@@ -38,7 +38,7 @@ def add_backup_policies(
     is_live = topology.compute_arc_capacity(link_state.down_links | link_state.drained_links) > 0
     new_paths, request_gbps = {}, {}
     for site, routing in routings.items():
-        is_missing = ~topology.find_reachable_sites([site], is_live)
+        is_missing = ~topology.find_reachable_routers([site], is_live)
         is_missing[routing.policies.endpoint] = False
         if not is_missing.any():
             continue

@@ -95,10 +95,10 @@ class Estimator:
         self._site_capacity_gbps = sum_by_index(
             topology.arc_tail,
             topology.compute_arc_capacity() * (topology.arc_tail != topology.arc_head),
-            topology.site_count,
+            topology.router_count,
         )
         self._view: DemandView | None = None
-        self._trend = TrendTracker(topology.site_count)
+        self._trend = TrendTracker(topology.router_count)
         # By source: the time of its last step report, the pairs' keys and their earlier filters.
         self._last_steps: dict[int, tuple[float, IntArray, _RecordArray]] = {}
         # All of shape [pair], in ascending order of the key.

@@ -88,7 +88,7 @@ def find_fastest_paths(
     """Return, by target, the arcs of a path of the lowest latency within ``max_hop_count``."""
     arcs = np.flatnonzero(is_allowed)
     tail, head = topology.arc_tail[arcs], topology.arc_head[arcs]
-    latency_ms = np.where(np.arange(topology.site_count) == site, 0.0, np.inf)
+    latency_ms = np.where(np.arange(topology.router_count) == site, 0.0, np.inf)
     paths: dict[int, list[int]] = {site: []}
     for _ in range(max_hop_count):  # Each round of Bellman-Ford adds one hop.
         via_ms = latency_ms[tail] + topology.arc_latency_ms[arcs]

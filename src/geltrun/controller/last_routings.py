@@ -164,7 +164,7 @@ def can_renew_policies(
     paths, drained_sites = policies.paths, drains.drained_sites - {site}
     capacity_gbps = topology.compute_arc_capacity(drains.drained_links)
     width_gbps = paths.sum_by_demand(paths.compute_path_minimum(capacity_gbps))
-    is_reachable = topology.find_reachable_sites([site], capacity_gbps > 0)
+    is_reachable = topology.find_reachable_routers([site], capacity_gbps > 0)
     is_retired = ((width_gbps == 0) & is_reachable[policies.endpoint])[paths.path_demand]
     return not (is_retired | find_transit_paths(topology, paths, drained_sites)).any()
 

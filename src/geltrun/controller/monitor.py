@@ -72,7 +72,7 @@ class RouterMonitor:
         self._contacts = {site: _Contact() for site in sorted(config.safe_allowances)}
         self.answering_sites = set(self._contacts)
         # Sites whose circuits are all retired. While such a router answers, it gets empty plans.
-        self._retired_sites = self._contacts.keys() - config.network.topology.linked_sites
+        self._retired_sites = self._contacts.keys() - config.network.topology.linked_routers
         self.takeover_at_s = math.inf
         self.cut_at_s = -math.inf  # when the links around the connected sites last changed
         self._bundles_changed_at_s = -math.inf
@@ -210,7 +210,7 @@ class RouterMonitor:
         for site in self._contacts.keys() & ends:
             self._contacts[site].poll_delay_s = MIN_POLL_INTERVAL_S
         for is_live in was_live_arc, self._is_live_arc:
-            if sites and not topology.find_reachable_sites(sites[:1], is_live)[sites].all():
+            if sites and not topology.find_reachable_routers(sites[:1], is_live)[sites].all():
                 self.expedite_polls()
 
     def _update_connectivity(self) -> None:
@@ -220,7 +220,7 @@ class RouterMonitor:
         for site in self._contacts.keys() - self._reached_sites:
             self.clocks.discard_peer(site)
         sources = self._reached_sites or self._linked_sites
-        self.is_connected = topology.find_reachable_sites(sources, self._is_live_arc)  # [site]
+        self.is_connected = topology.find_reachable_routers(sources, self._is_live_arc)  # [site]
         running_sites = self.answering_sites & self._retired_sites
         self.disconnected_sites = frozenset(
             site for site in self._contacts.keys() - running_sites if not self.is_connected[site]

@@ -83,7 +83,7 @@ class ReportedLinkState:
             for entry in self.database.advertisements.values()
             if isinstance(entry, LinkAdvertisement) and generation_id in entry.generation_ids
         )
-        return bool(self._topology.find_reachable_sites(sources, is_live)[list(targets)].any())
+        return bool(self._topology.find_reachable_routers(sources, is_live)[list(targets)].any())
 
     def find_unconfirmed_links(self) -> frozenset[int]:
         """Return the down links that one end reports as up, although live links lead to it.
@@ -99,7 +99,7 @@ class ReportedLinkState:
         if not (len(links) and self._received_at_s):
             return frozenset()
         site = max(self._received_at_s, key=self._received_at_s.__getitem__)  # It is running.
-        is_reachable = topology.find_reachable_sites(
+        is_reachable = topology.find_reachable_routers(
             [site], topology.find_connecting_arcs(down_links)
         )
         is_inner = is_reachable[topology.link_source[links]]
@@ -109,7 +109,7 @@ class ReportedLinkState:
     def _discard_boots(self, status: RouterStatus, nonces: list[int]) -> None:
         """A router that reaches at most half of the sites can lack a confirmed intent record."""
         reports, is_live = self._reports[status.site], self._find_live_arcs(status.advertisements)
-        has_majority = self._topology.find_reachable_sites([status.site], is_live).mean() > 0.5
+        has_majority = self._topology.find_reachable_routers([status.site], is_live).mean() > 0.5
         for nonce in nonces:
             entries = reports[nonce].advertisements
             reports[nonce].advertisements = tuple(e for e in entries if isinstance(e, IntentRecord))
@@ -130,8 +130,8 @@ class ReportedLinkState:
         if not (sites and self.database.intent_records):
             return False
         is_live = self._find_live_arcs(status.advertisements)
-        is_reachable = self._topology.find_reachable_sites([status.site], is_live)
-        is_reachable = is_reachable[list(self._topology.linked_sites)]
+        is_reachable = self._topology.find_reachable_routers([status.site], is_live)
+        is_reachable = is_reachable[list(self._topology.linked_routers)]
         if (~is_reachable).sum() >= min(COPY_COUNT, is_reachable.sum()):
             return False
         previous_records = self.database.intent_records

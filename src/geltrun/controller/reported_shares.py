@@ -29,7 +29,7 @@ class ReportedShares:
         if granted_units == self.granted_units:
             return False
         is_live = self._topology.compute_arc_capacity(link_state.down_links) > 0
-        is_reachable = self._topology.find_reachable_sites([site], is_live)
+        is_reachable = self._topology.find_reachable_routers([site], is_live)
         is_repeated = site != self._followed_site and is_reachable[self._followed_site]
         if is_repeated and now_s < self.follow_until_s:
             return False

@@ -343,12 +343,13 @@ class PlanningScheduler:
         rows: list[BoolArray] = []
         for site in self._sites:
             row = next((row for row in rows if row[site]), None) if is_symmetric else None
-            rows.append(topology.find_reachable_sites([site], is_live) if row is None else row)
+            rows.append(topology.find_reachable_routers([site], is_live) if row is None else row)
         return np.array(rows, bool).reshape(len(self._sites), topology.site_count)
 
     def _build_matrix(self, estimate: DemandEstimate) -> FloatArray:
         """Omit the traffic that no plan could deliver, so that it counts as no loss."""
-        matrix_gbps = estimate.demands.to_dense(self._network.topology.site_count)
+        topology = self._network.topology
+        matrix_gbps = estimate.demands.to_dense(topology.site_count, topology.router_count)
         for site, is_reachable in zip(self._sites, self._is_reachable, strict=True):
             matrix_gbps[site] *= is_reachable
         return matrix_gbps

@@ -85,7 +85,7 @@ def _read_usable_config(context: NodeContext, deployment_id: str) -> ControllerC
     config = read_controller_config(directory, context.node.index)
     sites = config.network.find_slice_sites(config.slice_index)
     if context.settings.has_gnmi_reads:
-        sites = list(range(config.network.topology.site_count))
+        sites = list(range(config.network.topology.router_count))
     context.reload_inventory().connector.inventory.check_routers(sites)
     return config
 
@@ -125,7 +125,7 @@ async def _serve_deployment(
         )
         await stack.enter_async_context(aclosing(routers))
         operations.probe_router = lambda site: _probe_router(routers.clients[site])
-        site_count = config.network.topology.site_count
+        site_count = config.network.topology.router_count
         feed: TelemetryClient | GnmiReader
         if context.settings.has_gnmi_reads:
             channels = [await open_channel(Role.ROUTER, site) for site in range(site_count)]

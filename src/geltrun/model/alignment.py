@@ -120,7 +120,7 @@ def _match_links(deployed: Topology, export: Topology) -> IntArray:
 
 
 def _get_ends(topology: Topology, link: int) -> frozenset[str]:
-    return frozenset(topology.get_link_sites(link))
+    return frozenset(topology.get_link_routers(link))
 
 
 def _renumber(

@@ -248,7 +248,7 @@ class ClockVoting(PeerClocks):
         return self._wall_offset_s if is_usable else 0.0
 
     def set_topology(self, topology: Topology) -> None:
-        self._site_count = topology.site_count
+        self._site_count = topology.router_count
         self.latencies_s = {  # by neighbour
             int(topology.arc_head[arc]): float(topology.arc_latency_ms[arc]) / 1000
             for arc in topology.find_outgoing_arcs(self._site)

@@ -20,7 +20,7 @@ class Network:
 
     topology: Topology
     slice_count: int
-    site_slice: IntArray  # [site]
+    site_slice: IntArray  # [router]; equal for the routers of one site
     max_segment_depth: int
     max_policy_count: int  # per router and class
     latency_bound: LatencyBound | UnsetType = UNSET  # set only if the deployment has classes
@@ -28,6 +28,11 @@ class Network:
     @property
     def has_classes(self) -> bool:
         return self.latency_bound is not UNSET
+
+    @property
+    def router_slice(self) -> IntArray:
+        """[router]; deployments store it as ``site_slice``."""
+        return self.site_slice
 
     def compute_latency_bound(self, lowest_latency_ms: FloatArray) -> FloatArray:
         """Return the bound of interactive traffic in ms, given each pair's lowest live latency."""
@@ -65,7 +70,7 @@ class ControllerConfig:
     slice_index: int
     share: FloatArray  # [arc], this slice's fraction of live capacity
     planning_model: PlanningModel
-    safe_allowances: dict[int, Allowance]  # by site, for this slice's routers
+    safe_allowances: dict[int, Allowance]  # by router, for this slice's routers
 
 
 @dataclass(frozen=True, eq=False)
@@ -102,7 +107,7 @@ class Deployment:
     network: Network
     share: FloatArray  # [slice, arc]; each arc's shares sum to at most 1
     planning_model: PlanningModel
-    safe_routings: tuple[Routing, ...]  # [site]
+    safe_routings: tuple[Routing, ...]  # [router]
 
     def build_controller_config(self, slice_index: int) -> ControllerConfig:
         sites = self.network.find_slice_sites(slice_index)

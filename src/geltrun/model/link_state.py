@@ -115,7 +115,7 @@ class LinkStateDatabase:
             )
         elif isinstance(advertisement, Generation):
             is_valid = (
-                0 <= advertisement.slice_index < self.topology.site_count
+                0 <= advertisement.slice_index < self.topology.router_count
                 and advertisement.generation_id > 0
                 and math.isfinite(advertisement.until_s)
             )
@@ -138,7 +138,7 @@ class LinkStateDatabase:
         self.link_state = LinkState(
             frozenset[int]().union(*self._down_links.values()),
             frozenset(link for link in intent.drained_links if link < topology.link_count),
-            frozenset(site for site in intent.drained_sites if site < topology.site_count),
+            frozenset(site for site in intent.drained_sites if site < topology.router_count),
             frozenset[int]().union(*self._unverified_links.values()),
         )
 

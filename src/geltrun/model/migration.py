@@ -68,7 +68,7 @@ def check_compatible(current: Network, target: Network) -> None:
     for site, (old, new) in enumerate(zip(current.site_slice, target.site_slice, strict=False)):
         if old != new:
             raise InputError(
-                f"site {current.topology.site_names[site]!r} moves from slice {old} to {new}; "
+                f"site {current.topology.router_names[site]!r} moves from slice {old} to {new}; "
                 "provision with --from to keep the slices"
             )
 
@@ -88,7 +88,11 @@ def _check_extension(base: Topology, extended: Topology) -> None:
             and link in (extended.circuit_ids or {})
             and base.get_link_name(link) != extended.get_link_name(link)
         )
-        if has_moved or is_replaced or base.get_link_sites(link) != extended.get_link_sites(link):
+        if (
+            has_moved
+            or is_replaced
+            or base.get_link_routers(link) != extended.get_link_routers(link)
+        ):
             raise InputError(
                 f"row {link} is {base.describe_link(link)} in one deployment, and "
                 f"{extended.describe_link(link)} in the other; {advice}"
@@ -111,7 +115,7 @@ def extend_slices(network: Network, topology: Topology) -> tuple[int, ...]:
     """Return each site's slice. An added site joins that of its best-connected earlier site."""
     site_slice: list[int] = network.site_slice.tolist()
     capacity_gbps = topology.compute_arc_capacity()
-    for site in range(len(site_slice), topology.site_count):
+    for site in range(len(site_slice), topology.router_count):
         arcs = np.flatnonzero((topology.arc_tail == site) & (topology.arc_head < site))
         neighbour = topology.arc_head[arcs[capacity_gbps[arcs].argmax()]] if len(arcs) else 0
         site_slice.append(site_slice[neighbour])
@@ -128,4 +132,4 @@ def merge_topologies(first: Topology, second: Topology) -> Topology:
 
 
 def get_topology_size(topology: Topology) -> tuple[int, int]:
-    return topology.link_count, topology.site_count
+    return topology.link_count, topology.router_count

@@ -91,14 +91,14 @@ class PolicyTable:
         return rate_gbps
 
     def has_valid_paths(self, topology: Topology, headend: int) -> bool:
-        """Return whether each path is a chain of arcs from ``headend`` to its policy's endpoint.
+        """Return whether each path is a chain of arcs from ``headend`` to its policy's site.
 
         Raise ``IndexError`` for an arc outside the topology, also for a negative one.
         """
         paths = self.paths
         arc, offset = paths.arc.astype(np.uint32).astype(np.intp), paths.path_offset.astype(np.intp)
         expected_tail = np.concatenate([[headend], topology.arc_head.take(arc)], dtype=np.int32)
-        last_site = expected_tail.take(offset[1:])
+        last_site = topology.router_site.take(expected_tail.take(offset[1:]))
         expected_tail[offset] = headend
         is_chain = np.array_equal(topology.arc_tail.take(arc), expected_tail[:-1])
         return is_chain and np.array_equal(last_site, self.endpoint.take(paths.path_demand))

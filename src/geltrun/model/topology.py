@@ -1,7 +1,11 @@
-"""Sites, full-duplex links, and the directed arcs that paths use.
+"""Sites, their routers, the full-duplex links between routers, and the arcs that paths use.
+
+A demand runs from an ingress router to a target site, and its paths end at the first router of
+that site that they reach. Without ``Topology.routers``, each site has one router of the same name
+and index.
 
 Parallel links form one bundle. Bundles are numbered in order of their first link, and bundle ``b``
-has arcs ``2b`` and ``2b + 1``. So ``arc ^ 1`` is the reverse arc, and appending sites or links
+has arcs ``2b`` and ``2b + 1``. So ``arc ^ 1`` is the reverse arc, and appending routers or links
 renumbers nothing.
 """
 
@@ -18,11 +22,19 @@ from geltrun.model.errors import InputError
 
 
 @dataclass(frozen=True, eq=False)
+class Routers:
+    """The rows of ``routers.csv``, in any order. Every site has at least one."""
+
+    names: tuple[str, ...]
+    site: IntArray  # [router], int32
+
+
+@dataclass(frozen=True, eq=False)
 class Topology:
     site_names: tuple[str, ...]
     latitude: FloatArray  # [site], degrees; NaN if unknown
     longitude: FloatArray  # [site]
-    link_source: IntArray  # [link], site index; equals link_target for a self-loop
+    link_source: IntArray  # [link], router index; equals link_target for a self-loop
     link_target: IntArray  # [link]
     link_capacity_gbps: FloatArray  # [link], per direction; may be 0
     link_latency_ms: FloatArray  # [link]; may be 0
@@ -31,10 +43,36 @@ class Topology:
     risk_groups: dict[str, tuple[int, ...]] | UnsetType = UNSET  # each shared-risk group's links
     # By link, from link_target to link_source, where it differs from link_capacity_gbps.
     reverse_capacity_gbps: dict[int, float] | UnsetType = UNSET
+    routers: Routers | UnsetType = UNSET
 
     @property
     def site_count(self) -> int:
         return len(self.site_names)
+
+    @property
+    def has_routers(self) -> bool:
+        """Whether routers have names and indexes apart from those of their sites."""
+        return self.routers is not UNSET
+
+    @cached_property
+    def router_names(self) -> tuple[str, ...]:
+        return self.site_names if self.routers is UNSET else self.routers.names
+
+    @property
+    def router_count(self) -> int:
+        return len(self.router_names)
+
+    @cached_property
+    def router_site(self) -> IntArray:
+        """[router], int32."""
+        if self.routers is UNSET:
+            return np.arange(self.site_count, dtype=np.int32)
+        return self.routers.site
+
+    @cached_property
+    def site_router_count(self) -> IntArray:
+        """[site]"""
+        return np.bincount(self.router_site, minlength=self.site_count)
 
     @property
     def link_count(self) -> int:
@@ -47,22 +85,33 @@ class Topology:
     @cached_property
     def link_bundle(self) -> IntArray:
         """[link], the bundle index."""
-        low_site = np.minimum(self.link_source, self.link_target).astype(np.int64)
-        key = low_site * self.site_count + np.maximum(self.link_source, self.link_target)
+        low_router = np.minimum(self.link_source, self.link_target).astype(np.int64)
+        key = low_router * self.router_count + np.maximum(self.link_source, self.link_target)
         _, first_link, key_index = np.unique(key, return_index=True, return_inverse=True)
         return np.argsort(np.argsort(first_link))[key_index].astype(np.int32)
 
     @cached_property
     def arc_tail(self) -> IntArray:
-        """[arc], the site that sends."""
+        """[arc], the router that sends."""
         first_link = np.unique(self.link_bundle, return_index=True)[1]
         ends = np.column_stack([self.link_source[first_link], self.link_target[first_link]])
         return ends.ravel().astype(np.int32)
 
     @cached_property
     def arc_head(self) -> IntArray:
-        """[arc], the site that receives."""
+        """[arc], the router that receives."""
         return self.arc_tail.reshape(-1, 2)[:, ::-1].ravel()
+
+    @cached_property
+    def arc_head_site(self) -> IntArray:
+        """[arc], the site of the router that receives."""
+        return self.router_site[self.arc_head]
+
+    @cached_property
+    def is_long_haul(self) -> BoolArray:
+        """[arc], whether it joins two sites."""
+        is_long_haul: BoolArray = self.router_site[self.arc_tail] != self.arc_head_site
+        return is_long_haul
 
     @cached_property
     def arc_latency_ms(self) -> FloatArray:
@@ -82,8 +131,8 @@ class Topology:
         return frozenset(np.flatnonzero(~self.compute_link_capacity().any(axis=1)).tolist())
 
     @cached_property
-    def linked_sites(self) -> frozenset[int]:
-        """The sites that have capacity to or from another site."""
+    def linked_routers(self) -> frozenset[int]:
+        """The routers that have capacity to or from another router."""
         arcs = (self.compute_arc_capacity() > 0) & (self.arc_tail != self.arc_head)
         return frozenset([*self.arc_tail[arcs].tolist(), *self.arc_head[arcs].tolist()])
 
@@ -160,15 +209,15 @@ class Topology:
         """Return the circuit ID of ``link``, or its index if it has none."""
         return (self.circuit_ids or {}).get(link, str(link))
 
-    def get_link_sites(self, link: int) -> tuple[str, str]:
-        return self.site_names[self.link_source[link]], self.site_names[self.link_target[link]]
+    def get_link_routers(self, link: int) -> tuple[str, str]:
+        return self.router_names[self.link_source[link]], self.router_names[self.link_target[link]]
 
-    def get_arc_sites(self, arc: int | np.intp) -> tuple[str, str]:
-        return self.site_names[self.arc_tail[arc]], self.site_names[self.arc_head[arc]]
+    def get_arc_routers(self, arc: int | np.intp) -> tuple[str, str]:
+        return self.router_names[self.arc_tail[arc]], self.router_names[self.arc_head[arc]]
 
     def describe_link(self, link: int) -> str:
         noun = "circuit" if link in (self.circuit_ids or {}) else "link"
-        source_name, target_name = self.get_link_sites(link)
+        source_name, target_name = self.get_link_routers(link)
         return f"{noun} {self.get_link_name(link)} between {source_name!r} and {target_name!r}"
 
     def get_group_links(self, group_name: str) -> tuple[int, ...]:
@@ -182,33 +231,62 @@ class Topology:
         return compute_digest(renamed) == compute_digest(other)
 
     def has_same_arcs(self, other: "Topology") -> bool:
-        return self.site_names == other.site_names and np.array_equal(self.arc_tail, other.arc_tail)
+        return (
+            (self.site_names, self.router_names) == (other.site_names, other.router_names)
+            and np.array_equal(self.router_site, other.router_site)
+            and np.array_equal(self.arc_tail, other.arc_tail)
+        )
 
     def get_site_index(self, site_name: str) -> int:
         if site_name not in self.site_names:
             raise InputError(f"site {site_name!r} is not in the topology")
         return self.site_names.index(site_name)
 
+    def get_router_index(self, router_name: str) -> int:
+        if router_name not in self.router_names:
+            noun = "router" if self.has_routers else "site"
+            raise InputError(f"{noun} {router_name!r} is not in the topology")
+        return self.router_names.index(router_name)
+
+    def find_site_routers(self, site: int) -> list[int]:
+        return np.flatnonzero(self.router_site == site).tolist()
+
+    def find_router_links(self, router: int) -> list[int]:
+        return np.flatnonzero((self.link_source == router) | (self.link_target == router)).tolist()
+
     def find_site_links(self, site: int) -> list[int]:
-        return np.flatnonzero((self.link_source == site) | (self.link_target == site)).tolist()
+        """Return the links of every router of ``site``."""
+        is_inside = self.router_site == site
+        return np.flatnonzero(is_inside[self.link_source] | is_inside[self.link_target]).tolist()
+
+    def find_sites_with(self, is_selected: BoolArray) -> BoolArray:
+        """Return for each site whether ``is_selected[router]`` holds for any of its routers."""
+        return np.bincount(self.router_site[is_selected], minlength=self.site_count) > 0
+
+    def check_one_router_per_site(self, feature: str) -> None:
+        """Raise ``InputError`` on behalf of a ``feature`` that identifies routers with sites."""
+        if self.has_routers:
+            raise InputError(
+                f"{feature} does not support routers.csv; expected one router per site"
+            )
 
     def find_bundle_links(self, bundle: int) -> list[int]:
         return np.flatnonzero(self.link_bundle == bundle).tolist()
 
     def find_arc(self, source_name: str, target_name: str) -> int:
-        source, target = map(self.get_site_index, (source_name, target_name))
+        source, target = map(self.get_router_index, (source_name, target_name))
         is_selected = (self.arc_tail == source) & (self.arc_head == target)
         if not is_selected.any():
             raise InputError(f"no link joins {source_name!r} and {target_name!r}")
         return int(is_selected.argmax())
 
-    def find_outgoing_arcs(self, site: int) -> IntArray:
-        """Return the arcs from ``site`` to its neighbours, ascending."""
-        return np.flatnonzero((self.arc_tail == site) & (self.arc_head != site))
+    def find_outgoing_arcs(self, router: int) -> IntArray:
+        """Return the arcs from ``router`` to its neighbours, ascending."""
+        return np.flatnonzero((self.arc_tail == router) & (self.arc_head != router))
 
-    def find_reachable_sites(self, sources: Iterable[int], is_usable: BoolArray) -> BoolArray:
-        """Return whether arcs with ``is_usable[arc]`` lead from ``sources`` to each site."""
-        is_reachable = np.zeros(self.site_count, bool)
+    def find_reachable_routers(self, sources: Iterable[int], is_usable: BoolArray) -> BoolArray:
+        """Return whether arcs with ``is_usable[arc]`` lead from ``sources`` to each router."""
+        is_reachable = np.zeros(self.router_count, bool)
         frontier: IntArray = np.fromiter(sources, np.int32)
         while len(frontier):
             is_reachable[frontier] = True

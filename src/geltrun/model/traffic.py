@@ -1,7 +1,8 @@
 """Offered traffic, and what a controller observes of it.
 
-In every type the pairs are unique and sorted by (source, target, class), so two sites can form one
-pair per class. Sites are int32 indexes.
+In every type the pairs are unique and sorted by (source, target, class), so two ends can form one
+pair per class. Ends are int32 indexes, and a target is always a site. A source is a site in a
+scenario's traffic and history, and an ingress router elsewhere: ``model.ingress`` converts them.
 """
 
 from dataclasses import dataclass, replace
@@ -80,10 +81,13 @@ class Demands(Pairs):
             return self.source, self.target
         return self.source, self.traffic_class, self.target
 
-    def to_dense(self, site_count: int) -> FloatArray:
-        """Return ``rate_gbps[source, target]`` or ``[source, class, target]``; 0 if absent."""
+    def to_dense(self, site_count: int, router_count: int | None = None) -> FloatArray:
+        """Return ``rate_gbps[source, target]`` or ``[source, class, target]``; 0 if absent.
+
+        The sources are routers with ``router_count``, and sites without it.
+        """
         class_axis = (CLASS_COUNT,) if self.has_classes else ()
-        rate_gbps = np.zeros((site_count, *class_axis, site_count))
+        rate_gbps = np.zeros((router_count or site_count, *class_axis, site_count))
         rate_gbps[self.dense_index] = self.rate_gbps
         return rate_gbps
 

@@ -84,7 +84,7 @@ def list_nodes(network: Network, controllers_per_slice: int = 1) -> list[NodeId]
     counts = {
         Role.CONTROLLER: network.slice_count,
         Role.REPLAYER: network.slice_count,
-        Role.ROUTER: network.topology.site_count,
+        Role.ROUTER: network.topology.router_count,
     }
     return [
         NodeId(role, index, instance)

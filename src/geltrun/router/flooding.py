@@ -334,7 +334,7 @@ class Flooder:
         topology, down_links = self._database.topology, self._database.link_state.down_links
         if down_links is not self._viewed_links and down_links != self._viewed_links:
             is_live = topology.find_connecting_arcs(down_links)
-            self._is_reachable = topology.find_reachable_sites([self._site], is_live)
+            self._is_reachable = topology.find_reachable_routers([self._site], is_live)
             self._flooding_neighbours = None
         self._viewed_links = down_links
 
@@ -355,16 +355,16 @@ def find_flooding_neighbours(
     *uplinks*: the first hops of its shortest paths to the root, among neighbours that are nearer.
     """
     is_live = topology.find_connecting_arcs(down_links)
-    is_reachable = topology.find_reachable_sites([site], is_live)
-    bundle_count = np.bincount(topology.arc_tail, minlength=topology.site_count)
+    is_reachable = topology.find_reachable_routers([site], is_live)
+    bundle_count = np.bincount(topology.arc_tail, minlength=topology.router_count)
     tail, head = topology.arc_tail[is_live], topology.arc_head[is_live]
     cost_ms = topology.arc_latency_ms[is_live] + HOP_COST_MS
-    distance_ms = np.full(topology.site_count, np.inf)  # to the root, by Bellman-Ford
+    distance_ms = np.full(topology.router_count, np.inf)  # to the root, by Bellman-Ford
     distance_ms[np.argmax(is_reachable * (bundle_count + 1))] = 0.0
     while (is_shorter := distance_ms[head] + cost_ms < distance_ms[tail]).any():
         np.minimum.at(distance_ms, tail[is_shorter], (distance_ms[head] + cost_ms)[is_shorter])
     neighbours = topology.arc_head[topology.find_outgoing_arcs(site)]
-    is_local = np.zeros(topology.site_count, bool)
+    is_local = np.zeros(topology.router_count, bool)
     is_local[neighbours] = is_local[site] = True
     arcs = np.flatnonzero(is_local[tail] & (distance_ms[head] < distance_ms[tail]))
     arcs = arcs[np.lexsort((distance_ms[head[arcs]] + cost_ms[arcs], tail[arcs]))]

@@ -141,7 +141,7 @@ class HealChecks:
             frozenset[int]().union(*bundles.values()),
         )
         is_reachable, was_reachable = (
-            topology.find_reachable_sites([self._site], topology.find_connecting_arcs(each))
+            topology.find_reachable_routers([self._site], topology.find_connecting_arcs(each))
             for each in (down_links - links, down_links | (links & self._down_links))
         )
         return [n for n in bundles if not was_reachable[n]] if is_reachable[sites].any() else ()
@@ -155,6 +155,6 @@ def list_uninformed_sites(
         site
         for generation in generations
         for site in generation.revoked_sites
-        if site < database.topology.site_count
+        if site < database.topology.router_count
         and generation.generation_id not in database.get_link_advertisement(site).generation_ids
     ]

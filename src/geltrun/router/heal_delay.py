@@ -65,6 +65,6 @@ class HealDelay:
         topology, latest = self._database.topology, max(map(get_progress, entries))
         down_links = self._database.link_state.down_links - self.delayed_links
         is_live = topology.find_connecting_arcs(down_links)
-        sites = np.flatnonzero(topology.find_reachable_sites([self._site], is_live)).tolist()
+        sites = np.flatnonzero(topology.find_reachable_routers([self._site], is_live)).tolist()
         self._awaited_sites.update(sites)
         return any(get_progress(site) < latest for site in self._awaited_sites - {self._site})

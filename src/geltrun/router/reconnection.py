@@ -39,7 +39,7 @@ class ReconnectionDelay:
         }
         if generation and previous_links - self._down_links:
             was_reachable, is_reachable = (
-                topology.find_reachable_sites(
+                topology.find_reachable_routers(
                     [self._site],
                     topology.compute_arc_capacity(links & set(range(topology.link_count))) > 0,
                 )

@@ -184,7 +184,7 @@ class RouterService:
         return control_pb2.RouterTime(clock_s=node_clock.read_time())
 
     async def GetOperationalState(self, _: object, call: Call) -> operations_pb2.OperationalState:
-        routers = (NodeId(Role.ROUTER, site) for site in range(self._runtime.topology.site_count))
+        routers = (NodeId(Role.ROUTER, site) for site in range(self._runtime.topology.router_count))
         await self._context.authorize(call, [OBSERVER, OPERATOR, *routers])
         return encode_operational_state(self._runtime.get_operational_state())
 
@@ -327,7 +327,7 @@ class RouterService:
         """Only share messages need the address of a router that is no neighbour."""
         while True:
             await asyncio.sleep(FETCH_INTERVAL_S)
-            last_router = NodeId(Role.ROUTER, self._runtime.topology.site_count - 1)
+            last_router = NodeId(Role.ROUTER, self._runtime.topology.router_count - 1)
             if str(last_router) not in self._context.connector.inventory.entries:
                 await fetch_deployment(self._context, self._data_plane.config.deployment_id)
                 self._context = self._context.reload_inventory()

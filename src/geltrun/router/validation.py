@@ -117,7 +117,7 @@ def _validate_segment_lists(policies: PolicyTable, config: RouterConfig) -> None
     is_endpoint = last_site == policies.endpoint[paths.path_demand]
     _check_all("last site of path", last_site, is_endpoint, "its policy's endpoint")
 
-    visit_key = paths.hop_path.astype(np.int64) * topology.site_count + head
+    visit_key = paths.hop_path.astype(np.int64) * topology.router_count + head
     is_first_visit = np.zeros(len(head), bool)
     is_first_visit[np.unique(visit_key, return_index=True)[1]] = True
     _check_all("arc", paths.arc, is_first_visit & (head != config.site), "a path without a loop")

@@ -72,7 +72,7 @@ def compare_routings(snapshot: Snapshot, duration_s: float) -> Comparison:
         capacity_gbps: FloatArray, delivered_gbps: FloatArray, load_gbps: FloatArray
     ) -> Outcome:
         utilization = compute_utilization(load_gbps, capacity_gbps)
-        link = network.topology.get_arc_sites(utilization.argmax())
+        link = network.topology.get_arc_routers(utilization.argmax())
         peak = PeakLoad(float(utilization.max()), snapshot.time_s, link)
         is_overloaded = peak.utilization > 1 + UTILIZATION_TOLERANCE
         return Outcome(delivered_gbps * duration_s, duration_s * is_overloaded, peak)

@@ -24,7 +24,7 @@ class ShortestPathRouting:
     def __init__(
         self, topology: Topology, unused_links: Collection[int], drained_sites: Collection[int]
     ) -> None:
-        site_count, tail, head = topology.site_count, topology.arc_tail, topology.arc_head
+        site_count, tail, head = topology.router_count, topology.arc_tail, topology.arc_head
         self.capacity_gbps = topology.compute_arc_capacity(unused_links)
         self.latency_ms = topology.compute_arc_latency(unused_links)
         latency_ms = np.where(self.capacity_gbps > 0, self.latency_ms, np.inf)

@@ -20,7 +20,7 @@ MAX_SITE_UTILIZATION = 1.25
 def compute_site_limits(topology: Topology) -> FloatArray:
     """Return the Gbps by site."""
     arc_gbps = MAX_SITE_UTILIZATION * topology.compute_arc_capacity()
-    return sum_by_index(topology.arc_tail, arc_gbps, topology.site_count)
+    return sum_by_index(topology.arc_tail, arc_gbps, topology.router_count)
 
 
 class SiteLimits:

@@ -61,7 +61,7 @@ def find_backup_paths(
 
     A demand has at most one primary. It has a finite weight and at most ``max_hops`` arcs.
     """
-    primaries, site_count = compile_paths(primaries), topology.site_count
+    primaries, site_count = compile_paths(primaries), topology.router_count
     source = topology.arc_tail.take(primaries.arc.take(primaries.path_offset[:-1]))
     sources, source_row = compact_indexes(source)
     pairs = sources.repeat(site_count), np.tile(np.arange(site_count), len(sources))

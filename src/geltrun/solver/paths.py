@@ -62,12 +62,12 @@ def search_paths(
     No path transits ``drained_sites``. ``last_arc[demand]`` extends a path beyond its target.
     """
     ends = np.array([source, target]).astype(np.uint32)
-    if len(source) and ends.max() >= topology.site_count:
-        raise ValueError(f"source or target has a site outside 0 to {topology.site_count - 1}")
+    if len(source) and ends.max() >= topology.router_count:
+        raise ValueError(f"source or target has a site outside 0 to {topology.router_count - 1}")
     distance, demand_offset, path_offset, arc = search_shortest_paths(
         build_graph(topology, arc_weight),
-        find_transit_sites(topology.site_count, drained_sites),
-        topology.site_count if max_hops is None else int(max_hops),
+        find_transit_sites(topology.router_count, drained_sites),
+        topology.router_count if max_hops is None else int(max_hops),
         ends[0],
         ends[1],
         np.array(last_arc, np.int32, ndmin=1),
@@ -102,7 +102,7 @@ def find_diverse_paths(
         ordered.path_offset[ordered.demand_offset],
         ordered.arc,
         path_count - 1,
-        topology.site_count if max_hops is None else int(max_hops),
+        topology.router_count if max_hops is None else int(max_hops),
     )
     detours = PathSet(build_offsets(detour_count), build_offsets(hop_count), arc)
     return merge_paths(shortest, detours.select_demands(np.argsort(order)), are_disjoint=True).paths
@@ -139,7 +139,7 @@ def _build_adjacency(topology: Topology) -> Graph:
         np.argsort(topology.arc_tail, kind="stable"),
         topology.arc_head.astype(np.uint32),
     )
-    offset = build_offsets(np.bincount(topology.arc_tail, minlength=topology.site_count))
+    offset = build_offsets(np.bincount(topology.arc_tail, minlength=topology.router_count))
     edges = arc.astype(np.int32), arc_head[arc], np.zeros(len(arc))
     return Graph(offset.astype(np.uint32), *edges, arc_head, np.argsort(arc).astype(np.uint32))
 
@@ -151,7 +151,7 @@ def find_transit_sites(site_count: int, drained_sites: frozenset[int]) -> BoolAr
 
 def _compute_distances_to_sites(topology: Topology, arc_weight: FloatArray) -> FloatArray:
     """Return ``distance[target, site]``, from the site to the target."""
-    shape = (topology.site_count, topology.site_count)
+    shape = (topology.router_count, topology.router_count)
     target, site = np.indices(shape).reshape(2, -1)
     reverse_weight = arc_weight[np.arange(topology.arc_count) ^ 1]
     return compute_distances(topology, reverse_weight, target, site).reshape(shape)

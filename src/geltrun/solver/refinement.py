@@ -181,9 +181,9 @@ class PathPricer:
         self._problem, topology = problem, problem.topology
         self._latency_ms = np.where(problem.capacity_gbps > 0, topology.arc_latency_ms, np.inf)
         live_ms = np.sort(topology.arc_latency_ms[problem.capacity_gbps > 0])
-        longest_ms = live_ms[-topology.site_count :].sum()
+        longest_ms = live_ms[-topology.router_count :].sum()
         # The second term prefers few hops, also where every latency is 0.
-        relative = topology.arc_latency_ms / (longest_ms or 1.0) + 0.01 / topology.site_count
+        relative = topology.arc_latency_ms / (longest_ms or 1.0) + 0.01 / topology.router_count
         self._arc_cost = np.where(
             problem.capacity_gbps > 0, problem.latency_cost * relative, np.inf
         )
@@ -226,12 +226,12 @@ class PathPricer:
         """Search by weight, and extend only the labels that no earlier one dominates."""
         problem, topology = self._problem, self._problem.topology
         source, target = problem.demands.source[demand], problem.demands.target[demand]
-        sites, reverse = np.arange(topology.site_count), np.arange(topology.arc_count) ^ 1
+        sites, reverse = np.arange(topology.router_count), np.arange(topology.arc_count) ^ 1
         remaining_weight, remaining_ms = (
             compute_distances(topology, each[reverse], np.full_like(sites, target), sites)
             for each in (weight, self._latency_ms)
         )
-        head, max_hops = topology.arc_head, problem.max_hops or topology.site_count
+        head, max_hops = topology.arc_head, problem.max_hops or topology.router_count
         is_enterable = find_transit_sites(len(sites), problem.drained_sites) | (sites == target)
         queue: list[tuple[float, float, float, list[int]]] = [(0.0, 0.0, 0.0, [])]
         labels: list[list[tuple[float, int]]] = [[] for _ in sites]

@@ -193,7 +193,7 @@ def _select_used_paths(
         return PathSet.from_lists([[]] * len(demands.source))
     paths = solution.paths
     is_kept = (solution.flow_gbps > 0) & (paths.compute_path_minimum(capacity_gbps) > 0)
-    is_kept &= np.diff(paths.path_offset) <= (max_hops or topology.site_count)
+    is_kept &= np.diff(paths.path_offset) <= (max_hops or topology.router_count)
     # Only the first arc may leave a drained site.
     is_drained = np.isin(topology.arc_tail, list(drained_sites))
     is_kept &= (

@@ -30,8 +30,9 @@ from geltrun.model.plan import Allowance, Routing
 from geltrun.storage.files import read_file, sync_path
 from geltrun.storage.run_directory import read_json, write_json
 
-# Version 2 adds traffic classes. A deployment without them is written as version 1.
-FORMAT_VERSION = 2
+# Version 2 adds traffic classes, and version 3 several routers per site. A deployment is written
+# as the lowest version that can hold it.
+FORMAT_VERSION = 3
 MANIFEST_NAME = "manifest.json"
 PART_SUFFIX = ".msgpack.zst"
 
@@ -51,6 +52,10 @@ class Manifest(ManifestHeader):
     slice_count: int
     file_sha256: dict[str, str]
     base_deployment_id: str | UnsetType = UNSET  # that of ``provision --from``
+    router_count: int | UnsetType = UNSET  # set only if the topology has ``routers``
+
+    def get_router_count(self) -> int:
+        return self.router_count or self.site_count
 
 
 @dataclass(frozen=True, eq=False)
@@ -134,7 +139,7 @@ def read_controller_config(directory: Path, slice_index: int) -> ControllerConfi
 
 def read_deployment(directory: Path) -> Deployment:
     reader, inputs = _PartReader(directory), read_planning_inputs(directory)
-    sites = range(inputs[0].topology.site_count)
+    sites = range(inputs[0].topology.router_count)
     routings = tuple(reader.read_part(f"router-{site}", _RouterPart).safe_routing for site in sites)
     return Deployment(reader.manifest.deployment_id, *inputs, routings)
 
@@ -184,7 +189,7 @@ def _split_into_parts(deployment: Deployment) -> Iterator[tuple[str, object]]:
     for index, share in enumerate(deployment.share):
         yield f"share-{index}", share
         yield f"controller-{index}", deployment.build_controller_config(index).safe_allowances
-    for site in range(deployment.network.topology.site_count):
+    for site in range(deployment.network.topology.router_count):
         yield f"router-{site}", _build_router_part(deployment, site)
 
 
@@ -201,6 +206,12 @@ def _encode_part(part: object) -> bytes:
     return zstandard.compress(encode_value(part))
 
 
+def _select_format_version(network: Network) -> int:
+    if network.topology.has_routers:
+        return 3
+    return 2 if network.has_classes or network.topology.reverse_capacity_gbps else 1
+
+
 def _write_files(deployment: Deployment, directory: Path, base_id: str) -> None:
     file_sha256 = {}
     for part_name, part in _split_into_parts(deployment):
@@ -209,13 +220,14 @@ def _write_files(deployment: Deployment, directory: Path, base_id: str) -> None:
         file_sha256[part_name + PART_SUFFIX] = hashlib.sha256(content).hexdigest()
     network = deployment.network
     manifest = Manifest(
-        FORMAT_VERSION if network.has_classes or network.topology.reverse_capacity_gbps else 1,
+        _select_format_version(network),
         deployment.deployment_id,
         network.topology.site_count,
         network.topology.link_count,
         network.slice_count,
         file_sha256,
         base_id or UNSET,
+        network.topology.router_count if network.topology.has_routers else UNSET,
     )
     write_json(manifest, directory / MANIFEST_NAME)
     for path in [*directory.iterdir(), directory]:

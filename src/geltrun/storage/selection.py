@@ -86,7 +86,7 @@ class DeploymentCatalog:
 
     def is_added_router(self, node: NodeId) -> bool:
         """Return whether the cluster's first deployment lacks ``node``."""
-        return node.role is Role.ROUTER and node.index >= self._first_manifest.site_count
+        return node.role is Role.ROUTER and node.index >= self._first_manifest.get_router_count()
 
     def read_selection(self, node: NodeId) -> LoadedDeployments:
         path = self._directory / f"{node}.json"
@@ -190,7 +190,7 @@ class DeploymentCatalog:
         if not selection.other_id:
             return config
         other_directory = self.get_directory(selection.other_id)
-        if site >= read_manifest(other_directory).site_count:
+        if site >= read_manifest(other_directory).get_router_count():
             return replace(config, unloaded_id=selection.other_id)
         other = read_router_config(other_directory, site)
         check_compatible(config.network, other.network)

@@ -31,14 +31,14 @@ def compute_latency_cost(topology: Topology, mean_path_cost: float) -> FloatArra
 
 def compute_sample_latency(topology: Topology) -> FloatArray:
     """Return the lowest ``latency_ms[sample site, site]``; inf where there is no path."""
-    sites = np.arange(topology.site_count)
+    sites = np.arange(topology.router_count)
     sample = sites[:: max(len(sites) // _SAMPLE_SITE_COUNT, 1)]
     return np.array([compute_distances_from(topology, topology.arc_latency_ms, s) for s in sample])
 
 
 def compute_distances_from(topology: Topology, arc_cost: FloatArray, source: int) -> FloatArray:
     """Return the least cost to each site, by Bellman-Ford."""
-    distance = np.where(np.arange(topology.site_count) == source, 0.0, np.inf)
+    distance = np.where(np.arange(topology.router_count) == source, 0.0, np.inf)
     while np.any((via := distance[topology.arc_tail] + arc_cost) < distance[topology.arc_head]):
         np.minimum.at(distance, topology.arc_head, via)
     return distance

@@ -37,7 +37,7 @@ def build_utility(
 
 def compute_default_value(network: Network, settings: PlannerSettings) -> float:
     """Return a value at which default traffic displaces bulk on every arc of the longest path."""
-    max_hop_count = min(network.max_segment_depth, network.topology.site_count - 1)
+    max_hop_count = min(network.max_segment_depth, network.topology.router_count - 1)
     return max(settings.default_value, _DEFAULT_VALUE_PER_HOP * max_hop_count)
 
 

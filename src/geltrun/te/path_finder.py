@@ -87,7 +87,7 @@ class PathFinder:
         weight = self._close_dead_arcs(arc_weight)
         arcs = np.flatnonzero(np.isfinite(weight) & ~self._is_from_drained_site)
         arcs = arcs[np.lexsort((-budget_gbps[arcs], topology.arc_head[arcs]))]
-        in_degree = np.bincount(topology.arc_head[arcs], minlength=topology.site_count)
+        in_degree = np.bincount(topology.arc_head[arcs], minlength=topology.router_count)
         path_count = np.minimum(path_count, in_degree.take(demands.target))
         offset = build_offsets(path_count)
         shift = build_offsets(in_degree).take(demands.target) - offset[:-1]
@@ -110,7 +110,9 @@ class PathFinder:
     @cached_property
     def _is_from_drained_site(self) -> BoolArray:
         topology = self.network.topology
-        return ~find_transit_sites(topology.site_count, self.drained_sites).take(topology.arc_tail)
+        return ~find_transit_sites(topology.router_count, self.drained_sites).take(
+            topology.arc_tail
+        )
 
     def _close_dead_arcs(self, arc_weight: FloatArray) -> FloatArray:
         return np.where(self.capacity_gbps > 0, arc_weight, np.inf)

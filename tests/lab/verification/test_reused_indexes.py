@@ -78,7 +78,7 @@ def test_plans_are_replayed_on_the_links_of_their_own_deployment(
         assert np.flatnonzero(added_gbps).tolist() == [snapshot.topology.find_arc(*sites) - 8]
     snapshot = recording.read_snapshot(195)
     [link] = snapshot.link_state.drained_links
-    assert snapshot.topology.get_link_sites(link) == ("s1", "s3")
+    assert snapshot.topology.get_link_routers(link) == ("s1", "s3")
 
 
 def test_a_site_index_may_pass_to_a_site_of_another_slice(tmp_path):

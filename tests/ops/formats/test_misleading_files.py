@@ -339,7 +339,7 @@ def test_rows_with_a_reverse_capacity_are_full_duplex(import_links, last_row):
 def test_an_undirected_edge_keeps_its_source(import_links, name, text):
     topology = import_links(text, name)
     capacity_gbps = topology.compute_arc_capacity()
-    observed = {topology.get_arc_sites(arc): capacity_gbps[arc] for arc in range(2)}
+    observed = {topology.get_arc_routers(arc): capacity_gbps[arc] for arc in range(2)}
     assert observed == {("b", "a"): 100, ("a", "b"): 10}
 
 

@@ -116,7 +116,7 @@ def test_search_agrees_with_the_prediction_of_every_combination(deployment, shar
         if generator.random() < 0.3:
             del cluster.states[site := generator.randrange(5)]
             cluster.controller_plans[site] = source.safe_routings[site]
-            links += topology.find_site_links(site)
+            links += topology.find_router_links(site)
         cluster.fail_links(*set(links))
         if generator.random() < 0.3:
             return cluster, Change(sites=frozenset([generator.randrange(3)]))

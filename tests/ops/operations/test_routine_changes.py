@@ -447,7 +447,7 @@ def test_shares_become_static_while_routers_do_not_respond(cluster, run_operatio
 def test_shares_become_dynamic_without_the_router_of_a_retired_site(tmp_path, capsys):
     with start_cluster(tmp_path) as cluster:
         assert run_command("shares", cluster.directory, "static") == 0
-        for link in build_topology(LINKS).find_site_links(4):
+        for link in build_topology(LINKS).find_router_links(4):
             assert run_command("circuit", "retire", cluster.directory, link, "--force") == 0
         cluster.stop_node("router-4")
         assert run_command("shares", cluster.directory, "dynamic", "--timeout", 30) == 0

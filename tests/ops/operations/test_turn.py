@@ -12,7 +12,7 @@ from geltrun.ops.operations.commands import collect_records
 from geltrun.ops.operations.turn import run_in_turn
 from tests.scripted_routers import ScriptedRouters
 
-NETWORK = SimpleNamespace(topology=SimpleNamespace(linked_sites=range(7)))
+NETWORK = SimpleNamespace(topology=SimpleNamespace(linked_routers=range(7)))
 
 
 def run_change(storing_count):

@@ -92,7 +92,7 @@ def test_the_whole_run_has_the_worst_cycles_the_worst_link_and_each_cost(page, t
         )
     topology = read_scenario(tmp_path / "run" / "scenario").topology
     link = report["link_peak_utilization"].index(pytest.approx(report["max_utilization"]))
-    sites = topology.get_link_sites(link)
+    sites = topology.get_link_routers(link)
     expect(get_figure(page, "Worst link").locator("a")).to_have_text(" ↔ ".join(sites))
     assert ["fail link 74"] in [event["changes"] for event in report["network_events"]]
     rows = page.locator("#costs tbody tr").all()
@@ -106,7 +106,7 @@ def test_the_whole_run_has_the_worst_cycles_the_worst_link_and_each_cost(page, t
         assert values == pytest.approx(expected, rel=0.05, abs=0.051)
 
     peak_cycle = max(report["cycles"], key=lambda figures: figures["max_utilization"])["cycle"]
-    failed_sites, costs = topology.get_link_sites(74), page.locator("#costs")
+    failed_sites, costs = topology.get_link_routers(74), page.locator("#costs")
     for link, title, cycle in (
         (get_figure(page, "Worst link").locator("a"), f"link {' → '.join(sites)}", peak_cycle),
         (

@@ -156,7 +156,7 @@ def test_upgrades_gain_what_a_second_circuit_carries(seed):
     }
     for bundle in range(topology.arc_count // 2):
         carried_gbps = compute_carried(double_member(topology, bundle), demands).sum()
-        assert gained_gbps.get(topology.get_arc_sites(2 * bundle), 0) == pytest.approx(
+        assert gained_gbps.get(topology.get_arc_routers(2 * bundle), 0) == pytest.approx(
             max(carried_gbps - baseline_gbps, 0), abs=1e-7 * baseline_gbps
         )
 
@@ -306,6 +306,6 @@ def test_upgrades_gain_what_a_second_circuit_carries_during_each_failure(seed):
     totals_gbps = compute_totals(topology)
     for bundle in range(topology.arc_count // 2):
         expected_gbps = max(*(compute_totals(double_member(topology, bundle)) - totals_gbps), 0)
-        assert gained_gbps.get(topology.get_arc_sites(2 * bundle), 0) == pytest.approx(
+        assert gained_gbps.get(topology.get_arc_routers(2 * bundle), 0) == pytest.approx(
             expected_gbps, abs=1e-7 * demands.rate_gbps.sum()
         )

@@ -83,7 +83,7 @@ class Forwarder:
 
         # Starting from the clock keeps generations increasing across restarts and lost disks.
         self.generation = max(int(now_s * 1e6), 0)
-        self._min_generation = np.zeros(topology.site_count, np.int64)
+        self._min_generation = np.zeros(topology.router_count, np.int64)
         self._policies, self._path_flow_gbps = NO_POLICIES, NO_FLOWS.rate_gbps
         self._ingress_at_s = math.inf  # from then on, a step rebuilds this headend's flows
         self._expires_at_s = self._sent_expires_at_s = math.inf
@@ -138,12 +138,12 @@ class Forwarder:
         policer_share = self._config.policer_share
         self._load_ports(config)
         topology, port_count = self._topology, self._port_count
-        self._min_generation = resize_with_zeros(self._min_generation, topology.site_count)
+        self._min_generation = resize_with_zeros(self._min_generation, topology.router_count)
         self._urgent_until_s = resize_with_zeros(self._urgent_until_s, topology.arc_count)
 
         def discard_if_invalid(flows: Flows) -> Flows:
             is_valid = np.all(flows.segment < topology.arc_count)
-            is_valid &= np.all(flows.header["headend"] < topology.site_count)
+            is_valid &= np.all(flows.header["headend"] < topology.router_count)
             return flows if is_valid else NO_FLOWS
 
         senders = self._received.keys() & {config.site, *self.neighbours}
@@ -182,7 +182,7 @@ class Forwarder:
         topology, previous_sites = self._topology, self._disconnected_sites
         down_links = [link for link in down_links if 0 <= link < topology.link_count]
         reverse_gbps = topology.compute_arc_capacity(down_links)[np.arange(topology.arc_count) ^ 1]
-        is_connected = topology.find_reachable_sites([self._config.site], reverse_gbps > 0)
+        is_connected = topology.find_reachable_routers([self._config.site], reverse_gbps > 0)
         self._disconnected_sites = np.flatnonzero(~is_connected)
         if len(new_sites := np.setdiff1d(self._disconnected_sites, previous_sites)):
             header = Flows.from_parts([*self._received.values(), *self._sent]).header

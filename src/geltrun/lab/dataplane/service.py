@@ -79,7 +79,7 @@ class EmulatedRouterService(RouterService):
         """Merge the entries of the sites with ``is_trusted[site]``."""
         content = get_causal_context(call.invocation_metadata())
         entries = np.frombuffer(content, CONTEXT_ENTRY, len(content) // CONTEXT_ENTRY.itemsize)
-        vector_clock = np.zeros(self._data_plane.config.network.topology.site_count, np.int64)
+        vector_clock = np.zeros(self._data_plane.config.network.topology.router_count, np.int64)
         entries = entries[entries["site"] < len(vector_clock)]
         vector_clock[entries["site"]] = entries["generation"]
         self._data_plane.forwarder.merge_vector_clock(vector_clock * is_trusted)

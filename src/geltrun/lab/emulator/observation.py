@@ -47,7 +47,7 @@ def draw_losses(scenario: Scenario, row: int, generator: np.random.Generator) ->
     """Return ``is_lost[pair]``. Half of the loss probability is for whole routers."""
     source = scenario.traffic.source
     half_loss = scenario.telemetry.peak_read_loss * scenario.relative_load[row] / 2
-    is_site_lost = generator.random(scenario.topology.site_count) < half_loss
+    is_site_lost = generator.random(scenario.topology.router_count) < half_loss
     is_pair_lost = generator.random(len(source)) < half_loss / (1 - half_loss)
     is_lost: BoolArray = is_site_lost[source] | is_pair_lost
     return is_lost

@@ -85,7 +85,7 @@ class LossAnalysis:
         """Return the groups of headends that have a common budget."""
         network = self.context.network
         if not self.context.has_policer:
-            return [(list(range(network.topology.site_count)), capacity_gbps)]
+            return [(list(range(network.topology.router_count)), capacity_gbps)]
         return [
             (network.find_slice_sites(index), share * capacity_gbps)
             for index, share in enumerate(self.configuration.share)

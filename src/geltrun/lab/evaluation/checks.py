@@ -70,8 +70,8 @@ def _list_unknown_intervals(
         since_s, until_s = interval.since_s, interval.time_s
         sites = [site for site, gaps in periods.items() if merge_gaps(gaps, since_s, until_s)]
         cycle = settings.get_cycle(since_s + TIME_TOLERANCE_S)
-        names = [history.network.topology.site_names[site] for site in sites]
+        names = [history.network.topology.router_names[site] for site in sites]
         yield UnknownInterval(names, cycle, settings.get_offset(cycle, since_s), until_s - since_s)
     if history.unlogged_s and end_s == history.end_s:
-        cycle, names = settings.get_cycle(end_s), list(history.network.topology.site_names)
+        cycle, names = settings.get_cycle(end_s), list(history.network.topology.router_names)
         yield UnknownInterval(names, cycle, settings.get_offset(cycle, end_s), history.unlogged_s)

@@ -190,7 +190,7 @@ class RunContext:
         topology = apply_capacity_changes(self.network.topology, self.capacity_changes, time_s)
         down_links = list(unused_links)
         is_first_second, is_certain = np.zeros((2, topology.arc_count // 2), bool)
-        is_down, has_restarted = np.zeros((2, topology.site_count), bool)
+        is_down, has_restarted = np.zeros((2, topology.router_count), bool)
         is_rogue = np.zeros(self.network.slice_count, bool)
         for fault in self.faults:
             if any(start <= time_s < end for start, end in self._list_exempt_intervals(fault)):
@@ -214,7 +214,7 @@ class RunContext:
             ]
         capacity_gbps = topology.compute_arc_capacity(down_links)
         capacity_gbps[is_down[topology.arc_tail] | is_down[topology.arc_head]] = 0.0
-        is_unknown, is_isolated = np.zeros((2, topology.site_count), bool)
+        is_unknown, is_isolated = np.zeros((2, topology.router_count), bool)
         for is_set, periods in (
             (is_unknown, self.unknown_periods),
             (is_isolated, self.isolated_periods),

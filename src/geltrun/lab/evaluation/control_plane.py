@@ -60,7 +60,7 @@ class SliceStatus:
 
 
 def list_rollouts(history: History) -> Iterator[RolloutSummary]:
-    site_names = history.network.topology.site_names
+    site_names = history.network.topology.router_names
     for slice_index in range(history.network.slice_count):
         acknowledgment: PlanAcknowledged | None = None
         for event in history.logs.get_controller_log(slice_index).events:

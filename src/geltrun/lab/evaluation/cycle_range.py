@@ -246,14 +246,14 @@ class _CycleEvaluation:
 
     def _sum_offered_traffic(self, periods: dict[int, list[LogGap]]) -> float:
         """Return what each site is offered in ``periods[site]``, in mean Gbps of the cycle."""
-        mean, site_count = self._traffic.mean, self._context.network.topology.site_count
+        mean, site_count = self._traffic.mean, self._context.network.topology.router_count
         return self._average_rates(sum_by_index(mean.source, mean.rate_gbps, site_count), periods)
 
     def _bound_unmeasured_traffic(self) -> float:
         """No solver carries more from a site than its links do."""
         topology = self._context.network.topology
         arc_gbps = topology.compute_arc_capacity()
-        site_gbps = sum_by_index(topology.arc_tail, arc_gbps, topology.site_count)
+        site_gbps = sum_by_index(topology.arc_tail, arc_gbps, topology.router_count)
         return self._average_rates(site_gbps, self._context.unmeasured_periods)
 
     def _average_rates(self, site_gbps: FloatArray, periods: dict[int, list[LogGap]]) -> float:

@@ -42,7 +42,7 @@ class MeasurementReader:
         self._rogues = [f for f in context.faults if f.kind is FaultKind.CONTROLLER_ROGUE]
         self._readings = [
             _read_cycles(directory, context, site, cycles)
-            for site in range(context.network.topology.site_count)
+            for site in range(context.network.topology.router_count)
         ]
 
     def measure_cycle(self, replay: CycleReplay, pair_target: IntArray) -> CycleMeasurement:

@@ -131,9 +131,9 @@ def _describe_changes(context: RunContext) -> Iterator[tuple[float, str]]:
         if fault.kind is FaultKind.LINK_DOWN:
             target = f"link {topology.get_link_name(fault.target)}"
         elif fault.kind is FaultKind.CLOCK_STEP:
-            verbs, target = ("step", "correct"), f"clock {topology.site_names[fault.target]}"
+            verbs, target = ("step", "correct"), f"clock {topology.router_names[fault.target]}"
         elif fault.kind in ROUTER_FAULTS:
-            target = f"site {topology.site_names[fault.target]}"
+            target = f"site {topology.router_names[fault.target]}"
         else:
             verbs, target = ("start", "end"), f"{fault.kind} {fault.target}"
         yield fault.start_s, f"{verbs[0]} {target}"
@@ -143,7 +143,7 @@ def _describe_changes(context: RunContext) -> Iterator[tuple[float, str]]:
             for link in sorted(first.links - second.links):
                 yield new.since_s, f"{verb} link {topology.get_link_name(link)}"
             for site in sorted(first.sites - second.sites):
-                yield new.since_s, f"{verb} site {topology.site_names[site]}"
+                yield new.since_s, f"{verb} site {topology.router_names[site]}"
 
 
 def _measure_event(
@@ -235,7 +235,7 @@ def _compute_floor(
     )
     is_live = after.capacity_gbps > 0
     ends = topology.arc_tail[is_live], topology.arc_head[is_live]
-    graph = csr_array((after.latency_ms[is_live] / 1000, ends), (topology.site_count,) * 2)
+    graph = csr_array((after.latency_ms[is_live] / 1000, ends), (topology.router_count,) * 2)
     distance_s = np.nan_to_num(dijkstra(graph), posinf=np.nan)
     witnesses = topology.arc_tail[before.capacity_gbps != after.capacity_gbps]
     known_at_s = np.nan_to_num(np.fmin.reduce(distance_s[witnesses], initial=np.nan))

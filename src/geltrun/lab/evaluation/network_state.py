@@ -53,7 +53,7 @@ class Configuration(NamedTuple):
 
     @classmethod
     def from_changes(cls, context: RunContext, changes: Iterable[Change]) -> "Configuration":
-        tables = [NO_POLICIES] * context.network.topology.site_count
+        tables = [NO_POLICIES] * context.network.topology.router_count
         share, held_share = context.share.copy(), context.share.copy()
         for change in changes:
             if isinstance(change, TableChange):
@@ -174,7 +174,7 @@ class NetworkState:
     def _max_latency_ms(self) -> FloatArray:
         """[source, target], the bound of interactive traffic."""
         network = self._context.network
-        ends = np.indices((network.topology.site_count,) * 2)
+        ends = np.indices((network.topology.router_count,) * 2)
         arc_latency_ms = np.where(self._is_live, self.conditions.latency_ms, np.inf)
         lowest_ms = compute_distances(network.topology, arc_latency_ms, *ends.reshape(2, -1))
         bound_ms = network.compute_latency_bound(lowest_ms) + LATENCY_TOLERANCE_MS

@@ -49,7 +49,7 @@ class CycleTraffic:
         for start_s, end_s in self.list_segments(context):
             is_live = context.compute_conditions(start_s, is_baseline=True).capacity_gbps > 0
             ends = topology.arc_tail[is_live], topology.arc_head[is_live]
-            graph = csr_array((is_live[is_live], ends), (topology.site_count,) * 2)
+            graph = csr_array((is_live[is_live], ends), (topology.router_count,) * 2)
             component, row = connected_components(graph)[1], self.rows[self.find_row(start_s)]
             is_connected = component[row.source] == component[row.target]
             gigabits += row.rate_gbps * is_connected * (end_s - start_s)

@@ -259,7 +259,7 @@ class _Evaluation:
         manifest, read_at_s = directory.read_manifest(), read_at_s or get_read_time(directory)
         topology = find_largest_network(self.deployments.networks).topology
         paths = list_log_paths(directory, self.deployments.first_network)
-        sites = {str(NodeId(Role.ROUTER, site)): site for site in range(topology.site_count)}
+        sites = {str(NodeId(Role.ROUTER, site)): site for site in range(topology.router_count)}
         spill_directory, jobs = Path(tempfile.mkdtemp(dir=self.spill_directory)), []
         for path in paths:
             job = functools.partial(_read_log, path, spill_directory)

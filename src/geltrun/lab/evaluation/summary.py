@@ -216,7 +216,7 @@ class RunSummary:
     def _describe_fault(self, fault: FaultInterval) -> schema.ObservedFault:
         settings = self.history.manifest.settings
         if fault.kind.target_key == "site":
-            target = self.history.network.topology.site_names[fault.target]
+            target = self.history.network.topology.router_names[fault.target]
         else:
             target = f"{fault.kind.target_key} {fault.target}"
         start_cycle, end_cycle = (

@@ -106,7 +106,7 @@ class SimulatedCluster:
         return self.routers.get(node.index) if is_router else self.find_controller(node)
 
     def start_nodes(self) -> None:
-        sites = range(self.deployment.network.topology.site_count)
+        sites = range(self.deployment.network.topology.router_count)
         self.link_layer.attach_speakers(
             {site: self._create_speaker(site, is_first_start=True) for site in sites}
         )
@@ -291,7 +291,7 @@ def compute_control_delays(topology: Topology, sites: list[int]) -> dict[tuple[i
     """
     graph = csr_array(
         (topology.arc_latency_ms / 1000, (topology.arc_tail, topology.arc_head)),
-        shape=(topology.site_count, topology.site_count),
+        shape=(topology.router_count, topology.router_count),
     )
     delay_s = dijkstra(graph, indices=sites)[:, sites]
     delay_s = np.clip(delay_s, MIN_CONTROL_DELAY_S, MAX_CONTROL_DELAY_S)

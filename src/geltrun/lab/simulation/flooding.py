@@ -54,7 +54,7 @@ class LinkLayer:
             zip(topology.link_source.tolist(), topology.link_target.tolist(), strict=True)
         )
         # By site, then by neighbour.
-        self._links: list[dict[int, list[int]]] = [{} for _ in range(topology.site_count)]
+        self._links: list[dict[int, list[int]]] = [{} for _ in range(topology.router_count)]
         for link, (source, target) in enumerate(self._link_ends):
             if source != target:
                 self._links[source].setdefault(target, []).append(link)

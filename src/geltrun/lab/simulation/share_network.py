@@ -100,7 +100,7 @@ class ShareNetwork:
             )
             delay_s = topology.arc_latency_ms[is_up] / 1000 + HOP_PROCESSING_S
             ends = topology.arc_tail[is_up], topology.arc_head[is_up]
-            self._graph = csr_array((delay_s, ends), shape=(topology.site_count,) * 2)
+            self._graph = csr_array((delay_s, ends), shape=(topology.router_count,) * 2)
             self._delay_s = {}
         if sender not in self._delay_s:
             self._delay_s[sender] = dijkstra(self._graph, indices=sender)

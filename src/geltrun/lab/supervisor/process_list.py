@@ -105,8 +105,8 @@ class ProcessList:
             selection = self._catalog.read_selection(node)
             for deployment_id in filter(None, (selection.active_id, selection.other_id)):
                 network = self._read_network(self._catalog.get_directory(deployment_id))
-                if node.index < network.topology.site_count:
-                    name = network.topology.site_names[node.index]
+                if node.index < network.topology.router_count:
+                    name = network.topology.router_names[node.index]
                     return {"name": name, "slice": get_node_slice(network, node)}
         return {"name": str(node), "slice": None}  # This machine lacks the router's deployment.
 

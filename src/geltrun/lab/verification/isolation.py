@@ -47,7 +47,7 @@ class Deliveries(NamedTuple):
     def from_pairs(cls, network: Network, demands: Demands, pair_gbps: FloatArray) -> "Deliveries":
         gbps = _sum_by_slice_and_target(network, demands.build_demands(pair_gbps))
         keys = _list_flooded_pairs(network, demands)
-        is_remote, site_count = demands.source != demands.target, network.topology.site_count
+        is_remote, site_count = demands.source != demands.target, network.topology.router_count
         source_gbps, offered_gbps = (
             sum_by_index(demands.source, each * is_remote, site_count)
             for each in (pair_gbps, demands.rate_gbps)
@@ -93,14 +93,14 @@ def _list_flooded_pairs(network: Network, demands: Demands) -> list[tuple[int, i
     """Return each (slice, site) where the site is flooded, but not by that slice."""
     topology = network.topology
     capacity_gbps = topology.compute_arc_capacity()
-    site_gbps = sum_by_index(topology.arc_head, capacity_gbps, topology.site_count)
+    site_gbps = sum_by_index(topology.arc_head, capacity_gbps, topology.router_count)
     offered_gbps = _sum_by_slice_and_target(network, demands)
     is_flood = (offered_gbps > FLOOD_FACTOR * site_gbps) & (site_gbps > 0)
     return [(index, site) for index, site in np.argwhere(is_flood.any(axis=0) & ~is_flood).tolist()]
 
 
 def _sum_by_slice_and_target(network: Network, demands: Demands) -> FloatArray:
-    gbps = np.zeros((network.slice_count, network.topology.site_count))
+    gbps = np.zeros((network.slice_count, network.topology.router_count))
     index = network.site_slice[demands.source], demands.target
     np.add.at(gbps, index, demands.rate_gbps * (demands.source != demands.target))
     return gbps
@@ -117,7 +117,7 @@ def _check_floods(history: History, references: References) -> Verdict:
         return Verdict(PromiseStatus.NOT_EXERCISED, "no site was flooded")
     (index, site), ratio = min(ratios.items(), key=lambda item: item[1])
     evidence = (
-        f"toward the flooded site {history.network.topology.site_names[site]!r}, "
+        f"toward the flooded site {history.network.topology.router_names[site]!r}, "
         f"the worst other slice ({index}) carried {ratio:.1%} of what static shares do"
     )
     return build_verdict([evidence] if ratio < MIN_VS_STATIC else [], evidence, True)

@@ -59,7 +59,10 @@ def _check_transit(
     for headend, use in uses.items():
         if not (use.is_leased and network.site_slice[headend] in use.frozen_slices):
             for site in sorted(use.transit_sites & intent.sites):
-                router, name = history.describe_router(headend, time_s), network.topology.site_names
+                router, name = (
+                    history.describe_router(headend, time_s),
+                    network.topology.router_names,
+                )
                 yield f"{router} forwarded through the drained site {name[site]!r}"
 
 
@@ -78,7 +81,7 @@ def _check_bundles(
     for arc in sorted(set(topology.link_arcs[sorted(links)].ravel().tolist())):
         is_excessive = limit_gbps[arc] > capacity_gbps[arc] * (1 + UTILIZATION_TOLERANCE)
         if is_excessive and (is_budgeted or not capacity_gbps[arc]):
-            source, target = (topology.site_names[topology.arc_tail[a]] for a in (arc, arc ^ 1))
+            source, target = (topology.router_names[topology.arc_tail[a]] for a in (arc, arc ^ 1))
             yield (
                 f"rate limits from {source!r} to {target!r} exceeded the"
                 f" {capacity_gbps[arc]:g} Gbps that the drains left in cycle {cycle}"

@@ -27,7 +27,7 @@ def collect_router_samples(
     yield Sample(Metric.ROUTER_INFO, 1, (status.deployment_id,))
     for kind in lease_states:
         yield Sample(Metric.ROUTER_LEASE_STATE, kind is status.kind, (kind.value,))
-    if config.site in config.network.topology.linked_sites:
+    if config.site in config.network.topology.linked_routers:
         yield Sample(Metric.ROUTER_LEASE_REMAINING_SECONDS, remaining_s)
     yield Sample(Metric.ROUTER_POLICIES, len(state.policies.endpoint))
     yield Sample(Metric.ROUTER_DATA_PLANE_READABLE, is_measured)
@@ -60,7 +60,7 @@ def _collect_class_samples(state: RouterState) -> Iterator[Sample]:
 
 def _collect_link_samples(config: RouterConfig, state: RouterState) -> Iterator[Sample]:
     topology, capacity_gbps = config.network.topology, state.capacity_gbps
-    neighbours = [topology.site_names[site] for site in topology.arc_head[state.outgoing_arc]]
+    neighbours = [topology.router_names[site] for site in topology.arc_head[state.outgoing_arc]]
     load_gbps = (state.slice_load_gbps - state.policer_drop_gbps).sum(axis=0)
     utilization = compute_utilization(load_gbps, capacity_gbps)
     for metric, values in (

@@ -19,7 +19,7 @@ def write_targets(directory: RunDirectory) -> None:
             continue
         labels = {"node": str(node), "role": node.role, "slice": str(get_node_slice(network, node))}
         if node.role is Role.ROUTER:
-            labels["site"] = network.topology.site_names[node.index]
+            labels["site"] = network.topology.router_names[node.index]
         address = replace(entry, port=entry.metrics_port).address
         groups.append({"targets": [address], "labels": labels})
     write_json(groups, directory.metrics_targets_path)

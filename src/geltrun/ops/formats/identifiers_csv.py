@@ -35,7 +35,7 @@ def import_identifiers(directory: Path, topology: Topology) -> IdentifierTables:
 
 
 def _read_addresses(path: Path, topology: Topology) -> tuple[str, ...]:
-    site_index, addresses, seen = index_names(topology.site_names), {}, set[Hashable]()
+    site_index, addresses, seen = index_names(topology.router_names), {}, set[Hashable]()
     for row in read_table(path, ("site", "address")):
         site, address = row.parse_site("site", site_index), _parse_address(row)
         _add_unique(seen, site, row, "site", "one row per site")
@@ -43,7 +43,7 @@ def _read_addresses(path: Path, topology: Topology) -> tuple[str, ...]:
         addresses[site] = address
     if missing := [name for name, site in site_index.items() if site not in addresses]:
         raise InputError(f"{path} has no address for {format_names(missing)}")
-    return tuple(addresses[site] for site in range(topology.site_count))
+    return tuple(addresses[site] for site in range(topology.router_count))
 
 
 def _parse_address(row: Row) -> str:
@@ -68,7 +68,7 @@ def _read_colors(path: Path) -> tuple[int, ...]:
 def _parse_sids(
     rows: Iterable[Row], topology: Topology, labels: set[Hashable], has_class: bool
 ) -> IntArray:
-    site_index, seen, values = index_names(topology.site_names), set[Hashable](), []
+    site_index, seen, values = index_names(topology.router_names), set[Hashable](), []
     for row in rows:
         key = [row.parse_site(column, site_index) for column in ("source", "target")]
         key += [_parse_class(row)] if has_class else []
@@ -84,7 +84,7 @@ def _check_adjacencies(path: Path, adjacency_sids: IntArray, topology: Topology)
     known = {(tail, head) for tail, head, _ in adjacency_sids.tolist()}
     arcs = zip(topology.arc_tail, topology.arc_head, topology.compute_arc_capacity(), strict=True)
     missing = [
-        f"{topology.site_names[tail]} > {topology.site_names[head]}"
+        f"{topology.router_names[tail]} > {topology.router_names[head]}"
         for tail, head, capacity_gbps in arcs
         if tail != head and capacity_gbps > 0 and (tail, head) not in known
     ]

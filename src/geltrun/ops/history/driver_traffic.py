@@ -36,7 +36,7 @@ def add_unmeasured_periods(history: History, directory: RunDirectory) -> History
     """The emulated data plane logs a reading at its start. A driver of release 0.4 logs none."""
     periods = {
         site: list_unreadable_periods(history.logs.get_router_log(site))
-        for site in range(history.network.topology.site_count)
+        for site in range(history.network.topology.router_count)
     }
     for site in periods if directory.inventory_path.exists() else ():
         path = directory.get_event_log_path(NodeId(Role.ROUTER, site))
@@ -62,7 +62,7 @@ def list_unreadable_periods(log: NodeLog) -> list[LogGap]:
 
 def find_driver_periods(history: History) -> dict[int, list[LogGap]]:
     """Return them by site, for the routers that have any."""
-    logs = map(history.logs.get_router_log, range(history.network.topology.site_count))
+    logs = map(history.logs.get_router_log, range(history.network.topology.router_count))
     return {site: each for site, each in enumerate(map(list_driver_periods, logs)) if each}
 
 

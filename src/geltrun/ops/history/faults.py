@@ -270,8 +270,8 @@ def _infer_one_way_cuts(
 ) -> Iterator[FaultInterval]:
     """Yield the links that one end timed out, or its driver reported, while the other end ran."""
     down_periods = _list_down_periods(known_faults)
-    outages = [list_outages(known_faults, site) for site in range(topology.site_count)]
-    for site in range(topology.site_count):
+    outages = [list_outages(known_faults, site) for site in range(topology.router_count)]
+    for site in range(topology.router_count):
         expired_at_s = _find_timeouts(logs.get_router_log(site))
         drivers = list_driver_periods(logs.get_router_log(site))
         for link, peer in list_neighbours(topology, site) if expired_at_s or drivers else ():
@@ -338,7 +338,7 @@ def _infer_pauses(
     The router ran a timer late and logged nothing. Meanwhile a neighbour's hold time expired, or
     it would have, but every neighbour was stopped or disconnected itself.
     """
-    timeouts, sites = defaultdict(list), range(topology.site_count)
+    timeouts, sites = defaultdict(list), range(topology.router_count)
     for log in logs.by_writer.values():
         for timeout in log.select_events(NeighbourLost):
             timeouts[timeout.neighbour].append(timeout)
@@ -491,7 +491,7 @@ def find_isolated_periods(
 ) -> dict[int, list[LogGap]]:
     """Return, by site, when a running router had no neighbour that would accept its traffic."""
     losses = list_all_signal_losses(topology, logs, is_backdated=False)
-    outages = [list_outages(faults, site) for site in range(topology.site_count)]
+    outages = [list_outages(faults, site) for site in range(topology.router_count)]
     down_periods, all_time = _list_down_periods(faults), LogGap(math.inf, -math.inf)
     periods = {}
     for site, own_outages in enumerate(outages):

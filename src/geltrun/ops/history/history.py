@@ -112,7 +112,7 @@ class History:
             alignment = align_forwarding_states(logs.get_controller_log(index), routers, error_s)
             corrected_s |= alignment.corrected_s
             has_offsets |= alignment.has_offsets
-        first_sites = range(next(iter(networks.values())).topology.site_count)
+        first_sites = range(next(iter(networks.values())).topology.router_count)
         due_at_s = dict.fromkeys(
             () if manifest.is_simulated else first_sites, manifest.settings.epoch_s
         )
@@ -120,7 +120,7 @@ class History:
         faults = find_faults(network, manifest, scheduled_faults, logs, interruptions, end_s)
         renumbered, numbering = renumber_networks(networks)
         topologies = {name: each.topology for name, each in renumbered.items()}
-        sizes = {n: (topologies[n].link_count, networks[n].topology.site_count) for n in networks}
+        sizes = {n: (topologies[n].link_count, networks[n].topology.router_count) for n in networks}
         absences = list(find_absences(sizes, logs))
         faults = exclude_absences(faults, absences, end_s)
         changes = find_capacity_changes(topologies, network.topology, logs)
@@ -239,7 +239,7 @@ class History:
         """By site, of its router's log."""
         return {
             site: _list_deleted_periods(self.manifest, [self.logs.get_router_log(site)])
-            for site in range(self.network.topology.site_count)
+            for site in range(self.network.topology.router_count)
         }
 
     def list_traffic_gaps(self, site: int) -> list[LogGap]:
@@ -278,7 +278,7 @@ class History:
         return find_slice_outages(faults, self.logs.list_controllers(slice_index))
 
     def describe_router(self, site: int, time_s: float) -> str:
-        site_name = self.network.topology.site_names[site]
+        site_name = self.network.topology.router_names[site]
         return f"router {site_name!r} in cycle {self.manifest.settings.get_cycle(time_s)}"
 
 

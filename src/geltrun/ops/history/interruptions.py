@@ -60,12 +60,12 @@ def find_interruptions(
     """
     timeouts: dict[int, list[NeighbourLost]] = defaultdict(list)  # by the site that was lost
     final_timeouts: dict[int, list[NeighbourLost]] = defaultdict(list)
-    for site in range(topology.site_count):
+    for site in range(topology.router_count):
         for timeout, is_final in _list_timeouts(topology, logs, site):
             timeouts[timeout.neighbour].append(timeout)
             final_timeouts[timeout.neighbour] += [timeout] if is_final else []
     acknowledgments = _list_earlier_acknowledgments(logs, due_at_s)
-    for site in range(topology.site_count):
+    for site in range(topology.router_count):
         log = logs.get_router_log(site)
         starts = [*log.select_events(RouterStarted), NO_RESTART]
         for last, start in zip(log.last_records, starts, strict=True):

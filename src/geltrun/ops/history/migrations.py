@@ -50,7 +50,7 @@ def find_capacity_changes(
     first_step = MigrationStepApplied(-math.inf, next(iter(topologies)))
     steps = [
         (step, site)
-        for site in range(merged.site_count)
+        for site in range(merged.router_count)
         for step in (first_step, *logs.get_router_log(site).select_events(MigrationStepApplied))
     ]
     for step, site in sorted(steps, key=lambda each: each[0].time_s):

@@ -225,6 +225,6 @@ def _compute_indexes(topology: Topology, run_topology: Topology, link_index: Int
         run_topology.find_outgoing_arcs(site).searchsorted(
             arc_index[topology.find_outgoing_arcs(site)]
         )
-        for site in range(topology.site_count)
+        for site in range(topology.router_count)
     ]
     return _Indexes(link_index, arc_index, columns)

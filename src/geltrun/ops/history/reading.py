@@ -80,7 +80,7 @@ def get_read_time(directory: RunDirectory) -> float:
 
 def list_log_paths(directory: RunDirectory, first_network: Network) -> list[Path]:
     """Raise ``InputError`` unless each router of ``first_network`` has a log."""
-    for site in range(first_network.topology.site_count):
+    for site in range(first_network.topology.router_count):
         if not (path := directory.get_event_log_path(NodeId(Role.ROUTER, site))).exists():
             raise InputError(
                 f"{path} is missing; collect the logs of every machine,"

@@ -21,7 +21,7 @@ def list_neighbours(topology: Topology, site: int) -> list[tuple[int, int]]:
 def list_all_signal_losses(
     topology: Topology, logs: NodeLogs, is_backdated: bool = True
 ) -> list[SignalLosses]:
-    logs_by_site = map(logs.get_router_log, range(topology.site_count))
+    logs_by_site = map(logs.get_router_log, range(topology.router_count))
     return [_list_signal_losses(log, topology, is_backdated) for log in logs_by_site]
 
 

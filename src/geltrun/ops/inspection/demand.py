@@ -103,7 +103,7 @@ def describe_demand(snapshot: Snapshot, source: int, target: int) -> DemandDetai
         if cause is not Cause.NONE:
             break
     return DemandDetail(
-        network.topology.site_names[source],
+        network.topology.router_names[source],
         network.topology.site_names[target],
         int(network.site_slice[source]),
         float(offered_gbps.sum()),
@@ -209,7 +209,7 @@ def _needs_more_segments(snapshot: Snapshot, pair: tuple[int, int], is_usable: B
     topology = snapshot.topology
     drained_sites = list(snapshot.link_state.drained_sites - {pair[0]})
     is_usable = is_usable & ~np.isin(topology.arc_tail, drained_sites)
-    is_reached, hop_count = np.arange(topology.site_count) == pair[0], 0
+    is_reached, hop_count = np.arange(topology.router_count) == pair[0], 0
     while not is_reached[pair[1]]:
         is_next = is_usable & is_reached[topology.arc_tail] & ~is_reached[topology.arc_head]
         if not is_next.any():
@@ -232,7 +232,7 @@ def _list_paths(snapshot: Snapshot, source: int, target: int) -> list[PathRow]:
     latency_ms, rows = topology.compute_arc_latency(snapshot.link_state.down_links), []
     for path in order[router.policies.endpoint[paths.path_demand] == target]:
         arcs = paths.arc[paths.path_offset[path] : paths.path_offset[path + 1]]
-        sites = tuple(topology.site_names[site] for site in (source, *topology.arc_head[arcs]))
+        sites = tuple(topology.router_names[site] for site in (source, *topology.arc_head[arcs]))
         # Of the arcs with the same headroom to 10 Mbps, the busiest is the bottleneck.
         hop = np.lexsort((-snapshot.utilization[arcs], headroom_gbps[arcs].round(2)))[0]
         arc_values = headroom_gbps, snapshot.utilization, share_use, snapshot.in_service_gbps

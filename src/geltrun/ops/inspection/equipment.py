@@ -76,7 +76,7 @@ View = RouterDetail | LinkDetail | DemandDetail
 def describe_subject(
     snapshot: Snapshot, subject: str, site_names: Sequence[str], row_count: int
 ) -> View:
-    match subject, list(map(snapshot.topology.get_site_index, site_names)):
+    match subject, list(map(snapshot.topology.get_router_index, site_names)):
         case "router", [site]:
             return describe_router(snapshot, site, row_count)
         case "link", [_, _]:
@@ -92,7 +92,7 @@ def describe_subject(
 def describe_router(snapshot: Snapshot, site: int, row_count: int) -> RouterDetail:
     network, router = snapshot.network, snapshot.get_router(site)
     return RouterDetail(
-        network.topology.site_names[site],
+        network.topology.router_names[site],
         str(NodeId(Role.ROUTER, site)),
         int(network.site_slice[site]),
         router.deployment_id,
@@ -129,7 +129,7 @@ def describe_link(snapshot: Snapshot, arc: int, row_count: int) -> LinkDetail:
 
 def _list_flows(snapshot: Snapshot, arc: int) -> list[FlowRow]:
     """Return what each demand sends towards ``arc``, largest first."""
-    names, rows = snapshot.topology.site_names, []
+    names, rows = snapshot.topology.router_names, []
     is_arc = (np.arange(snapshot.topology.arc_count) == arc).astype(float)
     for site, router in snapshot.routers.items():
         policies, paths = router.policies, router.policies.paths

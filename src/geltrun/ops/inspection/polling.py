@@ -114,9 +114,9 @@ class Poller:
         cluster = await self._choose_cluster(states.values())
         for node in list(node_errors) if states else ():
             # The inventory lists an added router before its commit, and after going back.
-            if node.role is Role.ROUTER and node.index >= cluster.network.topology.site_count:
+            if node.role is Role.ROUTER and node.index >= cluster.network.topology.router_count:
                 del node_errors[node]
-        for site in range(cluster.network.topology.site_count) if self._listed_nodes else ():
+        for site in range(cluster.network.topology.router_count) if self._listed_nodes else ():
             if (node := NodeId(Role.ROUTER, site)) not in (self._listed_nodes or ()):
                 node_errors[node] = "this directory's inventory.json lacks its address"
         for node, state in list(states.items()):
@@ -251,9 +251,9 @@ def _add_cut_off_links(
     """
     is_live = ~np.isin(np.arange(topology.link_count), list(link_state.down_links))
     ends = topology.link_source[is_live], topology.link_target[is_live]
-    graph = csr_array((is_live[is_live], ends), (topology.site_count,) * 2)
+    graph = csr_array((is_live[is_live], ends), (topology.router_count,) * 2)
     component = connected_components(graph, directed=False)[1]
-    is_reachable = [NodeId(Role.ROUTER, s) not in node_errors for s in range(topology.site_count)]
+    is_reachable = [NodeId(Role.ROUTER, s) not in node_errors for s in range(topology.router_count)]
     is_cut_off = ~np.isin(component[topology.link_source], component[is_reachable])
     down_links = link_state.down_links.union(np.flatnonzero(is_cut_off).tolist())
     return replace(link_state, down_links=down_links)

@@ -85,7 +85,7 @@ class Recording:
             )
             for each in clusters
         }
-        self._site_counts = {name: each.topology.site_count for name, each in networks.items()}
+        self._site_counts = {name: each.topology.router_count for name, each in networks.items()}
         is_simulated = cluster.manifest.is_simulated
         history = History.from_logs(
             networks,
@@ -133,10 +133,10 @@ class Recording:
         """Read each log once for the ascending ``times_s``. Without routers, only links remain."""
         snapshots = list(map(self._start_snapshot, times_s))
         measurements: list[dict[int, events.LinkLoadChanged]] = [{} for _ in times_s]
-        for site in range(self.history.network.topology.site_count):
+        for site in range(self.history.network.topology.router_count):
             samples = self._sample_router(site, times_s)
             for snapshot, measured, sample in zip(snapshots, measurements, samples, strict=True):
-                is_present = site < snapshot.topology.site_count
+                is_present = site < snapshot.topology.router_count
                 if is_present and NodeId(Role.ROUTER, site) not in snapshot.node_errors:
                     router = self._build_router(site, sample, snapshot)
                     _add_router_load(snapshot, site, router, sample.share)
@@ -162,10 +162,10 @@ class Recording:
             node: fault.kind.value
             for fault in faults
             for node in self._list_stopped_nodes(fault)
-            if node.role is not Role.ROUTER or node.index < topology.site_count
+            if node.role is not Role.ROUTER or node.index < topology.router_count
         }
         # A renumbered deployment can list the sites of another one.
-        for site in range(self._site_counts[cluster.deployment_id], topology.site_count):
+        for site in range(self._site_counts[cluster.deployment_id], topology.router_count):
             node_errors[NodeId(Role.ROUTER, site)] = NOT_DEPLOYED
         down_sites = [node.index for node in node_errors if node.role is Role.ROUTER]
         is_down = np.isin([topology.link_source, topology.link_target], down_sites).any(axis=0)
@@ -173,7 +173,7 @@ class Recording:
         is_down |= np.isin(np.arange(topology.link_count), failed_links)
         down_links = frozenset(np.flatnonzero(is_down).tolist())
         intent = find_intent(history.intent_changes, time_s)
-        for site in range(topology.site_count):
+        for site in range(topology.router_count):
             if any(gap.since_s < time_s < gap.time_s for gap in self._list_gaps(site)):
                 node_errors.setdefault(NodeId(Role.ROUTER, site), NO_RECORDS)
         for node, since_s in history.silent_controllers.items():
@@ -191,7 +191,7 @@ class Recording:
             link_state=LinkState(
                 down_links,
                 intent.links.intersection(range(topology.link_count)),
-                intent.sites.intersection(range(topology.site_count)),
+                intent.sites.intersection(range(topology.router_count)),
             ),
             capacity_gbps=topology.replace_capacity(link_gbps).compute_arc_capacity(down_links),
             share=cluster.share.copy(),
@@ -299,7 +299,7 @@ class Recording:
         if (offered_gbps := sample.offered_gbps) is None:
             offered_gbps = self._find_emulated_rates(site, snapshot)
         grants = self._find_grants(site, time_s)
-        is_added = site >= self.cluster.network.topology.site_count
+        is_added = site >= self.cluster.network.topology.router_count
         return RouterSnapshot(
             snapshot.cluster.deployment_id if is_added else self._find_deployment_id(site, time_s),
             ForwardingKind.EMPTY if self._is_quarantined(site, time_s) else sample.lease_state,
@@ -322,7 +322,7 @@ class Recording:
     def _stale_traffic(self) -> dict[int, list[StaleTraffic]]:
         if not (scenario := self.scenario):
             return {}
-        sites = range(self.history.network.topology.site_count)
+        sites = range(self.history.network.topology.router_count)
         return {site: list(list_stale_traffic(scenario, self.history, site)) for site in sites}
 
     def _is_quarantined(self, site: int, time_s: float) -> bool:

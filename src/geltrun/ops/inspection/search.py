@@ -34,7 +34,7 @@ class Match:
 def list_named_matches(network: Network) -> Iterator[Match]:
     """Yield one match for each name by which the commands, logs and alerts refer to something."""
     topology = network.topology
-    for site, name in enumerate(topology.site_names):
+    for site, name in enumerate(topology.router_names):
         for alias in None, str(NodeId(Role.ROUTER, site)):
             yield Match("router", (name,), alias)
     for index in range(network.slice_count):
@@ -44,7 +44,7 @@ def list_named_matches(network: Network) -> Iterator[Match]:
     aliases += (topology.circuit_ids or {}).items()
     aliases += [(link, name) for name, links in topology.group_links.items() for link in links]
     yield from dict.fromkeys(
-        Match("link", topology.get_link_sites(link), alias) for link, alias in aliases
+        Match("link", topology.get_link_routers(link), alias) for link, alias in aliases
     )
 
 
@@ -67,7 +67,7 @@ def find_matches(network: Network, query: str, row_count: int) -> list[Match]:
 def _match_words(network: Network, words: list[str], row_count: int) -> list[Match]:
     named_matches = list(list_named_matches(network))
     sites = [match for match in named_matches if match.alias is None]
-    arcs = set(map(network.topology.get_arc_sites, range(network.topology.arc_count)))
+    arcs = set(map(network.topology.get_arc_routers, range(network.topology.arc_count)))
 
     def list_pairs() -> Iterator[tuple[str, ...]]:
         for index in range(len(words), 0, -1):

@@ -148,12 +148,12 @@ class Snapshot:
 
     @property
     def unreachable_sites(self) -> list[int]:
-        sites = (s for s in range(self.topology.site_count) if s not in self.unreadable_routers)
+        sites = (s for s in range(self.topology.router_count) if s not in self.unreadable_routers)
         return [site for site in sites if NodeId(Role.ROUTER, site) in self.node_errors]
 
     def get_router(self, site: int) -> RouterSnapshot:
         if (node := NodeId(Role.ROUTER, site)) in self.node_errors:
-            name = self.topology.site_names[site]
+            name = self.topology.router_names[site]
             state = (
                 "cannot read its device" if site in self.unreadable_routers else "is unreachable"
             )

@@ -110,7 +110,7 @@ class ClusterStatus:
 
 def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
     network = snapshot.network
-    names = network.topology.site_names
+    names = network.topology.router_names
     router_names = {NodeId(Role.ROUTER, site): name for site, name in enumerate(names)}
     slices = [_describe_slice(snapshot, index) for index in range(network.slice_count)]
     arcs = np.argsort(-snapshot.utilization, kind="stable")[:row_count]
@@ -176,7 +176,7 @@ def describe_members(snapshot: Snapshot, links: Iterable[int]) -> list[MemberRow
         MemberRow(
             link,
             topology.get_link_name(link),
-            topology.get_link_sites(link),
+            topology.get_link_routers(link),
             float(topology.link_capacity_gbps[link]),
             float(topology.link_latency_ms[link]),
             _get_member_state(snapshot, link),
@@ -196,14 +196,14 @@ def _get_member_state(snapshot: Snapshot, link: int) -> MemberState:
 
 def describe_arc(snapshot: Snapshot, arc: int) -> ArcRow:
     columns = snapshot.in_service_gbps, snapshot.load_gbps, snapshot.utilization
-    return ArcRow(*snapshot.topology.get_arc_sites(arc), *(float(each[arc]) for each in columns))
+    return ArcRow(*snapshot.topology.get_arc_routers(arc), *(float(each[arc]) for each in columns))
 
 
 def list_limited_demands(
     snapshot: Snapshot, sources: Iterable[int], row_count: int
 ) -> list[DemandRow]:
     """Return the demands that lose most, at their headends and in transit."""
-    names, rows = snapshot.topology.site_names, []
+    names, rows = snapshot.topology.router_names, []
     for source in sources:
         router = snapshot.routers[source]
         offered_gbps, admitted_gbps = np.atleast_2d(router.offered_gbps, router.admitted_gbps)

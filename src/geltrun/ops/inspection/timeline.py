@@ -78,7 +78,7 @@ def list_timeline(
         _Interval(
             gap.since_s, gap.time_s, "log_gap", "log", 0, f"router-{site} could not read its driver"
         )
-        for site in range(history.network.topology.site_count)
+        for site in range(history.network.topology.router_count)
         for gap in list_unreadable_periods(history.logs.get_router_log(site))
     ]
     since_s, until_s = max(since_s, recording.settings.epoch_s), min(until_s, history.end_s)
@@ -190,7 +190,7 @@ def _merge_intervals(
             interval = previous._replace(end_s=max(previous.end_s, interval.end_s))
             sites.add(site)
         group.append((interval, sites))
-    names = recording.history.network.topology.site_names
+    names = recording.history.network.topology.router_names
     for interval, sites in itertools.chain(*groups.values()):
         routers = f"{len(sites)} routers" if len(sites) > 1 else names[min(sites)]
         yield interval._replace(detail=f"{interval.detail}: {routers}")
@@ -201,9 +201,12 @@ def _build_entry(recording: Recording, interval: _Interval) -> TimelineEntry:
     slice_index = target if interval.subject == "slice" else None
     sites: tuple[str, ...] | None = None
     if interval.subject == "site":
-        slice_index, sites = int(network.site_slice[target]), (network.topology.site_names[target],)
+        slice_index, sites = (
+            int(network.site_slice[target]),
+            (network.topology.router_names[target],),
+        )
     elif interval.subject == "link":
-        sites = network.topology.get_link_sites(target)
+        sites = network.topology.get_link_routers(target)
     start_s = max(interval.start_s, settings.epoch_s)
     has_ended = interval.end_s <= recording.history.end_s
     return TimelineEntry(

@@ -25,7 +25,7 @@ def set_capacity(
     """A retired circuit keeps its row, with a capacity of 0, so that no index changes."""
     link, link_gbps = topology.get_link_index(link_name), topology.compute_link_capacity()
     if reverse_gbps is None and link in (topology.reverse_capacity_gbps or {}):
-        source_name = topology.site_names[topology.link_source[link]]
+        source_name = topology.router_names[topology.link_source[link]]
         raise InputError(
             f"circuit {link_name} has {link_gbps[link, 0]:g} Gbps from {source_name!r} and "
             f"{link_gbps[link, 1]:g} Gbps back; pass --reverse-capacity-gbps too"
@@ -47,7 +47,7 @@ def add_circuit(
 ) -> Topology:
     _check_name("the circuit ID", circuit_id)
     check_count("the topology", "links", topology.link_count + 1, 1, MAX_LINK_COUNT)
-    source, target = map(topology.get_site_index, site_names)
+    source, target = map(topology.get_router_index, site_names)
     if source == target:
         raise InputError(f"both ends are {site_names[0]!r}; expected two different sites")
     circuit_ids = topology.circuit_ids or {}

@@ -121,7 +121,7 @@ class OperatorClient:
 
     async def fetch_quorum(self) -> States:
         async def read_routers() -> States:
-            site_count = self.catalog.read_active_network().topology.site_count
+            site_count = self.catalog.read_active_network().topology.router_count
             return await self.run_command(read_quorum(range(site_count)))
 
         states = await read_routers()
@@ -167,7 +167,7 @@ class OperatorClient:
 
     async def _copy_deployment(self, mirror: NodeId, deployment_id: str) -> None:
         deployment, inventory = await download_deployment(self._get_channel(mirror), deployment_id)
-        routers = (NodeId(Role.ROUTER, e) for e in range(deployment.network.topology.site_count))
+        routers = (NodeId(Role.ROUTER, e) for e in range(deployment.network.topology.router_count))
         added_routers = (node for node in routers if str(node) not in self.inventory.entries)
         if entries := {str(node): inventory.get_entry(node) for node in added_routers}:
             self.extend_inventory(Inventory(entries))
@@ -229,7 +229,7 @@ class OperatorClient:
 
         async def send_files() -> bool:
             channel, directory = self._get_channel(node), self.catalog.get_directory(deployment_id)
-            sites = range(read_manifest(directory).site_count)
+            sites = range(read_manifest(directory).get_router_count())
             names = map(
                 str,
                 filter(self.catalog.is_added_router, (NodeId(Role.ROUTER, site) for site in sites)),

@@ -166,14 +166,14 @@ def wait_until_drained(
     routers = _find_forwarding_sites(states, networks).union(states)
     failure = "a controller that is down or frozen has not rerouted"
     states = yield from wait_for_routers(routers, has_rerouted, failure, records, find_missing)
-    if len(states) < topology.site_count:
+    if len(states) < topology.router_count:
         yield from enforce_drains(states, records)
 
 
 def awaits_new_plans(network: Network, slice_index: int, states: States) -> bool:
     """Return whether a plan of the slice may predate a link's drain or the slice's commit."""
     links = collect_intent(states).drained_links.intersection(range(network.topology.link_count))
-    for site in network.topology.linked_sites.intersection(network.find_slice_sites(slice_index)):
+    for site in network.topology.linked_routers.intersection(network.find_slice_sites(slice_index)):
         state = states.get(site)
         avoided_links = state.avoided_links if state and not state.lacks_plan else frozenset()
         if links - avoided_links or (state and state.has_foreign_lease):
@@ -199,7 +199,7 @@ async def set_freeze(
     failure = f"the command is recorded, but may not have reached controller-{slice_index}"
     # The record floods to every router whose link to a responding one is up.
     reached_sites = set(states).union(*(state.live_neighbours for state in states.values()))
-    sites = network.topology.linked_sites.intersection(network.find_slice_sites(slice_index))
+    sites = network.topology.linked_routers.intersection(network.find_slice_sites(slice_index))
     if reported_flags := await _poll_freeze(client, slice_index, is_frozen):
         if is_frozen not in reported_flags:
             raise RunError(f"{failure}, which is still {'planning' if is_frozen else 'frozen'}")
@@ -229,16 +229,16 @@ def _find_forwarding_sites(states: States, networks: Mapping[str, Network]) -> s
     return {
         site
         for deployment_id, network in networks.items()
-        for site in network.topology.linked_sites
+        for site in network.topology.linked_routers
         if not selections or selections[network.site_slice[site]].active_id == deployment_id
     }
 
 
 def _compute_name_checksum(topology: Topology, key: IntentKey) -> int:
     if key.kind is IntentKind.LINK_DRAIN:
-        names = [topology.get_link_name(key.target), *sorted(topology.get_link_sites(key.target))]
+        names = [topology.get_link_name(key.target), *sorted(topology.get_link_routers(key.target))]
     else:
-        names = [topology.site_names[key.target]]
+        names = [topology.router_names[key.target]]
     return zlib.crc32("\n".join(names).encode()) % MAX_STEP + 1
 
 

@@ -29,7 +29,7 @@ from geltrun.ops.operations.impact import (
     ClusterModel,
     Loss,
     check_connectivity,
-    find_site_links,
+    find_router_links,
     has_lower_share,
 )
 from geltrun.ops.operations.migrate import list_loaded_ids
@@ -73,7 +73,7 @@ class Change:
     def added_sites(self) -> Collection[int]:
         if not self.migration:
             return ()
-        return range(*(each.network.topology.site_count for each in self.migration))
+        return range(*(each.network.topology.router_count for each in self.migration))
 
     @cached_property
     def is_reduction(self) -> bool:
@@ -106,7 +106,7 @@ class Guard:
 
     @property
     def silent_sites(self) -> frozenset[int]:
-        return self.snapshot.silent_sites & self.deployment.network.topology.linked_sites
+        return self.snapshot.silent_sites & self.deployment.network.topology.linked_routers
 
     @property
     def operator_inputs(self) -> object:
@@ -153,7 +153,7 @@ class Guard:
             slices = {change.frozen_slice}
         elif not (change.migration or change.links - snapshot.intent.drained_links):
             return
-        sites = self.deployment.network.topology.linked_sites - change.migrated_sites
+        sites = self.deployment.network.topology.linked_routers - change.migrated_sites
         for index in sorted(slices):
             members = sites.intersection(snapshot.network.find_slice_sites(index))
             if unknown_sites := [site for site in members if not snapshot.headends[site].routing]:
@@ -235,7 +235,7 @@ class Guard:
     @cached_property
     def _transient_faults(self) -> Faults:
         """A failed link that the change removes stays down. A migration starts or stops a site."""
-        counts = sorted(e.network.topology.site_count for e in self.change.migration or ())
+        counts = sorted(e.network.topology.router_count for e in self.change.migration or ())
         faults = {Fault(FaultKind.LINK, link) for link in self.change.removed_links}
         faults |= {Fault(FaultKind.ROUTER, site) for site in range(*counts or [0])}
         return self.snapshot.faults - faults
@@ -306,7 +306,7 @@ class Guard:
         if not is_prepared:  # An added link is down until both of its routers have loaded it.
             after = after.heal_links(range(*(each.link_count for each in topologies)))
         # An added router starts only after its commit.
-        site_links = find_site_links(target.network.topology, change.added_sites)
+        site_links = find_router_links(target.network.topology, change.added_sites)
         outcomes = [_Outcome(before, after.heal_links(site_links), "", start)]
         if sites := self.snapshot.stopped_sites.intersection(change.added_sites):
             routers = format_routers(sites)

@@ -79,7 +79,7 @@ class ClusterModel:
         link_state = replace(
             state,
             drained_links=state.drained_links.union(e for e in links if e < topology.link_count),
-            drained_sites=state.drained_sites.union(e for e in sites if e < topology.site_count),
+            drained_sites=state.drained_sites.union(e for e in sites if e < topology.router_count),
         )
         return self if link_state == state else replace(self, link_state=link_state)
 
@@ -97,7 +97,7 @@ class ClusterModel:
 
     def stop_routers(self, sites: Collection[int]) -> "ClusterModel":
         topology, state = self.deployment.network.topology, self.link_state
-        down_links = state.down_links | find_site_links(topology, sites)
+        down_links = state.down_links | find_router_links(topology, sites)
         return replace(self, link_state=replace(state, down_links=down_links))
 
     def keep_plans(self) -> "ClusterModel":
@@ -173,7 +173,7 @@ class ClusterModel:
         topology, max_depth = self.usable_topology, self.deployment.network.max_segment_depth
         is_routed = find_connected_pairs(topology, self.link_state.drained_sites, max_depth)
         for site, headend in self.headends.items():
-            if headend.reaction is not Reaction.NEW_PLAN and site < topology.site_count:
+            if headend.reaction is not Reaction.NEW_PLAN and site < topology.router_count:
                 _, routing, capacity_gbps = self._select_routing(site, topology)
                 paths, targets = routing.policies.paths, np.arange(topology.site_count)
                 live_policies = paths.path_demand[paths.compute_path_minimum(capacity_gbps) > 0]
@@ -229,7 +229,7 @@ class ClusterModel:
         allowance, target = routing.allowance, self.other_deployment
         if routing is deployment.safe_routings[site]:
             routing_share = deployment.share[index]
-            if target and site < target.network.topology.site_count:
+            if target and site < target.network.topology.router_count:
                 config, other = (each.build_router_config(site) for each in (deployment, target))
                 allowance = compute_safe_allowance(replace(config, other=other))
         allowance = rescale_allowance(allowance, routing_share, share[index])
@@ -250,7 +250,7 @@ def _divide_by_class(carried_gbps: FloatArray, offered_gbps: FloatArray) -> Floa
     return offered_gbps @ np.where(fraction > 1 - MIN_LOSS_FRACTION, 1.0, fraction)
 
 
-def find_site_links(topology: Topology, sites: Collection[int]) -> frozenset[int]:
+def find_router_links(topology: Topology, sites: Collection[int]) -> frozenset[int]:
     has_site = np.isin([topology.link_source, topology.link_target], list(sites)).any(axis=0)
     return frozenset(np.flatnonzero(has_site).tolist())
 
@@ -327,7 +327,7 @@ def find_connected_pairs(
     topology: Topology, drained_sites: Collection[int], max_hop_count: int = MAX_SITE_COUNT
 ) -> BoolArray:
     """Return ``[source, target]``: whether a path within ``max_hop_count`` avoids drained sites."""
-    site_count, is_live = topology.site_count, topology.compute_arc_capacity() > 0
+    site_count, is_live = topology.router_count, topology.compute_arc_capacity() > 0
     # A drained site sends from a second vertex, which no arc enters.
     sender = np.arange(site_count)
     sender[list(drained_sites)] += site_count
@@ -345,7 +345,7 @@ def check_connectivity(before: ClusterModel, after: ClusterModel, context: str =
     is_lost = was_connected[common, common] & ~is_connected[common, common]
     lost_count = (is_lost | is_lost.T).sum(axis=1)
     if lost_count.any():
-        site_name = before.deployment.network.topology.site_names[lost_count.argmax()]
+        site_name = before.deployment.network.topology.router_names[lost_count.argmax()]
         raise InputError(
             f"{context}this would cut off site {site_name!r} from {lost_count.max()} sites, "
             f"and {lost_count.sum() // 2} pairs of sites in all"

@@ -88,7 +88,7 @@ class Migration:
         self._common_slices, self._all_slices = sorted(  # by site
             [source.site_slice.tolist(), target.network.site_slice.tolist()], key=len
         )
-        self._added_sites = range(source.topology.site_count, len(self._all_slices))
+        self._added_sites = range(source.topology.router_count, len(self._all_slices))
         self._ballot = Ballot(self._common_slices)
         self.skipped_nodes: list[NodeId] = []  # may lack the target's files
 
@@ -273,7 +273,7 @@ class Migration:
                 f"the frozen plan of slice {min(frozen_slices)} may use links that deployment "
                 f"{self._target.deployment_id} lacks; unfreeze it first"
             )
-        if removed_sites := frozenset(range(target.site_count, source.site_count)):
+        if removed_sites := frozenset(range(target.router_count, source.router_count)):
             await self._client.run_command(self._check_stopped(removed_sites))
 
     def _check_stopped(self, removed_sites: frozenset[int]) -> Command[None]:

@@ -26,7 +26,7 @@ from geltrun.ops.operations.impact import (
     ClusterModel,
     Headend,
     Reaction,
-    find_site_links,
+    find_router_links,
     limit_shares,
 )
 from geltrun.router.migration import rescale_allowance
@@ -79,7 +79,7 @@ class Snapshot:
 
     @cached_property
     def silent_sites(self) -> frozenset[int]:
-        sites = (each.network.topology.linked_sites for each in self.deployments.values())
+        sites = (each.network.topology.linked_routers for each in self.deployments.values())
         return frozenset[int]().union(*sites).difference(self.routers)
 
     @cached_property
@@ -92,8 +92,8 @@ class Snapshot:
         for name in {state.status.deployment_id for state in self.routers.values()}:
             topology = self.deployments[name].network.topology
             is_live = topology.find_connecting_arcs(self.link_states[name].down_links)
-            responding_sites = [site for site in self.routers if site < topology.site_count]
-            is_reachable = topology.find_reachable_sites(responding_sites, is_live)
+            responding_sites = [site for site in self.routers if site < topology.router_count]
+            is_reachable = topology.find_reachable_routers(responding_sites, is_live)
             sites = sites.difference(np.flatnonzero(is_reachable).tolist())
         return sites
 
@@ -116,7 +116,7 @@ class Snapshot:
         }
         targets = {
             FaultKind.ROUTER: self.stopped_sites,
-            FaultKind.LINK: links - find_site_links(self.network.topology, self.stopped_sites),
+            FaultKind.LINK: links - find_router_links(self.network.topology, self.stopped_sites),
             FaultKind.CONTROLLER: map(self._get_slice, self._unplanned_sites),
             FaultKind.FREEZE: self.intent.frozen_slices,
         }
@@ -137,7 +137,7 @@ class Snapshot:
         deployment, link_state = self.deployments[deployment_id], self.link_states[deployment_id]
         topology, stopped_sites = self.network.topology, select_targets(FaultKind.ROUTER)
         healed_links = select_targets(FaultKind.LINK, self.faults - faults)
-        healed_links |= find_site_links(topology, self.stopped_sites)
+        healed_links |= find_router_links(topology, self.stopped_sites)
         headends = {
             site: replace(each, reaction=self.find_reaction(site, faults))
             for site, each in self.headends.items()

@@ -81,7 +81,7 @@ async def _hold_turn(
                     await write_record(routers, record.version._replace(step=step))
 
     record = client.turn_record = _build_record(states, create_version())
-    majority_count = len(client.catalog.read_active_network().topology.linked_sites) // 2 + 1
+    majority_count = len(client.catalog.read_active_network().topology.linked_routers) // 2 + 1
     renewal = asyncio.create_task(renew_record())
     try:
         copy_count = min(majority_count, len(states))

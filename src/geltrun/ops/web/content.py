@@ -50,7 +50,7 @@ def build_overview(snapshot: Snapshot) -> Overview:
         snapshot.utilization.round(6).tolist(),
         [
             routers[site].lease_state.value if site in routers else "unreachable"
-            for site in range(topology.site_count)
+            for site in range(topology.router_count)
         ],
         [describe_demand(snapshot, *map(topology.get_site_index, pair)) for pair in pairs],
     )

@@ -41,7 +41,7 @@ class Export:
 
 def build_export(source: RunSource, first_query: Query) -> Export:
     """Return the instant of ``first_query``, then the last cycle, then the nearest cycles."""
-    site_count = source.cluster.network.topology.site_count
+    site_count = source.cluster.network.topology.router_count
     first_cycle = source.select_view(first_query)[0].cycle
     recording = source.get_recording()
     last_cycle = recording.settings.get_cycle(recording.last_time_s)
@@ -78,8 +78,8 @@ def _list_linked_selections(overview: Overview) -> Iterator[ShowArguments]:
 
 
 def _list_all_selections(snapshot: Snapshot) -> Iterator[ShowArguments]:
-    names = snapshot.topology.site_names
+    names = snapshot.topology.router_names
     yield from (("router", name) for name in names)
     for arc in np.argsort(-snapshot.utilization):
-        yield "link", *snapshot.topology.get_arc_sites(arc)
+        yield "link", *snapshot.topology.get_arc_routers(arc)
     yield from (("demand", *pair) for pair in itertools.permutations(names, 2))

@@ -65,7 +65,7 @@ def count_missed_cycles(row: SliceRow, cycle_s: float) -> int:
 
 
 def _list_node_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[Problem]:
-    names = snapshot.topology.site_names
+    names = snapshot.topology.router_names
     for node, error in sorted(snapshot.node_errors.items()):
         kind, detail = f"{node.role}_unreachable", f"{node}: {error}"
         sites = names[node.index : node.index + 1] or None  # a migration may add a site later
@@ -137,7 +137,7 @@ def _list_link_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[P
     arcs = np.flatnonzero(snapshot.utilization > OVERLOAD_UTILIZATION)
     for arc in arcs[np.argsort(-snapshot.utilization[arcs])]:
         detail = f"{snapshot.utilization[arc]:.1%} of its capacity"
-        yield Problem(Severity.CRITICAL, "overload", detail, sites=topology.get_arc_sites(arc))
+        yield Problem(Severity.CRITICAL, "overload", detail, sites=topology.get_arc_routers(arc))
     link_bundle = topology.link_bundle
     member_count = Counter(np.delete(link_bundle, list(topology.retired_links)))
     up_count = member_count - Counter(link_bundle[row.link] for row in status.unusable_links or ())

@@ -91,8 +91,8 @@ class Announcer:
             return
         previous_intent, self._link_state, self._intent = self._intent, link_state, intent
         # No router reports a link between two sites that are switched off.
-        sites = self._topology.linked_sites
-        is_online = self._topology.find_reachable_sites(
+        sites = self._topology.linked_routers
+        is_online = self._topology.find_reachable_routers(
             sites - link_state.drained_sites or sites,
             self._topology.compute_arc_capacity(link_state.down_links) > 0,
         )

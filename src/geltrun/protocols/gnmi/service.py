@@ -127,7 +127,7 @@ class GnmiService:
     def _read_subscribed_state(self, config: RouterConfig) -> RouterState:
         """A subscription's columns are those of ``config``."""
         topologies = config.network.topology, self._get_config().network.topology
-        if len({(each.site_count, each.arc_count) for each in topologies}) > 1:
+        if len({(each.router_count, each.arc_count) for each in topologies}) > 1:
             raise RequestError(grpc.StatusCode.UNAVAILABLE, "the topology changed; subscribe again")
         return self._get_state()
 

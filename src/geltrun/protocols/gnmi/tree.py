@@ -112,7 +112,7 @@ def _build_interface_columns(topology: Topology) -> list[Column]:
         return Column(f"{_INTERFACE}/{leaf}", read_rows, *counter)
 
     def read_site_names(state: RouterState) -> list[str]:
-        return [topology.site_names[site] for site in topology.arc_head[state.outgoing_arc]]
+        return [topology.router_names[site] for site in topology.arc_head[state.outgoing_arc]]
 
     def read_statuses(state: RouterState) -> list[str]:
         return ["UP" if capacity_gbps > 0 else "DOWN" for capacity_gbps in state.capacity_gbps]

@@ -56,13 +56,13 @@ def encode_flow_update(update: FlowUpdate) -> forwarding_pb2.FlowUpdate:
 def decode_flow_update(message: forwarding_pb2.FlowUpdate, topology: Topology) -> FlowUpdate:
     """The segments need not form a path. A router drops a flow whose next one is not its own."""
     header = unpack_array(message, "header", FLOW_HEADER)
-    check_range(header["headend"], "headend", topology.site_count)
+    check_range(header["headend"], "headend", topology.router_count)
     segment = unpack_array(message, "segment", INT32, int(header["segment_count"].sum()))
     check_range(segment, "segment", topology.arc_count)
     flows = Flows(header, unpack_rates(message, "rate_gbps", len(header)), segment)
     min_generation = resize_with_zeros(
-        unpack_array(message, "min_generation", INT64, message.site_count or topology.site_count),
-        topology.site_count,
+        unpack_array(message, "min_generation", INT64, message.site_count or topology.router_count),
+        topology.router_count,
     )
     check_range(min_generation, "min_generation", MAX_GENERATION)
     return FlowUpdate(flows, min_generation)

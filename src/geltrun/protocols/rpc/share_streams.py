@@ -47,7 +47,7 @@ class ShareTransport:
             context,
             self.envelope_type,
             lambda: [
-                NodeId(Role.ROUTER, site) for site in range(get_network().topology.site_count)
+                NodeId(Role.ROUTER, site) for site in range(get_network().topology.router_count)
             ],
             lambda sender: nullcontext(partial(self._handle_envelope, sender)),
         )
@@ -76,7 +76,7 @@ class ShareTransport:
 
     def _handle_envelope(self, sender: int, envelope: Any) -> None:
         network, site = self._get_network(), self._context.node.index
-        if sender < network.topology.site_count:
+        if sender < network.topology.router_count:
             self.receive_message(decode_share_message(envelope.message, network, sender, site))
 
     async def _serve_mailbox(self, receiver: int) -> None:

@@ -171,8 +171,8 @@ class CutHistory:
 def _find_boundary(topology: Topology, cut: Cut | None, down_links: tuple[int, ...]) -> BoolArray:
     """Return for each site whether it is inside ``cut``, with a link across it that is up."""
     if cut is None:
-        return np.zeros(topology.site_count, bool)
-    is_inside = cut.find_inside(topology.site_count)
+        return np.zeros(topology.router_count, bool)
+    is_inside = cut.find_inside(topology.router_count)
     is_live = topology.find_connecting_arcs(down_links)
     is_crossing = is_live & is_inside[topology.arc_tail] & ~is_inside[topology.arc_head]
     return np.bincount(topology.arc_tail[is_crossing], minlength=len(is_inside)) > 0

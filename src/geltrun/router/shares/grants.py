@@ -46,7 +46,7 @@ class HeldGrants:
         # returned this much earlier, and lent shares taken back this much later.
         self.expiry_batch_s = 0.0
         self.heard_at_s = start_at_s  # when another router's share message last arrived
-        self._time_s = np.full((6, config.network.topology.site_count), -math.inf)  # [6, owner]
+        self._time_s = np.full((6, config.network.topology.router_count), -math.inf)  # [6, owner]
         self._time_s[:_FRESH] = start_at_s + timing.lease_s * np.array([[0.0], [0.0], [1.0], [1.0]])
 
     @property
@@ -57,7 +57,7 @@ class HeldGrants:
 
     def set_config(self, config: ShareConfig) -> bool:
         """End the loans whose owners assumed other provisioned shares. Return whether any did."""
-        previous, site_count = self._config, config.network.topology.site_count
+        previous, site_count = self._config, config.network.topology.router_count
         self._load_config(config)
         missing_count = max(site_count - self._time_s.shape[1], 0)
         self._time_s = np.pad(self._time_s, ((0, 0), (0, missing_count)), constant_values=-np.inf)
@@ -210,7 +210,7 @@ class HeldGrants:
 
     def _load_config(self, config: ShareConfig) -> None:
         topology, slices = config.network.topology, np.array([config.slice_index])
-        owners = OwnerSet.from_sites(topology, np.arange(topology.site_count))
+        owners = OwnerSet.from_sites(topology, np.arange(topology.router_count))
         self._arc_owner = owners.arc_owner
         self._config: ShareConfig = config
         self._checksum = RecordChecksum(owners, slices, config.deployment_hash)

@@ -42,7 +42,7 @@ class HoldDown:
         if inputs == self._inputs and now_s < self.get_next_deadline():
             return
         self._inputs, self.end_times_s = inputs, {}
-        links = down_links.intersection(topology.find_site_links(self._site))
+        links = down_links.intersection(topology.find_router_links(self._site))
         # The minimum bounds the delay after a backward step of the clock.
         self._down_at_s = {link: min(self._down_at_s.get(link, now_s), now_s) for link in links}
         self._partitioned_links &= links
@@ -53,7 +53,7 @@ class HoldDown:
         if not has_loans or all(at_s + max_hold_s <= now_s for at_s in self._down_at_s.values()):
             return
         is_live = topology.find_connecting_arcs(down_links)
-        is_reachable = topology.find_reachable_sites([self._site], is_live)
+        is_reachable = topology.find_reachable_routers([self._site], is_live)
         # A router that is alone has none behind it, and writes no cut.
         if min(np.count_nonzero(is_reachable), np.count_nonzero(~is_reachable)) > 1:
             ends = topology.link_source, topology.link_target

@@ -49,7 +49,7 @@ class SliceLending:
         self._peer_delay_s = MIN_BATCH_DELAY_S + float(latency_ms[latency_ms < np.inf].max()) / 1e3
         self._class_count = CLASS_COUNT if network.has_classes else 1
         # [site], since when each member has been reachable without sending rates.
-        self._read_at_s = np.full(network.topology.site_count, now_s)
+        self._read_at_s = np.full(network.topology.router_count, now_s)
         self._claims: dict[int, SliceClaims] = {}  # the last of each other slice
         self._heard_at_s = np.full(network.slice_count, -math.inf)
         self._participants = np.zeros((2, network.slice_count), bool)  # pooled; with rates

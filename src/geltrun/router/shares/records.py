@@ -89,9 +89,9 @@ class RecordTable:
     """A relay's newest record of each slice and owner."""
 
     def __init__(self, slice_count: int, topology: Topology) -> None:
-        self.time_s = np.full((RECORD_TIME_COUNT, slice_count, topology.site_count), -np.inf)
+        self.time_s = np.full((RECORD_TIME_COUNT, slice_count, topology.router_count), -np.inf)
         self._share_units = np.zeros((slice_count, topology.arc_count), np.uint16)
-        self._checksum = np.zeros((slice_count, topology.site_count), np.uint64)
+        self._checksum = np.zeros((slice_count, topology.router_count), np.uint64)
 
     def merge_records(
         self, slices: slice, owners: OwnerSet, records: Records, max_issued_at_s: float

@@ -63,7 +63,7 @@ class Relay:
         self, message: MemberReport | RelayReport | SliceClaims, now_s: float
     ) -> None:
         tables, max_time_s = self._tables, now_s + self._timing.clock_margin_s
-        if message.sender >= tables.config.network.topology.site_count:
+        if message.sender >= tables.config.network.topology.router_count:
             return  # A migration has removed its site since it was queued.
         slice_index = int(tables.config.network.site_slice[message.sender])
         if message.sender != tables.config.site:

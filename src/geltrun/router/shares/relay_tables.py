@@ -44,11 +44,11 @@ class RelayTables:
         }
         self._grants = RecordTable(network.slice_count, topology)
         self._acknowledgments = RecordTable(network.slice_count, topology)
-        all_owners = OwnerSet.from_sites(topology, np.arange(topology.site_count))
+        all_owners = OwnerSet.from_sites(topology, np.arange(topology.router_count))
         self._grant_checksum = RecordChecksum(all_owners, own_slice)
         self._summarized_grants: Records | None = None
         self._grant_summary = b""
-        self._acknowledged_s = np.full((len(self._members), 2, topology.site_count), -np.inf)
+        self._acknowledged_s = np.full((len(self._members), 2, topology.router_count), -np.inf)
         self._started_at_s = dict.fromkeys(self._members, -np.inf)  # each one's last known reset
 
     def record_resets(self, resets: Mapping[int, GrantReset]) -> None:

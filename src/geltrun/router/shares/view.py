@@ -131,7 +131,7 @@ def sort_relay_candidates(network: Network) -> IntArray:
     """Prefer central sites, since an exchange of bids takes the longest delay between relays."""
     topology, site_slice = network.topology, network.site_slice
     squared_latency = np.nan_to_num(compute_sample_latency(topology) ** 2, posinf=0.0).sum(axis=0)
-    degree = np.bincount(topology.arc_tail, minlength=topology.site_count)
+    degree = np.bincount(topology.arc_tail, minlength=topology.router_count)
     peer_count = np.bincount(site_slice)[site_slice] + network.slice_count + 2 * degree
     sites: IntArray = np.lexsort((squared_latency, peer_count > MAX_RELAY_PEER_COUNT))
     return sites
@@ -152,7 +152,7 @@ def _evaluate_links(
 
 def _find_components(topology: Topology, is_adjacent: BoolArray) -> IntArray:
     tail, head = topology.arc_tail[is_adjacent], topology.arc_head[is_adjacent]
-    component = np.arange(topology.site_count)
+    component = np.arange(topology.router_count)
     while (component[tail] != component[head]).any():
         np.minimum.at(component, head, component[tail])
         component = component[component]

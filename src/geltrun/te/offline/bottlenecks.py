@@ -81,7 +81,7 @@ def list_series_bottlenecks(routing: NetworkRouting) -> list[tuple[int, ...]]:
     total_gbps: dict[tuple[int, ...], float] = defaultdict(float)
     for is_own, budget_gbps, is_full in _list_slice_loads(routing):
         limited = np.flatnonzero(is_own & (shortfall_gbps > MIN_SHORTFALL_GBPS))
-        weight = np.where(budget_gbps > 0, is_full + 1 / topology.site_count, np.inf)
+        weight = np.where(budget_gbps > 0, is_full + 1 / topology.router_count, np.inf)
         ends = demands.source[limited], demands.target[limited]
         paths, _ = search_paths(topology, weight, *ends, None, np.inf)
         for path in np.flatnonzero(paths.sum_along_paths(is_full.astype(float)) > 1):
@@ -106,7 +106,7 @@ def _list_cuts(
 ) -> Iterator[BoolArray]:
     """Yield the sites that a source reaches over spare arcs, and those that miss a target."""
     ends = topology.arc_tail[has_spare], topology.arc_head[has_spare]
-    graph = csr_array((np.ones(len(ends[0])), ends), (topology.site_count,) * 2)
+    graph = csr_array((np.ones(len(ends[0])), ends), (topology.router_count,) * 2)
     component = connected_components(graph, connection="strong")[1]
     representative = np.unique(component, return_index=True)[1][component]
     yield from np.isfinite(dijkstra(graph, indices=np.unique(representative[source])))

@@ -177,7 +177,7 @@ class Predictor:
         )
 
     def _build_network(self, topology: Topology) -> Network:
-        site_count = topology.site_count
+        site_count = topology.router_count
         network = Network(topology, 1, np.zeros(site_count, np.int32), site_count, site_count)
         if self.deployment is not None:
             network = replace(self.deployment.network, topology=topology)

@@ -243,7 +243,7 @@ def _build_refinement_problem(finder: PathFinder, paths: PathSet) -> RefinementP
 def _compute_widths_from(finder: PathFinder, source: int) -> FloatArray:
     """Return the capacity of the widest path to each site, by Bellman-Ford."""
     tail, head = finder.network.topology.arc_tail, finder.network.topology.arc_head
-    width_gbps = np.where(np.arange(finder.network.topology.site_count) == source, np.inf, 0.0)
+    width_gbps = np.where(np.arange(finder.network.topology.router_count) == source, np.inf, 0.0)
     while np.any((via := np.minimum(width_gbps[tail], finder.capacity_gbps)) > width_gbps[head]):
         np.maximum.at(width_gbps, head, via)
     return width_gbps

@@ -130,7 +130,7 @@ def _build_link_loads(routing: NetworkRouting) -> tuple[LinkLoad, ...]:
     load_gbps = routing.paths.compute_arc_load(routing.flow_gbps, topology.arc_count)
     utilization = compute_utilization(load_gbps, capacity_gbps)
     rows = np.column_stack([capacity_gbps, load_gbps, utilization]).tolist()
-    return tuple(LinkLoad(*topology.get_arc_sites(arc), *row) for arc, row in enumerate(rows))
+    return tuple(LinkLoad(*topology.get_arc_routers(arc), *row) for arc, row in enumerate(rows))
 
 
 def compute_lowest_latency(topology: Topology, demands: Demands) -> FloatArray:
@@ -141,7 +141,7 @@ def compute_lowest_latency(topology: Topology, demands: Demands) -> FloatArray:
 
 def _build_demand_plans(routing: NetworkRouting, rows: IntArray) -> tuple[DemandPlan, ...]:
     topology, demands = routing.topology, routing.demands.select_pairs(rows)
-    paths, names = routing.paths.select_demands(rows), np.array(topology.site_names, object)
+    paths, names = routing.paths.select_demands(rows), np.array(topology.router_names, object)
     flow_gbps = routing.flow_gbps[select_rows(routing.paths.demand_offset, rows)[1]]
     carried_gbps = routing.carried_gbps[rows]
     hop_names = names[topology.arc_head[paths.arc]].tolist()

@@ -81,10 +81,10 @@ def list_failures(topology: Topology, kinds: Collection[FailureKind]) -> list[Fa
     """Return the failures of ``kinds`` that remove any capacity."""
     failures = []
     for bundle in range(topology.arc_count // 2):
-        sites, links = topology.get_arc_sites(2 * bundle), topology.find_bundle_links(bundle)
+        sites, links = topology.get_arc_routers(2 * bundle), topology.find_bundle_links(bundle)
         failures.append(Failure(FailureKind.BUNDLE, " - ".join(sites), tuple(links)))
     for site, name in enumerate(topology.site_names):
-        failures.append(Failure(FailureKind.SITE, name, tuple(topology.find_site_links(site))))
+        failures.append(Failure(FailureKind.SITE, name, tuple(topology.find_router_links(site))))
     failures += [Failure(FailureKind.GROUP, *group) for group in topology.group_links.items()]
     is_loop = topology.link_source == topology.link_target
     is_live = topology.compute_link_capacity().any(axis=1) & ~is_loop
@@ -159,7 +159,7 @@ class WhatIfAnalysis:
     def _build_upgrade(
         self, added_gbps: float | None, bundles: Bundles, gained_gbps: float
     ) -> Upgrade:
-        first, *others = (self._intact.get_arc_sites(2 * bundle) for bundle in bundles)
+        first, *others = (self._intact.get_arc_routers(2 * bundle) for bundle in bundles)
         total_gbps = self._add_circuits(added_gbps, bundles)[1]
         return Upgrade(*first, total_gbps, gained_gbps, tuple(others))
 

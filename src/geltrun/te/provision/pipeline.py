@@ -68,7 +68,7 @@ def provision_deployment(
     depth = _select_segment_depth(topology, settings.max_segment_depth)
     reference = solve_reference_routing(topology, forecast, settings.paths_per_demand, depth)
     site_slice = _assign_slices(topology, history, reference, settings)
-    max_policy_count = max(2 * topology.site_count, MIN_POLICY_COUNT)
+    max_policy_count = max(2 * topology.router_count, MIN_POLICY_COUNT)
     bound = settings.latency_bound if has_classes else UNSET
     network = Network(topology, settings.slice_count, site_slice, depth, max_policy_count, bound)
     load_gbps = compute_group_load(reference, site_slice[forecast.source], settings.slice_count)

@@ -40,7 +40,7 @@ def partition_sites(
 ) -> IntArray:
     """Return each site's slice. ``affinity[site, site]`` is the gain of sharing a slice."""
     is_live = topology.compute_arc_capacity() > 0
-    outgoing_arcs = map(topology.find_outgoing_arcs, range(topology.site_count))
+    outgoing_arcs = map(topology.find_outgoing_arcs, range(topology.router_count))
     neighbours = [topology.arc_head[arcs[is_live[arcs]]].tolist() for arcs in outgoing_arcs]
     site_weight = sourced_gbps + 1e-9  # without traffic, balance the site counts
     site_weight /= max(site_weight.sum() / slice_count, site_weight.max())

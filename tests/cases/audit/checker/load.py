@@ -231,7 +231,7 @@ async def read_status():
             [
                 ("router", rng.choice(names)),
                 ("demand", *rng.sample(names, 2)),
-                ("link", *topology.get_link_sites(rng.randrange(topology.link_count))),
+                ("link", *topology.get_link_routers(rng.randrange(topology.link_count))),
             ]
         )
         if has_time_left(8):

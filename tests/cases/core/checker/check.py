@@ -66,7 +66,7 @@ def check_poll(poll):
     yield "exit", "", bool(poll["exited_nodes"]), poll["exited_nodes"]
     for site, state in states.items():
         status, index = state.status, network.site_slice[site]
-        is_reachable = topology.find_reachable_sites([site], capacity_gbps > 0)
+        is_reachable = topology.find_reachable_routers([site], capacity_gbps > 0)
         fraction = state.allowance.to_dense(topology.arc_count)
         total_fraction += fraction * is_reachable[topology.arc_tail] * (capacity_gbps > 0)
         live_gbps = capacity_gbps[state.outgoing_arc]

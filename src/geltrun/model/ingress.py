@@ -1,0 +1,75 @@
+"""How the traffic between two sites divides among the routers of the source site.
+
+It enters in equal parts at the routers that are in service.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
+from geltrun.model.classes import ClassArray, select_classes
+from geltrun.model.topology import Topology
+from geltrun.model.traffic import Demands, Pairs, TrafficSeries
+
+# Scenario seconds from a router's leaving or entering service until its part of the traffic moves.
+MOVE_DELAY_S = 1.0
+
+
+@dataclass(frozen=True, eq=False)
+class IngressPairs(Pairs):
+    """One pair for each router of each site pair's source."""
+
+    source: IntArray  # [pair], a router
+    target: IntArray  # [pair], a site
+    traffic_class: ClassArray  # [pair]
+    site_pair: IntArray  # [pair], the index of the pair of sites
+
+    @classmethod
+    def from_site_pairs(cls, pairs: Pairs, topology: Topology) -> "IngressPairs":
+        offset = pairs.source.searchsorted(np.arange(topology.site_count + 1))
+        first_pair, pair_count = (each[topology.router_site] for each in (offset, np.diff(offset)))
+        source = np.arange(topology.router_count, dtype=np.int32).repeat(pair_count)
+        site_pair = np.arange(len(source)) + (first_pair - pair_count.cumsum() + pair_count)[source]
+        traffic_class = select_classes(pairs.traffic_class, site_pair)
+        return cls(source, pairs.target[site_pair], traffic_class, site_pair)
+
+    def split_rates(self, site_gbps: FloatArray, fraction: FloatArray) -> FloatArray:
+        """Return Gbps[..., pair] from ``site_gbps[..., site pair]`` and ``fraction[router]``."""
+        rate_gbps: FloatArray = site_gbps.take(self.site_pair, axis=-1)
+        rate_gbps *= fraction[self.source]
+        return rate_gbps
+
+
+def compute_ingress_fractions(
+    topology: Topology, is_in_service: BoolArray | None = None
+) -> FloatArray:
+    """Return each router's part of its site's traffic. By default every router is in service."""
+    weight = np.ones(topology.router_count) if is_in_service is None else is_in_service * 1.0
+    site_weight = sum_by_index(topology.router_site, weight, topology.site_count)
+    fraction: FloatArray = weight / np.maximum(site_weight, 1.0)[topology.router_site]
+    return fraction
+
+
+def split_demands(
+    demands: Demands, topology: Topology, is_in_service: BoolArray | None = None
+) -> Demands:
+    """Return the traffic between sites by ingress router; 0 for a router that is out of service."""
+    pairs = IngressPairs.from_site_pairs(demands, topology)
+    fraction = compute_ingress_fractions(topology, is_in_service)
+    return pairs.build_demands(pairs.split_rates(demands.rate_gbps, fraction))
+
+
+def split_series(series: TrafficSeries, topology: Topology) -> TrafficSeries:
+    """Return the traffic between sites by ingress router, with every router in service."""
+    if not topology.has_routers:
+        return series
+    pairs = IngressPairs.from_site_pairs(series, topology)
+    rate_gbps = pairs.split_rates(series.rate_gbps, compute_ingress_fractions(topology))
+    return pairs.build_series(rate_gbps, series.start_time_s, series.interval_s)
+
+
+def find_local_pairs(pairs: Pairs, topology: Topology) -> BoolArray:
+    """Return whether each pair's ingress router is in its target site, so that it needs no path."""
+    is_local: BoolArray = topology.router_site[pairs.source] == pairs.target
+    return is_local
