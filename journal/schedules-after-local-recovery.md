@@ -60,4 +60,9 @@ With `experiments/pending/controllers-wait-for-slow-routers.diff`, plain seed 50
 `generation_ids` name no slice. So a controller took a returning router's echo of the other slice's generation for its own, and gave that router's allowance away.
 
 The IDs are equal because the simulation numbers each slice's controller instances from 1. With distinct nonces the seed passes. Real instances draw 24 random bits,
-so two slices share a nonce with a probability of 6e-8 per pair, and must then also revoke in the same round. It is not fixed: an echo should name its slice, or an ID should contain it.
+so two slices share a nonce with a probability of 6e-8 per pair, and must then also revoke in the same round.
+
+An ID now contains its slice: the round is congruent to the slice's index, modulo the number of slices, which no migration changes.
+`test_echo_of_the_generation_of_another_slice_completes_no_revocation` scripts the fault. Two other fixes were rejected. A slice in the echo is dropped by every router of 0.5.0 that
+originates or forwards it. A slice in the nonce makes two instances of one slice more likely to share a nonce. A controller of 0.5.0 can still choose any round,
+but its rounds follow the clock at a fraction of the new rate, so they stay below those of the upgraded slices unless it succeeds an upgraded instance.

@@ -33,13 +33,13 @@ class ScriptedEnvironment(Environment):
         return self.clock_offsets_s.get(node, 0.0)
 
 
-def build_cluster(router_count, instance_count=1, has_chain=False):
+def build_cluster(router_count, instance_count=1, has_chain=False, slices=(0,)):
     scenario, deployment = contended_network.build_contended_network(router_count, True, has_chain)
     return CheckedCluster(
         replace(scenario, controllers_per_slice=instance_count),
         deployment,
         SETTINGS,
-        [0],
+        list(slices),
         ScriptedEnvironment(),
         contended_network.build_adversarial_controller,
     )

@@ -6,7 +6,6 @@ from functools import partial
 import pytest
 
 from checking import contended_network
-from geltrun.controller.election import NONCE_BITS
 from geltrun.lab.simulation.environment import WriteOutcome
 from geltrun.model.codec import compute_digest
 from geltrun.model.events import RoutersRevoked
@@ -14,10 +13,12 @@ from geltrun.model.messages import Fence, Generation, LinkStateUpdate
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
+from geltrun.router.lease import RouterRecord
 from geltrun.router.synchronization import Synchronizer
 from tests.controller.scripted_cluster import (
     CONTROLLER,
     LAST_ROUTER,
+    build_cluster,
     list_events,
     restart_controller,
     restart_router_without_store,
@@ -478,12 +479,31 @@ def test_router_with_a_full_disk_votes_for_a_restarted_controller():
     assert list_kinds(cluster, [2]) == ["plan"]
 
 
-@pytest.mark.parametrize("cycle", [1_200_000, 8_000_000])
-def test_first_election_id_is_within_the_increment_that_version_0_4_0_accepts(cycle):
-    cluster = start_cluster()
+@pytest.mark.parametrize("cycle_s", [0.01, 1.0, 300.0])
+@pytest.mark.parametrize("age_s", [1e3, 1e9])
+def test_first_election_id_is_within_the_limit_of_a_router(cycle_s, age_s):
+    cluster, settings = start_cluster(), ClusterSettings().replace_cycle(cycle_s)
     election = cluster.find_controller(CONTROLLER).core._election
-    election.start_term(cluster.settings.get_cycle_start(cycle))
-    assert cycle << NONCE_BITS < election.election_id <= 2**48
+    election._settings, previous_id = settings, election.election_id
+    election.start_term(age_s)
+    assert election.election_id > previous_id
+    RouterRecord(2).check_fence(Fence("contended", 0, 2, election.election_id), settings, age_s)
+
+
+def test_echo_of_the_generation_of_another_slice_completes_no_revocation(monkeypatch):
+    """Both controllers have the nonce 1. Hub 1 hears only of its own slice's generation."""
+    cluster = build_cluster(3, slices=(0, 1))
+    cluster.start_nodes()
+    run_cycles(cluster, 0.5)
+    database = cluster.routers[1].core.synchronizer.database
+    is_newer = database.is_newer
+    monkeypatch.setattr(
+        database, "is_newer", lambda entry: entry.key != ("generation", 0) and is_newer(entry)
+    )
+    cluster.stop_router(0)
+    set_links_failed(cluster, [get_link(4, 1)], True)
+    run_seconds(cluster, 10)
+    assert [event.sites for event in list_events(cluster, RoutersRevoked)] == [(0,)]
 
 
 def test_response_that_a_generation_has_overtaken_brings_no_bundle_up():

@@ -41,10 +41,9 @@ from geltrun.model.deployment import ControllerConfig
 from geltrun.model.messages import NONCE_BITS, Fence, Generation, RouterStatus
 from geltrun.model.settings import ClusterSettings
 
-# Above the usual rate of campaigns, so that a new generation's ID exceeds those of forgotten ones.
+# Above a slice's usual rate of campaigns, so that a new generation outranks forgotten ones.
 ROUNDS_PER_CYCLE = 16
-# Of the round over the cycle. A router of 0.4.0 refuses a round that is 2**24 above its own.
-MAX_ROUND_LEAD = 2**23
+MAX_ROUNDS_PER_S = 32  # of all slices; half the growth of a router's limit (see ``router.lease``)
 # With a quorum, a campaign waits this long for the other routers, and at most half a cycle.
 CAMPAIGN_TIMEOUT_S = 2.0
 # A router that restarts within this time keeps its plan, unless a job counts on its revocation.
@@ -223,17 +222,25 @@ class Election:
         )
 
     def _start_campaign(self, now_s: float) -> None:
-        # With the time in it, a new instance's first ID usually exceeds its predecessors'.
         self._campaign_cycle = self._settings.get_cycle(now_s)
-        cycles = self._settings.to_cycles(now_s)
-        clock_round = math.floor(min(ROUNDS_PER_CYCLE * cycles, cycles + MAX_ROUND_LEAD))
-        next_round = max(self._highest_id >> NONCE_BITS, clock_round) + 1
         self.state = ElectionState.CAMPAIGNING
-        self.election_id = self._highest_id = next_round << NONCE_BITS | self._nonce
+        self.election_id = self._highest_id = self._select_round(now_s) << NONCE_BITS | self._nonce
         self.campaign_timeout_at_s = now_s + min(CAMPAIGN_TIMEOUT_S, self._settings.cycle_s / 2)
         self._revoking_sites, self._revoked_sites = self.find_revocable_sites(), set()
         for session in self.sessions.values():
             session.reset_election()
+
+    def _select_round(self, now_s: float) -> int:
+        """Return one that is congruent to the slice's index, modulo the number of slices.
+
+        So the generations of two slices never have the same ID, which is all that an echo holds.
+        With the time in it, a new instance's first round usually exceeds its predecessors'.
+        """
+        settings, slice_count = self._settings, self._config.network.slice_count
+        rounds_per_s = min(ROUNDS_PER_CYCLE * slice_count / settings.cycle_s, MAX_ROUNDS_PER_S)
+        clock_round = math.floor(rounds_per_s * (now_s - settings.epoch_s))
+        min_round = max(self._highest_id >> NONCE_BITS, clock_round) + 1
+        return min_round + (self._config.slice_index - min_round) % slice_count
 
     def _follow_migration(self) -> None:
         """When it ends, the safe allowances grow, so the routers must report them again."""

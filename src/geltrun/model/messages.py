@@ -116,8 +116,6 @@ Advertisement = (
 
 # The sequence of a router's first record.
 INITIAL_SEQUENCE = 1
-# An election ID is a round number followed by this many bits of the instance's nonce.
-NONCE_BITS = 24
 
 
 @dataclass(frozen=True)
