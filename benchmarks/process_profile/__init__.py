@@ -1,0 +1,1 @@
+"""CPU time of a cluster of processes, by role, thread, period and function."""
