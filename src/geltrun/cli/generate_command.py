@@ -26,6 +26,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "multiply the traffic, but not the history or the capacity",
         default=1.0,
     )
+    add("--routers N", parse_count, "spread the sites' links over this many routers in all")
     add("--hold-peak", bool, "keep every cycle at the daily peak")
     add("--rows-per-cycle N", parse_count, "vary traffic inside each cycle; 10 gives rows of 30 s")
     add(
@@ -58,6 +59,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         arguments.load,
         drift=HEAVY_DRIFT if arguments.heavy_drift else ORDINARY_DRIFT,
         hold_peak=arguments.hold_peak,
+        router_count=arguments.routers,
     )
     if arguments.rows_per_cycle:
         scenario = divide_cycles(scenario, arguments.rows_per_cycle)
@@ -71,8 +73,10 @@ def run_command(arguments: argparse.Namespace) -> None:
 
 def print_summary(scenario: Scenario, directory: Path) -> None:
     topology, traffic = scenario.topology, scenario.traffic
+    routers = f"{topology.router_count:,} routers, " if topology.has_routers else ""
     print(
-        f"Wrote {directory}: {topology.site_count:,} sites, {topology.link_count:,} links in "
+        f"Wrote {directory}: {topology.site_count:,} sites, {routers}"
+        f"{topology.link_count:,} links in "
         f"{topology.arc_count // 2:,} bundles, {scenario.slice_count} slices, "
         f"{len(traffic.source):,} demands, {scenario.cycle_count:,} cycles, "
         f"peak {format_number(float(traffic.rate_gbps.sum(axis=1).max()), 1)} Gbps"

@@ -3,6 +3,7 @@
 It enters in equal parts at the routers that are in service.
 """
 
+from collections.abc import Collection
 from dataclasses import dataclass
 
 import numpy as np
@@ -39,6 +40,21 @@ class IngressPairs(Pairs):
         rate_gbps: FloatArray = site_gbps.take(self.site_pair, axis=-1)
         rate_gbps *= fraction[self.source]
         return rate_gbps
+
+
+def find_routers_in_service(
+    topology: Topology, down_links: Collection[int], withdrawn_routers: Collection[int] = ()
+) -> BoolArray:
+    """Return whether each router has a live path to another site, and has not withdrawn.
+
+    A router that is down has all of its links in ``down_links``.
+    """
+    is_live = topology.compute_arc_capacity(down_links) > 0
+    border_routers = topology.arc_tail[is_live & topology.is_long_haul]
+    is_reverse_usable = (is_live & ~topology.is_long_haul)[np.arange(topology.arc_count) ^ 1]
+    is_in_service = topology.find_reachable_routers(border_routers, is_reverse_usable)
+    is_in_service[list(withdrawn_routers)] = False
+    return is_in_service
 
 
 def compute_ingress_fractions(

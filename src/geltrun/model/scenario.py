@@ -54,7 +54,7 @@ class FaultKind(StrEnum):
 
     @property
     def target_key(self) -> Literal["link", "site", "slice"]:
-        """What ``Fault.target`` is an index of."""
+        """What ``Fault.target`` is an index of. "site" is the documented key for a router."""
         if self is FaultKind.LINK_DOWN:
             return "link"
         return "site" if self.role is Role.ROUTER else "slice"
@@ -71,7 +71,7 @@ class Fault:
     """One ``[[events]]`` table of ``scenario.toml``."""
 
     kind: FaultKind
-    target: int  # a slice, link or site index, according to kind
+    target: int  # a slice, link or router index, according to kind
     start_cycle: int
     # Exclusive. Without it a crashed router starts again at once, and other faults never end.
     end_cycle: int | None = None
@@ -79,12 +79,14 @@ class Fault:
     offset_s: float = 0.0  # of the start and the end, in scenario seconds; less than a cycle
     step_s: float = 0.0  # what a clock_step adds to the router's wall clock
     instance: int = 0  # which of the slice's controllers a controller fault affects
+    end_offset_s: float | None = None  # replaces offset_s for the end; set by ``duration_s``
 
     @property
     def end(self) -> tuple[float, float]:
         """The (cycle, offset_s) at which the fault ends; the cycle is infinite for never."""
         default_cycle = self.start_cycle if self.kind in ROUTER_CRASHES else math.inf
-        return default_cycle if self.end_cycle is None else self.end_cycle, self.offset_s
+        offset_s = self.offset_s if self.end_offset_s is None else self.end_offset_s
+        return default_cycle if self.end_cycle is None else self.end_cycle, offset_s
 
     def is_active(self, cycle: int, offset_s: float) -> bool:
         return (self.start_cycle, self.offset_s) <= (cycle, offset_s) < self.end

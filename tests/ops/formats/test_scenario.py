@@ -138,7 +138,7 @@ def test_user_files_are_not_overwritten(directory):
         ("scenario.toml", "slices = 2", "unknown key 'slices'"),
         ("scenario.toml", "slice_count = 0", "slice_count is 0"),
         ("scenario.toml", "seed = true", "seed is True"),
-        ("scenario.toml", "format_version = 4", "format_version is 4"),
+        ("scenario.toml", "format_version = 5", "format_version is 5"),
         ("scenario.toml", "[classes]\nlatency_factor = 0.5", "latency_factor is 0.5"),
         ("scenario.toml", "[telemetry]\nmodel = 'exact'", "model is 'exact'"),
         ("scenario.toml", "[telemetry]\nmax_divergence = nan", "max_divergence is nan"),

@@ -29,9 +29,10 @@ class ConditionSchedule:
             scenario = self._scenario
             offsets_s = {*scenario.list_row_offsets(), scenario.cycle_s}
             offsets_s.update(
-                fault.offset_s
+                offset_s
                 for fault in scenario.faults
-                if cycle in (fault.start_cycle, fault.end_cycle)
+                for change_cycle, offset_s in ((fault.start_cycle, fault.offset_s), fault.end)
+                if change_cycle == cycle
             )
             intervals = itertools.pairwise(sorted(offsets_s))
             self._conditions = [self._build_conditions(cycle, *each) for each in intervals]

@@ -37,7 +37,7 @@ def list_fault_changes(faults: Iterable[Fault], settings: ClusterSettings) -> li
             start_s -= CONTROLLER_FAULT_LEAD * settings.cycle_s
         changes.append(FaultChange(start_s, fault, is_active=True))
         if math.isfinite(end_cycle := fault.end[0]):
-            end_s = settings.get_time(int(end_cycle), fault.offset_s)
+            end_s = settings.get_time(int(end_cycle), fault.end[1])
             changes.append(FaultChange(end_s, fault, is_active=False))
 
     active_count: Counter[tuple[FaultKind, int, int]] = Counter()

@@ -227,7 +227,7 @@ class TelemetryFeed:
         for fault in sorted(self._router_crashes, key=lambda fault: fault.end):
             if (cycle, start_s) < fault.end <= (next_cycle, offset_s):
                 is_reset = self._traffic.source == fault.target
-                byte_count[is_reset] = count_bytes_since(fault.offset_s or end_s)[is_reset]
+                byte_count[is_reset] = count_bytes_since(fault.end[1] or end_s)[is_reset]
         if next_cycle > cycle:
             bias = advance_bias(bias, generator.normal(0, LOG_ERROR_DEVIATION, len(bias)))
         return _CounterState(next_cycle, offset_s, byte_count, bias)

@@ -6,6 +6,7 @@ import numpy as np
 
 from geltrun.lab.generator.network import NetworkShape, generate_topology
 from geltrun.lab.generator.risk_groups import add_risk_groups
+from geltrun.lab.generator.routers import add_routers
 from geltrun.lab.generator.sites import generate_sites
 from geltrun.lab.generator.traffic import (
     ORDINARY_DRIFT,
@@ -30,6 +31,7 @@ class Preset:
     peak_gbps: float
     slice_count: int
     traffic: TrafficSettings = field(default_factory=TrafficSettings)
+    router_count: int | None = None  # None for one router per site
 
 
 PRESETS = {
@@ -65,6 +67,7 @@ PRESETS = {
         slice_count=6,
     ),
 }
+PRESETS["fleet"] = replace(PRESETS["backbone"], router_count=1000)
 
 
 def generate_scenario(
@@ -75,11 +78,13 @@ def generate_scenario(
     *,
     drift: Drift = ORDINARY_DRIFT,
     hold_peak: bool = False,
+    router_count: int | None = None,
 ) -> Scenario:
     """Return a scenario whose traffic starts six cycles before the global daily peak.
 
     The topology and the history depend only on ``preset`` and ``seed``: ``load`` and ``drift``
-    are unforecast. With ``hold_peak`` every cycle is at the peak.
+    are unforecast. With ``hold_peak`` every cycle is at the peak. ``router_count`` overrides the
+    preset's, and changes neither the sites, the long-haul links nor the traffic.
     """
     if isinstance(preset, str) and preset not in PRESETS:
         raise InputError(f"preset is {preset!r}; expected one of {', '.join(PRESETS)}")
@@ -102,6 +107,9 @@ def generate_scenario(
     )
     topology = generate_topology(network_rng, sites, planned_matrix, definition.shape)
     topology = add_risk_groups(topology)
+    router_count = router_count or definition.router_count or topology.site_count
+    if router_count != topology.site_count:
+        topology = add_routers(topology, router_count)
     history, traffic = generate_traffic(
         traffic_rng, matrix, sites.longitude, definition.peak_gbps, settings
     )
@@ -113,8 +121,9 @@ def generate_scenario(
 def _build_demo_faults(topology: Topology) -> tuple[Fault, ...]:
     largest_bundle = int(np.bincount(topology.link_bundle).argmax())
     member = topology.find_bundle_links(largest_bundle)[0]
+    router = topology.find_site_routers(topology.get_site_index("frankfurt"))[0]
     return (
-        Fault(FaultKind.ROUTER_RESTART, topology.get_site_index("frankfurt"), start_cycle=2),
+        Fault(FaultKind.ROUTER_RESTART, router, start_cycle=2),
         Fault(FaultKind.CONTROLLER_KILL, 1, start_cycle=3, end_cycle=8),
         Fault(FaultKind.LINK_DOWN, member, start_cycle=9, end_cycle=11),
     )

@@ -44,6 +44,10 @@ SITE_FIELDS = (
     Field("latitude", "lat"),
     Field("longitude", "lon long lng"),
 )
+ROUTER_FIELDS = (
+    Field("router", "name router_name device device_name hostname"),
+    Field("site", "site_name"),
+)
 LINK_FIELDS = (
     Field("source", f"{_SOURCE} {_LINK_END.format('a')}"),
     Field("target", f"{_TARGET} {_LINK_END.format('z')} {_LINK_END.format('b')}"),

@@ -31,12 +31,12 @@ from geltrun.model.scenario import (
 )
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.table import normalize_cell, read_text
-from geltrun.ops.formats.topology_csv import read_topology, write_topology
+from geltrun.ops.formats.topology_csv import ROUTERS_FILE_NAME, read_topology, write_topology
 from geltrun.ops.formats.traffic_npz import read_traffic, write_traffic
 from geltrun.storage.files import stage_files
 from geltrun.storage.run_directory import check_outside_run
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 FILE_NAMES = ("scenario.toml", "sites.csv", "links.csv", "traffic.npz", "history.npz")
 OWNERSHIP_COMMENT = "# Written by geltrun, which may replace this scenario if this line remains.\n"
 MAX_SETTINGS_BYTES = 2 * 2**20  # about 30,000 events
@@ -90,6 +90,8 @@ def write_scenario(scenario: Scenario, directory: Path) -> None:
         write_topology(scenario.topology, staging_directory)
         write_traffic(scenario.traffic, scenario.topology, staging_directory / "traffic.npz")
         write_traffic(scenario.history, scenario.topology, staging_directory / "history.npz")
+    if not scenario.topology.has_routers:
+        (directory / ROUTERS_FILE_NAME).unlink(missing_ok=True)
 
 
 def check_scenario_replaceable(directory: Path) -> None:
@@ -98,7 +100,7 @@ def check_scenario_replaceable(directory: Path) -> None:
         raise InputError(f"{directory} is a file; expected a directory for the scenario")
     settings_path = directory / "scenario.toml"
     if not (settings_path.exists() and read_text(settings_path).startswith(OWNERSHIP_COMMENT)):
-        for name in FILE_NAMES:
+        for name in (*FILE_NAMES, ROUTERS_FILE_NAME):
             if (directory / name).exists():
                 raise InputError(
                     f"{directory / name} exists and geltrun did not write it; "
@@ -185,7 +187,7 @@ def _count_rows(path: Path, cycle_s: float, interval_s: float) -> int:
 def _has_effect(fault: Fault, slice_count: int) -> bool:
     if fault.kind.target_key == "slice" and fault.target >= slice_count:
         return False
-    return fault.kind in ROUTER_CRASHES or fault.end_cycle != fault.start_cycle
+    return fault.kind in ROUTER_CRASHES or fault.end != (fault.start_cycle, fault.offset_s)
 
 
 def _parse_event(
@@ -196,12 +198,16 @@ def _parse_event(
     instance_count: int,
     cycle_s: float,
 ) -> list[Fault]:
-    """An event on a shared-risk group is one fault per link."""
+    """An event on a shared-risk group is one fault per link, and one on a site one per router."""
     if table.get("kind") not in list(FaultKind):
         kinds = ", ".join(FaultKind)
         raise InputError(f"{location}: kind is {table.get('kind')!r}; expected one of {kinds}")
     kind = FaultKind(table["kind"])
-    target_key = "srlg" if kind is FaultKind.LINK_DOWN and "srlg" in table else kind.target_key
+    other_key = {"link": "srlg", "site": "router"}.get(kind.target_key, "")
+    target_key = other_key if other_key and other_key in table else kind.target_key
+    for first, second in (kind.target_key, other_key), ("end_cycle", "duration_s"):
+        if first in table and second and second in table:
+            raise InputError(f"{location}: it has both {first} and {second}; expected one of them")
     target_types = {
         "slice": _build_integer_type(0, slice_count - 1),
         "link": str
@@ -209,6 +215,7 @@ def _parse_event(
         else _build_integer_type(0, topology.link_count - 1),
         "srlg": str,
         "site": str,
+        "router": str,
     }
     types = {
         "kind": FaultKind,
@@ -216,6 +223,7 @@ def _parse_event(
         "start_cycle": _build_integer_type(0),
         "end_cycle": _build_integer_type(0),
         "offset_s": Annotated[float, Meta(ge=0, le=MAX_TIME_S)],
+        "duration_s": Annotated[float, Meta(ge=0, le=MAX_TIME_S)],
     }
     if kind.role is Role.CONTROLLER:
         types["instance"] = _build_integer_type(0, instance_count - 1)
@@ -226,7 +234,8 @@ def _parse_event(
     values = _convert_table(location, table, types)
     for key in (target_key, "start_cycle", "step_s"):
         if key in types and key not in values:
-            raise InputError(f"{location}: {kind} requires the key {key}")
+            suffix = " or router" if key == "site" else ""
+            raise InputError(f"{location}: {kind} requires the key {key}{suffix}")
     start_cycle, end_cycle = values["start_cycle"], values.get("end_cycle")
     if end_cycle is not None and end_cycle < start_cycle:
         raise InputError(
@@ -235,6 +244,10 @@ def _parse_event(
     whole_cycles, offset_s = divmod(values.get("offset_s", 0.0), cycle_s)
     start_cycle += int(whole_cycles)
     end_cycle = None if end_cycle is None else end_cycle + int(whole_cycles)
+    end_offset_s = offset_s
+    if "duration_s" in values:
+        whole_cycles, end_offset_s = divmod(offset_s + values["duration_s"], cycle_s)
+        end_cycle = start_cycle + int(whole_cycles)
     return [
         Fault(
             kind,
@@ -245,6 +258,7 @@ def _parse_event(
             offset_s=offset_s,
             step_s=values.get("step_s", 0.0),
             instance=values.get("instance", 0),
+            end_offset_s=None if end_offset_s == offset_s else end_offset_s,
         )
         for target in _find_targets(location, topology, target_key, values[target_key])
     ]
@@ -254,12 +268,17 @@ def _find_targets(location: str, topology: Topology, key: str, value: int | str)
     if isinstance(value, int):
         return [value]
     name = normalize_cell(value)
-    if key == "site" and name not in topology.site_names:
-        raise InputError(f"{location}: site is {name!r}; expected a site of the topology")
+    names = {"site": topology.site_names, "router": topology.router_names}
+    if key in names and name not in names[key]:
+        raise InputError(f"{location}: {key} is {name!r}; expected a {key} of the topology")
+    if key == "site":
+        return topology.find_site_routers(topology.get_site_index(name))
+    if key == "router":
+        return [topology.get_router_index(name)]
     try:
         if key == "srlg":
             return list(topology.get_group_links(name))
-        return [topology.get_site_index(name) if key == "site" else topology.get_link_index(name)]
+        return [topology.get_link_index(name)]
     except InputError as error:
         raise InputError(f"{location}: {error}") from error
 
@@ -290,6 +309,9 @@ def _format_settings(scenario: Scenario) -> str:
     kinds = {fault.kind for fault in scenario.faults}
     if has_standbys or kinds & _VERSION_3_FAULTS:
         format_version = 3
+    topology = scenario.topology
+    if topology.has_routers or any(fault.end_offset_s is not None for fault in scenario.faults):
+        format_version = 4
     text = OWNERSHIP_COMMENT + tomli_w.dumps(
         {
             "format_version": format_version,
@@ -304,13 +326,17 @@ def _format_settings(scenario: Scenario) -> str:
     )
     # tomli_w would write an inline array, to which a user cannot append an [[events]] table.
     for fault in scenario.faults:
-        key = fault.kind.target_key
+        key: str = fault.kind.target_key
+        target = topology.router_names[fault.target] if key == "site" else int(fault.target)
         table: dict[str, object] = {
             "kind": fault.kind.value,
-            key: scenario.topology.site_names[fault.target] if key == "site" else int(fault.target),
+            "router" if key == "site" and topology.has_routers else key: target,
             "start_cycle": int(fault.start_cycle),
         }
-        if fault.end_cycle is not None:
+        if fault.end_offset_s is not None:
+            whole_s = (fault.end[0] - fault.start_cycle) * scenario.cycle_s
+            table["duration_s"] = float(whole_s + fault.end_offset_s - fault.offset_s)
+        elif fault.end_cycle is not None:
             table["end_cycle"] = int(fault.end_cycle)
         if fault.offset_s:
             table["offset_s"] = float(fault.offset_s)

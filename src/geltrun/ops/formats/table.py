@@ -101,10 +101,12 @@ class Row:
             raise self.build_error(column, "a site name")
         return name
 
-    def parse_site(self, column: str, site_index: Mapping[str, int]) -> int:
+    def parse_site(
+        self, column: str, site_index: Mapping[str, int], expected: str = "a site of the topology"
+    ) -> int:
         index = site_index.get(self.get_text(column))
         if index is None:
-            raise self.build_error(column, "a site of the topology")
+            raise self.build_error(column, expected)
         return index
 
     def _convert_number(self, column: str, text: str) -> float:

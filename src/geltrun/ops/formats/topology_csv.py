@@ -1,4 +1,4 @@
-"""``sites.csv`` and ``links.csv``, and the checks that every topology passes."""
+"""``sites.csv``, ``routers.csv`` and ``links.csv``, and the checks that every topology passes."""
 
 import math
 import re
@@ -8,14 +8,15 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 
 from geltrun.model import limits
 from geltrun.model.errors import InputError
-from geltrun.model.topology import Topology
-from geltrun.ops.formats.columns import SITE_FIELDS, Field, Schema
+from geltrun.model.topology import Routers, Topology
+from geltrun.ops.formats.columns import ROUTER_FIELDS, SITE_FIELDS, Field, Schema
 from geltrun.ops.formats.table import MISSING_VALUES, Row, limit_rows, read_table, write_table
 
+ROUTERS_FILE_NAME = "routers.csv"
 LINK_COLUMNS = ("source", "target", "capacity_gbps", "latency_ms")
 LINK_SCHEMA = Schema(
     [Field(name) for name in (*LINK_COLUMNS, "circuit_id", "srlg", "reverse_capacity_gbps")]
@@ -82,10 +83,33 @@ def parse_sites(rows: Iterable[Row]) -> list[Site]:
 
 
 def read_sites(path: Path) -> list[Site]:
-    return parse_sites(read_table(path, ["site"], Schema(SITE_FIELDS)))
+    return parse_sites(_read_site_rows(path))
 
 
-def build_topology(origin: Path, sites: Sequence[Site], links: Sequence[Link]) -> Topology:
+def _read_site_rows(path: Path) -> list[Row]:
+    return list(limit_rows(read_table(path, ["site"], Schema(SITE_FIELDS)), limits.MAX_SITE_COUNT))
+
+
+def read_routers(path: Path, site_rows: Sequence[Row]) -> Routers:
+    """``site_rows`` are the rows of ``sites.csv``."""
+    site_index = index_names(row.get_text("site") for row in site_rows)
+    router_site: dict[str, int] = {}
+    rows = read_table(path, ["router", "site"], Schema(ROUTER_FIELDS))
+    for row in limit_rows(rows, limits.MAX_SITE_COUNT):
+        name = parse_name(row, "router", row.get_text("router"))
+        if name in router_site:
+            raise row.build_error("router", "a name that no earlier row has")
+        router_site[name] = row.parse_site("site", site_index, "a site of sites.csv")
+    if empty_sites := set(site_index.values()).difference(router_site.values()):
+        raise site_rows[min(empty_sites)].build_error("site", f"a site with a row in {path.name}")
+    return Routers(tuple(router_site), np.array(list(router_site.values()), np.int32))
+
+
+def build_topology(
+    origin: Path, sites: Sequence[Site], links: Sequence[Link], routers: Routers | UnsetType = UNSET
+) -> Topology:
+    """The ends of ``links`` are indexes of ``routers``, or of ``sites`` without them."""
+    names = [site.name for site in sites] if routers is UNSET else routers.names
     limits.check_count(origin, "sites", len(sites), 1, limits.MAX_SITE_COUNT)
     limits.check_count(origin, "links", len(links), 0, limits.MAX_LINK_COUNT)
     circuit_links: dict[str, int] = {}
@@ -94,8 +118,8 @@ def build_topology(origin: Path, sites: Sequence[Site], links: Sequence[Link]) -
         for capacity_gbps in link.capacity_gbps, link.reverse_capacity_gbps:
             if capacity_gbps and capacity_gbps < limits.MIN_CAPACITY_GBPS:
                 raise InputError(
-                    f"{origin}: the link from {sites[link.source].name} to "
-                    f"{sites[link.target].name} has a capacity of {capacity_gbps:g} Gbps; "
+                    f"{origin}: the link from {names[link.source]} to "
+                    f"{names[link.target]} has a capacity of {capacity_gbps:g} Gbps; "
                     f"expected 0, or at least {limits.MIN_CAPACITY_GBPS:g}"
                 )
         if link.circuit_id and circuit_links.setdefault(link.circuit_id, index) != index:
@@ -119,17 +143,24 @@ def build_topology(origin: Path, sites: Sequence[Site], links: Sequence[Link]) -
         {index: name for name, index in circuit_links.items()} or UNSET,
         {name: tuple(group_links[name]) for name in sorted(group_links)} or UNSET,
         reverse_capacity_gbps or UNSET,
+        routers,
     )
 
 
 def read_topology(directory: Path) -> Topology:
-    sites = read_sites(directory / "sites.csv")
-    site_index = index_names(site.name for site in sites)
+    site_rows = _read_site_rows(directory / "sites.csv")
+    sites, routers_path = parse_sites(site_rows), directory / ROUTERS_FILE_NAME
+    has_routers = routers_path.exists() or routers_path.is_symlink()
+    routers = read_routers(routers_path, site_rows) if has_routers else UNSET
+    if routers is UNSET:
+        end_index, expected = index_names(site.name for site in sites), "a site of the topology"
+    else:
+        end_index, expected = index_names(routers.names), f"a router of {ROUTERS_FILE_NAME}"
     link_rows = read_table(directory / "links.csv", LINK_COLUMNS, LINK_SCHEMA)
     links = [
         Link(
-            row.parse_site("source", site_index),
-            row.parse_site("target", site_index),
+            row.parse_site("source", end_index, expected),
+            row.parse_site("target", end_index, expected),
             capacity_gbps := row.parse_number("capacity_gbps", 0, limits.MAX_RATE_GBPS),
             row.parse_number("latency_ms", 0, limits.MAX_LATENCY_MS),
             *parse_link_names(row),
@@ -137,17 +168,20 @@ def read_topology(directory: Path) -> Topology:
         )
         for row in limit_rows(link_rows, limits.MAX_LINK_COUNT)
     ]
-    return build_topology(directory, sites, links)
+    return build_topology(directory, sites, links, routers)
 
 
 def write_topology(topology: Topology, directory: Path) -> None:
-    names = np.array(topology.site_names)
+    names = np.array(topology.router_names)
     latitude, longitude = (
         ["" if math.isnan(value) else value for value in values.tolist()]
         for values in (topology.latitude, topology.longitude)
     )
     site_columns = {"site": topology.site_names, "latitude": latitude, "longitude": longitude}
     write_table(directory / "sites.csv", site_columns)
+    if topology.has_routers:
+        router_sites = [topology.site_names[site] for site in topology.router_site]
+        write_table(directory / ROUTERS_FILE_NAME, {"router": names, "site": router_sites})
     columns: dict[str, Iterable[object]] = {
         "source": names[topology.link_source],
         "target": names[topology.link_target],

@@ -164,7 +164,7 @@ def _list_applied_intervals(
     """A fault that a replayer imposes is in effect only while some router has it."""
     start_s = settings.get_time(fault.start_cycle, fault.offset_s)
     end_s = (
-        math.inf if fault.end_cycle is None else settings.get_time(fault.end_cycle, fault.offset_s)
+        math.inf if fault.end_cycle is None else settings.get_time(fault.end_cycle, fault.end[1])
     )
     topology, periods = network.topology, [LogGap(end_s, start_s)]
     sites = network.find_slice_sites(fault.target) if fault.kind in SHARE_FAULTS else []
@@ -561,7 +561,7 @@ def _end_rogue_period(
 ) -> FaultInterval:
     """A controller ends the period itself, also if no supervisor is left to log that."""
     ends_s = [
-        settings.get_time(each.end_cycle, each.offset_s)
+        settings.get_time(each.end_cycle, each.end[1])
         for each in scheduled_faults
         if (each.kind, each.target) == (fault.kind, fault.target) and each.end_cycle is not None
     ]
