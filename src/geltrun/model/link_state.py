@@ -12,6 +12,7 @@ from dataclasses import dataclass
 from geltrun.model.intent import TURN_KEY, Intent, IntentRecord
 from geltrun.model.limits import MAX_SITE_COUNT, MAX_TIME_S
 from geltrun.model.messages import (
+    CUT_RECORD_KIND,
     Advertisement,
     FrozenShares,
     Generation,
@@ -24,6 +25,7 @@ from geltrun.model.topology import Topology
 
 MAX_SEQUENCE = 2**62
 SHARE_RECORD_KIND_COUNT = 8
+MAX_CUT_COUNT = 16  # a database keeps this many of each origin, with the greatest sequences
 
 
 @dataclass(frozen=True)
@@ -47,7 +49,8 @@ class LinkStateDatabase:
         self._unverified_links: dict[int, list[int]] = {}  # likewise
         self.resets: dict[int, GrantReset] = {}  # by origin; replaced when it changes
         self.revocations: dict[int, LoanRevocation] = {}  # likewise
-        self.share_records: dict[tuple[str, int, int], ShareRecord] = {}  # by key; likewise
+        self.share_records: dict[Hashable, ShareRecord] = {}  # by key; likewise
+        self._cuts: dict[int, list[ShareRecord]] = {}  # by origin, oldest first
 
     def set_topology(self, topology: Topology) -> None:
         self.topology = topology
@@ -66,8 +69,8 @@ class LinkStateDatabase:
             self.resets = self.resets | resets
         if revocations := {e.origin: e for e in merged if isinstance(e, LoanRevocation)}:
             self.revocations = self.revocations | revocations
-        if records := {each.key: each for each in merged if isinstance(each, ShareRecord)}:
-            self.share_records = self.share_records | records
+        if records := [each for each in merged if isinstance(each, ShareRecord)]:
+            self._merge_share_records(records)
         if any(isinstance(each, IntentRecord) for each in merged):
             entries = self.advertisements.values()
             self.intent_records = tuple(sorted(e for e in entries if isinstance(e, IntentRecord)))
@@ -106,6 +109,9 @@ class LinkStateDatabase:
             is_valid = 0 <= advertisement.origin < MAX_SITE_COUNT
             is_valid &= 0 <= advertisement.kind < SHARE_RECORD_KIND_COUNT
             is_valid &= advertisement.sequence <= MAX_SEQUENCE
+            cuts = self._cuts.get(advertisement.origin, [])
+            if advertisement.kind == CUT_RECORD_KIND and len(cuts) == MAX_CUT_COUNT:
+                is_valid &= advertisement.sequence >= cuts[0].sequence
         elif isinstance(advertisement, FrozenShares):
             is_valid = (
                 0 <= advertisement.origin < MAX_SITE_COUNT
@@ -126,6 +132,16 @@ class LinkStateDatabase:
                 and 0 <= advertisement.sequence <= MAX_SEQUENCE
             )
         return is_valid and is_later_version(advertisement, current)
+
+    def _merge_share_records(self, records: list[ShareRecord]) -> None:
+        self.share_records = self.share_records | {record.key: record for record in records}
+        for record in (each for each in records if each.kind == CUT_RECORD_KIND):
+            cuts = [e for e in self._cuts.get(record.origin, []) if e.sequence != record.sequence]
+            self._cuts[record.origin] = cuts = sorted([*cuts, record], key=lambda e: e.sequence)
+            if len(cuts) > MAX_CUT_COUNT:
+                key = cuts.pop(0).key
+                self.share_records.pop(key, None)
+                self.advertisements.pop(key, None)
 
     def _update_link_state(self, changed_entries: Iterable[Advertisement]) -> None:
         topology, intent = self.topology, self.intent

@@ -89,6 +89,9 @@ class FrozenShares:
         return "frozen_shares", self.origin
 
 
+CUT_RECORD_KIND = 0
+
+
 @dataclass(frozen=True)
 class ShareRecord:
     """A value that the share protocol floods. Only ``router.shares`` decodes it."""
@@ -99,8 +102,10 @@ class ShareRecord:
     payload: bytes
 
     @property
-    def key(self) -> tuple[str, int, int]:
-        return "share_record", self.origin, self.kind
+    def key(self) -> tuple[str, int, int, int]:
+        """No record replaces a cut, since its origin may have forgotten it in a restart."""
+        is_cut = self.kind == CUT_RECORD_KIND
+        return "share_record", self.origin, self.kind, self.sequence * is_cut
 
 
 Advertisement = (

@@ -5,6 +5,7 @@ from functools import partial
 import pytest
 
 from checking.loan_schedules import LoanSchedule
+from geltrun.model.link_state import MAX_CUT_COUNT
 from geltrun.model.node import NodeId, Role
 from geltrun.model.shares import ShareMode
 from geltrun.ops.operations.commands import change_share_mode
@@ -82,4 +83,40 @@ def test_a_cut_that_its_restarted_writer_replaces_still_limits_the_routers_outsi
         line.run_until(time_s)
         line.set_link_failure(link, False)
     line.run_until(70)
+    line.cluster.check_grants()
+
+
+@pytest.mark.parametrize("cut_count", [1, MAX_CUT_COUNT + 1])
+def test_a_forgotten_cut_limits_the_routers_that_its_writers_next_cuts_include(cut_count):
+    """Router 5 writes a cut for the sites 5 to 10, restarts, and writes cuts for 0 to 5."""
+    line = Line()
+    line.run_until(3)
+    line.set_link_failure(4, True)
+    line.run_until(60)
+    line.set_link_failure(5, True)
+    line.restart_routers([5])
+    line.set_link_failure(4, False)
+    for index in range(cut_count):  # Any router writes one if those before it in rank are late.
+        line.run_until(65 + index / 10)
+        router = line.cluster.routers[5]
+        write_cut = router.sequencer.share_agent._cuts.write_cut
+        router.run_step(partial(write_cut, line.cluster.topology))
+        router.sequencer.share_agent._update_advertisements(line.cluster.scheduler.now_s)
+    line.run_until(70)
+    line.set_link_failure(5, False)
+    line.run_until(110)
+    line.cluster.check_grants()
+
+
+def test_a_restarted_router_uses_no_copy_from_outside_a_cut_that_it_has_forgotten():
+    line = Line()
+    line.run_until(3)
+    line.set_link_failure(5, True)
+    line.run_until(70)
+    line.set_link_failure(6, True)
+    line.restart_routers([6])
+    for time_s, link in (72, 5), (78, 6):
+        line.run_until(time_s)
+        line.set_link_failure(link, False)
+    line.run_until(110)
     line.cluster.check_grants()

@@ -175,7 +175,8 @@ def test_a_cut_replaces_an_older_record_that_only_the_router_outside_remembers()
             change_router(site)
     ring.cluster.scheduler.run_until(LOAN_AT_S + 45)
     records = ring.cluster.routers[0].synchronizer.database.share_records
-    record = records[ShareRecord(0, RecordKind.CUTS, 0, b"").key]
+    record = max((e for e in records.values() if e.origin == 0), key=lambda e: e.sequence)
+    assert record.kind == RecordKind.CUTS and record.sequence > 1000 * (LOAN_AT_S + 30)
     link_layer.set_paused(5, False)
     ring.cluster.scheduler.run_until(LOAN_AT_S + 46)
     assert ring.cluster.routers[5].synchronizer.database.share_records[record.key] == record

@@ -7,9 +7,8 @@ have crossed it, so once all have confirmed, the cut precedes any traffic from o
 one of those routers also breaks the cut, since it no longer knows whether the cut has healed.
 
 A router that hears of a cut which excludes it goes to the floor (see ``grants``) on the arcs of the
-owners inside. It does so for the owners that it did not reach too: they may rely on an earlier cut,
-which the writer has forgotten in a restart. ``experiments/shares/cut_model.py`` checks the rules
-that involve no forgotten cut.
+owners inside. Each cut has its own key in the database, so a writer that has restarted cannot
+replace one on which other routers still rely. ``experiments/shares/cut_model.py`` checks the rules.
 
 Every part of a partition can do this. But the routers outside an *early* cut, which precedes the
 longest time for detecting a failure, must echo it (see ``hold_down``). A part with at most half
@@ -24,8 +23,9 @@ from functools import lru_cache
 import numpy as np
 from msgspec.structs import replace
 
-from geltrun.model.arrays import BoolArray, IntArray
+from geltrun.model.arrays import BoolArray, IntArray, resize_with_zeros
 from geltrun.model.limits import MAX_SITE_COUNT
+from geltrun.model.link_state import MAX_CUT_COUNT
 from geltrun.model.messages import GrantReset
 from geltrun.model.shares import Cut
 from geltrun.model.topology import Topology
@@ -33,8 +33,6 @@ from geltrun.router.shares.flooded import FloodedValues, RecordKind
 from geltrun.router.shares.timing import DETECTION_BOUND_S
 from geltrun.router.shares.view import NetworkView
 
-# A record repeats its origin's earlier cuts, because flooding can skip a record.
-MAX_CUT_COUNT = 16
 # The advertisements of one fault arrive within this time, and then share one cut.
 WRITE_DELAY_S = 0.25
 # A return breaks the cut. The next one waits this long for further returns, which it would exclude.
@@ -49,14 +47,13 @@ logger = logging.getLogger(__name__)
 class CutHistory:
     def __init__(self, site: int, flooded: FloodedValues, clock_margin_s: float) -> None:
         self._site, self._flooded, self._clock_margin_s = site, flooded, clock_margin_s
-        self._known: dict[int, tuple[Cut, ...]] = {}  # by origin, oldest first
+        self._known: dict[int, list[Cut]] = {}  # by origin, oldest first
         self._intact: list[Cut] = []
         self.cut: Cut | None = None  # the newest intact one
         self.cut_at_s = -math.inf  # since when it is that
         self.is_boundary: BoolArray = np.zeros(0, bool)  # [site], of that one
         self.confirmed_id = 0  # of the last cut that its whole boundary has confirmed
-        self.excluding_ids: dict[int, int] = {}  # by origin, its last cut without this router
-        self._echoes: dict[int, float] = {}  # by origin
+        self.excluding_ids: list[int] = []  # of the known cuts without this router
         self._is_reachable: BoolArray = np.zeros(0, bool)
         self._failed_at_s = self._returned_at_s = -math.inf  # when it last lost or gained a site
         self._needed_at_s = self.write_at_s = math.inf
@@ -72,12 +69,8 @@ class CutHistory:
             self._failed_at_s = now_s
         elif (was_reachable < is_reachable).any():
             self._returned_at_s = now_s
-        self._is_reachable, is_excluding = is_reachable, np.zeros(site_count, bool)
-        for origin, cuts in self._flooded.take_values(RecordKind.CUTS, tuple[Cut, ...]):
-            if all(cut.cut_id % MAX_SITE_COUNT == origin for cut in cuts):
-                is_excluding |= self._merge_cuts(origin, cuts, now_s)
-        if is_excluding.any() and len(was_reachable) == site_count:
-            is_excluding |= ~was_reachable
+        self._is_reachable = is_reachable
+        is_excluding = self._merge_cuts(resize_with_zeros(was_reachable, site_count), now_s)
         self._intact = [c for c in self._intact if c.find_inside(site_count)[is_reachable].all()]
         self._resets = resets
         while (newest := max(self._intact, default=None)) and (
@@ -92,7 +85,7 @@ class CutHistory:
 
     def write_cut(self, topology: Topology, now_s: float) -> None:
         """The time in its ID orders it after the cuts that a restart has made it forget."""
-        last_ids = (cuts[-1].cut_id for cuts in self._known.values() if cuts)
+        last_ids = (cuts[-1].cut_id for cuts in self._known.values())
         number = max(int(1000 * now_s), max(last_ids, default=0) // MAX_SITE_COUNT + 1)
         # One router alone gets the cut from the neighbour to which it returns.
         is_early = np.count_nonzero(~self._is_reachable) > 1
@@ -102,8 +95,7 @@ class CutHistory:
         cut = Cut(cut_id, inside.tobytes(), early_until_s if is_early else -math.inf, 0.0)
         cut = replace(cut, reset_sum_s=self._sum_reset_times(topology, cut))
         logger.info("flooding a cut without %d sites", np.count_nonzero(~self._is_reachable))
-        cuts = *self._known.get(self._site, ()), cut
-        self._flooded.flood_value(RecordKind.CUTS, cuts[-MAX_CUT_COUNT:], now_s)
+        self._flooded.flood_cut(cut)
         self._needed_at_s = self.write_at_s = math.inf
 
     def find_isolated_sites(self) -> BoolArray:
@@ -113,11 +105,13 @@ class CutHistory:
         return np.zeros(site_count, bool)
 
     def has_cuts(self, cut_ids: Iterable[int]) -> bool:
-        """Return whether it has heard of each cut, or of a later one from the same origin."""
-        return all(
-            any(cut.cut_id >= cut_id for cut in self._known.get(cut_id % MAX_SITE_COUNT, ()))
-            for cut_id in cut_ids
-        )
+        """Return whether it has heard of each cut, or of enough later ones to discard it."""
+        for cut_id in cut_ids:
+            known_ids = [cut.cut_id for cut in self._known.get(cut_id % MAX_SITE_COUNT, ())]
+            is_discarded = len(known_ids) == MAX_CUT_COUNT and cut_id < known_ids[0]
+            if cut_id not in known_ids and not is_discarded:
+                return False
+        return True
 
     def get_confirmed_id(self, topology: Topology, own_down_links: Collection[int]) -> int:
         """Return the ID of the cut that this router confirms, or 0."""
@@ -133,25 +127,34 @@ class CutHistory:
         sites = np.flatnonzero(_find_boundary(topology, cut, ())).tolist()
         return math.fsum(max(self._resets[e].time_s, 0.0) for e in sites if e in self._resets)
 
-    def _merge_cuts(self, origin: int, cuts: tuple[Cut, ...], now_s: float) -> BoolArray:
-        known, site_count = self._known.get(origin, ()), len(self._is_reachable)
-        new_cuts = [cut for cut in cuts if cut not in known]
-        is_excluding = np.full(
-            site_count, len(new_cuts) == MAX_CUT_COUNT
-        )  # It may have missed some.
+    def _merge_cuts(self, was_reachable: BoolArray, now_s: float) -> BoolArray:
+        site_count = len(was_reachable)
+        is_excluding, new_cuts = np.zeros(site_count, bool), []
+        for origin, cut in self._flooded.take_values(RecordKind.CUTS, Cut):
+            known = self._known.get(origin, [])
+            if cut.cut_id % MAX_SITE_COUNT == origin and cut not in known:
+                self._known[origin] = sorted([*known, cut])[-MAX_CUT_COUNT:]
+                new_cuts.append(cut)
+        if not new_cuts:
+            return is_excluding
         for cut in new_cuts:
             if not (is_inside := cut.find_inside(site_count))[self._site]:
                 is_excluding |= is_inside
-                self.excluding_ids[origin] = cut.cut_id
-                if cut.early_until_s + self._clock_margin_s > now_s:
-                    self._echoes[origin] = max(
-                        self._echoes.get(origin, -math.inf), cut.early_until_s
-                    )
-                    self._flooded.flood_value(
-                        RecordKind.ECHO, self._echoes, now_s, is_repeated=False
-                    )
-        self._intact = [cut for cut in self._intact if cut in cuts or cut not in known] + new_cuts
-        self._known[origin], self._needed_at_s = cuts, math.inf
+        for cuts in self._known.values():
+            if len(cuts) == MAX_CUT_COUNT and cuts[-1] in new_cuts:
+                # The databases may have discarded a cut that has never reached this router.
+                is_excluding |= ~was_reachable & ~cuts[0].find_inside(site_count)
+                is_excluding |= cuts[0] in new_cuts
+        known_cuts = {cut for cuts in self._known.values() for cut in cuts}
+        excluding = [cut for cut in known_cuts if not cut.find_inside(site_count)[self._site]]
+        self.excluding_ids = sorted(cut.cut_id for cut in excluding)
+        ends_s = {
+            c.early_until_s for c in excluding if c.early_until_s + self._clock_margin_s > now_s
+        }
+        if any(cut.early_until_s in ends_s for cut in new_cuts):
+            self._flooded.flood_value(RecordKind.ECHO, sorted(ends_s), now_s, is_repeated=False)
+        self._intact = [cut for cut in self._intact + new_cuts if cut in known_cuts]
+        self._needed_at_s = math.inf
         return is_excluding
 
     def _schedule_write(self, ranking: IntArray, now_s: float) -> None:

@@ -1,6 +1,6 @@
 """The values that the share protocol floods with link state, each as a ``ShareRecord``."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Hashable, Iterator, Mapping
 from dataclasses import replace
 from enum import IntEnum
 from typing import TypeVar
@@ -8,17 +8,19 @@ from typing import TypeVar
 import msgspec
 
 from geltrun.model.codec import decode_value, encode_value
-from geltrun.model.messages import ShareRecord
+from geltrun.model.limits import MAX_SITE_COUNT
+from geltrun.model.messages import CUT_RECORD_KIND, ShareRecord
+from geltrun.model.shares import Cut
 
 Value = TypeVar("Value")
-ShareRecords = Mapping[tuple[str, int, int], ShareRecord]
+ShareRecords = Mapping[Hashable, ShareRecord]
 
 
 class RecordKind(IntEnum):
-    CUTS = 0  # the origin's last cuts; see ``cuts``
+    CUTS = CUT_RECORD_KIND  # one ``Cut`` each; see ``cuts``
     REQUEST = 1  # a ``GrantRequest``; see ``floor``
     COPY = 2  # a ``GrantCopy``
-    ECHO = 3  # by origin, the ``early_until_s`` of its last cut that excludes this router
+    ECHO = 3  # the ``early_until_s`` of the recent cuts that exclude this router
 
 
 class FloodedValues:
@@ -27,13 +29,17 @@ class FloodedValues:
     def __init__(self, site: int) -> None:
         self._site = site
         self._records: ShareRecords = {}
-        self._untaken: dict[int, dict[int, bytes]] = {kind: {} for kind in RecordKind}  # by origin
+        self._untaken: dict[int, dict[Hashable, ShareRecord]] = {kind: {} for kind in RecordKind}
         self.unflooded: dict[int, ShareRecord] = {}  # this router's own, by kind
 
     def set_records(self, records: ShareRecords) -> None:
         for key, record in records.items() if records is not self._records else ():
             if record is not self._records.get(key) and record.kind in self._untaken:
-                self._untaken[record.kind][record.origin] = record.payload
+                self._untaken[record.kind][key] = record
+        if records is not self._records:  # The database may refuse a cut that later ones exceed.
+            cut = self.unflooded.get(RecordKind.CUTS)
+            if cut and any(_is_later_cut(record, cut) for record in records.values()):
+                del self.unflooded[RecordKind.CUTS]
         self._records = records
         self.unflooded = {
             kind: record
@@ -43,12 +49,16 @@ class FloodedValues:
 
     def take_values(self, kind: RecordKind, value_type: type[Value]) -> Iterator[tuple[int, Value]]:
         """Yield the new values with their origins. A malformed one is ignored."""
-        payloads, self._untaken[kind] = self._untaken[kind], {}
-        for origin, payload in payloads.items():
+        records, self._untaken[kind] = self._untaken[kind], {}
+        for record in records.values():
             try:
-                yield origin, decode_value(payload, value_type)
+                yield record.origin, decode_value(record.payload, value_type)
             except (msgspec.DecodeError, TypeError, ValueError):
                 continue
+
+    def flood_cut(self, cut: Cut) -> None:
+        fields = self._site, CUT_RECORD_KIND, cut.cut_id // MAX_SITE_COUNT, encode_value(cut)
+        self.unflooded[RecordKind.CUTS] = ShareRecord(*fields)
 
     def flood_value(
         self, kind: RecordKind, value: object, now_s: float, is_repeated: bool = True
@@ -63,3 +73,7 @@ class FloodedValues:
         if is_repeated or payload != known.payload:
             sequence = max(known.sequence + 1, int(1000 * now_s))
             self.unflooded[kind] = replace(first, sequence=sequence, payload=payload)
+
+
+def _is_later_cut(record: ShareRecord, cut: ShareRecord) -> bool:
+    return (record.origin, record.kind) == (cut.origin, cut.kind) and record.sequence > cut.sequence

@@ -24,8 +24,8 @@ class HoldDown:
     def __init__(self, site: int, database: LinkStateDatabase, first_mode: ShareMode) -> None:
         self._site, self._database, self._first_mode = site, database, first_mode
         self._flooded = FloodedValues(site)
-        self._cuts: dict[int, tuple[Cut, ...]] = {}  # by origin
-        self._echoes: dict[int, dict[int, float]] = {}  # by site, then by origin
+        self._early_cuts: list[Cut] = []
+        self._echoes: dict[int, list[float]] = {}  # by site
         self._inputs: tuple[object, ...] = ()  # of the last ``advance``
         self._down_at_s: dict[int, float] = {}  # by own link, since when either end reports that
         self._partitioned_links: set[int] = set()  # of those
@@ -47,9 +47,9 @@ class HoldDown:
         self._down_at_s = {link: min(self._down_at_s.get(link, now_s), now_s) for link in links}
         self._partitioned_links &= links
         self._flooded.set_records(database.share_records)
-        self._cuts.update(self._flooded.take_values(RecordKind.CUTS, tuple[Cut, ...]))
-        is_early = any(cut.early_until_s > now_s for cuts in self._cuts.values() for cut in cuts)
-        max_hold_s = DETECTION_BOUND_S if is_early else FLOODING_BOUND_S
+        self._early_cuts += (cut for _, cut in self._flooded.take_values(RecordKind.CUTS, Cut))
+        self._early_cuts = [cut for cut in self._early_cuts if cut.early_until_s > now_s]
+        max_hold_s = DETECTION_BOUND_S if self._early_cuts else FLOODING_BOUND_S
         if not has_loans or all(at_s + max_hold_s <= now_s for at_s in self._down_at_s.values()):
             return
         is_live = topology.find_connecting_arcs(down_links)
@@ -70,16 +70,12 @@ class HoldDown:
 
     def _find_echo_timeout(self, is_reachable: BoolArray, now_s: float) -> float:
         """Return until when a missing echo is awaited."""
-        self._echoes.update(self._flooded.take_values(RecordKind.ECHO, dict[int, float]))
+        self._echoes.update(self._flooded.take_values(RecordKind.ECHO, list[float]))
         timeout_s = now_s
-        for origin, cuts in self._cuts.items():
-            for cut in (each for each in cuts if each.early_until_s > timeout_s):
-                is_inside = cut.find_inside(len(is_reachable))
-                sites = set(np.flatnonzero(is_reachable > is_inside).tolist()) - {self._site}
-                echoes_s = (self._echoes.get(site, {}).get(origin, -math.inf) for site in sites)
-                if (
-                    not is_inside[self._site]
-                    and min(echoes_s, default=math.inf) < cut.early_until_s
-                ):
-                    timeout_s = max(timeout_s, cut.early_until_s)
+        for cut in self._early_cuts:
+            is_inside = cut.find_inside(len(is_reachable))
+            sites = set(np.flatnonzero(is_reachable > is_inside).tolist()) - {self._site}
+            is_echoed = all(cut.early_until_s in self._echoes.get(site, ()) for site in sites)
+            if not (is_inside[self._site] or is_echoed):
+                timeout_s = max(timeout_s, cut.early_until_s)
         return timeout_s
