@@ -92,7 +92,7 @@ class GrantRequest(msgspec.Struct, frozen=True, array_like=True):
     site: int
     started_at_s: float  # the time of its reset
     fresh_at_s: float  # identifies the last start of its floor
-    cut_ids: tuple[int, ...]  # they exclude it, so the router that answers must know them
+    cut_ids: tuple[int, ...]  # those that it knows; the router that answers must know them too
 
 
 class GrantCopy(msgspec.Struct, frozen=True):

@@ -362,7 +362,7 @@ class ShareAgent:
     def _start_floor(self, is_started: BoolArray, now_s: float) -> None:
         fresh_at_s = self._held.start_floor(is_started, now_s)
         site, started_at_s = self._config.site, self._resets.own_reset.time_s
-        cut_ids = tuple(self._cuts.excluding_ids)
+        cut_ids = tuple(sorted(self._cuts.known_ids))
         self._request = GrantRequest(site, started_at_s, fresh_at_s, cut_ids)
         self._reports.is_urgent = True
 

@@ -7,8 +7,10 @@ have crossed it, so once all have confirmed, the cut precedes any traffic from o
 one of those routers also breaks the cut, since it no longer knows whether the cut has healed.
 
 A router that hears of a cut which excludes it goes to the floor (see ``grants``) on the arcs of the
-owners inside. Each cut has its own key in the database, so a writer that has restarted cannot
-replace one on which other routers still rely. ``experiments/shares/cut_model.py`` checks the rules.
+owners inside. A cut that includes it does so for the owners that it did not reach: it may have
+copied their grants from a router outside. Each cut has its own key in the database, so a writer
+that has restarted cannot replace one on which other routers still rely.
+``experiments/shares/cut_model.py`` checks the rules.
 
 Every part of a partition can do this. But the routers outside an *early* cut, which precedes the
 longest time for detecting a failure, must echo it (see ``hold_down``). A part with at most half
@@ -53,7 +55,7 @@ class CutHistory:
         self.cut_at_s = -math.inf  # since when it is that
         self.is_boundary: BoolArray = np.zeros(0, bool)  # [site], of that one
         self.confirmed_id = 0  # of the last cut that its whole boundary has confirmed
-        self.excluding_ids: list[int] = []  # of the known cuts without this router
+        self.known_ids: frozenset[int] = frozenset()
         self._is_reachable: BoolArray = np.zeros(0, bool)
         self._failed_at_s = self._returned_at_s = -math.inf  # when it last lost or gained a site
         self._needed_at_s = self.write_at_s = math.inf
@@ -106,12 +108,11 @@ class CutHistory:
 
     def has_cuts(self, cut_ids: Iterable[int]) -> bool:
         """Return whether it has heard of each cut, or of enough later ones to discard it."""
-        for cut_id in cut_ids:
-            known_ids = [cut.cut_id for cut in self._known.get(cut_id % MAX_SITE_COUNT, ())]
-            is_discarded = len(known_ids) == MAX_CUT_COUNT and cut_id < known_ids[0]
-            if cut_id not in known_ids and not is_discarded:
-                return False
-        return True
+        return all(
+            len(cuts := self._known.get(cut_id % MAX_SITE_COUNT, [])) == MAX_CUT_COUNT
+            and cut_id < cuts[0].cut_id
+            for cut_id in set(cut_ids) - self.known_ids
+        )
 
     def get_confirmed_id(self, topology: Topology, own_down_links: Collection[int]) -> int:
         """Return the ID of the cut that this router confirms, or 0."""
@@ -138,8 +139,8 @@ class CutHistory:
         if not new_cuts:
             return is_excluding
         for cut in new_cuts:
-            if not (is_inside := cut.find_inside(site_count))[self._site]:
-                is_excluding |= is_inside
+            is_inside = cut.find_inside(site_count)
+            is_excluding |= is_inside & ~was_reachable if is_inside[self._site] else is_inside
         for cuts in self._known.values():
             if len(cuts) == MAX_CUT_COUNT and cuts[-1] in new_cuts:
                 # The databases may have discarded a cut that has never reached this router.
@@ -147,10 +148,9 @@ class CutHistory:
                 is_excluding |= cuts[0] in new_cuts
         known_cuts = {cut for cuts in self._known.values() for cut in cuts}
         excluding = [cut for cut in known_cuts if not cut.find_inside(site_count)[self._site]]
-        self.excluding_ids = sorted(cut.cut_id for cut in excluding)
-        ends_s = {
-            c.early_until_s for c in excluding if c.early_until_s + self._clock_margin_s > now_s
-        }
+        self.known_ids = frozenset(cut.cut_id for cut in known_cuts)
+        min_end_s = now_s - self._clock_margin_s
+        ends_s = {cut.early_until_s for cut in excluding if cut.early_until_s > min_end_s}
         if any(cut.early_until_s in ends_s for cut in new_cuts):
             self._flooded.flood_value(RecordKind.ECHO, sorted(ends_s), now_s, is_repeated=False)
         self._intact = [cut for cut in self._intact + new_cuts if cut in known_cuts]
