@@ -2,8 +2,8 @@
 
     python -m experiments.fault_costs GELTRUN_EXECUTABLE SEED OUTPUT_DIRECTORY [--faults NAME ...]
 
-It imports nothing from geltrun, so it can run any release. The scenario is the peak matrix of
-`geltrun generate backbone`, held constant, in uncompressed cycles of 60 s. With --two-hosts the
+It runs any release, and imports geltrun only to read event logs. The scenario is the peak matrix of
+`geltrun generate backbone`, held constant, in uncompressed cycles. With --two-hosts the
 region's routers have their own supervisor and address, so their adjacencies use gRPC and hellos.
 If a phase's `final %` is below 99, its loss continues into the next phase; run that fault alone.
 
@@ -20,9 +20,9 @@ from pathlib import Path
 from experiments.fault_costs.recording import (
     run_cluster,
 )
+from experiments.fault_costs.replay import compute_optima
 from experiments.fault_costs.schedule import (
-    CYCLE_S,
-    FAULT_NAMES,
+    RECOVERY_WAITS_S,
     Network,
     build_fixture,
     build_schedule,
@@ -40,7 +40,22 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument("executable", help="path of the geltrun executable")
     parser.add_argument("seed", type=int)
     parser.add_argument("output_directory", type=Path)
-    parser.add_argument("--faults", nargs="+", choices=[*FAULT_NAMES, "idle"], default=FAULT_NAMES)
+    parser.add_argument(
+        "--faults",
+        nargs="+",
+        default=list(RECOVERY_WAITS_S),
+        help=f"of {', '.join(RECOVERY_WAITS_S)}; NAME:S waits S seconds after the fault has ended",
+    )
+    parser.add_argument(
+        "--cycle-seconds", type=int, default=60, help="also the duration of each outage"
+    )
+    parser.add_argument("--warm-up-seconds", type=int, default=20, help="before the first fault")
+    parser.add_argument(
+        "--timeline-step", type=float, default=0, help="print each event's stages in steps of S s"
+    )
+    parser.add_argument(
+        "--profile", action="store_true", help="sample stacks for experiments.fault_costs.profile"
+    )
     parser.add_argument(
         "--recovery-seconds", type=int, default=190, help="the longest wait after a fault has ended"
     )
@@ -66,8 +81,10 @@ def parse_options() -> argparse.Namespace:
         "--start-delay", type=int, default=20, help="seconds from configure to cycle 0"
     )
     parser.add_argument("--fixture-directory", type=Path, help="default: OUTPUT_DIRECTORY/fixture")
-    parser.add_argument("--stage", choices=["all", "run", "analyze"], default="all")
+    parser.add_argument("--stage", choices=["all", "prepare", "run", "analyze"], default="all")
     options = parser.parse_args()
+    if unknown := {fault.partition(":")[0] for fault in options.faults} - RECOVERY_WAITS_S.keys():
+        parser.error(f"faults has {sorted(unknown)}; expected any of {list(RECOVERY_WAITS_S)}")
     options.output_directory = options.output_directory.resolve()
     options.fixture_directory = (
         options.fixture_directory or options.output_directory / "fixture"
@@ -81,21 +98,21 @@ def parse_options() -> argparse.Namespace:
 def main() -> int:
     options = parse_options()
     options.output_directory.mkdir(parents=True, exist_ok=True)
-    cache_names = {
-        "PYTHONPYCACHEPREFIX": "python",
-        "NUMBA_CACHE_DIR": "numba",
-        "XDG_STATE_HOME": "state",
-    }
-    for variable, name in cache_names.items():
-        os.environ.setdefault(variable, str(options.fixture_directory / "cache" / name))
-    build_fixture(options)
+    os.environ.setdefault("XDG_STATE_HOME", str(options.output_directory / "state"))
+    if options.stage in ("all", "prepare"):
+        build_fixture(options)
     network = Network(options.fixture_directory)
     schedule_path = options.output_directory / "schedule.json"
+    if options.stage == "prepare":
+        compute_optima(options, network, build_schedule(options, network)["phases"])
+        return 0
     if options.stage != "analyze":
-        schedule = build_schedule(network, options.faults, options.recovery_seconds)
+        schedule = build_schedule(options, network)
         schedule_path.write_text(json.dumps(schedule))
         print(
-            f"running {schedule['cycle_count']} cycles of {CYCLE_S} s", file=sys.stderr, flush=True
+            f"running {schedule['cycle_count']} cycles of {options.cycle_seconds} s",
+            file=sys.stderr,
+            flush=True,
         )
         run_cluster(options, schedule, configure_cluster(options, network, schedule))
     if options.stage == "run":

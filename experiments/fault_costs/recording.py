@@ -13,14 +13,17 @@ from pathlib import Path
 import numpy as np
 import psutil
 
+from experiments.fault_costs.instrumentation.sitecustomize import KIND_NAMES, SLOT_COUNT
 from experiments.fault_costs.schedule import (
-    CYCLE_S,
     LEASE_STATES,
     RESOURCE_INTERVAL_S,
     RPC_TIMEOUT_S,
     read_epoch,
     run_geltrun,
 )
+
+USAGE_INTERVAL_S = 0.5
+MIN_STATUS_PHASE_S = 60
 
 
 def decode_fields(payload: bytes, last_field: int = 1000) -> dict:
@@ -78,12 +81,45 @@ def summarize_state(payload: bytes) -> dict:
     }
 
 
-def read_cpu_ticks() -> list[int]:
-    """Return the busy and the total ticks of the CPUs in this process's affinity mask."""
+def read_busy_seconds() -> float:
+    """Return the busy time of the CPUs in this process's affinity mask."""
     names = {f"cpu{index}" for index in os.sched_getaffinity(0)}
     rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
-    ticks = np.array([row[1:9] for row in rows if row[0] in names], int).sum(axis=0)
-    return [int(ticks.sum() - ticks[3] - ticks[4]), int(ticks.sum())]
+    ticks = np.array([row[1:8] for row in rows if row[0] in names], int).sum(axis=0)
+    return float(ticks.sum() - ticks[3] - ticks[4]) / os.sysconf("SC_CLK_TCK")
+
+
+class UsageSampler:
+    """Sums CPU seconds by role, and the routers' received messages by kind.
+
+    The role `other` is the rest of the CPUs' busy time: replayers, supervisors, the relays'
+    solvers, this recorder, and what a process used between its last sample and its exit.
+    """
+
+    def __init__(self, options) -> None:
+        self._process_list_path = options.cluster_directory / "processes.json"
+        self._counters_path = options.output_directory / "counters"
+        self._cpu_s: dict[tuple[str, int], float] = {}  # by node and process ID
+
+    def read_sample(self) -> dict:
+        new_processes = {}
+        with suppress(OSError, ValueError):
+            for entry in json.loads(self._process_list_path.read_text()):
+                with suppress(OSError):
+                    key = node, process_id = entry["node"], entry["pid"]
+                    # The ID of the process's CPU clock, as clock_getcpuclockid(3) computes it.
+                    cpu_s = time.clock_gettime(~process_id << 3 | 2)
+                    if key not in self._cpu_s:
+                        new_processes[process_id] = node
+                    self._cpu_s[key] = cpu_s
+        sample = {
+            role: sum(cpu_s for (node, _), cpu_s in self._cpu_s.items() if node.startswith(role))
+            for role in ("router", "controller")
+        }
+        sample["other"] = read_busy_seconds() - sum(sample.values())
+        counts = np.fromfile(self._counters_path, np.int64).reshape(SLOT_COUNT, -1).sum(axis=0)
+        sample |= zip(KIND_NAMES, counts.tolist(), strict=True)
+        return sample | {"new_processes": new_processes}
 
 
 def sample_resources(cluster_directory: Path) -> list[dict]:
@@ -145,10 +181,11 @@ async def record_cluster(options, schedule: dict, addresses: dict[str, str], rec
                 except grpc.aio.AioRpcError as error:
                     write_record("error", site=site, sent_s=sent_s, code=error.code().name)
 
-    async def poll_cpu() -> None:
+    async def poll_usage() -> None:
+        sampler = UsageSampler(options)
         while True:
-            await asyncio.sleep(1 - (time.time() - epoch_s) % 1)
-            write_record("cpu", ticks=read_cpu_ticks())
+            await asyncio.sleep(USAGE_INTERVAL_S - (time.time() - epoch_s) % USAGE_INTERVAL_S)
+            write_record("usage", **sampler.read_sample())
             record_file.flush()
 
     async def poll_resources() -> None:
@@ -162,7 +199,7 @@ async def record_cluster(options, schedule: dict, addresses: dict[str, str], rec
 
     async def poll_status() -> None:
         for phase in schedule["phases"]:
-            if phase["end_s"] - phase["start_s"] >= CYCLE_S:
+            if phase["end_s"] - phase["start_s"] >= MIN_STATUS_PHASE_S:
                 await asyncio.sleep(epoch_s + phase["end_s"] - 12 - time.time())
                 output = await asyncio.to_thread(
                     run_geltrun,
@@ -178,20 +215,30 @@ async def record_cluster(options, schedule: dict, addresses: dict[str, str], rec
     pollers = [
         poll_router(site, options.poll_interval * site / site_count) for site in range(site_count)
     ]
-    duration_s = epoch_s + schedule["cycle_count"] * CYCLE_S + 2 - time.time()
+    duration_s = epoch_s + schedule["cycle_count"] * schedule["cycle_s"] + 2 - time.time()
     with suppress(TimeoutError):
         await asyncio.wait_for(
-            asyncio.gather(*pollers, poll_cpu(), poll_resources(), poll_status()), duration_s
+            asyncio.gather(*pollers, poll_usage(), poll_resources(), poll_status()), duration_s
         )
 
 
 def run_cluster(options, schedule: dict, addresses: dict[str, str]) -> None:
-    supervisors = []
+    supervisors, counters_path = [], options.output_directory / "counters"
+    np.zeros((SLOT_COUNT, len(KIND_NAMES)), np.int64).tofile(counters_path)
+    environment = os.environ | {
+        "PYTHONPATH": str(Path(__file__).with_name("instrumentation")),
+        "FAULT_COSTS_COUNTERS": str(counters_path),
+    }
+    if options.profile:
+        (options.output_directory / "profile").mkdir()
+        environment["FAULT_COSTS_PROFILE"] = str(options.output_directory / "profile")
     try:
         for host in sorted({address.split(":")[0] for address in addresses.values()}):
             with (options.output_directory / f"supervisor-{host}.log").open("w") as log_file:
                 command = [options.executable, "start", options.cluster_directory, "--host", host]
-                supervisors.append(subprocess.Popen(command, stdout=log_file, stderr=log_file))
+                supervisors.append(
+                    subprocess.Popen(command, stdout=log_file, stderr=log_file, env=environment)
+                )
         with (options.output_directory / "record.jsonl").open("w") as record_file:
             asyncio.run(record_cluster(options, schedule, addresses, record_file))
     finally:

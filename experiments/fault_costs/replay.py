@@ -3,14 +3,13 @@
 import json
 import math
 import zlib
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from datetime import datetime
 from pathlib import Path
 
 import numpy as np
 
 from experiments.fault_costs.schedule import (
-    CYCLE_S,
     SAMPLE_INTERVAL_S,
     Network,
     read_epoch,
@@ -40,8 +39,11 @@ def list_outages(
     for event in schedule["events"]:
         if "site" in event:
             site = network.site_names.index(event["site"])
-            start_s = event["start_cycle"] * CYCLE_S + event["offset_s"]
-            end_s = event.get("end_cycle", event["start_cycle"]) * CYCLE_S + event["offset_s"]
+            start_s = event["start_cycle"] * schedule["cycle_s"] + event["offset_s"]
+            end_s = (
+                event.get("end_cycle", event["start_cycle"]) * schedule["cycle_s"]
+                + event["offset_s"]
+            )
             if event["kind"] != "router_pause":
                 starts_s = [
                     each["offset_s"]
@@ -91,14 +93,14 @@ def extract_final_state(network: Network, trace_path: Path) -> tuple[dict, dict]
 
 
 def replay_cycle(
-    network: Network, trace_path: Path, flows: dict, shares: dict, outages: list
+    network: Network, trace_path: Path, flows: dict, shares: dict, outages: list, cycle_s: int
 ) -> list[dict]:
     """Return one sample per SAMPLE_INTERVAL_S. Its `utilization` is the maximum over every change.
 
     A path that meets a stopped router or a failed bundle loads only the arcs before it. A path
     delivers the fraction that its most restrictive slice policer passes.
     """
-    trace, start_s = dict(np.load(trace_path)), int(trace_path.stem[6:]) * CYCLE_S
+    trace, start_s = dict(np.load(trace_path)), int(trace_path.stem[6:]) * cycle_s
     arc_count, no_flows = len(network.arc_tail), (np.zeros(0), np.zeros(0, int), np.zeros(0, int))
     share = np.array([shares.get(arc, np.zeros(network.slice_count)) for arc in range(arc_count)]).T
     share_arc, share_index = network.arc_index[trace["share_source"], trace["share_target"]], 0
@@ -107,6 +109,7 @@ def replay_cycle(
         np.zeros_like(share),
     )
     admitted_gbps, live_rates_gbps = np.zeros(network.site_count), {}
+    group_count, target_groups = network.site_group.max() + 1, {}
     is_site_down, is_arc_down = np.zeros(network.site_count, bool), np.zeros(arc_count, bool)
 
     def update_site(site: int) -> None:
@@ -122,6 +125,7 @@ def replay_cycle(
         site_load_gbps[site] = load_gbps
         last_hop = first_hop + hop_count - 1
         live_rates_gbps[site] = rate_gbps * is_reached[last_hop]
+        target_groups[site] = network.site_group[network.arc_head[arc[last_hop]]]
         admitted_gbps[site] = rate_gbps[~is_site_down[network.arc_head[arc[last_hop]]]].sum()
 
     def update_topology(time_s: float) -> None:
@@ -136,7 +140,9 @@ def replay_cycle(
         for site in range(network.site_count):
             update_site(site)
 
-    def compute_delivered() -> np.ndarray:
+    def compute_delivered() -> tuple[np.ndarray, np.ndarray]:
+        """Return the Gbps by slice, and by the groups of the source and the target."""
+        group_gbps = np.zeros((group_count, group_count))
         passed = np.minimum(
             1, (share * network.capacity_gbps + 1e-3) / np.maximum(slice_load_gbps, 1e-9)
         )
@@ -146,10 +152,13 @@ def replay_cycle(
             if is_policed[slice_index] and len(arc):
                 rate_gbps = rate_gbps * np.minimum.reduceat(passed[slice_index, arc], first_hop)
             delivered_gbps[slice_index] += rate_gbps.sum()
-        return delivered_gbps
+            group_gbps[network.site_group[site]] += np.bincount(
+                target_groups[site], rate_gbps, group_count
+            )
+        return delivered_gbps, group_gbps
 
     boundaries_s = {start_s} | {
-        time_s for each in outages for time_s in each[:2] if 0 < time_s - start_s < CYCLE_S
+        time_s for each in outages for time_s in each[:2] if 0 < time_s - start_s < cycle_s
     }
     steps = [(time_s, 0, 0) for time_s in boundaries_s]
     steps += [
@@ -158,7 +167,7 @@ def replay_cycle(
     ]
     steps += [
         (start_s + time_s, 2, 0)
-        for time_s in np.arange(SAMPLE_INTERVAL_S / 2, CYCLE_S, SAMPLE_INTERVAL_S)
+        for time_s in np.arange(SAMPLE_INTERVAL_S / 2, cycle_s, SAMPLE_INTERVAL_S)
     ]
     # A restarted process has no policies until its first change.
     # Only such an outage ends at a fractional time.
@@ -189,7 +198,7 @@ def replay_cycle(
             share_index:share_end
         ].T
         if is_stale or share_end > share_index:
-            slice_gbps, live_gbps = (
+            (slice_gbps, group_gbps), live_gbps = (
                 compute_delivered(),
                 sum(each.sum() for each in live_rates_gbps.values()),
             )
@@ -200,6 +209,7 @@ def replay_cycle(
                 blackholed_gbps=admitted_gbps.sum() - live_gbps,
                 policed_gbps=live_gbps - slice_gbps.sum(),
                 utilization=peak_utilization,
+                group_gbps=group_gbps,
                 down_site_count=int(is_site_down.sum()),
                 **{f"slice_{index}_gbps": rate_gbps for index, rate_gbps in enumerate(slice_gbps)},
             )
@@ -209,7 +219,7 @@ def replay_cycle(
     return samples
 
 
-def replay_trace(options, network: Network, outages: list) -> dict[str, np.ndarray]:
+def replay_trace(options, network: Network, outages: list, cycle_s: int) -> dict[str, np.ndarray]:
     trace_paths = sorted((options.cluster_directory / "trace").glob("cycle-*.npz"))
     flows, shares, futures = {}, {}, []
     with ProcessPoolExecutor(options.workers) as executor:
@@ -218,7 +228,7 @@ def replay_trace(options, network: Network, outages: list) -> dict[str, np.ndarr
         )
         for trace_path, (final_flows, final_shares) in zip(trace_paths, final_states, strict=False):
             futures.append(
-                executor.submit(replay_cycle, network, trace_path, flows, shares, outages)
+                executor.submit(replay_cycle, network, trace_path, flows, shares, outages, cycle_s)
             )
             flows, shares = flows | final_flows, shares | final_shares
         samples = [sample for future in futures for sample in future.result()]
@@ -241,3 +251,14 @@ def compute_optimum(options, network: Network, down_sites: tuple, down_bundles: 
         )
         path.write_text(json.dumps(json.loads(output)["summary"]))
     return json.loads(path.read_text())
+
+
+def compute_optima(options, network: Network, phases: list[dict]) -> list[float]:
+    """Return the upper bound in Gbps of each phase. The fixture caches it."""
+    failures = [(tuple(phase["down_sites"]), tuple(phase["down_bundles"])) for phase in phases]
+    with ThreadPoolExecutor(options.workers) as executor:
+        optima = {
+            failure: executor.submit(compute_optimum, options, network, *failure)
+            for failure in set(failures)
+        }
+    return [optima[failure].result()["upper_bound_gbps"] for failure in failures]

@@ -5,30 +5,32 @@ import json
 import math
 import shutil
 import subprocess
+import tempfile
 from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 from scipy.sparse.csgraph import shortest_path
 
-CYCLE_S = 60
-WARM_UP_S = 20
 SAMPLE_INTERVAL_S = 0.1
 RPC_TIMEOUT_S = 3.0
 RESOURCE_INTERVAL_S = 10
 MAIN_HOST, REGION_HOST = "127.0.0.1", "127.0.0.2"
-FAULT_NAMES = [
-    "router-restart",
-    "router-outage",
-    "relay-outage",
-    "machine-outage",
-    "region-outage",
-    "region-pause",
-    "region-and-controller",
-    "link-flap",
-    "full-restart",
-    "rolling-restart",
-]
+# The default wait after each fault has ended.
+RECOVERY_WAITS_S = {
+    "router-restart": 25,
+    "router-outage": 50,
+    "relay-outage": 50,
+    "machine-outage": 80,
+    "region-outage": 190,
+    "region-pause": 70,
+    "region-cut": 70,
+    "region-and-controller": 25,
+    "link-flap": 24,
+    "full-restart": 180,
+    "rolling-restart": 50,
+    "idle": 60,
+}
 LEASE_STATES = ["unspecified", "plan", "repair", "bridge", "safe", "empty"]
 MAX_RELAY_PEER_COUNT = 96
 
@@ -74,6 +76,16 @@ class Network:
         )
         self.demand_gbps = np.zeros((site_count, site_count))
         self.demand_gbps[sources, targets] = self.traffic["rate_gbps"][self.peak_row]
+        self.relays = self.find_relays()
+        sites = np.argsort(-self.demand_gbps.sum(axis=1)).tolist()
+        self.region = self.find_adjacent_sites(sites[0], site_count // 4)
+        self.router = next(site for site in sites if site not in self.relays + self.region)
+        self.relay = next(site for site in sites if site in self.relays)
+        self.machine = self.find_adjacent_sites(self.router, min(6, len(self.region)), self.relays)
+        # [site]; each fault affects whole groups, and delivered traffic is summed by group.
+        groups = [self.router], [self.relay], self.machine, self.region
+        memberships = np.array([np.isin(np.arange(site_count), group) for group in groups])
+        self.site_group = np.unique(memberships, axis=1, return_inverse=True)[1].ravel()
 
     def find_relays(self) -> list[int]:
         """Return each slice's most central router, which is its relay."""
@@ -134,26 +146,31 @@ def build_fixture(options) -> None:
     if not (simulation / "slices.csv").exists():
         arguments = ["--deployment", deployment, "--cycles", 1, "--output", simulation]
         run_geltrun(options, "simulate", generated, *arguments, allowed_statuses=(0, 1))
+    else:
+        with tempfile.TemporaryDirectory() as directory:
+            arguments = ["--cycles", 2, "--output", f"{directory}/demo"]
+            run_geltrun(options, "simulate", *arguments, allowed_statuses=(0, 1))
 
 
-def build_schedule(network: Network, fault_names: list[str], max_recovery_s: int) -> dict:
+def build_schedule(options, network: Network) -> dict:
     """Return the scenario's `events`, and the `phases` in which the optimum is constant."""
-    events, phases, now_s = [], [], 0
+    events, phases, now_s, cycle_s = [], [], 0, options.cycle_seconds
 
     def add_event(kind: str, start_s: float, cycle_count: int = 0, **target) -> None:
-        cycle, offset_s = divmod(start_s, CYCLE_S)
+        cycle, offset_s = divmod(start_s, cycle_s)
         end = {"end_cycle": int(cycle) + cycle_count} if cycle_count else {}
         events.append(
             {"kind": kind, **target, "start_cycle": int(cycle), "offset_s": offset_s, **end}
         )
 
-    def add_phase(name: str, duration_s: int, down_sites=(), down_bundles=()) -> None:
+    def add_phase(name: str, duration_s: int, sites, down_sites=(), down_bundles=()) -> None:
         nonlocal now_s
         phases.append(
             {
                 "name": name,
                 "start_s": now_s,
                 "end_s": now_s + duration_s,
+                "affected_sites": list(sites),
                 "down_sites": list(down_sites),
                 "down_bundles": list(down_bundles),
             }
@@ -163,65 +180,70 @@ def build_schedule(network: Network, fault_names: list[str], max_recovery_s: int
     def add_outage(name: str, kind: str, sites: list[int], recovery_s: int) -> None:
         for site in sites:
             add_event(kind, now_s, 1, site=network.site_names[site])
-        add_phase(f"{name}: down", CYCLE_S, sites)
-        add_phase(
-            f"{name}: return",
-            min(recovery_s, max_recovery_s) if "controller" not in name else recovery_s,
-        )
+        add_phase(f"{name}: down", cycle_s, sites, sites)
+        add_phase(f"{name}: return", recovery_s, sites)
 
-    relays = network.find_relays()
-    sites_by_traffic = np.argsort(-network.demand_gbps.sum(axis=1)).tolist()
-    region = network.find_adjacent_sites(sites_by_traffic[0], network.site_count // 4)
-    router = next(site for site in sites_by_traffic if site not in relays + region)
-    relay = next(site for site in sites_by_traffic if site in relays)
-    machine = network.find_adjacent_sites(router, min(6, len(region)), relays)
+    def add_link_outage(names: tuple[str, str], bundles: list[int], sites, up_s: int) -> None:
+        for link in (link for bundle in bundles for link in network.bundle_links[bundle]):
+            add_event("link_down", now_s, 1, link=link)
+        add_phase(names[0], cycle_s, sites, down_bundles=bundles)
+        add_phase(names[1], up_s, sites)
+
+    region, router, all_sites = network.region, network.router, range(network.site_count)
     region_gbps = np.bincount(network.site_slice[region], network.demand_gbps[region].sum(axis=1))
     killed_slice = int(region_gbps.argmax())
     bundle = int(network.capacity_gbps.argmax()) // 2
-    add_phase("no fault", WARM_UP_S)
-    for name in fault_names:
+    add_phase("no fault", options.warm_up_seconds, all_sites)
+    for name, _, seconds in (fault.partition(":") for fault in options.faults):
+        wait_s = int(seconds or min(RECOVERY_WAITS_S[name], options.recovery_seconds))
         if name == "router-restart":
             add_event("router_restart", now_s, site=network.site_names[router])
-            add_phase(name, 25)
+            add_phase(name, wait_s, [router])
         elif name in ("router-outage", "relay-outage"):
-            add_outage(name, "router_restart", [router if name == "router-outage" else relay], 50)
+            add_outage(
+                name,
+                "router_restart",
+                [router if name == "router-outage" else network.relay],
+                wait_s,
+            )
         elif name == "machine-outage":
-            add_outage(name, "router_power_loss", machine, 80)
+            add_outage(name, "router_power_loss", network.machine, wait_s)
         elif name == "region-outage":
-            add_outage(name, "router_power_loss", region, 190)
+            add_outage(name, "router_power_loss", region, wait_s)
         elif name == "region-pause":
-            add_outage(name, "router_pause", region, 70)
+            add_outage(name, "router_pause", region, wait_s)
+        elif name == "region-cut":
+            is_cut = np.isin(network.arc_tail, region) != np.isin(network.arc_head, region)
+            bundles = np.flatnonzero(is_cut[::2]).tolist()
+            add_link_outage((f"{name}: down", f"{name}: return"), bundles, region, wait_s)
         elif name == "region-and-controller":
             add_event("controller_kill", now_s + 5, 4, slice=killed_slice)
-            add_outage(name, "router_power_loss", region, 3 * CYCLE_S + 5)
-            add_phase(f"{name}: controller returns", 25)
+            add_outage(name, "router_power_loss", region, 3 * cycle_s + 5)
+            add_phase(f"{name}: controller returns", wait_s, region)
         elif name == "link-flap":  # A scenario's link stays down for at least one cycle.
-            for index, up_s in enumerate((3, 3, 24)):
-                for link in network.bundle_links[bundle]:
-                    add_event("link_down", now_s, 1, link=link)
-                add_phase(f"{name}: down {index + 1}", CYCLE_S, down_bundles=[bundle])
-                add_phase(f"{name}: up {index + 1}", up_s)
+            for index, up_s in enumerate((3, 3, wait_s), 1):
+                names = f"{name}: down {index}", f"{name}: up {index}"
+                add_link_outage(names, [bundle], all_sites, up_s)
         elif name == "full-restart":
             for site_name in network.site_names:
                 add_event("router_restart", now_s, site=site_name)
-            add_phase(name, min(180, max_recovery_s))
+            add_phase(name, wait_s, all_sites)
         elif name == "rolling-restart":
             for index, site_name in enumerate(network.site_names):
                 add_event("router_restart", now_s + index, site=site_name)
-            add_phase(name, network.site_count + min(50, max_recovery_s))
+            add_phase(name, network.site_count + wait_s, all_sites)
         elif name == "idle":
-            add_phase(name, CYCLE_S)
-    cycle_count = math.ceil(now_s / CYCLE_S)
-    phases[-1]["end_s"] = cycle_count * CYCLE_S
+            add_phase(name, wait_s, all_sites)
+    cycle_count = math.ceil(now_s / cycle_s)
+    phases[-1]["end_s"] = cycle_count * cycle_s
     return {
         "events": events,
         "phases": phases,
         "cycle_count": cycle_count,
+        "cycle_s": cycle_s,
         "region": region,
         "router": router,
-        "relays": relays,
-        "relay": relay,
-        "machine": machine,
+        "relays": network.relays,
         "killed_slice": killed_slice,
         "bundle": bundle,
     }
@@ -236,7 +258,7 @@ def configure_cluster(options, network: Network, schedule: dict) -> dict[str, st
     )
     np.savez(
         scenario_directory / "traffic.npz",
-        **network.traffic | {"rate_gbps": rate_gbps, "interval_s": float(CYCLE_S)},
+        **network.traffic | {"rate_gbps": rate_gbps, "interval_s": float(schedule["cycle_s"])},
     )
     lines = ["format_version = 3", f"slice_count = {network.slice_count}", f"seed = {options.seed}"]
     lines.append(f"controllers_per_slice = {1 + options.standbys}")

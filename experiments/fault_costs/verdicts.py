@@ -1,25 +1,24 @@
 """Summarizes a run's phases, and checks its promises."""
 
+import json
 import math
 from collections import Counter, defaultdict
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
 from experiments.fault_costs.replay import (
-    compute_optimum,
+    compute_optima,
     list_outages,
     read_node_logs,
     replay_trace,
 )
 from experiments.fault_costs.schedule import (
-    CYCLE_S,
     SAMPLE_INTERVAL_S,
-    WARM_UP_S,
     Network,
     read_json_lines,
     run_geltrun,
 )
+from experiments.fault_costs.timeline import Timeline, list_stages, summarize_event
 
 
 def find_max_utilization(states: list) -> float:
@@ -117,13 +116,13 @@ def check_controller_outage(network: Network, schedule: dict, logs: dict, series
     if (
         kill is None
         or "controller-0-1" in logs
-        or series["time_s"][-1] < kill["end_cycle"] * CYCLE_S + kill["offset_s"]
+        or series["time_s"][-1] < kill["end_cycle"] * schedule["cycle_s"] + kill["offset_s"]
     ):
         return dict.fromkeys(
             ["isolation", "fallback"], ("not_exercised", "no slice was without a controller")
         )
     start_s, end_s = (
-        kill[key] * CYCLE_S + kill["offset_s"] for key in ("start_cycle", "end_cycle")
+        kill[key] * schedule["cycle_s"] + kill["offset_s"] for key in ("start_cycle", "end_cycle")
     )
     is_member = network.site_slice == kill["slice"]
     last_cycle = max(
@@ -132,7 +131,7 @@ def check_controller_outage(network: Network, schedule: dict, logs: dict, series
         for record in logs[f"router-{site}"]
         if record["message"] == "PlanAccepted" and record["offset_s"] < end_s
     )
-    expected_s, delays_s, disturbed_sites = (last_cycle + 4) * CYCLE_S, [], []
+    expected_s, delays_s, disturbed_sites = (last_cycle + 4) * schedule["cycle_s"], [], []
     for site in sorted(set(range(network.site_count)) - set(schedule["region"])):
         records = [
             record for record in logs[f"router-{site}"] if start_s <= record["offset_s"] < end_s
@@ -167,7 +166,7 @@ def check_controller_outage(network: Network, schedule: dict, logs: dict, series
 
 def check_traffic(schedule: dict, series: dict, states: list) -> dict:
     """The optimum bounds the central baseline, so a cycle below 95% of it is only `unproven`."""
-    cycle, ratios = (series["time_s"] // CYCLE_S).astype(int), {}
+    cycle, ratios = (series["time_s"] // schedule["cycle_s"]).astype(int), {}
     for index in np.unique(cycle).tolist():
         if not any(
             each["kind"] == "controller_kill" and each["start_cycle"] <= index <= each["end_cycle"]
@@ -180,7 +179,9 @@ def check_traffic(schedule: dict, series: dict, states: list) -> dict:
     low_cycles = {index: f"{ratio:.1%}" for index, ratio in ratios.items() if ratio < 0.95}
     overloaded_cycles = set(cycle[series["utilization"] > 1.0001].tolist())
     overloaded_cycles |= {
-        int(state["time_s"] // CYCLE_S) for state in states if state["utilization"] > 1.0001
+        int(state["time_s"] // schedule["cycle_s"])
+        for state in states
+        if state["utilization"] > 1.0001
     }
     return {
         "overload": (
@@ -197,11 +198,11 @@ def check_traffic(schedule: dict, series: dict, states: list) -> dict:
     }
 
 
-def summarize_resources(records: list) -> list[dict]:
+def summarize_resources(records: list, warm_up_s: int) -> list[dict]:
     """Compare the first and last sample, after the warm-up, of each node's longest process."""
     samples_by_process, longest, rows = defaultdict(list), {}, []
     for record in records:
-        if record["kind"] == "resources" and record["time_s"] > WARM_UP_S - 12:
+        if record["kind"] == "resources" and record["time_s"] > warm_up_s - 12:
             for sample in record["nodes"]:
                 samples_by_process[sample["node"], sample["pid"]].append(
                     sample | {"time_s": record["time_s"]}
@@ -260,34 +261,34 @@ def analyze_run(options, network: Network, schedule: dict) -> int:
         read_json_lines(options.output_directory / "record.jsonl"),
     )
     states = [record for record in records if record["kind"] == "state"]
-    series = replay_trace(options, network, list_outages(network, schedule, logs))
+    outages = list_outages(network, schedule, logs)
+    series = replay_trace(options, network, outages, schedule["cycle_s"])
     phases = [
         each
         for each in schedule["phases"]
         if ((series["time_s"] >= each["start_s"]) & (series["time_s"] < each["end_s"])).any()
     ]
-    failures = [(tuple(phase["down_sites"]), tuple(phase["down_bundles"])) for phase in phases]
-    with ThreadPoolExecutor(options.workers) as executor:
-        optima = {
-            failure: executor.submit(compute_optimum, options, network, *failure)
-            for failure in set(failures)
-        }
     series["optimum_gbps"] = np.zeros(len(series["time_s"]))
-    for phase, failure in zip(phases, failures, strict=False):
-        series["optimum_gbps"][series["time_s"] >= phase["start_s"]] = optima[failure].result()[
-            "upper_bound_gbps"
-        ]
+    for phase, optimum_gbps in zip(phases, compute_optima(options, network, phases), strict=True):
+        series["optimum_gbps"][series["time_s"] >= phase["start_s"]] = optimum_gbps
+    columns = {name: values for name, values in series.items() if values.ndim == 1}
     np.savetxt(
         options.output_directory / "timeline.csv",
-        np.column_stack(list(series.values())),
+        np.column_stack(list(columns.values())),
         "%.4f",
         ",",
-        header=",".join(series),
+        header=",".join(columns),
         comments="",
     )
     rows = [summarize_phase(phase, series, states, logs, options.poll_interval) for phase in phases]
+    timeline = Timeline(options, records)
+    for phase in phases if options.timeline_step else ():
+        print(phase["name"])
+        print_table(list_stages(network, phase, series, timeline, options.timeline_step))
     print_table(rows)
-    print_table(summarize_resources(records))
+    print_table(summarize_resources(records, phases[0]["end_s"]))
+    event_rows = [summarize_event(network, each, series, timeline, outages) for each in phases]
+    print_table(event_rows)
     verdicts = {"durability": check_durability(network, logs, states)}
     verdicts |= check_controller_outage(network, schedule, logs, series) | check_traffic(
         schedule, series, states
@@ -301,6 +302,8 @@ def analyze_run(options, network: Network, schedule: dict) -> int:
         if record["level"] not in ("info", "warning")
     )
     print(f"logged errors: {dict(errors)}\n")
+    summary = {"phases": rows, "events": event_rows, "verdicts": verdicts}
+    (options.output_directory / "summary.json").write_text(json.dumps(summary))
     worst = max(rows, key=lambda row: float(row["loss Tb"]))
     print(
         f"seed {options.seed}: {sum(float(row['loss Tb']) for row in rows[1:]):.0f}"

@@ -1,0 +1,80 @@
+"""Counts the messages that routers receive, and samples the nodes' stacks, in any release.
+
+Python imports this module in each process of a cluster, because PYTHONPATH names its directory.
+FAULT_COSTS_COUNTERS names a file of int64 counters [process ID % SLOT_COUNT, kind].
+If FAULT_COSTS_PROFILE names a directory, each forked node appends its samples to a file there.
+"""
+
+import functools
+import importlib.machinery
+import mmap
+import os
+import signal
+import sys
+import time
+
+SLOT_COUNT = 4096
+MESSAGE_KINDS = {
+    "receive_link_state": 0,
+    "respond_to_synchronization": 0,
+    "receive_share_message": 1,
+    "process_request": 2,
+}
+KIND_NAMES = "link_state", "share", "request"
+PROFILE_INTERVAL_S = 0.004
+
+
+def wrap_with_counter(method, counters: memoryview, kind: int):
+    @functools.wraps(method)
+    def count_call(*arguments, **keywords):
+        counters[os.getpid() % SLOT_COUNT * len(KIND_NAMES) + kind] += 1
+        return method(*arguments, **keywords)
+
+    return count_call
+
+
+class CountingLoader(importlib.machinery.SourceFileLoader):
+    def exec_module(self, module) -> None:
+        super().exec_module(module)
+        descriptor = os.open(os.environ["FAULT_COSTS_COUNTERS"], os.O_RDWR)
+        counters = memoryview(mmap.mmap(descriptor, 0)).cast("q")
+        os.close(descriptor)
+        for name, kind in MESSAGE_KINDS.items():
+            if method := getattr(module.RouterRuntime, name, None):
+                setattr(module.RouterRuntime, name, wrap_with_counter(method, counters, kind))
+
+
+class RuntimeFinder:
+    @staticmethod
+    def find_spec(name: str, path, target=None):
+        if name != "geltrun.router.runtime":
+            return None
+        specification = importlib.machinery.PathFinder.find_spec(name, path)
+        specification.loader = CountingLoader(name, specification.origin)
+        return specification
+
+
+def start_profiler() -> None:
+    """Each line has the time, the main thread's CPU seconds since the last line, and its stack."""
+    path = f"{os.environ['FAULT_COSTS_PROFILE']}/{os.getpid()}"
+    descriptor, last_cpu_s = os.open(path, os.O_WRONLY | os.O_CREAT), time.thread_time()
+
+    def write_sample(_, frame) -> None:
+        nonlocal last_cpu_s
+        cpu_s, names = time.thread_time() - last_cpu_s, []
+        last_cpu_s += cpu_s
+        while frame:
+            code, frame = frame.f_code, frame.f_back
+            names.append(f"{code.co_filename.rpartition('/geltrun/')[2][-40:]}:{code.co_name}")
+        os.write(descriptor, f"{time.time():.3f}\t{cpu_s:.5f}\t{';'.join(names)}\n".encode())
+        last_cpu_s = time.thread_time()
+
+    signal.signal(signal.SIGPROF, write_sample)
+    signal.siginterrupt(signal.SIGPROF, False)
+    signal.setitimer(signal.ITIMER_PROF, PROFILE_INTERVAL_S, PROFILE_INTERVAL_S)
+
+
+if __name__ == "sitecustomize":
+    sys.meta_path.insert(0, RuntimeFinder)
+    if "FAULT_COSTS_PROFILE" in os.environ:
+        os.register_at_fork(after_in_child=start_profiler)
