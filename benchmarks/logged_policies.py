@@ -72,9 +72,7 @@ def count_needless_detours(scenario: Scenario, directory: RunDirectory, time_s: 
     """Count the pairs whose detoured traffic would fit their lowest-latency path at ``time_s``."""
     topology, traffic = scenario.topology, scenario.traffic
     latency_ms, spare_gbps = topology.arc_latency_ms, topology.compute_arc_capacity()
-    shortest, lowest_ms = search_paths(
-        topology, latency_ms, traffic.source, traffic.target, None, np.inf
-    )
+    shortest, lowest_ms = search_paths(topology, latency_ms, traffic.source, traffic.target, np.inf)
     detoured_gbps = np.zeros((topology.site_count, topology.site_count))
     for site in range(topology.site_count):
         table = [each for each in read_changes(directory, site) if each.time_s <= time_s][

@@ -87,7 +87,7 @@ def count_bounds(demands, blocks, arc_table, *_):
     return lambda: count_demand_work(demands, blocks, arc_table, slice(None), False)
 
 
-def count_search(graph, is_transit, max_hops, source, *_):
+def count_search(graph, drain_group, max_hops, source, *_):
     """Any shortest path algorithm reads each arc once per source."""
     return lambda: Work(0, len(np.unique(source)) * len(graph.arc), 0)
 

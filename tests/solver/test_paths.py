@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 from scipy.sparse.csgraph import dijkstra
 
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.solver.compiled_paths import match_paths, merge_paths
 from geltrun.solver.paths import (
@@ -22,8 +23,8 @@ def test_searches_agree_with_enumeration(seed, max_hops):
     topology = generate_topology(rng)
     weight = rng.choice([0, 0, 1, 2, 9, 30, np.inf], topology.arc_count)
     arguments = topology, weight, SOURCE, TARGET
-    distance = compute_distances(*arguments, max_hops)
-    shortest = convert_to_lists(find_shortest_paths(*arguments, max_hops))
+    distance = compute_distances(*arguments, PathConstraints(max_hops))
+    shortest = convert_to_lists(find_shortest_paths(*arguments, PathConstraints(max_hops)))
     diverse = convert_to_lists(find_diverse_paths(*arguments, 4, max_hops))
     for demand, paths in enumerate(enumerate_paths(topology, weight < np.inf, max_hops)):
         if not paths:
@@ -45,7 +46,7 @@ def test_search_from_many_sources_transits_no_drained_site():
     weight = rng.uniform(1, 2, topology.arc_count)
     source, target = np.indices((site_count, site_count)).reshape(2, -1)
     paths, distance = search_paths(
-        topology, weight, source, target, None, np.inf, frozenset(drained_sites)
+        topology, weight, source, target, np.inf, PathConstraints(None, frozenset(drained_sites))
     )
     for site in range(site_count):
         matrix = np.zeros((site_count, site_count))
@@ -89,7 +90,7 @@ def test_candidates_are_disjoint_in_a_full_mesh_without_latency():
     [
         ({}, [[[4], [0, 2]], [[2]]]),
         ({"min_gain": 0.7}, [[[4]], [[2]]]),
-        ({"max_hops": 1}, [[[4]], [[2]]]),
+        ({"constraints": PathConstraints(max_hops=1)}, [[[4]], [[2]]]),
     ],
 )
 def test_priced_path_is_added_only_if_it_gains(options, expected):

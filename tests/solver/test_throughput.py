@@ -4,6 +4,7 @@ from scipy import optimize
 
 from benchmarks.standard_form import build_standard_form
 from geltrun.lab.generator.presets import generate_scenario
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.traffic import Demands
 from geltrun.solver.throughput import build_throughput_problem, maximize_throughput
@@ -21,7 +22,9 @@ def test_bounds_enclose_highs_optimum_while_pairs_capacities_and_hop_limits_chan
         pairs = np.flatnonzero(rng.random(len(SOURCE)) < 0.8)
         rate = load * rng.lognormal(0, 1.5, len(pairs)) * (rng.random(len(pairs)) < 0.9)
         demands = Demands(SOURCE[pairs], TARGET[pairs], rate)
-        solution = maximize_throughput(topology, capacity, demands, solution, tolerance, max_hops)
+        solution = maximize_throughput(
+            topology, capacity, demands, solution, tolerance, PathConstraints(max_hops)
+        )
 
         paths = PathSet.from_lists(enumerate_paths(topology, capacity > 0, max_hops))
         paths = paths.select_demands(pairs)

@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from geltrun.model.path_constraints import NO_CONSTRAINTS
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import TrafficSeries
 from geltrun.router.headend import fit_policies
@@ -59,7 +60,7 @@ def test_backup_is_disjoint_whenever_a_disjoint_path_exists(seed):
     source, target = np.nonzero(~np.eye(site_count, dtype=bool))
     primaries = find_shortest_paths(topology, topology.arc_latency_ms, source, target)
     count = np.ones(len(source), np.int32)
-    backups = find_backup_paths(topology, topology.arc_latency_ms, primaries, count, site_count)
+    backups = find_backup_paths(topology, topology.arc_latency_ms, primaries, count, NO_CONSTRAINTS)
     for demand in primaries.path_demand[:, None]:
         primary, backup = (paths.select_demands(demand).arc for paths in (primaries, backups))
         sites = [*source[demand], *topology.arc_head[backup]]

@@ -70,7 +70,8 @@ def test_lower_classes_cost_interactive_traffic_nothing(seed):
     config, demands = build_random_case(np.random.default_rng(seed), [40, 100], [0.1, 1.0, 5.0])
     demands = replace(demands, rate_gbps=demands.rate_gbps * 20.0**demands.pair_class)
     topology = config.network.topology
-    finder = PathFinder(config.network, demands, topology.compute_arc_capacity())
+    constraints = config.network.build_path_constraints()
+    finder = PathFinder(config.network, demands, topology.compute_arc_capacity(), constraints)
     paths, flow_gbps = round_flows(finder, route_demands(finder, None))
     interactive = demands.select_pairs(demands.pair_class == 0).merge_classes()
     optimum = maximize_throughput(topology, finder.capacity_gbps, interactive)

@@ -32,45 +32,56 @@ def add_backup_policies(
 ) -> dict[int, Routing]:
     """Return ``routings`` with those policies. One that gains none stays the same object."""
     topology = network.topology
-    shares = {site: each.allowance.to_dense(topology.arc_count) for site, each in routings.items()}
+    shares = {
+        router: each.allowance.to_dense(topology.arc_count) for router, each in routings.items()
+    }
     unused_share = (available_share - sum(shares.values()) - ROUNDING_MARGIN).clip(min=0.0)
     is_in_service = topology.compute_arc_capacity(link_state.drained_links) > 0
     is_live = topology.compute_arc_capacity(link_state.down_links | link_state.drained_links) > 0
+    constraints = network.build_path_constraints(link_state.drained_sites)
     new_paths, request_gbps = {}, {}
-    for site, routing in routings.items():
-        is_missing = ~topology.find_reachable_routers([site], is_live)
+    for router, routing in routings.items():
+        if len(np.unique(routing.policies.endpoint)) == topology.site_count - 1:
+            continue
+        is_reachable = topology.find_reachable_routers([router], is_live)
+        is_missing = ~topology.find_sites_with(is_reachable)
         is_missing[routing.policies.endpoint] = False
         if not is_missing.any():
             continue
-        is_inward = is_missing[topology.arc_head]
-        is_allowed = (shares[site] > 0) & is_live | is_inward & (shares[site] + unused_share > 0)
-        is_transit = np.isin(topology.arc_tail, list(link_state.drained_sites - {site}))
-        paths = _find_paths(network, site, is_missing, is_allowed & is_in_service & ~is_transit)
+        is_inward = is_missing[topology.arc_head_site]
+        is_allowed = (shares[router] > 0) & is_live | is_inward & (
+            shares[router] + unused_share > 0
+        )
+        is_transit = constraints.find_transit_routers(topology, router)[topology.arc_tail]
+        paths = _find_paths(network, router, is_missing, is_allowed & is_in_service & is_transit)
         if paths:
-            new_paths[site], request_gbps[site] = paths, np.zeros(topology.arc_count)
+            new_paths[router], request_gbps[router] = paths, np.zeros(topology.arc_count)
         for endpoint, endpoint_paths in paths.items():
             arcs = np.unique(np.concatenate(endpoint_paths))
-            rate_gbps = matrix_gbps[site][..., endpoint].sum() + EPSILON_GBPS
-            request_gbps[site][arcs[is_inward[arcs]]] += rate_gbps
+            rate_gbps = matrix_gbps[router][..., endpoint].sum() + EPSILON_GBPS
+            request_gbps[router][arcs[is_inward[arcs]]] += rate_gbps
     total_gbps = np.maximum(sum(request_gbps.values()), EPSILON_GBPS)
     return dict(routings) | {
-        site: Routing(
-            _insert_policies(routings[site].policies, paths, network.has_classes),
-            Allowance.from_dense(shares[site] + unused_share * request_gbps[site] / total_gbps),
+        router: Routing(
+            _insert_policies(routings[router].policies, paths, network.has_classes),
+            Allowance.from_dense(shares[router] + unused_share * request_gbps[router] / total_gbps),
         )
-        for site, paths in new_paths.items()
+        for router, paths in new_paths.items()
     }
 
 
 def _find_paths(
-    network: Network, site: int, is_missing: BoolArray, is_allowed: BoolArray
+    network: Network, router: int, is_missing: BoolArray, is_allowed: BoolArray
 ) -> _PathsByEndpoint:
     """Return the lowest-latency path over each arc that enters a missing endpoint."""
     topology, paths = network.topology, _PathsByEndpoint()
-    prefixes = find_fastest_paths(topology, site, is_allowed, network.max_segment_depth - 1)
-    for arc in np.flatnonzero(is_allowed & is_missing[topology.arc_head]).tolist():
-        endpoint, prefix = int(topology.arc_head[arc]), prefixes.get(int(topology.arc_tail[arc]))
-        if prefix is not None and endpoint not in topology.arc_head[prefix]:
+    prefixes = find_fastest_paths(topology, router, is_allowed, network.max_segment_depth - 1)
+    for arc in np.flatnonzero(is_allowed & is_missing[topology.arc_head_site]).tolist():
+        endpoint, prefix = (
+            int(topology.arc_head_site[arc]),
+            prefixes.get(int(topology.arc_tail[arc])),
+        )
+        if prefix is not None and endpoint not in topology.arc_head_site[prefix]:
             paths.setdefault(endpoint, []).append([*prefix, arc])
     for endpoint_paths in paths.values():
         endpoint_paths.sort(key=lambda path: topology.arc_latency_ms[path].sum())

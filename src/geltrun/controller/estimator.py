@@ -61,7 +61,7 @@ _IDLE_GBPS = 1e-9  # added to rates before taking a logarithm
 
 _MIN_ELAPSED_CYCLES = 0.01  # a read sooner than this after the last one is a duplicate
 _MAX_WRAP_GROWTH = 4.0  # a decrease is a wrap only if its rate is below this multiple of the level
-_MAX_OVERSUBSCRIPTION = 1000.0  # a rate above this multiple of the site's capacity is corrupt
+_MAX_OVERSUBSCRIPTION = 1000.0  # a rate above this multiple of the router's capacity is corrupt
 _MAX_OMISSION_COUNT = 6  # a pair is idle once its router has omitted it this often in a row
 
 _READ = np.dtype([("byte_count", np.uint64), ("time_s", np.float64)])
@@ -92,7 +92,8 @@ class Estimator:
         forecast = config.planning_model.build_estimate().demands
         self._has_classes = forecast.has_classes
         self._interval_s = interval_s
-        self._site_capacity_gbps = sum_by_index(
+        self._topology = topology
+        self._router_capacity_gbps = sum_by_index(
             topology.arc_tail,
             topology.compute_arc_capacity() * (topology.arc_tail != topology.arc_head),
             topology.router_count,
@@ -124,13 +125,13 @@ class Estimator:
             return self._withdraw_steps(source, time_s)
         column, rate_gbps = np.reshape(report.rates_gbps, (-1, 2)).T
         target, pair_class = np.divmod(column.astype(np.int64), CLASS_COUNT)
-        is_valid = (column >= 0) & (target < len(self._site_capacity_gbps)) & (rate_gbps >= 0)
+        is_valid = (column >= 0) & (target < self._topology.site_count) & (rate_gbps >= 0)
         is_valid &= self._has_classes | (pair_class == TrafficClass.DEFAULT)
         if self._view is not None or not is_valid.any():
             return False
         key = compute_pair_keys(np.full_like(target, source), target, pair_class.astype(np.int8))
         pairs = self._register_pairs(key[is_valid])
-        max_gbps = _MAX_OVERSUBSCRIPTION * self._site_capacity_gbps[source]
+        max_gbps = _MAX_OVERSUBSCRIPTION * self._router_capacity_gbps[source]
         step_time_s, state = time_s - READING_DELAY_S - SHORT_READING_S, self._filter
         is_new = state["step_time_s"][pairs] < step_time_s
         is_new &= ~(self._trusted_read["time_s"][pairs] >= step_time_s + MIN_READ_INTERVAL_S)
@@ -140,7 +141,7 @@ class Estimator:
         measured_gbps = np.full(len(self._key), np.nan)
         measured_gbps[pairs] = rate_gbps
         innovation = np.log((measured_gbps + _IDLE_GBPS) / (state["level_gbps"] + _IDLE_GBPS))
-        inflation = np.full(len(self._site_capacity_gbps), np.inf)
+        inflation = np.full(len(self._router_capacity_gbps), np.inf)
         _update_filters(self._key, state, measured_gbps, innovation, inflation)
         state["step_time_s"][pairs], state["omission_count"][pairs] = step_time_s, 0
         self._earlier_read[pairs] = _NO_READ
@@ -168,14 +169,14 @@ class Estimator:
             rate_gbps, log_deviation,
         )  # fmt: skip
         rate_gbps *= self._trend.compute_factors(self._key)
-        rate_gbps = np.minimum(rate_gbps, self._site_capacity_gbps.take(source))
+        rate_gbps = np.minimum(rate_gbps, self._router_capacity_gbps.take(source))
         demands = Demands(
             source, target, rate_gbps, pair_class if self._has_classes else NO_CLASSES
         )
         return DemandEstimate(cycle, demands, log_deviation)
 
     def _update_counters(self, reads: CounterReads, max_time_s: float) -> None:
-        site_count = len(self._site_capacity_gbps)
+        router_count = self._topology.router_count
         self._has_classes |= reads.has_classes
         # A timestamp from the future would make every later read look late. A cycle's first
         # read is requested early.
@@ -183,7 +184,8 @@ class Estimator:
         max_time_s = min(max(max_time_s, start_s), start_s + self._interval_s)
         is_valid = (
             (np.minimum(reads.source, reads.target) >= 0)
-            & (np.maximum(reads.source, reads.target) < site_count)
+            & (reads.source < router_count)
+            & (reads.target < self._topology.site_count)
             & np.isfinite(reads.read_time_s)
             & (reads.read_time_s <= max_time_s)
         )
@@ -191,15 +193,15 @@ class Estimator:
         pairs = self._register_pairs(key)
         read_index = np.full(len(self._key), -1)
         read_index[pairs] = np.flatnonzero(is_valid)
-        has_reported = np.zeros(site_count, bool)
+        has_reported = np.zeros(router_count, bool)
         has_reported[key >> 32] = has_reported[list(reads.empty_sites)] = True
         measured_gbps, innovation = np.full((2, len(self._key)), np.nan)
-        score_sums = np.zeros((2, site_count))
+        score_sums = np.zeros((2, router_count))
         _measure_rates(
             self._key, self._filter, self._trusted_read, self._suspect_read,
             self._earlier_filter, self._earlier_read,
             read_index, reads.byte_count.astype(np.uint64), reads.read_time_s.astype(np.float64),
-            has_reported, self._site_capacity_gbps, _MIN_ELAPSED_CYCLES * self._interval_s,
+            has_reported, self._router_capacity_gbps, _MIN_ELAPSED_CYCLES * self._interval_s,
             measured_gbps, innovation, score_sums,
         )  # fmt: skip
         if reads.complete_sites:
@@ -353,7 +355,7 @@ def _measure_rates(
     byte_count: IntArray,
     read_time_s: FloatArray,
     has_reported: BoolArray,
-    site_capacity_gbps: FloatArray,
+    router_capacity_gbps: FloatArray,
     min_elapsed_s: float,
     measured_gbps: FloatArray,
     innovation: FloatArray,
@@ -377,7 +379,7 @@ def _measure_rates(
             trusted["byte_count"], trusted["time_s"] = count, time_s
             suspect["byte_count"], suspect["time_s"] = 0, math.nan
             continue
-        level_gbps, capacity_gbps = state["level_gbps"], site_capacity_gbps[source]
+        level_gbps, capacity_gbps = state["level_gbps"], router_capacity_gbps[source]
         rate_gbps = _select_rate(
             _compute_plausible_rate(trusted, count, time_s, level_gbps, capacity_gbps),
             _compute_plausible_rate(suspect, count, time_s, level_gbps, capacity_gbps),

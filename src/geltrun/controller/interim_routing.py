@@ -22,24 +22,26 @@ from geltrun.model.topology import Topology
 UNSEEN_RATE_GBPS = 0.001  # the initial rate limit of a pair that the forecast lacks
 
 
-def build_interim_routing(config: ControllerConfig, site: int, drains: LinkState) -> Routing:
+def build_interim_routing(config: ControllerConfig, router: int, drains: LinkState) -> Routing:
     """A pair without a usable candidate, as after a change of circuits, gets a shortest path."""
     model, topology = config.planning_model, config.network.topology
-    allowance, avoided_sites = config.safe_allowances[site], drains.drained_sites - {site}
+    allowance = config.safe_allowances[router]
+    constraints = config.network.build_path_constraints(drains.drained_sites)
     is_live = topology.compute_arc_capacity(drains.drained_links) > 0
-    is_live &= ~np.isin(topology.arc_tail, list(avoided_sites))
+    is_live &= constraints.find_transit_routers(topology, router)[topology.arc_tail]
+    is_live &= constraints.find_egress_routers(topology)[topology.arc_head]
     is_usable = is_live & (allowance.to_dense(topology.arc_count) > 0)
 
-    pairs = np.flatnonzero(model.forecast.source == site)
+    pairs = np.flatnonzero(model.forecast.source == router)
     targets, candidates = model.forecast.target[pairs], model.paths.select_demands(pairs)
-    candidates = candidates.select_paths(~find_transit_paths(topology, candidates, avoided_sites))
+    candidates = candidates.select_paths(~constraints.find_violating_paths(topology, candidates))
     site_paths: dict[int, list[list[int]]] = {target: [] for target in targets.tolist()}
     for index, (start, end) in enumerate(pairwise(candidates.path_offset)):
         site_paths[targets[candidates.path_demand[index]]].append(
             candidates.arc[start:end].tolist()
         )
     for is_allowed in is_usable, is_live:
-        for target, path in _find_shortest_paths(config.network, site, is_allowed).items():
+        for target, path in _find_shortest_paths(config.network, router, is_allowed).items():
             if not any(is_allowed[each].all() for each in site_paths.setdefault(target, [])):
                 site_paths[target].insert(0, path)
 
@@ -57,8 +59,9 @@ def build_interim_routing(config: ControllerConfig, site: int, drains: LinkState
     if model.class_fraction is not UNSET:
         is_interactive[TrafficClass.INTERACTIVE :: CLASS_COUNT] = True
         fastest_paths = find_fastest_paths(
-            topology, site, is_usable, config.network.max_segment_depth
+            topology, router, is_usable, config.network.max_segment_depth
         )
+        fastest_paths = _select_site_paths(topology, fastest_paths, topology.arc_latency_ms)
         for index in np.flatnonzero(is_interactive).tolist():
             if fastest := fastest_paths.get(int(endpoint[index])):
                 policy_paths[index] = [fastest, *(p for p in policy_paths[index] if p != fastest)]
@@ -68,8 +71,16 @@ def build_interim_routing(config: ControllerConfig, site: int, drains: LinkState
     return Routing(PolicyTable(endpoint, limit_gbps, paths, weight, traffic_class), allowance)
 
 
-def find_transit_paths(topology: Topology, paths: PathSet, sites: frozenset[int]) -> BoolArray:
-    return paths.sum_along_paths(np.isin(topology.arc_tail, list(sites)).astype(np.float64)) > 0
+def _select_site_paths(
+    topology: Topology, router_paths: dict[int, list[int]], arc_weight: FloatArray
+) -> dict[int, list[int]]:
+    """Return, by site, the path of least weight among ``router_paths``, up to its first router."""
+    site_paths: dict[int, list[int]] = {}
+    for router, path in sorted(router_paths.items(), key=lambda item: -arc_weight[item[1]].sum()):
+        site = int(topology.router_site[router])
+        is_inside = topology.router_site[topology.arc_tail[path]] == site
+        site_paths[site] = path[: is_inside.argmax()] if is_inside.any() else path
+    return {site: path for site, path in site_paths.items() if path}
 
 
 def _find_bounded_paths(network: Network, paths: PathSet, is_usable: BoolArray) -> BoolArray:
@@ -83,13 +94,13 @@ def _find_bounded_paths(network: Network, paths: PathSet, is_usable: BoolArray) 
 
 
 def find_fastest_paths(
-    topology: Topology, site: int, is_allowed: BoolArray, max_hop_count: int
+    topology: Topology, router: int, is_allowed: BoolArray, max_hop_count: int
 ) -> dict[int, list[int]]:
-    """Return, by target, the arcs of a path of the lowest latency within ``max_hop_count``."""
+    """Return, by router, the arcs of a path of the lowest latency within ``max_hop_count``."""
     arcs = np.flatnonzero(is_allowed)
     tail, head = topology.arc_tail[arcs], topology.arc_head[arcs]
-    latency_ms = np.where(np.arange(topology.router_count) == site, 0.0, np.inf)
-    paths: dict[int, list[int]] = {site: []}
+    latency_ms = np.where(np.arange(topology.router_count) == router, 0.0, np.inf)
+    paths: dict[int, list[int]] = {router: []}
     for _ in range(max_hop_count):  # Each round of Bellman-Ford adds one hop.
         via_ms = latency_ms[tail] + topology.arc_latency_ms[arcs]
         improving = np.flatnonzero(via_ms < latency_ms[head])
@@ -100,17 +111,17 @@ def find_fastest_paths(
 
 
 def _find_shortest_paths(
-    network: Network, site: int, is_allowed: BoolArray
+    network: Network, router: int, is_allowed: BoolArray
 ) -> dict[int, list[int]]:
-    """Return, by target, the arcs of a path with the fewest hops, if it fits the segment depth."""
+    """Return, by site, the arcs of a path with the fewest hops, if it fits the segment depth."""
     topology = network.topology
     graph: nx.DiGraph[int] = nx.DiGraph()
-    graph.add_node(site)
+    graph.add_node(router)
     for arc in np.flatnonzero(is_allowed).tolist():
         graph.add_edge(int(topology.arc_tail[arc]), int(topology.arc_head[arc]), arc=arc)
-    paths = nx.single_source_shortest_path(graph, site, network.max_segment_depth)
-    return {
-        target: [graph.edges[hop]["arc"] for hop in pairwise(sites)]
-        for target, sites in paths.items()
-        if target != site
+    paths = nx.single_source_shortest_path(graph, router, network.max_segment_depth)
+    router_paths = {
+        target: [graph.edges[hop]["arc"] for hop in pairwise(routers)]
+        for target, routers in paths.items()
     }
+    return _select_site_paths(topology, router_paths, np.ones(topology.arc_count))

@@ -11,13 +11,14 @@ from dataclasses import replace
 
 import numpy as np
 
-from geltrun.controller.interim_routing import build_interim_routing, find_transit_paths
+from geltrun.controller.interim_routing import build_interim_routing
 from geltrun.controller.reservations import ROUNDING_MARGIN
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import ControllerConfig, Network
 from geltrun.model.limits import MAX_PATHS_PER_POLICY
 from geltrun.model.link_state import LinkState
 from geltrun.model.messages import RouterReply
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable, Routing
 from geltrun.model.settings import Mode
 from geltrun.model.topology import Topology
@@ -161,12 +162,14 @@ def can_renew_policies(
     policies: PolicyTable, topology: Topology, site: int, drains: LinkState
 ) -> bool:
     """A drain or a retirement does not wait for a routing that is not in force."""
-    paths, drained_sites = policies.paths, drains.drained_sites - {site}
+    paths, constraints = policies.paths, PathConstraints(None, drains.drained_sites)
     capacity_gbps = topology.compute_arc_capacity(drains.drained_links)
     width_gbps = paths.sum_by_demand(paths.compute_path_minimum(capacity_gbps))
-    is_reachable = topology.find_reachable_routers([site], capacity_gbps > 0)
+    is_reachable = topology.find_sites_with(
+        topology.find_reachable_routers([site], capacity_gbps > 0)
+    )
     is_retired = ((width_gbps == 0) & is_reachable[policies.endpoint])[paths.path_demand]
-    return not (is_retired | find_transit_paths(topology, paths, drained_sites)).any()
+    return not (is_retired | constraints.find_violating_paths(topology, paths)).any()
 
 
 def _compute_limit_flows(policies: PolicyTable) -> FloatArray:

@@ -130,7 +130,8 @@ class PlanningJob:
         )
         routings = dict(sorted((kept | solution.routings).items()))
         if self.budgeted_network and link_state.down_links:
-            matrix_gbps = self.estimate.demands.to_dense(len(self.matrix_gbps))
+            topology = self.budgeted_network.topology
+            matrix_gbps = self.estimate.demands.to_dense(topology.site_count, topology.router_count)
             routings = add_backup_policies(
                 self.budgeted_network, routings, link_state, self.available_share, matrix_gbps
             )

@@ -239,7 +239,8 @@ class PlanningScheduler:
         self._planner, self._result = result.planner, result
         for row, site in enumerate(self._sites):
             if site in result.routings and self._was_reachable[row].sum() > 1:  # not itself cut off
-                self._is_planned[row, result.routings[site].policies.endpoint] = True
+                endpoint = result.routings[site].policies.endpoint
+                self._is_planned[row] |= np.isin(self._network.topology.router_site, endpoint)
         if self._job:
             self._policy.record_result(self._job, result.routings)
         if self._change:
@@ -336,7 +337,7 @@ class PlanningScheduler:
         return min(available_at_s, self._max_wait_until_s)
 
     def _find_reachable_pairs(self, link_state: LinkState) -> BoolArray:
-        """Return ``is_reachable[index in the slice, endpoint]``."""
+        """Return ``is_reachable[index in the slice, router]``."""
         topology = self._network.topology
         is_live = topology.compute_arc_capacity(link_state.down_links) > 0
         is_symmetric = np.array_equal(is_live[::2], is_live[1::2])
@@ -344,14 +345,14 @@ class PlanningScheduler:
         for site in self._sites:
             row = next((row for row in rows if row[site]), None) if is_symmetric else None
             rows.append(topology.find_reachable_routers([site], is_live) if row is None else row)
-        return np.array(rows, bool).reshape(len(self._sites), topology.site_count)
+        return np.array(rows, bool).reshape(len(self._sites), topology.router_count)
 
     def _build_matrix(self, estimate: DemandEstimate) -> FloatArray:
         """Omit the traffic that no plan could deliver, so that it counts as no loss."""
         topology = self._network.topology
         matrix_gbps = estimate.demands.to_dense(topology.site_count, topology.router_count)
         for site, is_reachable in zip(self._sites, self._is_reachable, strict=True):
-            matrix_gbps[site] *= is_reachable
+            matrix_gbps[site] *= topology.find_sites_with(is_reachable)
         return matrix_gbps
 
     def _charge_wait(self, now_s: float) -> None:

@@ -22,8 +22,8 @@ _MAX_MISSED_COUNT = 1  # of consecutive reads
 class TrendTracker:
     """A *group* is one source's traffic of one class. ``key[pair]`` are the estimator's keys."""
 
-    def __init__(self, site_count: int) -> None:
-        group_count = site_count * CLASS_COUNT
+    def __init__(self, router_count: int) -> None:
+        group_count = router_count * CLASS_COUNT
         # [sample, group], oldest first
         self._level_gbps, self._time_s = np.full((2, _SAMPLE_COUNT, group_count), np.nan)
         self._missed_count = np.zeros(group_count, int)

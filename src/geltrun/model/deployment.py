@@ -8,6 +8,7 @@ from msgspec import UNSET, UnsetType
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.classes import LatencyBound
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, Routing
 from geltrun.model.topology import Topology
@@ -34,6 +35,11 @@ class Network:
         """[router]; deployments store it as ``site_slice``."""
         return self.site_slice
 
+    def build_path_constraints(
+        self, drained_routers: frozenset[int] = frozenset()
+    ) -> PathConstraints:
+        return PathConstraints(self.max_segment_depth, drained_routers)
+
     def compute_latency_bound(self, lowest_latency_ms: FloatArray) -> FloatArray:
         """Return the bound of interactive traffic in ms, given each pair's lowest live latency."""
         return (self.latency_bound or LatencyBound()).compute_max_latency(lowest_latency_ms)
@@ -46,7 +52,7 @@ class Network:
 class PlanningModel:
     """What every controller's planner starts from."""
 
-    forecast: Demands  # the history's pairs at their peak, without self pairs or classes
+    forecast: Demands  # the history's peak by ingress router, without local pairs or classes
     log_deviation: FloatArray  # [pair], scale of the log change between history rows
     paths: PathSet  # candidates of each forecast pair; none if it is unreachable
     is_regularized: BoolArray  # [arc]

@@ -2,9 +2,10 @@
 
 A *risk* is a set of arcs that fail together. While a demand is searched, each risk on its primary
 adds a penalty to all of its arcs, so an unavoidable risk does not prevent avoiding the others. The
-search is A* from the target, guided by one shortest path tree per source.
+search is A* from the routers of the target site, guided by one shortest path tree per source.
 """
 
+from dataclasses import replace
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -17,18 +18,20 @@ from geltrun.model.arrays import (
     compact_indexes,
     compute_row_lengths,
 )
+from geltrun.model.path_constraints import NOT_DRAINED, PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.solver.compilation import compile_inline, compile_kernel
 from geltrun.solver.compiled_paths import CompiledPathSet, compile_paths
-from geltrun.solver.path_search import Graph, search_guided
-from geltrun.solver.paths import build_graph, search_paths
+from geltrun.solver.path_search import Graph, Targets, search_guided
+from geltrun.solver.paths import build_graph, build_site_targets, compute_router_distances
 
 # In units of the mean weight of a shortest path.
 RISK_PENALTY = 30.0
-SITE_PENALTY = 1.5  # delays the expansion of the primary's transit sites
+SITE_PENALTY = 1.5  # delays the expansion of the routers of the primary's transit sites
+ROUTER_PENALTY = 1.5  # further delays that of the primary's own routers, where they have siblings
 REUSE_PENALTY = 0.5  # for an arc of the demand's earlier backups
-HEURISTIC_FACTOR = 2.0  # overstates the remaining distance, so that fewer sites are expanded
+HEURISTIC_FACTOR = 2.0  # overstates the remaining distance, so that fewer routers are expanded
 
 
 class SharedRisks(NamedTuple):
@@ -54,53 +57,80 @@ def find_backup_paths(
     arc_weight: FloatArray,
     primaries: PathSet,
     path_count: IntArray,
-    max_hops: int,
-    drained_sites: frozenset[int] = frozenset(),
+    constraints: PathConstraints,
 ) -> PathSet:
     """Return ``path_count[demand]`` paths, which repeat a path if there is no other.
 
-    A demand has at most one primary. It has a finite weight and at most ``max_hops`` arcs.
+    A demand has at most one primary. It has a finite weight and satisfies ``constraints``.
     """
-    primaries, site_count = compile_paths(primaries), topology.router_count
+    primaries, router_count = compile_paths(primaries), topology.router_count
     source = topology.arc_tail.take(primaries.arc.take(primaries.path_offset[:-1]))
     sources, source_row = compact_indexes(source)
-    pairs = sources.repeat(site_count), np.tile(np.arange(site_count), len(sources))
+    unlimited = replace(constraints, max_hops=None)
     distance, hop_distance = (
-        search_paths(topology, weight, *pairs, None, 0.0, drained_sites)[1].reshape(-1, site_count)
+        compute_router_distances(topology, weight, sources, unlimited)
         for weight in (arc_weight, np.where(np.isfinite(arc_weight), 1.0, np.inf))
     )
-    # The search enters no site that is too many hops from the source.
-    for site in drained_sites:
-        hop_distance[sources != site, site] = np.inf
+    # The search enters no router that is too many hops from the source.
+    if constraints.drained_routers:
+        group = constraints.compute_drain_groups(topology)
+        hop_distance[(group != NOT_DRAINED) & (group != group[sources, None])] = np.inf
     reachable = distance[np.isfinite(distance)]
     unit = reachable.sum() / max(len(reachable), 1) or 1.0
     demand_offset = build_offsets(path_count * compute_row_lengths(primaries.demand_offset))
     path_offset, arc = _search_backup_paths(
         build_graph(topology, arc_weight[np.arange(topology.arc_count) ^ 1] / unit),
-        _find_shared_risks(topology), HEURISTIC_FACTOR / unit * distance, hop_distance, source_row,
+        _find_shared_risks(topology), build_site_targets(topology, constraints),
+        HEURISTIC_FACTOR / unit * distance, hop_distance, source_row,
         primaries.path_offset, primaries.arc, demand_offset.take(primaries.path_demand + 1),
-        min(int(max_hops), site_count),
+        min(constraints.get_max_hops(topology), router_count),
     )  # fmt: skip
     return CompiledPathSet(demand_offset, path_offset, arc)
 
 
 @compile_inline
 def _penalize_primary(
-    graph: Graph, risks: SharedRisks, primary: IntArray, remaining_weight: FloatArray, sign: float
+    graph: Graph,
+    risks: SharedRisks,
+    sites: Targets,
+    primary: IntArray,
+    remaining_weight: FloatArray,
+    sign: float,
 ) -> None:
+    last_site = source_site = graph.router_site[graph.arc_head[primary[0] ^ 1]]
     for hop in range(len(primary)):
         bundle = primary[hop] >> 1
         for index in range(risks.offset[bundle], risks.offset[bundle + 1]):
             graph.weight[graph.arc_edge[2 * risks.bundle[index]]] += sign * RISK_PENALTY
             graph.weight[graph.arc_edge[2 * risks.bundle[index] + 1]] += sign * RISK_PENALTY
-        if hop > 0:
-            remaining_weight[graph.arc_head[primary[hop - 1]]] += sign * SITE_PENALTY
+        router = graph.arc_head[primary[hop]]
+        site = graph.router_site[router]
+        start, end = sites.offset[site], sites.offset[site + 1]
+        if end > start + 1:
+            remaining_weight[router] += sign * ROUTER_PENALTY
+        if site != last_site and site != source_site and hop < len(primary) - 1:
+            for index in range(start, end):
+                remaining_weight[sites.router[index]] += sign * SITE_PENALTY
+        last_site = site
+
+
+@compile_inline
+def _find_egress_range(sites: Targets, egress: int) -> tuple[int, int]:
+    """Select the routers of the site of ``egress``; the drained ones only if it is drained."""
+    site = sites.router_target[egress]
+    start, end = np.int64(sites.offset[site]), np.int64(sites.offset[site + 1])
+    count, is_fallback = 0, False
+    for index in range(start, end):
+        count += not sites.is_fallback[index]
+        is_fallback |= sites.is_fallback[index] and sites.router[index] == egress
+    return int(start), int(end if is_fallback else start + count)
 
 
 @compile_kernel
 def _search_backup_paths(
     graph: Graph,
     risks: SharedRisks,
+    sites: Targets,
     remaining_weight: FloatArray,
     remaining_hops: FloatArray,
     source_row: IntArray,
@@ -113,20 +143,23 @@ def _search_backup_paths(
 
     An edge of ``graph`` has the weight of its arc's reverse.
     """
-    site_count, path_count = len(graph.offset) - 1, path_end[-1] if len(path_end) else 0
-    distance, priority = np.empty(site_count), np.empty(site_count)
+    router_count, path_count = len(graph.offset) - 1, path_end[-1] if len(path_end) else 0
+    distance, priority = np.empty(router_count), np.empty(router_count)
     distance.fill(np.inf)
-    scratch, edges = np.empty((5, site_count), np.uint32), np.empty(site_count, np.uint32)
+    routers = np.arange(router_count).astype(np.int32)
+    scratch, edges = np.empty((5, router_count), np.uint32), np.empty(router_count, np.uint32)
     path_offset, arc = np.empty(path_count + 1, np.int32), np.empty(path_count * max_hops, np.int32)
     path_offset[0] = path = end = 0
     for index in range(len(path_end)):
         primary = primary_arc[primary_offset[index] : primary_offset[index + 1]]
-        source, target = graph.arc_head[primary[0] ^ 1], graph.arc_head[primary[-1]]
+        source = graph.arc_head[primary[0] ^ 1]
+        first, last = _find_egress_range(sites, graph.arc_head[primary[-1]])
+        egresses = sites.router[first:last]
         row, start = source_row[index], end
-        _penalize_primary(graph, risks, primary, remaining_weight[row], 1.0)
+        _penalize_primary(graph, risks, sites, primary, remaining_weight[row], 1.0)
         while path < path_end[index]:
             hop_count = search_guided(
-                graph, target, source, remaining_weight[row], remaining_hops[row],
+                graph, egresses, routers, source, remaining_weight[row], remaining_hops[row],
                 max_hops, distance, priority, scratch, edges,
             )  # fmt: skip
             for hop in range(hop_count):
@@ -136,5 +169,5 @@ def _search_backup_paths(
             path_offset[path] = end
         for hop in range(start, end):
             graph.weight[graph.arc_edge[arc[hop] ^ 1]] -= REUSE_PENALTY
-        _penalize_primary(graph, risks, primary, remaining_weight[row], -1.0)
+        _penalize_primary(graph, risks, sites, primary, remaining_weight[row], -1.0)
     return path_offset, arc[:end]

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
+from geltrun.model.path_constraints import NOT_DRAINED
 from geltrun.solver.compilation import compile_inline, compile_kernel
 
 # Each use of an arc by a demand's earlier candidates multiplies its weight by this factor.
@@ -22,12 +23,22 @@ _ROW_MASK, _ARC_MASK = (1 << _HOP_SHIFT - _ROW_SHIFT) - 1, (1 << _ROW_SHIFT) - 1
 class Graph(NamedTuple):
     """Adjacency lists. An edge is an arc's index in the order of tails."""
 
-    offset: IntArray  # [site + 1], into the edges
+    offset: IntArray  # [router + 1], into the edges
     arc: IntArray  # [edge]
     head: IntArray  # [edge]
     weight: FloatArray  # [edge]
     arc_head: IntArray  # [arc]
     arc_edge: IntArray  # [arc]
+    router_site: IntArray  # [router]
+
+
+class Targets(NamedTuple):
+    """The routers at which a path to each target may end, with the drained ones last."""
+
+    offset: IntArray  # [target + 1]
+    router: IntArray
+    is_fallback: BoolArray  # by index in ``router``; it is used only if no earlier one is reachable
+    router_target: IntArray  # [router]
 
 
 @compile_kernel
@@ -39,39 +50,46 @@ def _grow_array(array: IntArray, min_length: int) -> IntArray:
 
 
 @compile_kernel
-def _label_sites(
-    graph: Graph, roots: IntArray, is_transit: BoolArray, max_hops: int
+def _label_routers(
+    graph: Graph, roots: IntArray, drain_group: IntArray, max_hops: int
 ) -> tuple[FloatArray, IntArray, IntArray]:
     """Run Bellman-Ford from all ``roots`` at once. Round ``h`` finds the best paths of ``h`` hops.
 
-    Return ``distance[site, root]``, ``label[site, root]`` and ``history``. Under a hop limit the
-    best paths form no tree, so each round appends the labels of its improved sites to ``history``.
+    Return ``distance[router, root]``, ``label[router, root]`` and ``history``. Under a hop limit
+    the best paths form no tree, so each round appends its improved routers' labels to ``history``.
     """
-    site_count = len(is_transit)
-    shape = site_count, ROOT_COUNT
+    router_count = len(drain_group)
+    shape = router_count, ROOT_COUNT
     distance, label, frontier_distance = np.empty(shape), np.empty(shape, np.int64), np.empty(shape)
-    frontier, is_reached = np.empty(site_count, np.uint32), np.empty(site_count, np.uint32)
-    for site in range(site_count):
-        is_reached[site] = False
+    frontier, is_reached = np.empty(router_count, np.uint32), np.empty(router_count, np.uint32)
+    for router in range(router_count):
+        is_reached[router] = False
         for root in range(ROOT_COUNT):
-            distance[site, root], label[site, root] = np.inf, 0
+            distance[router, root], label[router, root] = np.inf, 0
     for root in range(len(roots)):
         distance[roots[root], root], is_reached[roots[root]] = 0.0, True
     history: IntArray = np.empty(0, np.int64)
     row_count = 0
     for hop_count in range(max_hops):
-        if (row_count + site_count) * ROOT_COUNT > len(history):
-            history = _grow_array(history, (row_count + 4 * site_count) * ROOT_COUNT)
+        if (row_count + router_count) * ROOT_COUNT > len(history):
+            history = _grow_array(history, (row_count + 4 * router_count) * ROOT_COUNT)
         frontier_size = 0
-        for site in range(site_count):
+        for router in range(router_count):
             is_improved = False
-            if is_reached[site] and (is_transit[site] or hop_count == 0):
+            if is_reached[router]:
                 row = history[(row_count + frontier_size) * ROOT_COUNT :]
                 for root in range(ROOT_COUNT):
-                    is_improved |= label[site, root] >> _HOP_SHIFT == hop_count
-                    row[root] = label[site, root]
-                    frontier_distance[frontier_size, root] = distance[site, root]
-            frontier[frontier_size], is_reached[site] = site, False
+                    is_improved |= label[router, root] >> _HOP_SHIFT == hop_count
+                    row[root] = label[router, root]
+                    frontier_distance[frontier_size, root] = distance[router, root]
+                if drain_group[router] != NOT_DRAINED:
+                    is_improved = False
+                    for root in range(len(roots)):
+                        if drain_group[roots[root]] == drain_group[router]:
+                            is_improved |= label[router, root] >> _HOP_SHIFT == hop_count
+                        else:
+                            frontier_distance[frontier_size, root] = np.inf
+            frontier[frontier_size], is_reached[router] = router, False
             frontier_size += is_improved
         if frontier_size == 0:
             break
@@ -92,20 +110,38 @@ def _label_sites(
     return distance, label, history
 
 
+@compile_inline
+def _select_egress(
+    targets: Targets, target: int, root: int, distance: FloatArray, label: IntArray
+) -> int:
+    """Of equally distant routers, the one with the fewest hops has no other on its path."""
+    best = targets.router[targets.offset[target]]
+    for index in range(targets.offset[target] + 1, targets.offset[target + 1]):
+        router = targets.router[index]
+        is_first_fallback = targets.is_fallback[index] and not targets.is_fallback[index - 1]
+        if is_first_fallback and distance[best, root] < np.inf:
+            break
+        is_nearer = distance[router, root] < distance[best, root]
+        is_equal = distance[router, root] == distance[best, root]
+        best = router if is_nearer | is_equal & (label[router, root] < label[best, root]) else best
+    return int(best)
+
+
 @compile_kernel
 def search_shortest_paths(
     graph: Graph,
-    is_transit: BoolArray,
+    drain_group: IntArray,
     max_hops: int,
     source: IntArray,
+    targets: Targets,
     target: IntArray,
     last_arc: IntArray,
     max_weight: FloatArray,
 ) -> tuple[FloatArray, IntArray, IntArray, IntArray]:
     """Return ``distance[demand]``, and a PathSet's arrays for the paths below ``max_weight``.
 
-    Unless ``last_arc[demand]`` is -1, the path continues over it, or is omitted if that is a loop.
-    The last two arrays may have one value for all demands.
+    Unless ``last_arc[demand]`` is -1, the path continues over it, or is omitted if it has
+    visited the site that this arc enters. The last two arrays may have one value for all demands.
     """
     distance, demand_root = np.empty(len(source)), np.empty(len(source), np.uint32)
     demand_offset = np.empty(len(source) + 1, np.int32)
@@ -121,23 +157,29 @@ def search_shortest_paths(
                     break
                 roots[root_count], root_count = source[end], root_count + 1
             demand_root[end], end = root_count - 1, end + 1
-        site_distance, label, history = _label_sites(
-            graph, roots[:root_count], is_transit, max_hops
+        router_distance, label, history = _label_routers(
+            graph, roots[:root_count], drain_group, max_hops
         )
         for demand in range(start, end):
-            site, root = np.uint32(target[demand]), demand_root[demand]
-            distance[demand], hop_label = site_distance[site, root], label[site, root]
+            router, root = source[demand], demand_root[demand]
+            if targets.router_target[router] != target[demand]:
+                router = np.uint32(
+                    _select_egress(targets, target[demand], root, router_distance, label)
+                )
+            distance[demand], hop_label = router_distance[router, root], label[router, root]
             if distance[demand] < max_weight[min(demand, len(max_weight) - 1)]:
                 hop_start, last = path_offset[path_count], last_arc[min(demand, len(last_arc) - 1)]
                 hop_end = hop_start + (hop_label >> _HOP_SHIFT)
                 if hop_end >= len(arcs):
                     arcs = _grow_array(arcs, hop_end + 1)
                 arcs[hop_end], path_offset[path_count + 1] = last, hop_end + (last >= 0)
-                last_site = graph.arc_head[last] if last >= 0 else -1
+                last_site = graph.router_site[graph.arc_head[last]] if last >= 0 else -1
                 is_valid = hop_label > 0 or last >= 0
                 for hop in range(hop_end - 1, hop_start - 1, -1):
                     arcs[np.uint64(hop)] = hop_label & _ARC_MASK
-                    is_valid &= graph.arc_head[hop_label & _ARC_MASK] != last_site
+                    is_valid &= (
+                        graph.router_site[graph.arc_head[hop_label & _ARC_MASK]] != last_site
+                    )
                     hop_label = history[(hop_label >> _ROW_SHIFT & _ROW_MASK) * ROOT_COUNT + root]
                 path_count += is_valid
             demand_offset[demand + 1] = path_count
@@ -147,7 +189,8 @@ def search_shortest_paths(
 @compile_inline
 def search_guided(
     graph: Graph,
-    source: int,
+    sources: IntArray,
+    router_target: IntArray,
     target: int,
     remaining_weight: FloatArray,
     remaining_hops: FloatArray,
@@ -157,43 +200,47 @@ def search_guided(
     scratch: IntArray,
     path: IntArray,
 ) -> int:
-    """Run A* and write the edges to ``path``, last first. Return the hop count.
+    """Run A* from all ``sources`` to the first router with ``router_target[router] == target``.
 
-    ``distance`` is all ``inf`` on entry and on return. The bounds by site are so tight that few
-    sites are expanded, so the queue is a plain array: ``queue[:closed_count]`` is closed.
+    Write the edges to ``path``, last first, and return the hop count.
+    ``distance`` is all ``inf`` on entry and on return. The bounds by router are so tight that few
+    routers are expanded, so the queue is a plain array: ``queue[:closed_count]`` is closed.
     """
     queue, queue_index = scratch[0], scratch[1]
     parent, parent_edge, hop_count = scratch[2], scratch[3], scratch[4]
-    queue[0], priority[0], distance[source], hop_count[source] = source, 0.0, 0.0, 0
-    closed_count, queue_length = 0, 1
+    closed_count, queue_length = 0, len(sources)
+    for index, source in enumerate(sources):
+        queue[index], priority[index] = source, remaining_weight[source]
+        distance[source], hop_count[source] = 0.0, 0
     while True:
         best_index, best_priority = closed_count, np.inf
         for index in range(closed_count, queue_length):
-            site_priority = priority[np.uint64(index)]
-            best_index = index if site_priority <= best_priority else best_index
-            best_priority = min(best_priority, site_priority)
-        site, displaced = queue[best_index], queue[closed_count]
-        if site == target:
+            router_priority = priority[np.uint64(index)]
+            best_index = index if router_priority <= best_priority else best_index
+            best_priority = min(best_priority, router_priority)
+        router, displaced = queue[best_index], queue[closed_count]
+        if router_target[router] == target:
             break
-        queue[best_index], queue[closed_count] = displaced, site
+        queue[best_index], queue[closed_count] = displaced, router
         priority[best_index], queue_index[displaced] = priority[closed_count], best_index
         closed_count += 1
-        site_distance, site_hops = distance[site], hop_count[site]
-        for edge in range(graph.offset[site], graph.offset[site + 1]):
-            head, head_distance = graph.head[edge], site_distance + graph.weight[edge]
-            if head_distance < distance[head] and site_hops + remaining_hops[head] < max_hops:
+        router_distance, router_hops = distance[router], hop_count[router]
+        for edge in range(graph.offset[router], graph.offset[router + 1]):
+            head, head_distance = graph.head[edge], router_distance + graph.weight[edge]
+            if head_distance < distance[head] and router_hops + remaining_hops[head] < max_hops:
                 if distance[head] == np.inf:
                     queue[queue_length], queue_index[head] = head, queue_length
                     queue_length += 1
                 priority[queue_index[head]] = head_distance + remaining_weight[head]
-                distance[head], hop_count[head] = head_distance, site_hops + 1
-                parent[head], parent_edge[head] = site, edge
-        distance[site] = -np.inf
+                distance[head], hop_count[head] = head_distance, router_hops + 1
+                parent[head], parent_edge[head] = router, edge
+        distance[router] = -np.inf
     for index in range(queue_length):
         distance[queue[index]] = np.inf
-    for hop in range(hop_count[target]):
-        path[hop], site = parent_edge[site], parent[site]
-    return int(hop_count[target])
+    path_length = hop_count[router]
+    for hop in range(path_length):
+        path[hop], router = parent_edge[router], parent[router]
+    return int(path_length)
 
 
 @compile_kernel
@@ -209,16 +256,16 @@ def search_detours(
     max_hops: int,
 ) -> tuple[IntArray, IntArray, IntArray]:
     """Return (detour_count[demand], hop_count[detour], arcs) for the given shortest paths."""
-    site_count = len(graph.offset) - 1
+    router_count = len(graph.offset) - 1
     # Loops fill the arrays: np.full, np.zeros and copy would each be compiled separately.
     base_weight = np.empty(len(graph.arc))
     for edge in range(len(graph.arc)):
         base_weight[edge] = graph.weight[edge]
-    distance, priority = np.empty(site_count), np.empty(site_count)
-    for site in range(site_count):
-        distance[site] = np.inf
-    scratch = np.empty((5, site_count), np.uint32)
-    found = np.empty((max_detours + 2, site_count), np.uint32)
+    distance, priority = np.empty(router_count), np.empty(router_count)
+    for router in range(router_count):
+        distance[router] = np.inf
+    scratch = np.empty((5, router_count), np.uint32)
+    found = np.empty((max_detours + 2, router_count), np.uint32)
     length = np.empty(max_detours + 2, np.int32)
     detour_count = np.empty(len(source), np.int32)
     hop_count = np.empty(len(source) * max_detours, np.int32)
@@ -232,8 +279,8 @@ def search_detours(
         count, repeat_count, end = 1, 0, target[demand]
         while length[0] > 0 and count <= max_detours and repeat_count <= MAX_REPEATS:
             length[count] = search_guided(
-                graph, source[demand], end, remaining_weight[end], remaining_hops[end],
-                max_hops, distance, priority, scratch, found[count],
+                graph, source[demand : demand + 1], graph.router_site, end, remaining_weight[end],
+                remaining_hops[end], max_hops, distance, priority, scratch, found[count],
             )  # fmt: skip
             is_repeat = False
             for other in range(count):
@@ -246,8 +293,8 @@ def search_detours(
             repeat_count += is_repeat
             count += not is_repeat
         detour_count[demand] = count - 1
-        if arc_end + count * site_count > len(arcs):
-            arcs = _grow_array(arcs, arc_end + count * site_count)
+        if arc_end + count * router_count > len(arcs):
+            arcs = _grow_array(arcs, arc_end + count * router_count)
         for index in range(count):
             for hop in range(length[index]):
                 edge = found[index, length[index] - 1 - hop]

@@ -1,16 +1,18 @@
 """Shortest paths, diverse candidates and column generation.
 
-``arc_weight[arc]`` is non-negative, and ``inf`` on an arc that must not be used. ``source`` and
-``target`` are unique pairs of sites; searches are fastest when equal sources are adjacent.
-``max_hops=None`` is no hop limit. A self pair or an unreachable pair gets no path. No path visits
-a site twice.
+``arc_weight[arc]`` is non-negative, and ``inf`` on an arc that must not be used. A demand leads
+from the router ``source`` to the first router of the site ``target`` that its path reaches.
+Searches are fastest when equal sources are adjacent. A source in its target site, and an
+unreachable pair, get no path. No path visits a router twice.
 """
 
+from dataclasses import replace
 from functools import lru_cache
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets
+from geltrun.model.arrays import FloatArray, IntArray, build_offsets, select_rows
+from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.solver.compiled_paths import (
@@ -19,7 +21,7 @@ from geltrun.solver.compiled_paths import (
     compute_demand_minimum,
     merge_paths,
 )
-from geltrun.solver.path_search import Graph, search_detours, search_shortest_paths
+from geltrun.solver.path_search import Graph, Targets, search_detours, search_shortest_paths
 
 # A detour search overstates the remaining distance by this factor, which halves its time.
 HEURISTIC_FACTOR = 1.1
@@ -30,10 +32,36 @@ def compute_distances(
     arc_weight: FloatArray,
     source: IntArray,
     target: IntArray,
-    max_hops: int | None = None,
+    constraints: PathConstraints = NO_CONSTRAINTS,
 ) -> FloatArray:
-    """Return each demand's least path weight: 0 for a self pair, ``inf`` if unreachable."""
-    return search_paths(topology, arc_weight, source, target, max_hops, 0.0)[1]
+    """Return each demand's least path weight: 0 inside a site, ``inf`` if unreachable."""
+    return search_paths(topology, arc_weight, source, target, 0.0, constraints)[1]
+
+
+def compute_router_distances(
+    topology: Topology,
+    arc_weight: FloatArray,
+    sources: IntArray,
+    constraints: PathConstraints = NO_CONSTRAINTS,
+) -> FloatArray:
+    """Return ``distance[index in sources, router]``."""
+    count = topology.router_count
+    pairs = sources.repeat(count), np.tile(np.arange(count), len(sources))
+    targets = _build_router_targets(count)
+    return _search_targets(topology, arc_weight, *pairs, targets, 0.0, constraints)[1].reshape(
+        -1, count
+    )
+
+
+def compute_distances_to_sites(
+    topology: Topology, arc_weight: FloatArray, sites: IntArray
+) -> FloatArray:
+    """Return ``distance[index in sites, router]``, from the router to the site."""
+    targets = build_site_targets(topology, NO_CONSTRAINTS)
+    offset, index = select_rows(targets.offset.view(np.int32), sites)
+    reverse_weight = arc_weight[np.arange(topology.arc_count) ^ 1]
+    distance = compute_router_distances(topology, reverse_weight, targets.router[index])
+    return np.minimum.reduceat(distance, offset[:-1])
 
 
 def find_shortest_paths(
@@ -41,10 +69,10 @@ def find_shortest_paths(
     arc_weight: FloatArray,
     source: IntArray,
     target: IntArray,
-    max_hops: int | None = None,
+    constraints: PathConstraints = NO_CONSTRAINTS,
 ) -> PathSet:
     """Return each demand's path of least weight; among equals, one with the fewest hops."""
-    return search_paths(topology, arc_weight, source, target, max_hops, np.inf)[0]
+    return search_paths(topology, arc_weight, source, target, np.inf, constraints)[0]
 
 
 def search_paths(
@@ -52,28 +80,25 @@ def search_paths(
     arc_weight: FloatArray,
     source: IntArray,
     target: IntArray,
-    max_hops: int | None,
     max_weight: FloatArray | float,
-    drained_sites: frozenset[int] = frozenset(),
-    last_arc: IntArray | int = -1,
+    constraints: PathConstraints = NO_CONSTRAINTS,
 ) -> tuple[CompiledPathSet, FloatArray]:
-    """Return the shortest paths that weigh less than ``max_weight``, and every distance.
+    """Return the shortest paths that weigh less than ``max_weight``, and every distance."""
+    targets = build_site_targets(topology, constraints)
+    return _search_targets(topology, arc_weight, source, target, targets, max_weight, constraints)
 
-    No path transits ``drained_sites``. ``last_arc[demand]`` extends a path beyond its target.
-    """
-    ends = np.array([source, target]).astype(np.uint32)
-    if len(source) and ends.max() >= topology.router_count:
-        raise ValueError(f"source or target has a site outside 0 to {topology.router_count - 1}")
-    distance, demand_offset, path_offset, arc = search_shortest_paths(
-        build_graph(topology, arc_weight),
-        find_transit_sites(topology.router_count, drained_sites),
-        topology.router_count if max_hops is None else int(max_hops),
-        ends[0],
-        ends[1],
-        np.array(last_arc, np.int32, ndmin=1),
-        np.array(max_weight, np.float64, ndmin=1),
-    )
-    return CompiledPathSet(demand_offset, path_offset, arc), distance
+
+def find_paths_over_arcs(
+    topology: Topology,
+    arc_weight: FloatArray,
+    source: IntArray,
+    last_arc: IntArray,
+    constraints: PathConstraints,
+) -> CompiledPathSet:
+    """Return each demand's shortest path that ends with ``last_arc``, unless that has a loop."""
+    prefix = replace(constraints, max_hops=constraints.get_max_hops(topology) - 1)
+    tail, targets = topology.arc_tail.take(last_arc), _build_router_targets(topology.router_count)
+    return _search_targets(topology, arc_weight, source, tail, targets, np.inf, prefix, last_arc)[0]
 
 
 def find_diverse_paths(
@@ -85,7 +110,8 @@ def find_diverse_paths(
     max_hops: int | None = None,
 ) -> PathSet:
     """Return up to ``path_count`` paths per demand that share few arcs, the shortest first."""
-    shortest = find_shortest_paths(topology, arc_weight, source, target, max_hops)
+    constraints, sites = PathConstraints(max_hops), np.arange(topology.site_count)
+    shortest = find_shortest_paths(topology, arc_weight, source, target, constraints)
     is_usable = np.isfinite(arc_weight)
     # A multiplicative penalty needs positive weights.
     min_weight = 0.01 * arc_weight[is_usable].sum() / max(is_usable.sum(), 1) or 1.0
@@ -95,14 +121,14 @@ def find_diverse_paths(
     ordered = shortest.select_demands(order)
     detour_count, hop_count, arc = search_detours(
         build_graph(topology, arc_weight),
-        HEURISTIC_FACTOR * _compute_distances_to_sites(topology, arc_weight),
-        _compute_distances_to_sites(topology, np.where(is_usable, 1.0, np.inf)),
-        source[order].astype(np.int32),
+        HEURISTIC_FACTOR * compute_distances_to_sites(topology, arc_weight, sites),
+        compute_distances_to_sites(topology, np.where(is_usable, 1.0, np.inf), sites),
+        source[order].astype(np.uint32),
         target[order].astype(np.int32),
         ordered.path_offset[ordered.demand_offset],
         ordered.arc,
         path_count - 1,
-        topology.router_count if max_hops is None else int(max_hops),
+        constraints.get_max_hops(topology),
     )
     detours = PathSet(build_offsets(detour_count), build_offsets(hop_count), arc)
     return merge_paths(shortest, detours.select_demands(np.argsort(order)), are_disjoint=True).paths
@@ -114,7 +140,7 @@ def add_priced_paths(
     arc_weight: FloatArray,
     source: IntArray,
     target: IntArray,
-    max_hops: int | None = None,
+    constraints: PathConstraints = NO_CONSTRAINTS,
     min_gain: float = 1e-3,
 ) -> MergedPaths:
     """Add each demand's shortest path where it improves on the demand's paths by ``min_gain``.
@@ -122,7 +148,7 @@ def add_priced_paths(
     ``arc_weight`` is the price plus the cost of an arc. ``min_gain`` must be positive.
     """
     threshold = compute_demand_minimum(paths, paths.sum_along_paths(arc_weight)) - min_gain
-    added = search_paths(topology, arc_weight, source, target, max_hops, threshold)[0]
+    added = search_paths(topology, arc_weight, source, target, threshold, constraints)[0]
     return merge_paths(paths, added, are_disjoint=True)
 
 
@@ -141,17 +167,48 @@ def _build_adjacency(topology: Topology) -> Graph:
     )
     offset = build_offsets(np.bincount(topology.arc_tail, minlength=topology.router_count))
     edges = arc.astype(np.int32), arc_head[arc], np.zeros(len(arc))
-    return Graph(offset.astype(np.uint32), *edges, arc_head, np.argsort(arc).astype(np.uint32))
+    arc_edge, site = np.argsort(arc).astype(np.uint32), topology.router_site.astype(np.int32)
+    return Graph(offset.astype(np.uint32), *edges, arc_head, arc_edge, site)
 
 
 @lru_cache(maxsize=4)
-def find_transit_sites(site_count: int, drained_sites: frozenset[int]) -> BoolArray:
-    return ~np.isin(np.arange(site_count), list(drained_sites))
+def build_site_targets(topology: Topology, constraints: PathConstraints) -> Targets:
+    is_fallback = ~constraints.find_egress_routers(topology)
+    router = np.lexsort((is_fallback, topology.router_site)).astype(np.uint32)
+    offset = build_offsets(topology.site_router_count).view(np.uint32)
+    return Targets(offset, router, is_fallback[router], topology.router_site.astype(np.int32))
 
 
-def _compute_distances_to_sites(topology: Topology, arc_weight: FloatArray) -> FloatArray:
-    """Return ``distance[target, site]``, from the site to the target."""
-    shape = (topology.router_count, topology.router_count)
-    target, site = np.indices(shape).reshape(2, -1)
-    reverse_weight = arc_weight[np.arange(topology.arc_count) ^ 1]
-    return compute_distances(topology, reverse_weight, target, site).reshape(shape)
+@lru_cache(maxsize=2)
+def _build_router_targets(router_count: int) -> Targets:
+    """Return targets that are single routers."""
+    offset, is_fallback = np.arange(router_count + 1, dtype=np.uint32), np.zeros(router_count, bool)
+    return Targets(offset, offset[:-1], is_fallback, offset[:-1].view(np.int32))
+
+
+def _search_targets(
+    topology: Topology,
+    arc_weight: FloatArray,
+    source: IntArray,
+    target: IntArray,
+    targets: Targets,
+    max_weight: FloatArray | float,
+    constraints: PathConstraints,
+    last_arc: IntArray | int = -1,
+) -> tuple[CompiledPathSet, FloatArray]:
+    source, target = source.astype(np.uint32), target.astype(np.uint32)
+    if source.max(initial=0) >= topology.router_count:
+        raise ValueError(f"source has a router outside 0 to {topology.router_count - 1}")
+    if target.max(initial=0) >= len(targets.offset) - 1:
+        raise ValueError(f"target has a site outside 0 to {len(targets.offset) - 2}")
+    distance, demand_offset, path_offset, arc = search_shortest_paths(
+        build_graph(topology, arc_weight),
+        constraints.compute_drain_groups(topology),
+        constraints.get_max_hops(topology),
+        source,
+        targets,
+        target,
+        np.array(last_arc, np.int32, ndmin=1),
+        np.array(max_weight, np.float64, ndmin=1),
+    )
+    return CompiledPathSet(demand_offset, path_offset, arc), distance

@@ -20,11 +20,12 @@ from scipy.sparse import coo_array, vstack
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets, sum_by_index
 from geltrun.model.packing import USABLE_FRACTION, limit_flows, shrink_flows
+from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
 from geltrun.solver.compiled_paths import compute_demand_minimum, merge_paths
-from geltrun.solver.paths import compute_distances, find_transit_sites, search_paths
+from geltrun.solver.paths import compute_distances_to_sites, search_paths
 
 MIN_SHORTFALL = 1e-7  # of a demand's rate; a smaller one is a rounding error
 LATENCY_COST = 1e-3  # of the longest path, per Gbps, so that latency only breaks ties
@@ -49,8 +50,7 @@ class RefinementProblem:
     max_latency_ms: FloatArray  # [demand]; inf for none
     unbounded_cost: float = 0.0  # per Gbps on a path above max_latency_ms
     latency_cost: float = LATENCY_COST
-    max_hops: int | None = None
-    drained_sites: frozenset[int] = frozenset()
+    constraints: PathConstraints = NO_CONSTRAINTS
     # By class, of it and all higher classes together. At most what the starting flows carry.
     min_carried_gbps: tuple[float, ...] = ()
 
@@ -200,9 +200,7 @@ class PathPricer:
         problem, demands = self._problem, self._problem.demands
         max_cost = compute_demand_minimum(paths, cost) - MIN_PATH_GAIN
         weight, pairs = price + self._arc_cost, (demands.source, demands.target)
-        found, _ = search_paths(
-            problem.topology, weight, *pairs, problem.max_hops, max_cost, problem.drained_sites
-        )
+        found, _ = search_paths(problem.topology, weight, *pairs, max_cost, problem.constraints)
         unbounded = found.path_demand[self._find_unbounded_paths(found)]
         return [found, self.find_bounded_paths(unbounded, weight, max_cost)]
 
@@ -226,27 +224,31 @@ class PathPricer:
         """Search by weight, and extend only the labels that no earlier one dominates."""
         problem, topology = self._problem, self._problem.topology
         source, target = problem.demands.source[demand], problem.demands.target[demand]
-        sites, reverse = np.arange(topology.router_count), np.arange(topology.arc_count) ^ 1
-        remaining_weight, remaining_ms = (
-            compute_distances(topology, each[reverse], np.full_like(sites, target), sites)
+        (remaining_weight,), (remaining_ms,) = (
+            compute_distances_to_sites(topology, each, np.array([target]))
             for each in (weight, self._latency_ms)
         )
-        head, max_hops = topology.arc_head, problem.max_hops or topology.router_count
-        is_enterable = find_transit_sites(len(sites), problem.drained_sites) | (sites == target)
+        head, constraints = topology.arc_head, problem.constraints
+        max_hops, is_target = constraints.get_max_hops(topology), topology.router_site == target
+        is_enterable = np.where(
+            is_target,
+            constraints.find_egress_routers(topology),
+            constraints.find_transit_routers(topology, int(source)),
+        )
         queue: list[tuple[float, float, float, list[int]]] = [(0.0, 0.0, 0.0, [])]
-        labels: list[list[tuple[float, int]]] = [[] for _ in sites]
+        labels: list[list[tuple[float, int]]] = [[] for _ in is_target]
         while queue:
             _, path_weight, path_ms, path = heapq.heappop(queue)
-            site = head[path[-1]] if path else source
-            if site == target:
+            router = head[path[-1]] if path else source
+            if is_target[router]:
                 return path
             if len(path) == max_hops or any(
                 label_ms <= path_ms and hop_count <= len(path)
-                for label_ms, hop_count in labels[site]
+                for label_ms, hop_count in labels[router]
             ):
                 continue
-            labels[site].append((path_ms, len(path)))
-            for arc in np.flatnonzero((topology.arc_tail == site) & is_enterable[head]).tolist():
+            labels[router].append((path_ms, len(path)))
+            for arc in np.flatnonzero((topology.arc_tail == router) & is_enterable[head]).tolist():
                 new_weight, new_ms = path_weight + weight[arc], path_ms + self._latency_ms[arc]
                 estimate = new_weight + remaining_weight[head[arc]]
                 is_bounded = new_ms + remaining_ms[head[arc]] <= problem.max_latency_ms[demand]

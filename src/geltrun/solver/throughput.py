@@ -18,6 +18,8 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
+from geltrun.model.ingress import find_local_pairs
+from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, match_pairs
@@ -53,11 +55,11 @@ class Tiers(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class ThroughputSolution:
-    """Self pairs and unreachable pairs have no path, and count in neither total."""
+    """Pairs inside a site and unreachable pairs have no path, and count in neither total."""
 
     demands: Demands
     flows: FlowSolution
-    upper_bound_gbps: float  # over any paths within max_hops; with tiers, on the total value
+    upper_bound_gbps: float  # over any paths within the constraints; with tiers, on the total value
 
     @property
     def paths(self) -> PathSet:
@@ -110,24 +112,20 @@ def maximize_throughput(
     demands: Demands,
     warm_start: ThroughputSolution | None = None,
     gap_tolerance: float = 1e-3,
-    max_hops: int | None = None,
+    constraints: PathConstraints = NO_CONSTRAINTS,
     tiers: Tiers | None = None,
-    drained_sites: frozenset[int] = frozenset(),
 ) -> ThroughputSolution:
-    """``warm_start`` is any solution on the same topology. Its pairs and capacities may differ.
-
-    ``drained_sites`` source and sink traffic, but no path transits them.
-    """
+    """``warm_start`` is any solution on the same topology. Its pairs and capacities may differ."""
     tiers = tiers or Tiers.from_rates(demands.rate_gbps)
-    pairs, is_self_pair = (demands.source, demands.target), demands.source == demands.target
+    pairs, is_local = (demands.source, demands.target), find_local_pairs(demands, topology)
 
     def add_paths(
         paths: PathSet, price: FloatArray, max_price: FloatArray
     ) -> tuple[PathSet, float]:
         """Also return the demands' profit on their cheapest paths."""
         weight = np.where(capacity_gbps > 0, price, np.inf)
-        added, distance = search_paths(topology, weight, *pairs, max_hops, max_price, drained_sites)
-        profit_gbps = tiers.compute_profit(np.where(is_self_pair, np.inf, distance))
+        added, distance = search_paths(topology, weight, *pairs, max_price, constraints)
+        profit_gbps = tiers.compute_profit(np.where(is_local, np.inf, distance))
         return merge_paths(paths, added, are_disjoint=True).paths, profit_gbps
 
     def exchange_paths(flows: FlowSolution, min_gain: float) -> tuple[PathSet, float, float]:
@@ -145,9 +143,7 @@ def maximize_throughput(
         return paths, bound_gbps, profit_gbps - tiers.compute_profit(least_price)
 
     flows = warm_start.flows if warm_start else None
-    paths = _select_used_paths(
-        warm_start, topology, capacity_gbps, demands, max_hops, drained_sites
-    )
+    paths = _select_used_paths(warm_start, topology, capacity_gbps, demands, constraints)
     max_price = np.where(np.diff(paths.demand_offset) > 0, 0.0, np.inf)
     paths, _ = add_paths(paths, flows.price if flows else 0 * capacity_gbps, max_price)
     has_paths = np.diff(paths.demand_offset) > 0
@@ -185,21 +181,14 @@ def _select_used_paths(
     topology: Topology,
     capacity_gbps: FloatArray,
     demands: Demands,
-    max_hops: int | None,
-    drained_sites: frozenset[int],
+    constraints: PathConstraints,
 ) -> PathSet:
     """Return the paths with flow that are still usable, by ``demands``; a new pair has none."""
     if solution is None:
         return PathSet.from_lists([[]] * len(demands.source))
     paths = solution.paths
     is_kept = (solution.flow_gbps > 0) & (paths.compute_path_minimum(capacity_gbps) > 0)
-    is_kept &= np.diff(paths.path_offset) <= (max_hops or topology.router_count)
-    # Only the first arc may leave a drained site.
-    is_drained = np.isin(topology.arc_tail, list(drained_sites))
-    is_kept &= (
-        paths.sum_along_paths(1.0 * is_drained) == is_drained[paths.arc[paths.path_offset[:-1]]]
-    )
-    paths = paths.select_paths(is_kept)
+    paths = paths.select_paths(is_kept & ~constraints.find_violating_paths(topology, paths))
     old_index = match_pairs(demands.source, demands.target, solution.demands)
     selected = np.where(old_index >= 0, old_index, paths.demand_count)
     padded_offset = np.pad(paths.demand_offset, (0, 1), mode="edge")

@@ -54,7 +54,7 @@ _ANCHORED_HEADROOM = 0.5  # of the headroom that fits; more of it would displace
 
 @dataclass(frozen=True, eq=False)
 class Allocation:
-    paths: PathSet  # of each pair of sites; the first has the lowest latency
+    paths: PathSet  # of each pair; the first has the lowest latency
     class_flow_gbps: FloatArray  # [class, path], within the budget; one row without classes
     solutions: tuple[FlowSolution, ...]  # by descending priority
     finder: PathFinder
@@ -175,7 +175,7 @@ def _compute_churn_penalty(
     settings: PlannerSettings,
 ) -> FloatArray | float:
     """It is high while the anchor loses little and the network is nearly unchanged."""
-    if previous is None or anchor is None or finder.drained_sites != previous.finder.drained_sites:
+    if previous is None or anchor is None or finder.constraints != previous.finder.constraints:
         return settings.churn_penalty
     old_gbps, new_gbps = previous.finder.capacity_gbps, finder.capacity_gbps
     change_gbps = np.abs(1 - old_gbps / (new_gbps + EPSILON_GBPS)) @ budget_gbps

@@ -34,7 +34,7 @@ _MAX_PEAK_FRACTION = 0.95  # of the last spare budget; the rest lets an idle rou
 
 
 def build_routings(
-    sites: Sequence[int],
+    routers: Sequence[int],
     traffic: SliceTraffic,
     selection: PolicyPaths,
     capacity_gbps: FloatArray,
@@ -42,8 +42,8 @@ def build_routings(
     settings: PlannerSettings,
 ) -> dict[int, Routing]:
     """Divide all of ``share`` among the headends that have a path on each arc."""
-    sites, paths, arc_count = sorted(sites), selection.paths, len(capacity_gbps)
-    headend_offset = np.searchsorted(traffic.demands.source, [*sites, np.inf])
+    routers, paths, arc_count = sorted(routers), selection.paths, len(capacity_gbps)
+    headend_offset = np.searchsorted(traffic.demands.source, [*routers, np.inf])
     entry_paths, entry_offset, entry_arc = list_entries(paths, headend_offset, arc_count)
 
     class_flow_gbps = selection.class_flow_gbps.copy()
@@ -62,14 +62,14 @@ def build_routings(
 
     budget_gbps = USABLE_FRACTION * fraction * capacity_gbps[entry_arc]
     class_flow_gbps = _fit_flows(entry_paths, class_flow_gbps, budget_gbps)
-    tables = build_policy_tables(sites, traffic.demands, paths, class_flow_gbps)
+    tables = build_policy_tables(routers, traffic.demands, paths, class_flow_gbps)
     entries = np.flatnonzero(fraction > 0)
     arc, fraction = entry_arc.take(entries), fraction.take(entries)
     bounds = pairwise(np.searchsorted(entries, entry_offset).tolist())
     routings = {}
-    for site, (start, end) in zip(sites, bounds, strict=True):
+    for router, (start, end) in zip(routers, bounds, strict=True):
         allowance = Allowance(arc[start:end].astype(np.int32), fraction[start:end].copy())
-        routings[site] = Routing(tables[site], allowance)
+        routings[router] = Routing(tables[router], allowance)
     return routings
 
 

@@ -57,7 +57,7 @@ def predict_anchor(
     flow_gbps *= flow_gbps > _MIN_SPLIT * served_gbps.take(paths.path_demand)
     factor = served_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS)
     endpoint = np.concatenate([routing.policies.endpoint for routing in routings.values()])
-    cell = np.searchsorted(list(routings), installed.policy_site) * site_count + endpoint
+    cell = np.searchsorted(list(routings), installed.policy_headend) * site_count + endpoint
     pair_gbps = sum_by_index(cell, served_gbps, row_count * site_count)
     pair_gbps = pair_gbps.take(row * site_count + traffic.demands.target)
     return Anchor(

@@ -31,7 +31,7 @@ class InstalledRoutings:
     """
 
     def __init__(self, routings: Mapping[int, Routing], arc_count: int) -> None:
-        self._tables = {site: routing.policies for site, routing in routings.items()}
+        self._tables = {router: routing.policies for router, routing in routings.items()}
         tables = self._tables.values()
         self.paths = paths = CompiledPathSet(
             _concatenate_offsets([table.paths.demand_offset for table in tables]),
@@ -46,12 +46,12 @@ class InstalledRoutings:
         self._split = weight / np.maximum(paths.sum_by_demand(weight), 1).take(paths.path_demand)
         policy_class = np.concatenate([table.policy_class for table in tables])
         self.is_interactive = policy_class == TrafficClass.INTERACTIVE
-        self.policy_site = np.repeat(list(routings), policy_count)
+        self.policy_headend = np.repeat(list(routings), policy_count)
 
     def select_rates(self, matrix_gbps: FloatArray | Mapping[int, FloatArray]) -> FloatArray:
         """Return each policy's part of ``matrix_gbps[headend]``."""
         return np.concatenate(
-            [table.select_rates(matrix_gbps[site]) for site, table in self._tables.items()]
+            [table.select_rates(matrix_gbps[router]) for router, table in self._tables.items()]
         )
 
     def predict_flows(self, rate_gbps: FloatArray, capacity_gbps: FloatArray) -> FloatArray:

@@ -9,7 +9,7 @@ from geltrun.model.topology import Topology
 
 # Of the mean latency between sites. It breaks ties, also where every latency is 0.
 _HOP_LATENCY_FRACTION = 0.01
-_SAMPLE_SITE_COUNT = 16
+_SAMPLE_ROUTER_COUNT = 16
 _MAX_LINEAR_LATENCY = 3.0  # relative; above it, an arc's cost approaches twice the cost at it
 
 
@@ -30,14 +30,14 @@ def compute_latency_cost(topology: Topology, mean_path_cost: float) -> FloatArra
 
 
 def compute_sample_latency(topology: Topology) -> FloatArray:
-    """Return the lowest ``latency_ms[sample site, site]``; inf where there is no path."""
-    sites = np.arange(topology.router_count)
-    sample = sites[:: max(len(sites) // _SAMPLE_SITE_COUNT, 1)]
+    """Return the lowest ``latency_ms[sample router, router]``; inf where there is no path."""
+    routers = np.arange(topology.router_count)
+    sample = routers[:: max(len(routers) // _SAMPLE_ROUTER_COUNT, 1)]
     return np.array([compute_distances_from(topology, topology.arc_latency_ms, s) for s in sample])
 
 
 def compute_distances_from(topology: Topology, arc_cost: FloatArray, source: int) -> FloatArray:
-    """Return the least cost to each site, by Bellman-Ford."""
+    """Return the least cost to each router, by Bellman-Ford."""
     distance = np.where(np.arange(topology.router_count) == source, 0.0, np.inf)
     while np.any((via := distance[topology.arc_tail] + arc_cost) < distance[topology.arc_head]):
         np.minimum.at(distance, topology.arc_head, via)

@@ -1,4 +1,4 @@
-"""The traffic that one slice plans: one demand per pair of sites, with the rate of each class."""
+"""The traffic that one slice plans: one demand per router and other site, with its classes."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -8,6 +8,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import Network
+from geltrun.model.ingress import find_local_pairs
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.traffic import DemandEstimate, Demands
 
@@ -41,23 +42,25 @@ class SliceTraffic:
 
 def complete_estimate(
     estimate: DemandEstimate,
-    sites: Sequence[int],
+    routers: Sequence[int],
     network: Network,
     last_active_gbps: FloatArray | float = 0.0,
     last_peak_gbps: FloatArray | float = 0.0,
 ) -> SliceTraffic:
-    """Return a positive rate for every class of every pair from ``sites`` to another site.
+    """Return a positive rate for every class of every pair from ``routers`` to another site.
 
     ``last_active_gbps[pair]`` gives the rates at which idle pairs may resume.
     """
-    site_count, sources = network.topology.site_count, np.sort(np.array(sites, np.int32))
-    site_row = np.full(site_count, -1)
-    site_row[sources] = np.arange(len(sources))
-    known = estimate.demands
-    index = np.flatnonzero((site_row >= 0).take(known.source) & (known.source != known.target))
+    topology, sources = network.topology, np.sort(np.array(routers, np.int32))
+    site_count, known = topology.site_count, estimate.demands
+    router_row = np.full(topology.router_count, -1)
+    router_row[sources] = np.arange(len(sources))
+    index = np.flatnonzero((router_row >= 0).take(known.source))
+    index = index[~find_local_pairs(known.select_pairs(index), topology)]
     known = known.select_pairs(index)
-    row, target = np.nonzero(sources[:, None] != np.arange(site_count))
-    pair = site_row[known.source] * (site_count - 1) + known.target - (known.target > known.source)
+    row, target = np.nonzero(topology.router_site[sources, None] != np.arange(site_count))
+    column = known.target - (known.target > topology.router_site.take(known.source))
+    pair = router_row[known.source] * (site_count - 1) + column
     has_classes = known.has_classes or network.has_classes
     cell = known.pair_class.astype(np.intp) * has_classes * len(target) + pair
 

@@ -1,4 +1,4 @@
-"""The paths that a plan may use: live, within the segment depth, and around drained sites."""
+"""The paths that a plan may use: live, and within its ``PathConstraints``."""
 
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -7,11 +7,12 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets
 from geltrun.model.deployment import Network
+from geltrun.model.path_constraints import NOT_DRAINED, PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.traffic import Demands
 from geltrun.solver.backup_paths import find_backup_paths
 from geltrun.solver.compiled_paths import compile_paths, merge_paths
-from geltrun.solver.paths import find_transit_sites, search_paths
+from geltrun.solver.paths import find_paths_over_arcs, search_paths
 from geltrun.te.latency import compute_relative_latency
 
 
@@ -22,7 +23,7 @@ class PathFinder:
     network: Network
     demands: Demands
     capacity_gbps: FloatArray  # [arc], 0 if dead or drained
-    drained_sites: frozenset[int] = frozenset()  # they source and sink traffic, but relay none
+    constraints: PathConstraints
 
     @cached_property
     def shortest_paths(self) -> PathSet:
@@ -33,8 +34,7 @@ class PathFinder:
         """Return whether both have the same pairs, and the same usable paths for them."""
         return (
             self.network.topology is other.network.topology
-            and self.network.max_segment_depth == other.network.max_segment_depth
-            and self.drained_sites == other.drained_sites
+            and self.constraints == other.constraints
             and np.array_equal(self.capacity_gbps > 0, other.capacity_gbps > 0)
             and np.array_equal(self.demands.source, other.demands.source)
             and np.array_equal(self.demands.target, other.demands.target)
@@ -57,14 +57,12 @@ class PathFinder:
         first_arc = paths.arc.take(paths.path_offset[:-1])
         last_arc = paths.arc.take(paths.path_offset[1:] - 1)
         demand = self._find_demands(
-            topology.arc_tail.take(first_arc), topology.arc_head.take(last_arc)
+            topology.arc_tail.take(first_arc), topology.arc_head_site.take(last_arc)
         )
         is_usable = is_selected & (demand >= 0)
-        if self.drained_sites or not self.capacity_gbps.all():
-            # Only the first arc may leave a drained site.
-            is_drained = self._is_from_drained_site
-            blocked_count = paths.sum_along_paths(is_drained + 2.0 * (self.capacity_gbps == 0))
-            is_usable &= blocked_count == is_drained.take(first_arc)
+        is_usable &= ~self.constraints.find_violating_paths(topology, paths)
+        if not self.capacity_gbps.all():
+            is_usable &= paths.sum_along_paths(1.0 * (self.capacity_gbps == 0)) == 0
         index = np.flatnonzero(is_usable)
         path_count = np.bincount(demand[index], minlength=len(self.demands.source))
         return paths.gather_paths(build_offsets(path_count), index), index
@@ -73,11 +71,11 @@ class PathFinder:
         self, arc_weight: FloatArray, max_weight: FloatArray | float = np.inf
     ) -> PathSet:
         """Return each demand's path of least weight, if that is below ``max_weight``."""
-        pairs, depth = (self.demands.source, self.demands.target), self.network.max_segment_depth
-        weight = self._close_dead_arcs(arc_weight)
-        return search_paths(
-            self.network.topology, weight, *pairs, depth, max_weight, self.drained_sites
-        )[0]
+        pairs, weight = (
+            (self.demands.source, self.demands.target),
+            self._close_dead_arcs(arc_weight),
+        )
+        return search_paths(self.network.topology, weight, *pairs, max_weight, self.constraints)[0]
 
     def find_last_hop_paths(
         self, arc_weight: FloatArray, budget_gbps: FloatArray, path_count: IntArray
@@ -85,42 +83,36 @@ class PathFinder:
         """Return the shortest path over each of a target's ``path_count[demand]`` widest arcs."""
         topology, demands = self.network.topology, self.demands
         weight = self._close_dead_arcs(arc_weight)
-        arcs = np.flatnonzero(np.isfinite(weight) & ~self._is_from_drained_site)
-        arcs = arcs[np.lexsort((-budget_gbps[arcs], topology.arc_head[arcs]))]
-        in_degree = np.bincount(topology.arc_head[arcs], minlength=topology.router_count)
+        is_allowed = (
+            self.constraints.compute_drain_groups(topology)[topology.arc_tail] == NOT_DRAINED
+        )
+        is_allowed &= self.constraints.find_egress_routers(topology)[topology.arc_head]
+        is_allowed &= topology.is_long_haul | (topology.arc_tail == topology.arc_head)
+        arcs = np.flatnonzero(np.isfinite(weight) & is_allowed)
+        arcs = arcs[np.lexsort((-budget_gbps[arcs], topology.arc_head_site[arcs]))]
+        in_degree = np.bincount(topology.arc_head_site[arcs], minlength=topology.site_count)
         path_count = np.minimum(path_count, in_degree.take(demands.target))
         offset = build_offsets(path_count)
         shift = build_offsets(in_degree).take(demands.target) - offset[:-1]
         last_arc = arcs.take(shift.repeat(path_count) + np.arange(offset[-1]))
-        pairs = demands.source.repeat(path_count), topology.arc_tail.take(last_arc)
-        depth = self.network.max_segment_depth - 1
-        paths, _ = search_paths(
-            topology, weight, *pairs, depth, np.inf, self.drained_sites, last_arc
-        )
+        source = demands.source.repeat(path_count)
+        paths = find_paths_over_arcs(topology, weight, source, last_arc, self.constraints)
         return replace(paths, demand_offset=paths.demand_offset.take(offset))
 
     def find_backup_paths(
         self, arc_weight: FloatArray, primaries: PathSet, path_count: IntArray
     ) -> PathSet:
         """Return ``path_count[demand]`` paths, with repeats, that avoid their primary's risks."""
-        topology, depth = self.network.topology, self.network.max_segment_depth
-        weight = self._close_dead_arcs(arc_weight)
-        return find_backup_paths(topology, weight, primaries, path_count, depth, self.drained_sites)
-
-    @cached_property
-    def _is_from_drained_site(self) -> BoolArray:
-        topology = self.network.topology
-        return ~find_transit_sites(topology.router_count, self.drained_sites).take(
-            topology.arc_tail
-        )
+        topology, weight = self.network.topology, self._close_dead_arcs(arc_weight)
+        return find_backup_paths(topology, weight, primaries, path_count, self.constraints)
 
     def _close_dead_arcs(self, arc_weight: FloatArray) -> FloatArray:
         return np.where(self.capacity_gbps > 0, arc_weight, np.inf)
 
     def _find_demands(self, source: IntArray, target: IntArray) -> IntArray:
-        """Return each pair's index in ``demands``, or -1. Row 0 is for sites without a demand."""
+        """Return each pair's index in ``demands``, or -1. Row 0 is for routers without a demand."""
         demands, site_count = self.demands, self.network.topology.site_count
-        is_source = np.bincount(demands.source, minlength=site_count) > 0
+        is_source = np.bincount(demands.source, minlength=self.network.topology.router_count) > 0
         row_start = np.cumsum(is_source) * is_source * site_count
         table = np.full(row_start.max() + site_count, -1)
         table[row_start.take(demands.source) + demands.target] = np.arange(len(demands.source))

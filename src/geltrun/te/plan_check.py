@@ -18,25 +18,25 @@ def verify_routings(
 ) -> None:
     """Check that limits fit allowances, and that allowances fit ``share``, with no tolerance."""
     total_fraction = np.zeros(len(share))
-    for site, routing in routings.items():
-        load_gbps = verify_paths(network, site, routing.policies)
+    for router, routing in routings.items():
+        load_gbps = verify_paths(network, router, routing.policies)
         fraction = routing.allowance.to_dense(len(share))
         total_fraction += fraction
-        _verify_bound(f"the load in Gbps of headend {site}", load_gbps, fraction * capacity_gbps)
+        _verify_bound(f"the load in Gbps of headend {router}", load_gbps, fraction * capacity_gbps)
     _verify_bound("the sum of allowances", total_fraction, share)
 
 
 def verify_paths(network: Network, headend: int, policies: PolicyTable) -> FloatArray:
     """Check that each segment list leads from ``headend`` to its endpoint within the depth.
 
-    Return each arc's load in Gbps at the rate limits.
+    Only its last arc may enter that site. Return each arc's load in Gbps at the rate limits.
     """
     topology, paths = network.topology, policies.paths
     load_gbps = np.zeros(topology.arc_count)
     is_valid, depth = _follow_paths(
-        topology.arc_tail, topology.arc_head, int(headend), policies.endpoint,
-        policies.rate_limit_gbps, policies.weight, paths.demand_offset, paths.path_offset,
-        paths.arc, load_gbps,
+        topology.arc_tail, topology.arc_head, topology.router_site, int(headend),
+        policies.endpoint, policies.rate_limit_gbps, policies.weight, paths.demand_offset,
+        paths.path_offset, paths.arc, load_gbps,
     )  # fmt: skip
     if not is_valid:
         raise PlanningError(f"headend {headend} has a path that does not lead to its endpoint")
@@ -52,6 +52,7 @@ def verify_paths(network: Network, headend: int, policies: PolicyTable) -> Float
 def _follow_paths(
     arc_tail: IntArray,
     arc_head: IntArray,
+    router_site: IntArray,
     headend: int,
     endpoint: IntArray,
     limit_gbps: FloatArray,
@@ -69,14 +70,17 @@ def _follow_paths(
         for path in range(first, last):
             total_weight += weight[path]
         for path in range(first, last):
-            site, flow_gbps = headend, limit_gbps[policy] * (weight[path] / max(total_weight, 1.0))
+            router, flow_gbps = (
+                headend,
+                limit_gbps[policy] * (weight[path] / max(total_weight, 1.0)),
+            )
             depth = max(depth, path_offset[path + 1] - path_offset[path])
             for hop in range(np.uint32(path_offset[path]), np.uint32(path_offset[path + 1])):
                 arc = np.uint32(path_arc[hop])
-                is_valid &= arc_tail[arc] == site
-                site = arc_head[arc]
+                is_valid &= (arc_tail[arc] == router) & (router_site[router] != endpoint[policy])
+                router = arc_head[arc]
                 load_gbps[arc] += flow_gbps
-            is_valid &= site == endpoint[policy]
+            is_valid &= router_site[router] == endpoint[policy]
     return is_valid, depth
 
 

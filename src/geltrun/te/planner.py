@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike
 from geltrun.model.arrays import FloatArray, take_matches
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.limits import PREFERRED_PATHS_PER_POLICY
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.plan import Allowance, Routing
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import DemandEstimate, Demands
@@ -54,11 +55,11 @@ class Planner:
         estimate: DemandEstimate,
         capacity_gbps: FloatArray,
         available_share: FloatArray,
-        sites: Sequence[int],
-        drained_sites: frozenset[int] = frozenset(),
+        routers: Sequence[int],
+        drained_routers: frozenset[int] = frozenset(),
         unusable_links: frozenset[int] = frozenset(),
     ) -> SliceRouting:
-        """Return a routing for each of ``sites``, or raise ``PlanningError``.
+        """Return a routing for each of ``routers``, or raise ``PlanningError``.
 
         ``capacity_gbps`` already excludes ``unusable_links``. They set their bundles' latency.
         """
@@ -69,10 +70,11 @@ class Planner:
             available_share=available_share,
         )
         self._update_latency(unusable_links)
+        constraints = self._network.build_path_constraints(drained_routers)
         if self._mode is not Mode.BUDGETED:
-            solution = self.solve_network(estimate.demands, capacity_gbps, drained_sites)
+            solution = self.solve_network(estimate.demands, capacity_gbps, drained_routers)
             return SliceRouting(
-                self._build_unlimited_routings(estimate, solution, sites, drained_sites),
+                self._build_unlimited_routings(estimate, solution, routers, constraints),
                 {
                     "network_gap": solution.gap,
                     "network_iteration_count": float(solution.iteration_count),
@@ -84,8 +86,8 @@ class Planner:
             self._model,
             capacity_gbps,
             available_share,
-            sites,
-            drained_sites=drained_sites,
+            routers,
+            constraints=constraints,
             previous=self._selection,
             headends=self._headends,
             settings=self._settings,
@@ -97,7 +99,7 @@ class Planner:
         self,
         demands: Demands,
         capacity_gbps: FloatArray,
-        drained_sites: frozenset[int] = frozenset(),
+        drained_routers: frozenset[int] = frozenset(),
     ) -> FlowSolution:
         """Route every slice's demands at full capacity, as this controller sees them."""
         demands = demands.merge_classes()
@@ -105,12 +107,13 @@ class Planner:
             demands.source,
             demands.target,
             capacity_gbps > 0,
-            sorted(drained_sites),
+            sorted(drained_routers),
         )
         if self._network_solution and all(map(np.array_equal, inputs, self._path_inputs)):
             paths = self._network_solution.problem.paths
         else:
-            finder = PathFinder(self._network, demands, capacity_gbps, drained_sites)
+            constraints = self._network.build_path_constraints(drained_routers)
+            finder = PathFinder(self._network, demands, capacity_gbps, constraints)
             paths = finder.collect_paths(self._model.paths)
         # The anchor is the lowest-latency path. It depends on no history, so controllers with
         # equal views solve equal problems.
@@ -143,13 +146,13 @@ class Planner:
         self,
         estimate: DemandEstimate,
         solution: FlowSolution,
-        sites: Sequence[int],
-        drained_sites: frozenset[int],
+        routers: Sequence[int],
+        constraints: PathConstraints,
     ) -> dict[int, Routing]:
         """Return the splits of ``solution``. A pair without flow takes its lowest-latency path."""
-        traffic = complete_estimate(estimate, sites, self._network)
+        traffic = complete_estimate(estimate, routers, self._network)
         demands = traffic.demands
-        finder = PathFinder(self._network, demands, solution.problem.limit_gbps, drained_sites)
+        finder = PathFinder(self._network, demands, solution.problem.limit_gbps, constraints)
         paths = finder.collect_paths(self._model.paths)
         flow_gbps = take_matches(
             solution.flow_gbps, match_paths(paths, solution.problem.paths), 0.0
@@ -160,10 +163,10 @@ class Planner:
         paths, flow_gbps = paths.select_paths(is_kept), flow_gbps[is_kept]
         class_flow_gbps = np.tile(flow_gbps, (len(traffic.class_gbps), 1))
         routings = {}
-        for site, table in build_policy_tables(sites, demands, paths, class_flow_gbps).items():
-            verify_paths(self._network, site, table)
+        for router, table in build_policy_tables(routers, demands, paths, class_flow_gbps).items():
+            verify_paths(self._network, router, table)
             policies = replace(table, rate_limit_gbps=np.full(len(table.endpoint), np.inf))
-            routings[site] = Routing(policies, Allowance.from_dense(np.zeros(0)))
+            routings[router] = Routing(policies, Allowance.from_dense(np.zeros(0)))
         return routings
 
 

@@ -13,9 +13,9 @@ from geltrun.solver.compiled_paths import CompiledPathSet, compile_paths
 
 
 def build_policy_tables(
-    sites: Sequence[int], demands: Demands, paths: PathSet, class_flow_gbps: FloatArray
+    routers: Sequence[int], demands: Demands, paths: PathSet, class_flow_gbps: FloatArray
 ) -> dict[int, PolicyTable]:
-    """Return, by site, a policy for each row of ``class_flow_gbps`` and demand that has a path."""
+    """Return, by router, a policy for each row of ``class_flow_gbps`` and demand with a path."""
     class_count, path_count = len(class_flow_gbps), np.diff(paths.demand_offset)
     demand = np.flatnonzero(path_count).repeat(class_count)
     if class_count == 1:
@@ -32,8 +32,10 @@ def build_policy_tables(
         table = PolicyTable.from_flows(
             demands.target[demand], paths, flow_gbps, row.astype(np.int8)
         )
-    bounds = np.searchsorted(demands.source[demand], np.add.outer(sites, [0, 1])).tolist()
-    return {site: _slice_table(table, *bound) for site, bound in zip(sites, bounds, strict=True)}
+    bounds = np.searchsorted(demands.source[demand], np.add.outer(routers, [0, 1])).tolist()
+    return {
+        router: _slice_table(table, *bound) for router, bound in zip(routers, bounds, strict=True)
+    }
 
 
 def _slice_table(table: PolicyTable, start: int, end: int) -> PolicyTable:

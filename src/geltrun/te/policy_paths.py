@@ -45,7 +45,7 @@ class BackupPaths(NamedTuple):
 
 
 class PolicyPaths(NamedTuple):
-    paths: PathSet  # of each pair of sites; its classes have the same paths
+    paths: PathSet  # of each pair; its classes have the same paths
     class_flow_gbps: FloatArray  # [class, path]
     repair_gbps: FloatArray  # [path], what a backup receives if the primary fails
     arc_cost: FloatArray  # [arc], of latency

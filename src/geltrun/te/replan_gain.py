@@ -62,10 +62,10 @@ class NoiseMeter:
 
 class GainEstimator:
     def __init__(self, planned: Mapping[int, PlannedRouting]) -> None:
-        self._sites = list(planned)
+        self._routers = list(planned)
         self._capacity_gbps = np.array([each.capacity_gbps for each in planned.values()])
         self._installed = installed = InstalledRoutings(
-            {site: each.routing for site, each in planned.items()}, self._capacity_gbps.shape[1]
+            {router: each.routing for router, each in planned.items()}, self._capacity_gbps.shape[1]
         )
         self._rate_gbps = installed.select_rates({s: each.rate_gbps for s, each in planned.items()})
         self._loss_gbps = installed.predict_loss(self._rate_gbps, self._capacity_gbps)
@@ -101,8 +101,8 @@ class GainEstimator:
         gain = max(gain, _UNDERSERVED_GAIN * bool(is_underserved.any()))
         # The headends that lose traffic need new plans, and the largest can give them the most.
         score = loss_gbps / (loss_gbps.sum() + EPSILON_GBPS) + rate_gbps / total_gbps
-        score = sum_by_index(installed.policy_site, score + is_underserved, len(matrix_gbps))
-        ranked_sites = tuple(sorted(self._sites, key=lambda s: -score[s]))
+        score = sum_by_index(installed.policy_headend, score + is_underserved, len(matrix_gbps))
+        ranked_sites = tuple(sorted(self._routers, key=lambda s: -score[s]))
         return ReplanGain(gain, planned_loss, ranked_sites, float(loss_gbps.sum() / total_gbps))
 
     def _estimate_release_gain(

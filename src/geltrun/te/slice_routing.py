@@ -8,6 +8,7 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network, PlanningModel
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, Routing
 from geltrun.model.traffic import DemandEstimate
 from geltrun.solver.problem import SolverStatus
@@ -32,10 +33,10 @@ class HeadendState(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class SliceRouting:
-    routings: dict[int, Routing]  # by site
+    routings: dict[int, Routing]  # by router
     diagnostics: dict[str, float]
     selection: PolicyPaths | None = None  # has the arc prices; the next call's ``previous``
-    headends: dict[int, HeadendState] = field(default_factory=dict)  # by site
+    headends: dict[int, HeadendState] = field(default_factory=dict)  # by router
 
 
 def route_slice(
@@ -44,36 +45,39 @@ def route_slice(
     model: PlanningModel,
     capacity_gbps: FloatArray,
     share: FloatArray,
-    sites: Sequence[int],
+    routers: Sequence[int],
     *,
-    drained_sites: frozenset[int] = frozenset(),
+    constraints: PathConstraints | None = None,
     previous: PolicyPaths | None = None,
     headends: Mapping[int, HeadendState] | None = None,
     expected_share: FloatArray | None = None,
     settings: PlannerSettings = DEFAULT_PLANNER_SETTINGS,
 ) -> SliceRouting:
-    """Return verified routings of ``sites``, with a policy for every reachable endpoint and class.
+    """Return verified routings of ``routers``, with a policy per reachable endpoint and class.
 
     ``estimate`` may cover any pairs. The allowances divide ``share`` in the proportions that are
     best at ``expected_share``, which by default is ``share``.
     """
     old = previous.allocation if previous else None
-    states, sites = dict(headends or {}), sorted(sites)
-    if new_sites := [site for site in sites if site not in states]:
-        forecast_gbps = complete_estimate(model.build_estimate(), new_sites, network).active_gbps
-        for site, row_gbps in zip(new_sites, np.split(forecast_gbps, len(new_sites)), strict=True):
-            states[site] = HeadendState(Routing(NO_POLICIES, NO_ALLOWANCE), row_gbps, row_gbps)
-    active_gbps = np.ravel([states[site].active_gbps for site in sites])
-    peak_gbps = np.ravel([states[site].peak_gbps for site in sites])
-    traffic, anchor = complete_estimate(estimate, sites, network, active_gbps, peak_gbps), None
-    if new_sites != sites:
-        anchor = predict_anchor({s: states[s].routing for s in sites}, traffic, capacity_gbps)
-    finder = PathFinder(network, traffic.demands, capacity_gbps, drained_sites)
+    states, routers = dict(headends or {}), sorted(routers)
+    if new_routers := [router for router in routers if router not in states]:
+        forecast_gbps = complete_estimate(model.build_estimate(), new_routers, network).active_gbps
+        for router, row_gbps in zip(
+            new_routers, np.split(forecast_gbps, len(new_routers)), strict=True
+        ):
+            states[router] = HeadendState(Routing(NO_POLICIES, NO_ALLOWANCE), row_gbps, row_gbps)
+    active_gbps = np.ravel([states[router].active_gbps for router in routers])
+    peak_gbps = np.ravel([states[router].peak_gbps for router in routers])
+    traffic, anchor = complete_estimate(estimate, routers, network, active_gbps, peak_gbps), None
+    if new_routers != routers:
+        anchor = predict_anchor({s: states[s].routing for s in routers}, traffic, capacity_gbps)
+    constraints = constraints or network.build_path_constraints()
+    finder = PathFinder(network, traffic.demands, capacity_gbps, constraints)
     budget_gbps = (share if expected_share is None else expected_share) * capacity_gbps
     curvature = compute_slice_curvature(budget_gbps, model.is_regularized, settings)
     allocation = allocate_flows(finder, traffic, budget_gbps, curvature, old, settings, anchor)
     selection = select_policy_paths(allocation, previous, settings)
-    routings = build_routings(sites, traffic, selection, capacity_gbps, share, settings)
+    routings = build_routings(routers, traffic, selection, capacity_gbps, share, settings)
     verify_routings(network, routings, capacity_gbps, share)
     rate_gbps, solutions = traffic.demands.rate_gbps, allocation.solutions
     diagnostics = {
@@ -84,10 +88,10 @@ def route_slice(
         "slice_iteration_count": sum(solution.iteration_count for solution in solutions),
         "is_converged": all(solution.status is SolverStatus.SOLVED for solution in solutions),
     }
-    shape = 2, len(sites), network.topology.site_count - 1
+    shape = 2, len(routers), network.topology.site_count - 1
     rows = np.reshape([traffic.active_gbps, traffic.peak_gbps], shape)
     states = {
-        site: HeadendState(routings[site], *rows[:, row]) for row, site in enumerate(routings)
+        router: HeadendState(routings[router], *rows[:, row]) for row, router in enumerate(routings)
     }
     return SliceRouting(
         routings, {name: float(value) for name, value in diagnostics.items()}, selection, states

@@ -107,6 +107,6 @@ def test_pair_does_not_starve_on_a_detour_that_no_sample_trained():
         deployment.planning_model,
         topology.compute_arc_capacity([0]),
         deployment.share[0],
-        sites=[0],
+        routers=[0],
     )
     assert result.routings[0].policies.rate_limit_gbps[0] > STARVED_FRACTION * 100.0

@@ -14,6 +14,7 @@ from geltrun.lab.evaluation.forwarding import compute_deliveries
 from geltrun.lab.evaluation.replay import CycleTraffic
 from geltrun.model.arrays import FloatArray, select_rows, sum_by_index
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, match_pairs
 from geltrun.solver.throughput import ThroughputSolution, Tiers, maximize_throughput
@@ -87,7 +88,7 @@ class _Optimum:
                 demands,
                 self._solution or first_start,
                 self._gap_tolerance,
-                drained_sites=usable.drained_sites,
+                PathConstraints(drained_routers=usable.drained_sites),
             )
         return self._solution.upper_bound_gbps
 
@@ -161,9 +162,8 @@ class Baselines:
             merged,
             self._central,
             GAP_TOLERANCE,
-            max_hops=self._context.network.max_segment_depth,
-            tiers=tiers,
-            drained_sites=usable.drained_sites,
+            self._context.network.build_path_constraints(usable.drained_sites),
+            tiers,
         )
 
 

@@ -20,6 +20,7 @@ from geltrun.lab.evaluation.trace import concatenate_tables
 from geltrun.lab.verification.traffic import CycleSummary
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.traffic import Demands
 from geltrun.solver.flows import solve_flows
 from geltrun.solver.problem import SolverSettings
@@ -103,7 +104,12 @@ class LossAnalysis:
         topology = self.context.network.topology
         own_demands = self.demands.select_pairs(pairs).merge_classes()
         solution = maximize_throughput(
-            topology, budget_gbps, own_demands, None, GAP_TOLERANCE, drained_sites=drained_sites
+            topology,
+            budget_gbps,
+            own_demands,
+            None,
+            GAP_TOLERANCE,
+            PathConstraints(None, drained_sites),
         )
         return solution.upper_bound_gbps
 

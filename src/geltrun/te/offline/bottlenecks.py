@@ -83,7 +83,7 @@ def list_series_bottlenecks(routing: NetworkRouting) -> list[tuple[int, ...]]:
         limited = np.flatnonzero(is_own & (shortfall_gbps > MIN_SHORTFALL_GBPS))
         weight = np.where(budget_gbps > 0, is_full + 1 / topology.router_count, np.inf)
         ends = demands.source[limited], demands.target[limited]
-        paths, _ = search_paths(topology, weight, *ends, None, np.inf)
+        paths, _ = search_paths(topology, weight, *ends, np.inf)
         for path in np.flatnonzero(paths.sum_along_paths(is_full.astype(float)) > 1):
             arcs = paths.arc[paths.path_offset[path] : paths.path_offset[path + 1]]
             bundles = tuple(sorted((arcs[is_full[arcs]] // 2).tolist()))

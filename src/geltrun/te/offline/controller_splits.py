@@ -38,7 +38,7 @@ def replay_controller(
     steps: Sequence[PlanningStep],
     slice_index: int,
     model: PlanningModel,
-    drained_sites: frozenset[int],
+    drained_routers: frozenset[int],
 ) -> tuple[PathSet, FloatArray]:
     """Return the paths of the slice's demands in the last step, and their splits.
 
@@ -55,7 +55,7 @@ def replay_controller(
             network.topology.compute_arc_capacity() * factor,
             provisioned_share,
             network.find_slice_sites(slice_index),
-            drained_sites=drained_sites,
+            constraints=network.build_path_constraints(drained_routers),
             previous=result.selection,
             headends=result.headends,
         )

@@ -134,7 +134,7 @@ class Predictor:
                 network,
                 self.demands.select_pairs(demand_slice == index),
                 self.max_utilization * slice_share * capacity_gbps,
-                self.drained_sites,
+                network.build_path_constraints(self.drained_sites),
             )
             for index, slice_share in enumerate(share)
         ]

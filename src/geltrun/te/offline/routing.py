@@ -235,18 +235,20 @@ def _build_refinement_problem(finder: PathFinder, paths: PathSet) -> RefinementP
         np.where(is_interactive[:, None], INTERACTIVE_VALUES, tier_value),
         max_latency_ms,
         UNBOUNDED_COST,
-        max_hops=network.max_segment_depth,
-        drained_sites=finder.drained_sites,
+        constraints=finder.constraints,
     )
 
 
 def _compute_widths_from(finder: PathFinder, source: int) -> FloatArray:
     """Return the capacity of the widest path to each site, by Bellman-Ford."""
-    tail, head = finder.network.topology.arc_tail, finder.network.topology.arc_head
-    width_gbps = np.where(np.arange(finder.network.topology.router_count) == source, np.inf, 0.0)
+    topology = finder.network.topology
+    tail, head = topology.arc_tail, topology.arc_head
+    width_gbps = np.where(np.arange(topology.router_count) == source, np.inf, 0.0)
     while np.any((via := np.minimum(width_gbps[tail], finder.capacity_gbps)) > width_gbps[head]):
         np.maximum.at(width_gbps, head, via)
-    return width_gbps
+    site_gbps = np.zeros(topology.site_count)
+    np.maximum.at(site_gbps, topology.router_site, width_gbps)
+    return site_gbps
 
 
 def _build_traffic(demands: Demands) -> SliceTraffic:

@@ -7,6 +7,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray
 from geltrun.model.classes import NO_CLASSES, TrafficClass
 from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, TrafficSeries
 
 PEAK_ROW_FRACTION = 0.15
@@ -41,13 +42,15 @@ def compute_class_fraction(history: TrafficSeries, forecast: Demands) -> FloatAr
     return np.asarray(rate_gbps / rate_gbps.sum(axis=0))
 
 
-def add_unseen_pairs(forecast: Demands, site_count: int) -> Demands:
+def add_unseen_pairs(forecast: Demands, topology: Topology) -> Demands:
     """Give every pair without traffic a rate from a gravity model, in the highest class."""
-    rate_gbps = forecast.to_dense(site_count).reshape(site_count, -1, site_count).swapaxes(1, 2)
+    site_count, router_count = topology.site_count, topology.router_count
+    rate_gbps = forecast.to_dense(site_count, router_count)
+    rate_gbps = rate_gbps.reshape(router_count, -1, site_count).swapaxes(1, 2)
     pair_gbps = rate_gbps.sum(axis=2)
     total_gbps = pair_gbps.sum() + EPSILON_GBPS
     added_gbps = np.outer(pair_gbps.sum(axis=1), pair_gbps.sum(axis=0)) * (pair_gbps == 0)
-    np.fill_diagonal(added_gbps, 0.0)
+    added_gbps[range(router_count), topology.router_site] = 0.0
     max_scale = MAX_UNSEEN_TOTAL * total_gbps / (added_gbps.sum() + EPSILON_GBPS)
     added_gbps *= min(UNSEEN_PAIR_FRACTION / total_gbps, max_scale)
     rate_gbps[:, :, 0] += added_gbps

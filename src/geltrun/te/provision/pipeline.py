@@ -11,8 +11,9 @@ from geltrun.model.classes import DEFAULT_LATENCY_BOUND, LatencyBound
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Deployment, Network, PlanningModel
 from geltrun.model.errors import InputError
+from geltrun.model.ingress import IngressPairs, compute_ingress_fractions
 from geltrun.model.topology import Topology
-from geltrun.model.traffic import TrafficSeries
+from geltrun.model.traffic import Demands, TrafficSeries
 from geltrun.solver.paths import compute_distances
 from geltrun.solver.problem import FlowSolution
 from geltrun.te.provision.forecast import (
@@ -64,25 +65,33 @@ def provision_deployment(
     _check_slices(topology, settings)
     class_history = remove_self_pairs(history)
     has_classes, history = class_history.has_classes, class_history.merge_classes()
-    forecast = compute_forecast(history)
+    site_forecast, pairs = (
+        compute_forecast(history),
+        IngressPairs.from_site_pairs(history, topology),
+    )
+    fraction = compute_ingress_fractions(topology)
+    forecast = pairs.build_demands(pairs.split_rates(site_forecast.rate_gbps, fraction))
     depth = _select_segment_depth(topology, settings.max_segment_depth)
     reference = solve_reference_routing(topology, forecast, settings.paths_per_demand, depth)
-    site_slice = _assign_slices(topology, history, reference, settings)
-    max_policy_count = max(2 * topology.router_count, MIN_POLICY_COUNT)
+    site_slice = _assign_slices(topology, history, forecast, reference, settings)
+    router_slice = site_slice[topology.router_site]
+    max_policy_count = max(2 * topology.site_count, MIN_POLICY_COUNT)
     bound = settings.latency_bound if has_classes else UNSET
-    network = Network(topology, settings.slice_count, site_slice, depth, max_policy_count, bound)
-    load_gbps = compute_group_load(reference, site_slice[forecast.source], settings.slice_count)
+    network = Network(topology, settings.slice_count, router_slice, depth, max_policy_count, bound)
+    load_gbps = compute_group_load(reference, router_slice[forecast.source], settings.slice_count)
     model = PlanningModel(
         forecast,
-        compute_log_deviation(history),
+        compute_log_deviation(history)[pairs.site_pair],
         select_candidates(reference, settings.paths_per_demand),
         _select_regularized_arcs(topology, load_gbps),
-        compute_class_fraction(class_history, forecast) if has_classes else UNSET,
+        compute_class_fraction(class_history, site_forecast).take(pairs.site_pair, axis=1)
+        if has_classes
+        else UNSET,
     )
 
     is_parallel = model.paths.path_count >= MIN_PARALLEL_PATH_COUNT
     worker_count = min(settings.worker_count or joblib.cpu_count(), settings.slice_count)
-    sample_count = _select_sample_count(len(forecast.source), settings.training_sample_count)
+    sample_count = _select_sample_count(len(history.source), settings.training_sample_count)
     stresses = schedule_stresses(settings.stress_mix, sample_count, history.row_count)
     with start_workers(worker_count if is_parallel else 1, settings.show_progress) as workers:
         share = compute_initial_shares(load_gbps, topology.compute_arc_capacity())
@@ -109,7 +118,7 @@ def _check_slices(topology: Topology, settings: ProvisionSettings) -> None:
 
 
 def _select_segment_depth(topology: Topology, max_segment_depth: int | None) -> int:
-    source, target = np.indices((topology.site_count, topology.site_count)).reshape(2, -1)
+    source, target = np.indices((topology.router_count, topology.site_count)).reshape(2, -1)
     arc_weight = np.where(topology.compute_arc_capacity() > 0, 1.0, np.inf)
     hop_count = compute_distances(topology, arc_weight, source, target)
     pair = np.where(np.isfinite(hop_count), hop_count, 0).argmax()
@@ -119,7 +128,7 @@ def _select_segment_depth(topology: Topology, max_segment_depth: int | None) -> 
     if max_segment_depth < diameter:
         raise InputError(
             f"max_segment_depth is {max_segment_depth}; expected at least {diameter}, the hops "
-            f"from {topology.site_names[source[pair]]!r} to {topology.site_names[target[pair]]!r}"
+            f"from {topology.router_names[source[pair]]!r} to {topology.site_names[target[pair]]!r}"
         )
     return max_segment_depth
 
@@ -131,13 +140,18 @@ def _select_sample_count(pair_count: int, sample_count: int | None) -> int:
 
 
 def _assign_slices(
-    topology: Topology, history: TrafficSeries, reference: FlowSolution, settings: ProvisionSettings
+    topology: Topology,
+    history: TrafficSeries,
+    forecast: Demands,
+    reference: FlowSolution,
+    settings: ProvisionSettings,
 ) -> IntArray:
     if settings.site_slice is not None:
         return np.array(settings.site_slice, np.int32)
     mean_gbps = history.rate_gbps.mean(axis=0, dtype=np.float64)
     sourced_gbps = sum_by_index(history.source, mean_gbps, topology.site_count)
-    affinity = compute_affinity(compute_group_load(reference, history.source, topology.site_count))
+    pair_site = topology.router_site[forecast.source]
+    affinity = compute_affinity(compute_group_load(reference, pair_site, topology.site_count))
     if settings.stress_mix == STRESS_MIXES["failures"]:
         # Separate sites that use the same arcs, so that each slice has a share of parallel trunks.
         affinity = -affinity

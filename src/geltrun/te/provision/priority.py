@@ -60,7 +60,8 @@ def reserve_priority_shares(
 
 def _select_bounded_paths(network: Network, model: PlanningModel) -> PathSet:
     """Return each pair's lowest-latency path, and its candidates within the latency bound."""
-    finder = PathFinder(network, model.forecast, network.topology.compute_arc_capacity())
+    capacity_gbps = network.topology.compute_arc_capacity()
+    finder = PathFinder(network, model.forecast, capacity_gbps, network.build_path_constraints())
     paths = merge_paths(finder.shortest_paths, model.paths).paths
     latency_ms = paths.sum_along_paths(network.topology.arc_latency_ms)
     bound_ms = network.compute_latency_bound(compute_demand_minimum(paths, latency_ms))
@@ -80,7 +81,7 @@ def _compute_needed_shares(
 
     ``base_share`` is a part of ``share`` that carries other traffic.
     """
-    topology, pair_slice = network.topology, network.site_slice[model.forecast.source]
+    topology, pair_slice = network.topology, network.router_slice[model.forecast.source]
     capacity_gbps = topology.compute_arc_capacity()
     load_gbps = base_share * capacity_gbps
     own_gbps = np.maximum(share - base_share, 0.0) * capacity_gbps

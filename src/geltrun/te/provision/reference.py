@@ -3,6 +3,7 @@
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
@@ -27,7 +28,7 @@ def solve_reference_routing(
     capacity_gbps = topology.compute_arc_capacity()
     arc_cost = DEFAULT_PLANNER_SETTINGS.latency_cost * compute_relative_latency(topology)
     arc_cost[capacity_gbps == 0] = np.inf
-    pairs = forecast.source, forecast.target
+    pairs, constraints = (forecast.source, forecast.target), PathConstraints(max_hops)
     paths = find_diverse_paths(topology, arc_cost, *pairs, paths_per_demand, max_hops)
 
     def build_problem(paths: PathSet) -> FlowProblem:
@@ -45,7 +46,7 @@ def solve_reference_routing(
     solution = solve_flows(build_problem(paths), None, SOLVER_SETTINGS)
     for _ in range(PATH_ROUND_COUNT):
         weight = solution.price + arc_cost
-        paths, _ = add_priced_paths(topology, paths, weight, *pairs, max_hops, MIN_PATH_GAIN)
+        paths, _ = add_priced_paths(topology, paths, weight, *pairs, constraints, MIN_PATH_GAIN)
         solution = solve_flows(build_problem(paths), solution, SOLVER_SETTINGS)
     return solution
 

@@ -40,7 +40,7 @@ DYNAMIC_WEIGHT = 0.4
 def compute_safe_routings(
     network: Network, model: PlanningModel, share: FloatArray, workers: Workers
 ) -> tuple[Routing, ...]:
-    """Return each site's routing. A slice's allowances sum to at most its ``share[slice]``."""
+    """Return each router's routing. A slice's allowances sum to at most its ``share[slice]``."""
     forecast = model.build_estimate().demands
     demands = replace(forecast, rate_gbps=DYNAMIC_LOAD * forecast.rate_gbps)
     capacity_gbps = network.topology.compute_arc_capacity()
@@ -50,7 +50,7 @@ def compute_safe_routings(
         partial(_route_forecast, network, model), range(len(share)), share, expected_share
     )
     routings = list(workers.track_progress(results, "Computing safe plans", len(share)))
-    return tuple(routings[index][site] for site, index in enumerate(network.site_slice))
+    return tuple(routings[index][router] for router, index in enumerate(network.router_slice))
 
 
 def _route_forecast(
@@ -61,18 +61,18 @@ def _route_forecast(
     expected_share: FloatArray,
 ) -> dict[int, Routing]:
     # No controller will add paths or allowance for a pair that the history lacks.
-    forecast = add_unseen_pairs(model.build_estimate().demands, network.topology.site_count)
+    forecast = add_unseen_pairs(model.build_estimate().demands, network.topology)
     demands = replace(forecast, rate_gbps=FORECAST_MARGIN * forecast.rate_gbps)
     estimate = DemandEstimate(0, demands, np.full(len(demands.source), LOG_DEVIATION))
     capacity_gbps = network.topology.compute_arc_capacity()
-    sites = network.find_slice_sites(slice_index)
+    routers = network.find_slice_sites(slice_index)
     return route_slice(
         network,
         estimate,
         model,
         capacity_gbps,
         share,
-        sites,
+        routers,
         expected_share=expected_share,
         settings=SAFE_SETTINGS,
     ).routings

@@ -39,9 +39,7 @@ def partition_sites(
     topology: Topology, sourced_gbps: FloatArray, affinity: FloatArray, slice_count: int
 ) -> IntArray:
     """Return each site's slice. ``affinity[site, site]`` is the gain of sharing a slice."""
-    is_live = topology.compute_arc_capacity() > 0
-    outgoing_arcs = map(topology.find_outgoing_arcs, range(topology.router_count))
-    neighbours = [topology.arc_head[arcs[is_live[arcs]]].tolist() for arcs in outgoing_arcs]
+    neighbours = _list_neighbours(topology)
     site_weight = sourced_gbps + 1e-9  # without traffic, balance the site counts
     site_weight /= max(site_weight.sum() / slice_count, site_weight.max())
     affinity = affinity - np.diag(affinity.diagonal())
@@ -57,6 +55,14 @@ def partition_sites(
     best = min(map(build_partition, range(ATTEMPT_COUNT)), key=_Partition.compute_cost)
     best.enforce_balance()
     return np.array(best.site_slice, np.int32)
+
+
+def _list_neighbours(topology: Topology) -> list[list[int]]:
+    """Return the sites that each site has a live arc to."""
+    arcs = np.flatnonzero((topology.compute_arc_capacity() > 0) & topology.is_long_haul)
+    tail, head = topology.router_site[topology.arc_tail[arcs]], topology.arc_head_site[arcs]
+    sites = range(topology.site_count)
+    return [list(dict.fromkeys(head[tail == site].tolist())) for site in sites]
 
 
 class _Partition:

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.ingress import IngressPairs, compute_ingress_fractions
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
 
@@ -26,7 +27,7 @@ class Stress(NamedTuple):
 
 
 class StressSample(NamedTuple):
-    rate_gbps: FloatArray  # [pair of the history]
+    rate_gbps: FloatArray  # [pair], those of the history by ingress router
     capacity_gbps: FloatArray  # [arc]
     weight: float
 
@@ -67,6 +68,7 @@ def draw_samples(
     busy_weight, burst_weight = _weight_busy_rows(history), _weight_bursty_rows(history)
     failure_count = min(1 + topology.arc_count // 2 // BUNDLES_PER_FAILURE, MAX_FAILURE_COUNT)
     risks, risk_weight = _list_risks(topology)
+    pairs = IngressPairs.from_site_pairs(history, topology)
     for stress in stresses:
         (row,) = _draw_indexes(rng, burst_weight if stress == REPLAY else busy_weight, 1)
         row_gbps = history.get_demands(row).rate_gbps
@@ -79,7 +81,8 @@ def draw_samples(
             failed = _draw_indexes(rng, risk_weight, failure_count)
             down_links = [link for risk in failed for link in risks[risk]]
             capacity_gbps = topology.compute_arc_capacity(down_links)
-        yield StressSample(rate_gbps, capacity_gbps, stress.weight)
+        ingress_gbps = pairs.split_rates(rate_gbps, compute_ingress_fractions(topology))
+        yield StressSample(ingress_gbps, capacity_gbps, stress.weight)
 
 
 def _list_risks(topology: Topology) -> tuple[list[Sequence[int]], FloatArray]:

@@ -113,7 +113,7 @@ class SlicePricer:
     """Solves one slice on successive samples, and keeps the paths that they have used lately."""
 
     def __init__(self, network: Network, model: PlanningModel, slice_index: int) -> None:
-        self.pairs = np.flatnonzero(network.site_slice[model.forecast.source] == slice_index)
+        self.pairs = np.flatnonzero(network.router_slice[model.forecast.source] == slice_index)
         self._network = network
         self._source = model.forecast.source[self.pairs]
         self._target = model.forecast.target[self.pairs]
@@ -152,7 +152,7 @@ class SlicePricer:
             np.where(budget_gbps > 0, previous.price + self._arc_cost, np.inf),
             self._source,
             self._target,
-            self._network.max_segment_depth,
+            self._network.build_path_constraints(),
             MIN_PATH_GAIN,
         )
         self._usage = np.full(self._paths.path_count, NEW_PATH_USAGE)

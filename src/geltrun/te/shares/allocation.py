@@ -55,7 +55,7 @@ class ShareAllocator:
         self._network, self._provisioned_share = network, provisioned_share
         self._priority, self.settings = priority, settings
         sites = np.arange(network.topology.router_count)
-        self.pair_slice = network.site_slice.repeat(len(sites))
+        self.pair_slice = network.router_slice.repeat(network.topology.site_count)
         self._first, self._protected, self._maximum = (
             FlowSolver(network, sites, settings) for _ in range(3)
         )

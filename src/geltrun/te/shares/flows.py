@@ -16,6 +16,7 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.deployment import Network
 from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.solver.compiled_paths import compute_demand_minimum, merge_paths
 from geltrun.solver.flows import NewPaths, solve_flows
@@ -91,7 +92,7 @@ class FlowSolver:
             network,
             np.tile(sources.repeat(site_count), group_count),
             np.tile(np.arange(site_count), len(sources) * group_count),
-            min(network.max_segment_depth, site_count - 1),
+            min(network.max_segment_depth, network.topology.router_count - 1),
             compute_latency_cost(network.topology, settings.latency_cost),
         )
         # The link penalty alone must not make a long path unprofitable.
@@ -162,6 +163,7 @@ class _PathSearch:
     ) -> None:
         self._pairs, self._limits, self._bound_cost = pairs, limits, bound_cost
         network, self._has_rate = pairs.network, has_rate
+        self._constraints = PathConstraints(pairs.max_hop_count, limits.drained_sites)
         self._latency_ms = network.topology.arc_latency_ms
         self._max_latency_ms = np.full(len(has_rate), np.inf)
         self._fastest: list[PathSet] = []
@@ -186,14 +188,12 @@ class _PathSearch:
         if previous is None:
             first = merge_paths(self._search_paths(arc_weight, max_weight), *self._fastest).paths
             return first, np.zeros(first.path_count)
-        paths, tail = previous.problem.paths, self._pairs.network.topology.arc_tail
+        paths, topology = previous.problem.paths, self._pairs.network.topology
         cost = previous.problem.path_cost + paths.sum_along_paths(previous.price)
         max_cost = compute_demand_minimum(paths, cost) + _IDLE_PATH_MARGIN
         is_kept = (previous.flow_gbps > 0) | (cost < max_cost[paths.path_demand])
-        # Only the first arc may leave a drained site.
-        is_drained = np.isin(tail, list(self._limits.drained_sites))
-        blocked_count = paths.sum_along_paths(is_drained + 2.0 * (self._limits.limit_gbps == 0))
-        is_kept &= blocked_count == is_drained[paths.arc[paths.path_offset[:-1]]]
+        is_kept &= paths.sum_along_paths(1.0 * (self._limits.limit_gbps == 0)) == 0
+        is_kept &= ~self._constraints.find_violating_paths(topology, paths)
         kept = paths.select_paths(is_kept)
         max_weight[np.diff(kept.demand_offset) > 0] = 0.0
         added = [self._search_paths(arc_weight + previous.price, max_weight), *self._fastest]
@@ -222,7 +222,7 @@ class _PathSearch:
         return paths.sum_along_paths(self._latency_ms) > self._max_latency_ms[paths.path_demand]
 
     def _search_paths(self, arc_weight: FloatArray, max_weight: FloatArray) -> PathSet:
-        (network, *ends, max_hop_count, _), (limit_gbps, drained_sites) = self._pairs, self._limits
-        weight = np.where(limit_gbps > 0, arc_weight, np.inf)
-        options = max_hop_count, max_weight, drained_sites
-        return search_paths(network.topology, weight, ends[0], ends[1], *options)[0]
+        network, source, target, *_ = self._pairs
+        weight = np.where(self._limits.limit_gbps > 0, arc_weight, np.inf)
+        options = max_weight, self._constraints
+        return search_paths(network.topology, weight, source, target, *options)[0]

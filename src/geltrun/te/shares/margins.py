@@ -1,6 +1,6 @@
 """What the share rule makes of the readings: bounds, since a peer's are untrusted, and margins.
 
-Rates are ``[class, pair]``, with the pairs of all sites in row-major order.
+Rates are ``[class, pair]``, with the pairs of all routers and sites in row-major order.
 """
 
 from typing import NamedTuple
@@ -21,18 +21,26 @@ class BoundedRates(NamedTuple):
 
 def bound_rates(network: Network, rate_gbps: FloatArray, flood_factor: float) -> BoundedRates:
     """Limit what one slice sends from or to a site. ``rate_gbps`` is [class, source, target]."""
-    topology, site_slice = network.topology, network.site_slice
-    site_gbps = sum_by_index(topology.arc_head, topology.compute_arc_capacity(), len(site_slice))
+    topology, router_slice, site = (
+        network.topology,
+        network.router_slice,
+        network.topology.router_site,
+    )
+    # A site's own links carry none of its traffic to or from another site.
+    capacity_gbps = topology.compute_arc_capacity() * (
+        topology.is_long_haul | (topology.arc_tail == topology.arc_head)
+    )
+    site_gbps = sum_by_index(topology.arc_head_site, capacity_gbps, topology.site_count)
     max_gbps = flood_factor * site_gbps + EPSILON_GBPS
-    rate_gbps = rate_gbps * (1 - np.eye(len(site_slice)))
+    rate_gbps = rate_gbps * (site[:, None] != np.arange(topology.site_count))
     total_gbps = rate_gbps.sum(axis=0)
-    sent = total_gbps.sum(axis=1) / max_gbps
-    received = (np.eye(network.slice_count)[site_slice].T @ total_gbps)[site_slice] / max_gbps
-    excess, is_flooded = np.maximum(sent[:, None], received), (sent > 1) | (received > 1).any(0)
+    sent = sum_by_index(site, total_gbps.sum(axis=1), topology.site_count) / max_gbps
+    received = (np.eye(network.slice_count)[router_slice].T @ total_gbps)[router_slice] / max_gbps
+    excess, is_flooded = np.maximum(sent[site, None], received), (sent > 1) | (received > 1).any(0)
     return BoundedRates(
         (rate_gbps / np.maximum(excess, 1.0)).reshape(len(rate_gbps), -1),
         excess.ravel() > 1,
-        (is_flooded[:, None] | is_flooded).ravel(),
+        (is_flooded[site, None] | is_flooded).ravel(),
     )
 
 

@@ -21,9 +21,9 @@ def compute_settled_shares(
     priority: ClassPriority = ClassPriority.NETWORK,
 ) -> FloatArray:
     """Return ``share[slice, arc]``. A frozen slice keeps its row of ``held_share``."""
-    site_count = network.topology.site_count
-    rate_gbps = demands.to_dense(site_count).reshape(site_count, -1, site_count).swapaxes(0, 1)
-    rate_gbps = select_class_rows(rate_gbps, network)
+    site_count, router_count = network.topology.site_count, network.topology.router_count
+    rate_gbps = demands.to_dense(site_count, router_count).reshape(router_count, -1, site_count)
+    rate_gbps = select_class_rows(rate_gbps.swapaxes(0, 1), network)
     is_pooled = np.ones(network.slice_count, bool)
     traffic = NetworkTraffic(rate_gbps, rate_gbps, capacity_gbps, drained_sites, is_pooled)
     allocator = ShareAllocator(network, provisioned_share, priority)
