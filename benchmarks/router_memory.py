@@ -119,7 +119,7 @@ async def start_neighbour(
 
     context = build_context(options, site)
     await stack.enter_async_context(context.serve(add_services))
-    channel = await stack.enter_async_context(context.open_channel(options.node))
+    channel = await stack.enter_async_context(context.connector.open_channel(options.node))
     stub = forwarding_pb2_grpc.ForwardingStub(channel)
     arguments = {"metadata": [(SENDER_METADATA_KEY, str(context.node))], "wait_for_ready": True}
 

@@ -19,11 +19,11 @@ from geltrun.model.errors import InputError
 from geltrun.model.events import ControllerStarted, RouterStarted
 from geltrun.model.node import NodeId
 from geltrun.node.entry import NodeOptions
+from geltrun.node.frames.sockets import get_socket_path
 from geltrun.node.inventory import Inventory, InventoryEntry, read_inventory
 from geltrun.node.transport import OBSERVER, Connector
 from geltrun.ops.operations.client import OperatorClient
 from geltrun.protocols.rpc.clients import RouterClient
-from geltrun.protocols.rpc.unix_streams import get_socket_path
 from geltrun.storage.run_directory import RunDirectory
 from tests.bottleneck_network import NODES, write_bottleneck_scenario
 from tests.commands import list_events, run_command, start_command, wait_until

@@ -7,9 +7,7 @@ import pytest
 
 from geltrun.model.events import NeighbourLost
 from geltrun.model.messages import LinkAdvertisement, LinkStateUpdate
-from geltrun.node import transport
 from geltrun.node.peer_process import PeerProcess
-from geltrun.node.transport import Connector
 from geltrun.protocols.rpc import streams
 from geltrun.protocols.rpc.forwarding_messages import decode_link_state, encode_link_state
 from geltrun.protocols.rpc.streams import ForwardingClient
@@ -59,19 +57,8 @@ async def test_only_a_neighbour_of_version_0_5_is_synchronized_by_a_call(
 async def test_a_router_reconnects_as_soon_as_its_neighbour_does(
     tmp_path, monkeypatch, has_unix_streams
 ):
-    def open_channel_without_retries(connector, node):
-        with monkeypatch.context() as patch:
-            for name in (
-                ("initial", "max") if connector.authenticator.name in ALL_SERVERS[:4] else ()
-            ):
-                option = f"grpc.{name}_reconnect_backoff_ms"
-                patch.setitem(transport.CHANNEL_OPTIONS, option, 10_000 * TIMEOUT_S)
-            return open_channel(connector, node)
-
-    open_channel = Connector.open_channel
     monkeypatch.setattr(service, "MAX_REOPEN_DELAY_S", 10.0 * TIMEOUT_S)
     monkeypatch.setattr(streams, "REOPEN_DELAY_S", 10.0 * TIMEOUT_S)
-    monkeypatch.setattr(Connector, "open_channel", open_channel_without_retries)
     monkeypatch.setattr(liveness, "HOLD_TIME_S", 1.0)
     async with LoopbackCluster(tmp_path, ALL_SERVERS, has_unix_streams=has_unix_streams) as cluster:
         await restart_after_outage(cluster)

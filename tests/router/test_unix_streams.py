@@ -7,19 +7,24 @@ import pytest
 from geltrun.model.flows import SiteConditions
 from geltrun.model.limits import MAX_MESSAGE_BYTES
 from geltrun.model.node import NodeId
-from geltrun.protocols.rpc.forwarding_messages import encode_conditions
-from geltrun.protocols.rpc.unix_streams import (
-    FRAME_LENGTH,
-    build_forwarding_client,
-    get_socket_path,
+from geltrun.node.frames.connection import (
+    FRAME_HEADER,
+    CallHeader,
+    FrameKind,
+    encode_call,
+    encode_frame,
 )
+from geltrun.node.frames.sockets import get_socket_path
+from geltrun.protocols.rpc.forwarding_messages import encode_conditions
+from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY, ForwardingClient
 from tests.router.loopback_cluster import OFFERED_GBPS, LoopbackCluster, run_in_event_loop
 
 NAMES = ["replayer-0", *(f"router-{site}" for site in range(4))]
 
 
-def encode_frames(*contents):
-    return b"".join(FRAME_LENGTH.pack(len(content)) + content for content in contents)
+def encode_frames(method_name, sender, *messages):
+    header = CallHeader(f"/geltrun.v1.{method_name}", ((SENDER_METADATA_KEY, sender),))
+    return encode_call(header) + b"".join(encode_frame(FrameKind.MESSAGE, m) for m in messages)
 
 
 @run_in_event_loop
@@ -53,7 +58,7 @@ async def test_frames_may_arrive_in_any_pieces(tmp_path):
         encode_conditions(SiteConditions(rate_gbps, np.full(4, rate_gbps), ())).SerializeToString()
         for rate_gbps in (6.0, 7.0)
     ]
-    content = encode_frames(b"StreamConditions", b"replayer-0", *messages)
+    content = encode_frames("Forwarding/StreamConditions", "replayer-0", *messages)
     async with LoopbackCluster(tmp_path, NAMES[1:], has_unix_streams=True) as cluster:
         await cluster.install_plan()
         path = get_socket_path("square", cluster.get_address("router-0"))
@@ -68,11 +73,13 @@ async def test_frames_may_arrive_in_any_pieces(tmp_path):
 @pytest.mark.parametrize(
     ("content", "expected"),
     [
-        (encode_frames(b"ExchangeLinkState"), "is not one of"),
-        (encode_frames(b"\xff"), "can't decode"),
-        (encode_frames(b"StreamFlows", b"router-3"), "may not make this call"),
-        (encode_frames(b"StreamFlows", b"router-1", b"\xff"), "Error parsing message"),
-        (FRAME_LENGTH.pack(MAX_MESSAGE_BYTES + 1), "expected at most"),
+        (encode_frames("Forwarding/ExchangeLinkState", "router-1"), "is not served"),
+        (encode_frames("Router/SendRequest", "controller-0", b""), "is not served"),
+        (encode_frame(FrameKind.CALL, b"\xff"), "Expected `array`"),
+        (encode_frame(FrameKind.MESSAGE, b""), "has kind 2"),
+        (encode_frames("Forwarding/StreamFlows", "router-3"), "may not make this call"),
+        (encode_frames("Forwarding/StreamFlows", "router-1", b"\xff"), "Error parsing message"),
+        (FRAME_HEADER.pack(MAX_MESSAGE_BYTES + 1, FrameKind.MESSAGE), "expected at most"),
     ],
 )
 @run_in_event_loop
@@ -82,7 +89,7 @@ async def test_a_malformed_stream_is_closed(tmp_path, caplog, content, expected)
         path = get_socket_path("square", cluster.get_address("router-0"))
         reader, writer = await asyncio.open_unix_connection(path)
         writer.write(content)
-        assert await reader.read() == b""
+        assert expected.encode() in await reader.read()
         writer.close()
         assert expected in caplog.text
         await cluster.wait_for_state("router-3", lambda state: state.delivered_gbps == OFFERED_GBPS)
@@ -98,8 +105,8 @@ async def test_stream_of_another_cluster_is_refused(tmp_path):
         context, node = cluster._build_context("replayer-0"), NodeId.from_name("router-0")
         authenticator = replace(context.connector.authenticator, cluster_id="other")
         connector = replace(context.connector, authenticator=authenticator)
-        async with connector.open_channel(node) as channel:
-            client = build_forwarding_client(replace(context, connector=connector), node, channel)
+        async with replace(context, connector=connector).open_channel(node) as channel:
+            client = ForwardingClient(channel, context.node)
             await client._run_stream("StreamConditions", generate_conditions, encode_conditions)
         state = await cluster.wait_for_state("router-0", lambda _: True)
         assert not state.offered_gbps.any()

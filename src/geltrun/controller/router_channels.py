@@ -1,4 +1,4 @@
-"""A controller's gRPC channels to its routers.
+"""A controller's channels to its routers.
 
 A channel to a stopped router backs off between its attempts to connect, and so does TCP. Link state
 shows the router's return much sooner, and a new channel then connects at once.
@@ -6,15 +6,12 @@ shows the router's return much sooner, and a new channel then connects at once.
 
 from collections.abc import Callable, Iterable, Set
 
-import grpc
-
+from geltrun.node.frames.channel import Channel
 from geltrun.protocols.rpc.clients import RouterClient
 
 
 class RouterChannels:
-    def __init__(
-        self, sites: Iterable[int], open_channel: Callable[[int], grpc.aio.Channel]
-    ) -> None:
+    def __init__(self, sites: Iterable[int], open_channel: Callable[[int], Channel]) -> None:
         """The channels of ``open_channel`` must share no connection, and so no backoff."""
         self._open_channel = open_channel
         self._channels = {site: open_channel(site) for site in sites}

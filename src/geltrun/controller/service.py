@@ -115,10 +115,6 @@ async def _serve_deployment(
     operations.set_core(core)
     core.receive_stored_intent(read_stored_freeze(context.store_path, config), now_s)
     async with AsyncExitStack() as stack:
-
-        async def open_channel(role: Role, index: int) -> grpc.aio.Channel:
-            return await stack.enter_async_context(context.open_channel(NodeId(role, index)))
-
         sites = config.network.find_slice_sites(config.slice_index)
         routers = RouterChannels(
             sites, lambda site: context.open_channel(NodeId(Role.ROUTER, site))
@@ -128,11 +124,13 @@ async def _serve_deployment(
         site_count = config.network.topology.router_count
         feed: TelemetryClient | GnmiReader
         if context.settings.has_gnmi_reads:
-            channels = [await open_channel(Role.ROUTER, site) for site in range(site_count)]
+            nodes = [NodeId(Role.ROUTER, site) for site in range(site_count)]
+            grpc_channels = map(context.connector.open_channel, nodes)
+            channels = [await stack.enter_async_context(each) for each in grpc_channels]
             feed = GnmiReader(channels, context.settings)
         else:
-            feed_channel = await open_channel(Role.REPLAYER, config.slice_index)
-            feed = TelemetryClient(feed_channel, site_count)
+            feed_channel = context.open_channel(NodeId(Role.REPLAYER, config.slice_index))
+            feed = TelemetryClient(await stack.enter_async_context(feed_channel), site_count)
         identifiers = read_identifiers(context.cluster_directory, config.network.topology, sites)
         announcer = Announcer(
             sites,

@@ -36,7 +36,7 @@ class ErrorInterceptor(grpc.aio.ServerInterceptor):
         handler_call_details: grpc.HandlerCallDetails,
     ) -> Any:
         handler = await continuation(handler_call_details)
-        return handler and _wrap_handler(handler, self._read_request)
+        return handler and wrap_handler(handler, self._read_request)
 
 
 @asynccontextmanager
@@ -49,7 +49,7 @@ async def _abort_on_error(call: Any) -> AsyncIterator[None]:
         await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
 
 
-def _wrap_handler(handler: Any, read_request: ReadRequest) -> Any:
+def wrap_handler(handler: Any, read_request: ReadRequest) -> Any:
     """A unary request is served as a stream of one, since gRPC would read it unasked."""
     is_streaming = handler.request_streaming, handler.response_streaming
     cardinality = "_".join("stream" if each else "unary" for each in is_streaming)

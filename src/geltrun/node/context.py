@@ -1,8 +1,8 @@
 """What a node's service receives from the process that hosts it."""
 
 from collections import Counter
-from collections.abc import AsyncIterator, Callable, Collection
-from contextlib import asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Callable, Collection, Mapping
+from contextlib import ExitStack, aclosing, asynccontextmanager, suppress
 from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
@@ -14,6 +14,10 @@ from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import NodeId, strip_instance
 from geltrun.model.settings import ClusterSettings
 from geltrun.node.call_errors import ErrorInterceptor
+from geltrun.node.frames.channel import NodeChannel
+from geltrun.node.frames.grpc_relay import GrpcRelay
+from geltrun.node.frames.server import FrameCall, FrameServer
+from geltrun.node.frames.sockets import accept_connections, get_socket_path, listen_tcp, listen_unix
 from geltrun.node.inventory import Inventory, is_loopback_host, read_inventory
 from geltrun.node.metrics import SampleSource
 from geltrun.node.request_reader import RequestReader
@@ -42,8 +46,10 @@ class NodeContext:
     connector: Connector
     listen_address: str
     sample_sources: list[SampleSource] = field(default_factory=list)  # called at each scrape
-    unix_peers: frozenset[NodeId] = frozenset()  # see protocols.rpc.unix_streams
+    unix_peers: frozenset[NodeId] = frozenset()  # whose streams use Unix sockets
     call_counts: Counter[str] = field(default_factory=Counter)  # of the open calls, by caller
+    # The TCP peer of each relayed gRPC connection, by the name that gRPC gives that connection.
+    relayed_peers: dict[str, str] = field(default_factory=dict)
 
     @property
     def store_path(self) -> Path:
@@ -91,8 +97,8 @@ class NodeContext:
         if entries != known:
             write_json(Inventory(entries), path)
 
-    def open_channel(self, node: NodeId) -> grpc.aio.Channel:
-        return self.connector.open_channel(node)
+    def open_channel(self, node: NodeId) -> NodeChannel:
+        return NodeChannel(self.connector, node, node in self.unix_peers)
 
     def is_remote(self, node: NodeId) -> bool:
         """Return whether the inventory assigns ``node`` to another host than this node's."""
@@ -102,21 +108,37 @@ class NodeContext:
     @asynccontextmanager
     async def serve(self, add_services: Callable[[grpc.aio.Server], None]) -> AsyncIterator[None]:
         """Listen for the duration of the ``async with`` block."""
-        server = grpc.aio.server(
-            interceptors=[ErrorInterceptor(partial(self._read_request, RequestReader()))],
-            options=list(SERVER_OPTIONS.items()),
-            maximum_concurrent_rpcs=MAX_CONCURRENT_RPCS,
-        )
-        add_services(server)
-        try:
-            self._add_port(server)
-        except RuntimeError as error:
-            raise RunError(f"{self.node} cannot listen on {self.listen_address}") from error
-        await server.start()
-        try:
-            yield
-        finally:
-            await server.stop(grace=None)
+
+        def build_grpc_server() -> grpc.aio.Server:
+            grpc_server = grpc.aio.server(
+                interceptors=[ErrorInterceptor(read_request)],
+                options=list(SERVER_OPTIONS.items()),
+                maximum_concurrent_rpcs=MAX_CONCURRENT_RPCS,
+            )
+            add_services(grpc_server)
+            return grpc_server
+
+        credentials = self.connector.credentials
+        read_request = partial(self._read_request, RequestReader())
+        relay = GrpcRelay(build_grpc_server, credentials, self.relayed_peers)
+        server = FrameServer(credentials, self._identify_peer, read_request, relay)
+        add_services(cast(grpc.aio.Server, server))
+        host, _, port = self.listen_address.rpartition(":")
+        async with aclosing(server):
+            with ExitStack() as stack:
+                try:
+                    if self.node in self.unix_peers:  # Peers that find only the port use it.
+                        address = self.connector.inventory.get_entry(self.node).address
+                        path = get_socket_path(self.connector.authenticator.cluster_id, address)
+                        stack.enter_context(
+                            accept_connections(listen_unix(path), server.accept_socket)
+                        )
+                    for listener in listen_tcp(host.strip("[]"), int(port)):
+                        stack.enter_context(accept_connections(listener, server.accept_socket))
+                except OSError as error:
+                    detail = f"{self.node} cannot listen on {self.listen_address}: {error}"
+                    raise RunError(detail) from error
+                yield
 
     async def authorize(self, call: Call, allowed: Collection[NodeId | str]) -> str:
         """Return the caller; abort ``call`` unless it is for this cluster, by one of ``allowed``.
@@ -145,28 +167,22 @@ class NodeContext:
         return await reader.read_request(call, caller, _get_call_limit(caller))
 
     def _identify_caller(self, call: Call) -> str:
-        authenticator = self.connector.authenticator
+        if isinstance(call, FrameCall):
+            return call.caller or ""
         metadata = {key: str(value) for key, value in call.invocation_metadata() or ()}
-        authenticator.check_cluster(metadata)
         peer_name = b",".join(call.auth_context().get("x509_common_name", ())).decode()
+        return self._identify_peer(metadata, peer_name, self.relayed_peers.get(call.peer(), ""))
+
+    def _identify_peer(self, metadata: Mapping[str, str], peer_name: str, peer: str) -> str:
+        """``peer_name`` is the name in its certificate, and ``peer`` its address."""
+        authenticator = self.connector.authenticator
+        authenticator.check_cluster(metadata)
         if peer_name or self.connector.credentials:
             return peer_name
         caller = authenticator.identify_caller(metadata)
         if caller != OBSERVER and self._is_on_loopback and can_find_peer_user():
-            authenticator.check_user(metadata, find_peer_user(call.peer(), self.listen_address))
+            authenticator.check_user(metadata, find_peer_user(peer, self.listen_address))
         return caller
-
-    def _add_port(self, server: grpc.aio.Server) -> None:
-        credentials = self.connector.credentials
-        if credentials is None:
-            server.add_insecure_port(self.listen_address)
-            return
-        server_credentials = grpc.ssl_server_credentials(
-            [(credentials.private_key, credentials.certificate)],
-            credentials.authority,
-            require_client_auth=True,
-        )
-        server.add_secure_port(self.listen_address, server_credentials)
 
 
 def _get_call_limit(caller: str) -> int:

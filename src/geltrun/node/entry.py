@@ -110,7 +110,7 @@ class NodeOptions:
                 with socket.socket(family) as probe:
                     probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
                     probe.bind((entry.host, entry.port))
-            except OSError as error:  # The gRPC server reports any other error.
+            except OSError as error:  # ``NodeContext.serve`` reports any other error.
                 if error.errno == errno.EADDRINUSE:
                     raise RunError(
                         f"{self.node} cannot listen on {entry.address}:"

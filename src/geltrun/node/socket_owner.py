@@ -24,7 +24,7 @@ logger = logging.getLogger(__name__)
 
 def find_peer_user(peer: str, listen_address: str) -> int | None:
     """Return the user ID that has the connection of gRPC's ``peer``, or None if it is closed."""
-    if not peer.startswith(("ipv4:", "ipv6:")):  # gRPC has "unknown" for a call without a peer.
+    if not peer.startswith(("ipv4:", "ipv6:")):  # A connection that was not relayed has none.
         return None
     peer_host, peer_port = _split_address(unquote(peer).partition(":")[2])
     host, port = _split_address(listen_address)

@@ -1,8 +1,9 @@
 """gRPC channels and servers with bounded messages, keepalives, backoff and mutual TLS."""
 
+from abc import abstractmethod
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import cast
+from typing import Any, cast
 
 import grpc
 
@@ -31,8 +32,6 @@ _CONNECTION_OPTIONS = {
 SERVER_OPTIONS = _CONNECTION_OPTIONS | {
     "grpc.http2.min_ping_interval_without_data_ms": 5_000,
     "grpc.max_concurrent_streams": 64,
-    # With SO_REUSEPORT a second instance of a node would silently take half of its connections.
-    "grpc.so_reuseport": 0,
 }
 CHANNEL_OPTIONS = _CONNECTION_OPTIONS | {
     # gRPC multiplies the backoff by 1.6 after each attempt, with 20% jitter.
@@ -48,6 +47,8 @@ CHANNEL_OPTIONS = _CONNECTION_OPTIONS | {
     # Every caller retries by itself. For its own retries gRPC would retain 256 KiB of each stream.
     "grpc.enable_retries": 0,
 }
+
+BinaryMetadata = tuple[tuple[str, bytes], ...]
 
 
 @dataclass(frozen=True)
@@ -73,6 +74,26 @@ def read_credentials(directory: Path, name: str) -> Credentials | None:
         raise InputError(f"cannot read the credentials of {name}: {error}") from error
 
 
+class MetadataInterceptor(grpc.aio.UnaryUnaryClientInterceptor):
+    """Adds binary metadata to calls and reads that of their replies, on either transport."""
+
+    @abstractmethod
+    def build_metadata(self, method: str) -> BinaryMetadata: ...
+
+    @abstractmethod
+    def record_trailing_metadata(self, metadata: BinaryMetadata) -> None: ...
+
+    async def intercept_unary_unary(
+        self, continuation: Any, client_call_details: Any, request: Any
+    ) -> Any:
+        for key, value in self.build_metadata(client_call_details.method.decode()):
+            client_call_details.metadata.add(key, value)
+        call = await continuation(client_call_details, request)
+        await call
+        self.record_trailing_metadata(tuple(await call.trailing_metadata() or ()))
+        return call
+
+
 @dataclass(frozen=True)
 class Connector:
     """Opens channels to the nodes of one cluster, under one identity."""
@@ -80,7 +101,7 @@ class Connector:
     inventory: Inventory
     credentials: Credentials | None
     authenticator: Authenticator
-    interceptors: tuple[grpc.aio.ClientInterceptor, ...] = ()
+    interceptors: tuple[MetadataInterceptor, ...] = ()
     is_loopback_only: bool = False  # for a node with neither certificates nor --insecure
 
     @classmethod

@@ -57,10 +57,6 @@ class Liveness:
     def is_alive(self) -> bool:
         return self._silence_s < self._hold_time_s and not self._is_stopped
 
-    @property
-    def has_outbound_stream(self) -> bool:
-        return self._outbound_count > 0
-
     def get_poll_interval(self) -> float:
         is_suspected = self._stop is not None and not self._is_stopped
         return (HELLO_INTERVAL_S if is_suspected else self.get_hello_interval()) / POLLS_PER_HELLO

@@ -4,7 +4,7 @@ import asyncio
 import itertools
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from typing import Any
@@ -49,11 +49,6 @@ from geltrun.protocols.rpc.generated import (
 from geltrun.protocols.rpc.operations_messages import decode_intent_write, encode_operational_state
 from geltrun.protocols.rpc.share_streams import ShareTransport
 from geltrun.protocols.rpc.streams import ForwardingClient, StreamReceiver
-from geltrun.protocols.rpc.unix_streams import (
-    build_forwarding_client,
-    get_socket_path,
-    serve_unix_streams,
-)
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.data_plane import BuildDataPlane
 from geltrun.router.driver_readings import log_driver_readings
@@ -113,13 +108,7 @@ class RouterService:
     async def run_forever(self) -> None:
         context, runtime = self._context, self._runtime
         context.sample_sources.append(self._collect_samples)
-        address = context.connector.inventory.get_entry(context.node).address
-        socket_path = get_socket_path(context.connector.authenticator.cluster_id, address)
         async with (
-            # Peers use gRPC if they find the port open and no Unix socket, so the latter is first.
-            serve_unix_streams(socket_path, self, self._shares)
-            if context.unix_peers
-            else nullcontext(),
             context.serve(self._add_to_server),
             self._shares.tasks,
             asyncio.TaskGroup() as tasks,
@@ -267,19 +256,14 @@ class RouterService:
         else:
             liveness.hello_interval_s = compute_local_hello_interval(topology.arc_count)
         stream_opened = self._stream_opened[adjacency.neighbour]
-        while True:
-            async with context.open_channel(node) as channel, asyncio.TaskGroup() as tasks:
-                client = build_forwarding_client(context, node, channel)
-                client.max_reopen_delay_s = MAX_REOPEN_DELAY_S
-                streams = tasks.create_task(self._run_streams(adjacency, client))
+        async with context.open_channel(node) as channel, asyncio.TaskGroup() as tasks:
+            client = ForwardingClient(channel, context.node)
+            client.max_reopen_delay_s = MAX_REOPEN_DELAY_S
+            tasks.create_task(self._run_streams(adjacency, client))
+            stream_opened.clear()
+            while await stream_opened.wait():
                 stream_opened.clear()
-                while await stream_opened.wait():
-                    stream_opened.clear()
-                    client.reopen_streams()
-                    has_failed = channel.get_state() is grpc.ChannelConnectivity.TRANSIENT_FAILURE
-                    if has_failed and not liveness.has_outbound_stream:
-                        break  # Only a new channel ends the backoff of gRPC.
-                streams.cancel()
+                client.reopen_streams()
 
     async def _run_streams(self, adjacency: Adjacency, client: ForwardingClient) -> None:
         await adjacency.run_streams(client)

@@ -10,41 +10,34 @@ from collections.abc import Iterable
 from dataclasses import replace
 from typing import Any
 
-import grpc
 import numpy as np
 
 from geltrun.node.context import NodeContext
+from geltrun.node.transport import BinaryMetadata, MetadataInterceptor
 
 CONTEXT_METADATA_KEY = "geltrun-causal-context-bin"
 CONTEXT_ENTRY = np.dtype([("site", "<u4"), ("generation", "<i8")])
 # gRPC refuses metadata above 8 KiB, so only the most recent entries are sent.
 MAX_ENTRY_COUNT = 256
-_WRITE_METHODS = b"/SendRequest", b"/WriteIntent"
+_WRITE_METHODS = "/SendRequest", "/WriteIntent"
 
 
-class ContextInterceptor(grpc.aio.UnaryUnaryClientInterceptor):
+class ContextInterceptor(MetadataInterceptor):
     """Sends the entries of all routers' latest replies with each request."""
 
     def __init__(self) -> None:
         self.entries: dict[int, bytes] = {}  # by site, oldest first
 
-    async def intercept_unary_unary(
-        self, continuation: Any, client_call_details: Any, request: Any
-    ) -> Any:
-        method = client_call_details.method
-        if not method.endswith((*_WRITE_METHODS, b"/GetOperationalState")):
-            return await continuation(client_call_details, request)
-        if self.entries and method.endswith(_WRITE_METHODS):
-            content = b"".join(list(self.entries.values())[-MAX_ENTRY_COUNT:])
-            client_call_details.metadata.add(CONTEXT_METADATA_KEY, content)
-        call = await continuation(client_call_details, request)
-        await call
-        entry = get_causal_context(await call.trailing_metadata())
-        if len(entry) == CONTEXT_ENTRY.itemsize:
+    def build_metadata(self, method: str) -> BinaryMetadata:
+        if not (self.entries and method.endswith(_WRITE_METHODS)):
+            return ()
+        return ((CONTEXT_METADATA_KEY, b"".join(list(self.entries.values())[-MAX_ENTRY_COUNT:])),)
+
+    def record_trailing_metadata(self, metadata: BinaryMetadata) -> None:
+        if len(entry := get_causal_context(metadata)) == CONTEXT_ENTRY.itemsize:
             site = int(np.frombuffer(entry, CONTEXT_ENTRY)["site"][0])
             self.entries.pop(site, None)
             self.entries[site] = entry
-        return call
 
 
 def add_context_interceptor(context: NodeContext) -> NodeContext:

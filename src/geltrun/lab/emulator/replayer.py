@@ -15,8 +15,8 @@ from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import Telemetry
 from geltrun.node.context import NodeContext
 from geltrun.node.timer import sleep_until
+from geltrun.protocols.rpc.streams import ForwardingClient
 from geltrun.protocols.rpc.telemetry_service import TelemetryService
-from geltrun.protocols.rpc.unix_streams import build_forwarding_client
 from geltrun.storage.deployment import read_network
 
 # Conditions are sent up to half a cycle ahead. A router holds a few more than this many.
@@ -74,5 +74,5 @@ async def _stream_conditions(context: NodeContext, schedule: ConditionSchedule, 
             await sleep_until(settings.get_cycle_start(cycle) + settings.cycle_s / 2)
             cycle = max(cycle + 1, settings.get_cycle(node_clock.read_time()))
 
-    async with context.open_channel(node := NodeId(Role.ROUTER, site)) as channel:
-        await build_forwarding_client(context, node, channel).stream_conditions(generate_conditions)
+    async with context.open_channel(NodeId(Role.ROUTER, site)) as channel:
+        await ForwardingClient(channel, context.node).stream_conditions(generate_conditions)

@@ -26,7 +26,7 @@ from geltrun.model.messages import ControllerState, RouterState
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Routing
 from geltrun.node.inventory import Inventory
-from geltrun.node.transport import OPERATOR, Connector
+from geltrun.node.transport import OPERATOR, Connector, MetadataInterceptor
 from geltrun.ops.operations.commands import (
     Command,
     Result,
@@ -77,7 +77,7 @@ class OperatorClient:
         self,
         directory: RunDirectory,
         timeout_s: float,
-        interceptors: tuple[grpc.aio.ClientInterceptor, ...] = (),
+        interceptors: tuple[MetadataInterceptor, ...] = (),
     ) -> None:
         self.timeout_s = timeout_s
         self._inventory_path = directory.inventory_path

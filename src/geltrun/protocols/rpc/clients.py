@@ -6,8 +6,7 @@ response is malformed.
 
 from collections.abc import AsyncGenerator
 from dataclasses import replace
-
-import grpc
+from typing import Any
 
 from geltrun.model.errors import InputError
 from geltrun.model.messages import (
@@ -19,6 +18,7 @@ from geltrun.model.messages import (
     RouterStatus,
 )
 from geltrun.model.traffic import Telemetry
+from geltrun.node.frames.channel import Channel
 from geltrun.protocols.rpc.control_messages import (
     decode_reply,
     decode_state,
@@ -37,7 +37,7 @@ from geltrun.protocols.rpc.telemetry_messages import decode_telemetry
 
 
 class RouterClient:
-    def __init__(self, channel: grpc.aio.Channel) -> None:
+    def __init__(self, channel: Channel) -> None:
         self._stub = control_pb2_grpc.RouterStub(channel)
 
     async def send_request(self, request: RouterRequest, timeout_s: float) -> RouterReply:
@@ -56,7 +56,7 @@ class RouterClient:
                 advertisements |= {each.key: each for each in status.advertisements}
                 yield replace(status, advertisements=tuple(advertisements.values()))
         finally:
-            call.cancel()
+            await _end_call(call)
 
     async def get_state(
         self, timeout_s: float = 5.0, allows_unmeasured: bool = False
@@ -71,7 +71,7 @@ class RouterClient:
 
 
 class TelemetryClient:
-    def __init__(self, channel: grpc.aio.Channel, site_count: int) -> None:
+    def __init__(self, channel: Channel, site_count: int) -> None:
         self._stub = telemetry_pb2_grpc.TelemetryStub(channel)
         self._site_count = site_count
 
@@ -86,7 +86,7 @@ class TelemetryClient:
         try:
             samples = [decode_telemetry(message, self._site_count) async for message in call]
         finally:
-            call.cancel()
+            await _end_call(call)
         # A controller would plan nothing until that cycle.
         if (cycle := max((each.cycle for each in samples), default=last_cycle)) > last_cycle:
             raise InputError(f"a sample has cycle {cycle}; expected at most {last_cycle}")
@@ -94,7 +94,7 @@ class TelemetryClient:
 
 
 async def fetch_controller_state(
-    channel: grpc.aio.Channel, timeout_s: float, wait_for_ready: bool = False
+    channel: Channel, timeout_s: float, wait_for_ready: bool = False
 ) -> ControllerState:
     stub = operations_pb2_grpc.ControllerOperationsStub(channel)
     request = operations_pb2.GetFreezeRequest()
@@ -106,3 +106,10 @@ async def fetch_controller_state(
         response.is_standby,
         response.election_id,
     )
+
+
+async def _end_call(call: Any) -> None:
+    if isinstance(call, AsyncGenerator):
+        await call.aclose()
+    else:
+        call.cancel()

@@ -16,6 +16,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.intent import DEPLOYMENT_KEY, IntentRecord, select_latest
 from geltrun.model.node import NodeId
 from geltrun.node.context import Call, NodeContext
+from geltrun.node.frames.channel import Channel
 from geltrun.node.inventory import Inventory, get_node_slice, read_inventory
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
@@ -120,17 +121,13 @@ async def fetch_deployment(context: NodeContext, deployment_id: str) -> None:
             logger.debug("cannot fetch deployment %s from %s: %s", deployment_id, mirror, error)
 
 
-async def fetch_file(
-    channel: grpc.aio.Channel, deployment_id: str, name: str, timeout_s: float
-) -> bytes:
+async def fetch_file(channel: Channel, deployment_id: str, name: str, timeout_s: float) -> bytes:
     request = operations_pb2.DeploymentFile(deployment_id=deployment_id, name=name)
     stub = operations_pb2_grpc.DeploymentFilesStub(channel)
     return bytes((await stub.ReadFile(request, timeout=timeout_s)).content)
 
 
-async def download_deployment(
-    channel: grpc.aio.Channel, deployment_id: str
-) -> tuple[Deployment, Inventory]:
+async def download_deployment(channel: Channel, deployment_id: str) -> tuple[Deployment, Inventory]:
     """Read a whole deployment and the inventory from a mirror."""
     read_remote_file = partial(fetch_file, channel, deployment_id, timeout_s=FILE_TIMEOUT_S)
     with TemporaryDirectory() as directory_name:
@@ -142,7 +139,7 @@ async def download_deployment(
         return read_deployment(directory), read_inventory(directory / INVENTORY_NAME)
 
 
-async def _fetch_files(context: NodeContext, channel: grpc.aio.Channel, deployment_id: str) -> None:
+async def _fetch_files(context: NodeContext, channel: Channel, deployment_id: str) -> None:
     content = await fetch_file(channel, deployment_id, INVENTORY_NAME, MIRROR_TIMEOUT_S)
     await _store_addresses(context, content, replaces_entries=False)
     catalog = DeploymentCatalog(context.deployment_directory)
@@ -163,7 +160,7 @@ async def _store_addresses(context: NodeContext, content: bytes, replaces_entrie
 
 
 async def send_deployment(
-    channel: grpc.aio.Channel,
+    channel: Channel,
     deployment_id: str,
     directory: Path,
     timeout_s: float,

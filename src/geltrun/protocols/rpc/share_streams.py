@@ -2,9 +2,9 @@
 
 import asyncio
 import itertools
-import logging
+import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
-from contextlib import nullcontext, suppress
+from contextlib import nullcontext
 from functools import cache, partial
 from typing import Any
 
@@ -16,18 +16,16 @@ from geltrun.model.deployment import Network
 from geltrun.model.node import NodeId, Role
 from geltrun.model.shares import ShareMessage
 from geltrun.node.context import Call, NodeContext
+from geltrun.node.frames.connection import CallHeader
 from geltrun.protocols.rpc.generated import shares_pb2
 from geltrun.protocols.rpc.share_messages import decode_share_message
 from geltrun.protocols.rpc.streams import REOPEN_DELAY_S, SENDER_METADATA_KEY, StreamReceiver
-from geltrun.protocols.rpc.unix_streams import run_unix_stream
 from geltrun.storage.selection import DeploymentCatalog
 
-# A connection is closed after this long without a message, or without progress.
-IDLE_TIMEOUT_S = 60.0
+# The messages for an unreachable router are discarded this long after the last one.
+RETRY_TIMEOUT_S = 60.0
 ENVELOPES_PER_CREDIT = 3
 _SERVICE_NAME = "geltrun.v1.Shares"
-
-logger = logging.getLogger(__name__)
 
 
 class ShareTransport:
@@ -68,8 +66,9 @@ class ShareTransport:
         if message is not self._last_message:  # It is encoded once for all of its receivers.
             self._last_message = message
             self._last_encoder = cache(partial(self._encode_envelope, message))
-        self._mailboxes[receiver].encoders[type(message)] = self._last_encoder
-        self._mailboxes[receiver].has_messages.set()
+        mailbox = self._mailboxes[receiver]
+        mailbox.encoders[type(message)], mailbox.filled_at_s = self._last_encoder, time.monotonic()
+        mailbox.has_messages.set()
 
     def _encode_envelope(self, message: ShareMessage) -> bytes:
         return shares_pb2.ShareEnvelope(message=encode_value(message)).SerializeToString()
@@ -81,49 +80,29 @@ class ShareTransport:
 
     async def _serve_mailbox(self, receiver: int) -> None:
         node = NodeId(Role.ROUTER, receiver)
-        if self._catalog.is_added_router(node):
-            self._context = await asyncio.to_thread(self._context.reload_inventory)
+        await self._reload_address(node)
         if str(node) not in self._context.connector.inventory.entries:
             del self._mailboxes[receiver]  # The router is fetching the address from a mirror.
             return
         mailbox = self._mailboxes[receiver]
-        # An idle Unix socket costs no keepalives.
-        while node in self._context.unix_peers and await run_unix_stream(
-            self._context, node, "StreamLoans", mailbox.generate_envelopes
-        ):
-            await asyncio.sleep(REOPEN_DELAY_S)
-        async with self._context.open_channel(node) as channel:
-            with suppress(TimeoutError):
-                while True:
-                    await self._run_stream(channel, mailbox)
-                    await asyncio.sleep(REOPEN_DELAY_S)
-            del self._mailboxes[receiver]
-
-    async def _run_stream(self, channel: grpc.aio.Channel, mailbox: "_Mailbox") -> None:
         metadata = ((SENDER_METADATA_KEY, str(self._context.node)),)
-        start_call: grpc.aio.StreamStreamMultiCallable[bytes, bytes]
-        start_call = channel.stream_stream(f"/{_SERVICE_NAME}/StreamLoans")
-        call = start_call(metadata=metadata, wait_for_ready=True)
-        try:
-            for sent_count in itertools.count():
-                async with asyncio.timeout(IDLE_TIMEOUT_S):
-                    await call.wait_for_connection()
-                    if sent_count > ENVELOPES_PER_CREDIT and sent_count % ENVELOPES_PER_CREDIT == 0:
-                        await call.read()
-                    await mailbox.has_messages.wait()
-                    if call.done():
-                        return
-                    await call.write(mailbox.take_envelope())
-        except (grpc.aio.AioRpcError, asyncio.InvalidStateError) as error:
-            logger.debug("a share stream ended: %s", error)
-        finally:
-            call.cancel()
+        header = CallHeader(f"/{_SERVICE_NAME}/StreamLoans", metadata)
+        while time.monotonic() < mailbox.filled_at_s + RETRY_TIMEOUT_S:
+            await self._context.open_channel(node).send_stream(header, mailbox.generate_envelopes)
+            await asyncio.sleep(REOPEN_DELAY_S)
+            await self._reload_address(node)
+        del self._mailboxes[receiver]
+
+    async def _reload_address(self, node: NodeId) -> None:
+        if self._catalog.is_added_router(node):
+            self._context = await asyncio.to_thread(self._context.reload_inventory)
 
 
 class _Mailbox:
     def __init__(self) -> None:
         self.encoders: dict[type, Callable[[], bytes]] = {}  # by message type
         self.has_messages = asyncio.Event()
+        self.filled_at_s = 0.0  # on the monotonic clock
 
     async def generate_envelopes(self) -> AsyncGenerator[bytes]:
         while await self.has_messages.wait():
@@ -137,7 +116,7 @@ class _Mailbox:
 
 
 class _CreditingReceiver(StreamReceiver):
-    """Only gRPC needs credits. The buffer of a Unix socket bounds a sender's backlog."""
+    """Only gRPC needs credits. With frames, the socket's buffers bound a sender's backlog."""
 
     async def __call__(self, messages: AsyncIterator[Message], call: Call) -> Any:
         async def read_envelopes() -> AsyncIterator[Message]:

@@ -5,7 +5,7 @@ import logging
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection, Iterator
 from contextlib import AbstractContextManager, aclosing, contextmanager, suppress
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import grpc
 from google.protobuf.message import Message
@@ -15,6 +15,9 @@ from geltrun.model.flows import FlowUpdate, SiteConditions
 from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.node import NodeId
 from geltrun.node.context import Call, NodeContext
+from geltrun.node.frames.channel import NodeChannel
+from geltrun.node.frames.connection import CallHeader
+from geltrun.node.frames.server import FrameCall, FrameReceiver
 from geltrun.protocols.rpc.forwarding_messages import (
     decode_link_state,
     encode_conditions,
@@ -24,7 +27,7 @@ from geltrun.protocols.rpc.forwarding_messages import (
 from geltrun.protocols.rpc.generated import forwarding_pb2, forwarding_pb2_grpc
 
 SENDER_METADATA_KEY = "geltrun-sender"
-# Between a stream's end and the next. The channel has its own backoff for connection attempts.
+# Between a stream's end and the next.
 REOPEN_DELAY_S = 0.2
 SYNCHRONIZATION_TIMEOUT_S = 10.0
 
@@ -38,10 +41,10 @@ logger = logging.getLogger(__name__)
 class ForwardingClient:
     """A ``stream_*`` method keeps a stream open, across the router's restarts, until cancelled."""
 
-    def __init__(self, channel: grpc.aio.Channel, sender: NodeId) -> None:
+    def __init__(self, channel: NodeChannel, sender: NodeId) -> None:
         self.max_reopen_delay_s = REOPEN_DELAY_S  # the delay doubles while streams fail at once
         self._reopen_events: list[asyncio.Event] = []  # by stream
-        self._stub = forwarding_pb2_grpc.ForwardingStub(channel)
+        self._channel = channel
         self._metadata = ((SENDER_METADATA_KEY, str(sender)),)
         self.encode_link_state: Callable[[LinkStateUpdate], Message] = encode_link_state
         self.decode_response = decode_link_state
@@ -64,7 +67,7 @@ class ForwardingClient:
 
     async def synchronize_database(self, update: LinkStateUpdate) -> LinkStateUpdate:
         """Raise ``grpc.aio.AioRpcError`` or ``InputError`` if there is no valid response."""
-        response = await self._stub.ExchangeLinkState(
+        response = await forwarding_pb2_grpc.ForwardingStub(self._channel).ExchangeLinkState(
             encode_link_state(update),
             metadata=self._metadata,
             timeout=SYNCHRONIZATION_TIMEOUT_S,
@@ -90,26 +93,18 @@ class ForwardingClient:
     async def _run_stream(
         self, method_name: str, source: ValueSource[Value], encode: Callable[[Value], Message]
     ) -> None:
-        async def write_values(call: grpc.aio.StreamUnaryCall[Any, Any]) -> None:
-            # Both errors mean that the call has ended, which its status reports below.
-            with suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):
-                await call.wait_for_connection()
-                async with aclosing(source()) as values:
-                    async for value in values:
-                        await call.write(encode(value))
+        async def generate_messages() -> AsyncGenerator[bytes]:
+            async with aclosing(source()) as values:
+                async for value in values:
+                    yield encode(value).SerializeToString()
 
-        call = getattr(self._stub, method_name)(metadata=self._metadata, wait_for_ready=True)
-        try:
-            async with asyncio.TaskGroup() as tasks:
-                writer = tasks.create_task(write_values(call))
-                logger.debug("stream ended: %s", await call.details())
-                writer.cancel()
-        finally:
-            call.cancel()
+        header = CallHeader(f"/geltrun.v1.Forwarding/{method_name}", self._metadata)
+        record_process_id = self.record_process_id if method_name == "StreamLinkState" else None
+        await self._channel.send_stream(header, generate_messages, record_process_id)
 
 
 @dataclass(frozen=True)
-class StreamReceiver:
+class StreamReceiver(FrameReceiver):
     """The server's end of one method's streams. Calling it serves one gRPC call.
 
     ``open_handler`` takes the sender's index. Its context lasts as long as the stream, and gives
@@ -131,11 +126,19 @@ class StreamReceiver:
                 del message  # It would otherwise stay in memory until the next one arrives.
         return summary
 
+    async def serve_frames(self, call: FrameCall) -> None:
+        if call.caller is None:
+            sender = self.find_sender(_get_sender_name(call))
+        else:
+            sender = await self.authorize_sender(cast(Call, call))
+        decode = self.message_type.FromString
+        with self.open_stream(sender, forwarding_pb2.StreamSummary()) as receive_message:
+            await call.read_all(lambda content: receive_message(decode(content)))
+
     async def authorize_sender(self, call: Call) -> NodeId:
         """Return the sender named in the metadata, if it is allowed and matches the caller."""
-        name = str(dict(call.invocation_metadata() or ()).get(SENDER_METADATA_KEY))
         try:
-            sender = self.find_sender(name)
+            sender = self.find_sender(_get_sender_name(call))
         except InputError as error:
             await call.abort(grpc.StatusCode.PERMISSION_DENIED, str(error))
         await self.context.authorize(call, [sender])
@@ -163,3 +166,7 @@ class StreamReceiver:
 
         with self.open_handler(sender.index) as handle_message:
             yield receive_message
+
+
+def _get_sender_name(call: Call | FrameCall) -> str:
+    return str(dict(call.invocation_metadata() or ()).get(SENDER_METADATA_KEY))

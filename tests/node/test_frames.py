@@ -1,0 +1,253 @@
+"""Calls between nodes over the framed transport, and its fallback to gRPC."""
+
+import asyncio
+from contextlib import asynccontextmanager
+from dataclasses import replace
+
+import grpc
+import pytest
+
+from geltrun.model.limits import MAX_MESSAGE_BYTES
+from geltrun.model.messages import Fence
+from geltrun.model.node import NodeId
+from geltrun.node import context as context_module
+from geltrun.node.certificates import issue_certificates
+from geltrun.node.frames import channel as channel_module
+from geltrun.node.frames.channel import NodeChannel
+from geltrun.node.frames.connection import CallHeader
+from geltrun.node.frames.grpc_relay import GrpcRelay
+from geltrun.node.transport import OBSERVER, OPERATOR, read_credentials
+from geltrun.protocols.rpc.clients import RouterClient
+from geltrun.protocols.rpc.generated import control_pb2, control_pb2_grpc
+from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY, StreamReceiver
+from tests.router.loopback_cluster import NODES, TIMEOUT_S, LoopbackCluster, run_in_event_loop
+from tests.router.test_service import METHODS, ROUTERS
+
+ROUTER = NodeId.from_name("router-0")
+POLL = Fence("square", 0, 0, election_id=0)
+with_and_without_tls = pytest.mark.parametrize("has_tls", [False, True])
+
+
+def bind_bytes(channel, method):
+    path = f"/geltrun.v1.{method}"
+    return channel.unary_stream(path, request_serializer=bytes, response_deserializer=bytes)
+
+
+async def find_code(channel, method, request=b"", **options):
+    """Return the status code, or OK at the first response."""
+    call = bind_bytes(channel, method)(request, **options)
+    try:
+        await anext(call)
+    except grpc.aio.AioRpcError as error:
+        return error.code()
+    finally:
+        await call.aclose()
+    return grpc.StatusCode.OK
+
+
+class EchoRouter(control_pb2_grpc.RouterServicer):
+    """Its clock is the number of calls. ``GetState`` never returns."""
+
+    def __init__(self):
+        self.call_count, self.is_waiting, self.is_cancelled = 0, asyncio.Event(), asyncio.Event()
+
+    def add_to_server(self, server):
+        control_pb2_grpc.add_RouterServicer_to_server(self, server)
+
+    async def GetTime(self, _, call):  # noqa: N802 (gRPC dictates the name)
+        self.call_count += 1
+        return control_pb2.RouterTime(clock_s=self.call_count)
+
+    async def GetState(self, _, call):  # noqa: N802 (gRPC dictates the name)
+        self.is_waiting.set()
+        try:
+            await asyncio.Future()
+        finally:
+            self.is_cancelled.set()
+
+
+@asynccontextmanager
+async def serve_only_grpc(context, add_services):
+    """Listen as version 0.5.0 does."""
+    server, credentials = grpc.aio.server(), context.connector.credentials
+    add_services(server)
+    if credentials:
+        pairs = [(credentials.private_key, credentials.certificate)]
+        secure = grpc.ssl_server_credentials(pairs, credentials.authority, True)
+        server.add_secure_port(context.listen_address, secure)
+    else:
+        server.add_insecure_port(context.listen_address)
+    await server.start()
+    try:
+        yield
+    finally:
+        await server.stop(None)
+
+
+@with_and_without_tls
+@run_in_event_loop
+async def test_each_method_accepts_only_its_callers(tmp_path, monkeypatch, has_tls):
+    async def generate_message():
+        yield b""
+        await asyncio.Future()
+
+    async def is_denied(channel, method, sender):
+        metadata = ((SENDER_METADATA_KEY, sender),)
+        if "Stream" not in method:
+            code = await find_code(channel, method, metadata=metadata, wait_for_ready=True)
+            return code is grpc.StatusCode.PERMISSION_DENIED
+        is_accepted.clear()
+        header = CallHeader(f"/geltrun.v1.{method}", metadata)
+        stream = asyncio.create_task(channel.send_stream(header, generate_message))
+        acceptance = asyncio.create_task(is_accepted.wait())
+        await asyncio.wait([stream, acceptance], return_when=asyncio.FIRST_COMPLETED)
+        stream.cancel(), acceptance.cancel()
+        return not is_accepted.is_set()
+
+    def record_stream(receiver, *arguments):
+        is_accepted.set()
+        return open_stream(receiver, *arguments)
+
+    is_accepted, open_stream = asyncio.Event(), StreamReceiver.open_stream
+    names = ["router-0", "replayer-0"]
+    async with LoopbackCluster(tmp_path, ROUTERS, has_unix_streams=not has_tls) as cluster:
+        await cluster.install_plan()
+        for name in ROUTERS[1:]:  # Their own streams would count as accepted ones.
+            await cluster.stop_node(name)
+        cluster.start_node(names[1])
+        await cluster.wait_for_state(names[0], lambda state: state.offered_gbps.any())
+        monkeypatch.setattr(StreamReceiver, "open_stream", record_stream)
+        for method, (server, allowed) in METHODS.items():
+            for caller in [*map(str, NODES), OBSERVER, OPERATOR]:
+                connector = cluster._build_connector(caller)
+                async with NodeChannel(connector, NodeId.from_name(server)) as channel:
+                    for sender in [caller] if caller in allowed else [caller, allowed[0]]:
+                        result = await is_denied(channel, method, sender)
+                        assert result == (caller not in allowed), (method, caller, sender)
+
+
+@pytest.mark.parametrize("fault", ["key", "cluster", "user"])
+@run_in_event_loop
+async def test_a_wrong_token_is_refused(tmp_path, monkeypatch, fault):
+    async with LoopbackCluster(tmp_path, ROUTERS, has_unix_streams=True) as cluster:
+        await cluster.install_plan()
+        connector = cluster._build_connector("controller-0")
+        changes = {"key": {"key": b"another key"}, "cluster": {"cluster_id": "other"}, "user": {}}
+        authenticator = replace(connector.authenticator, **changes[fault])
+        if fault == "user":
+            monkeypatch.setattr(context_module, "find_peer_user", lambda *_: 54321)
+        async with NodeChannel(replace(connector, authenticator=authenticator), ROUTER) as channel:
+            with pytest.raises(grpc.aio.AioRpcError, match="PERMISSION_DENIED"):
+                await RouterClient(channel).send_request(POLL, TIMEOUT_S)
+
+
+@pytest.mark.parametrize("fault", ["client's authority", "server's name", "no certificate"])
+@run_in_event_loop
+async def test_both_ends_need_their_own_certificate(tmp_path, fault):
+    cluster, router = LoopbackCluster(tmp_path, []), EchoRouter()
+    context, connector = cluster._build_context("router-0"), cluster._build_connector("replayer-0")
+    if fault == "client's authority":
+        issue_certificates({"replayer-0": 0}, tmp_path / "other", tmp_path / "other-authority", 1)
+        other = read_credentials(tmp_path / "other", "replayer-0")
+        credentials = replace(other, authority=connector.credentials.authority)
+        connector = replace(connector, credentials=credentials)
+    elif fault == "server's name":
+        context = replace(context, connector=cluster._build_connector("router-1"))
+    else:
+        connector = replace(connector, credentials=None)
+    async with context.serve(router.add_to_server), NodeChannel(connector, ROUTER) as channel:
+        assert await find_code(channel, "Router/GetTime") is grpc.StatusCode.UNAVAILABLE
+    assert router.call_count == 0
+
+
+@with_and_without_tls
+@run_in_event_loop
+async def test_a_server_is_called_by_grpc_only_until_it_is_upgraded(tmp_path, monkeypatch, has_tls):
+    cluster, router = LoopbackCluster(tmp_path, [], has_unix_streams=not has_tls), EchoRouter()
+    context = cluster._build_context("router-0")
+    async with cluster._build_context("replayer-0").open_channel(ROUTER) as channel:
+        client = RouterClient(channel)
+        async with serve_only_grpc(context, router.add_to_server):
+            assert [await client.get_time(TIMEOUT_S) for _ in range(2)] == [1, 2]
+            assert await find_code(channel, "Router/Absent") is grpc.StatusCode.UNIMPLEMENTED
+            assert await client.get_time(TIMEOUT_S) == 3
+        while channel._idle_clients[0].is_open:
+            await asyncio.sleep(0.01)
+        monkeypatch.delattr(GrpcRelay, "relay_connection")
+        async with context.serve(router.add_to_server):
+            assert await client.get_time(TIMEOUT_S) == 4
+
+
+@with_and_without_tls
+@run_in_event_loop
+async def test_a_stream_reaches_a_server_of_only_grpc(tmp_path, has_tls):
+    async def receive_messages(messages, _):
+        async for message in messages:
+            received.put_nowait(message)
+
+    async def generate_messages():
+        yield b"first"
+        yield b"second"
+        await asyncio.Future()
+
+    handlers = {"Stream": grpc.stream_unary_rpc_method_handler(receive_messages)}
+    services, received = [grpc.method_handlers_generic_handler("test", handlers)], asyncio.Queue()
+    cluster = LoopbackCluster(tmp_path, [], has_unix_streams=not has_tls)
+    channel = cluster._build_context("router-1").open_channel(ROUTER)
+    context = cluster._build_context("router-0")
+    async with serve_only_grpc(context, lambda server: server.add_generic_rpc_handlers(services)):
+        task = asyncio.create_task(
+            channel.send_stream(CallHeader("/test/Stream"), generate_messages)
+        )
+        assert [await received.get(), await received.get()] == [b"first", b"second"]
+    await task
+
+
+@with_and_without_tls
+@run_in_event_loop
+async def test_calls_in_sequence_share_a_connection(tmp_path, monkeypatch, has_tls):
+    async def count_connection(*address):
+        addresses.append(address)
+        return await connect_tcp(*address)
+
+    addresses, connect_tcp = [], channel_module.connect_tcp
+    monkeypatch.setattr(channel_module, "connect_tcp", count_connection)
+    cluster, router = LoopbackCluster(tmp_path, [], has_unix_streams=not has_tls), EchoRouter()
+    async with (
+        cluster._build_context("router-0").serve(router.add_to_server),
+        cluster._build_context("replayer-0").open_channel(ROUTER) as channel,
+    ):
+        large = control_pb2.RouterState(policer_share=bytes(10**7)).SerializeToString()
+        for request in b"", large, b"":
+            assert len([each async for each in bind_bytes(channel, "Router/GetTime")(request)]) == 1
+        assert len(addresses) == 1
+        for request in b"\xff", bytes(MAX_MESSAGE_BYTES + 1):
+            assert await find_code(channel, "Router/GetTime", request) is not grpc.StatusCode.OK
+        assert await RouterClient(channel).get_time(TIMEOUT_S) == 4
+
+
+@pytest.mark.parametrize("expected_code", ["DEADLINE_EXCEEDED", "CANCELLED"])
+@run_in_event_loop
+async def test_a_call_that_ends_is_cancelled_and_delays_no_other(tmp_path, expected_code):
+    cluster, router = LoopbackCluster(tmp_path, []), EchoRouter()
+    async with cluster._build_context("router-0").serve(router.add_to_server):
+        channel = cluster._build_context("replayer-0").open_channel(ROUTER)
+        timeout_s = TIMEOUT_S if expected_code == "CANCELLED" else 3.0
+        call = asyncio.create_task(find_code(channel, "Router/GetState", timeout=timeout_s))
+        await router.is_waiting.wait()
+        assert await RouterClient(channel).get_time(TIMEOUT_S) == 1
+        if expected_code == "CANCELLED":
+            await channel.close()
+        assert (await call).name == expected_code
+        await router.is_cancelled.wait()
+        await channel.close()
+
+
+@run_in_event_loop
+async def test_only_a_call_that_waits_for_its_server_outlasts_an_outage(tmp_path):
+    cluster, router = LoopbackCluster(tmp_path, []), EchoRouter()
+    async with cluster._build_context("replayer-0").open_channel(ROUTER) as channel:
+        call = asyncio.create_task(RouterClient(channel).get_time(TIMEOUT_S))
+        assert await find_code(channel, "Router/GetTime") is grpc.StatusCode.UNAVAILABLE
+        async with cluster._build_context("router-0").serve(router.add_to_server):
+            assert await call == 1
