@@ -9,6 +9,7 @@ import math
 from collections.abc import Hashable, Iterable
 from dataclasses import dataclass
 
+from geltrun.model.arrays import BoolArray
 from geltrun.model.intent import TURN_KEY, Intent, IntentRecord
 from geltrun.model.limits import MAX_SITE_COUNT, MAX_TIME_S
 from geltrun.model.messages import (
@@ -36,24 +37,51 @@ class LinkState:
     unverified_links: frozenset[int] = frozenset()  # see ``LinkAdvertisement``
 
 
+class _ReportedLinks:
+    """The links that either end lists in one field of its advertisement."""
+
+    def __init__(self) -> None:
+        self._reports: dict[int, tuple[int, ...]] = {}  # by origin
+        self._origins: dict[int, set[int]] = {}  # by link
+        self._union: frozenset[int] | None = None
+
+    def set_report(self, topology: Topology, origin: int, links: tuple[int, ...]) -> None:
+        if links == (previous := self._reports.get(origin, ())):
+            return
+        self._reports[origin], self._union = links, None
+        for link in set(previous).difference(links).intersection(self._origins):
+            self._origins[link].discard(origin)
+            if not self._origins[link]:
+                del self._origins[link]
+        for link in select_own_links(topology, origin, set(links).difference(previous)):
+            self._origins.setdefault(link, set()).add(origin)
+
+    def get_union(self) -> frozenset[int]:
+        if self._union is None:
+            self._union = frozenset(self._origins)
+        return self._union
+
+
 class LinkStateDatabase:
     def __init__(self, topology: Topology) -> None:
         self.topology = topology
         self.advertisements: dict[Hashable, Advertisement] = {}  # by key
-        self.link_state = LinkState()
+        self.version = 0  # increases with each change of those
+        self.link_state = LinkState()  # replaced only when it changes, like its ``down_links``
         self.intent_records: tuple[IntentRecord, ...] = ()  # those of the advertisements, by key
         self.command_records: tuple[IntentRecord, ...] = ()  # those, without the turn
         self.intent = Intent()
         self.generations: dict[int, Generation] = {}  # by slice
-        self._down_links: dict[int, list[int]] = {}  # by origin
-        self._unverified_links: dict[int, list[int]] = {}  # likewise
+        self._down_links, self._unverified_links = _ReportedLinks(), _ReportedLinks()
         self.resets: dict[int, GrantReset] = {}  # by origin; replaced when it changes
         self.revocations: dict[int, LoanRevocation] = {}  # likewise
         self.share_records: dict[Hashable, ShareRecord] = {}  # by key; likewise
         self._cuts: dict[int, list[ShareRecord]] = {}  # by origin, oldest first
+        self._reachability: dict[int, BoolArray] = {}  # by source, for the current down links
 
     def set_topology(self, topology: Topology) -> None:
-        self.topology = topology
+        self.topology, self._reachability = topology, {}
+        self._down_links, self._unverified_links = _ReportedLinks(), _ReportedLinks()
         self._update_link_state(self.advertisements.values())
 
     def merge_advertisements(self, advertisements: Iterable[Advertisement]) -> list[Advertisement]:
@@ -77,11 +105,20 @@ class LinkStateDatabase:
             self.command_records = tuple(e for e in self.intent_records if e.key != TURN_KEY)
             self.intent = Intent.from_records(self.intent_records)
         if merged:
+            self.version += 1
             self._update_link_state(merged)
         return merged
 
     def discard_generation(self, generation: Generation) -> None:
         del self.generations[generation.slice_index], self.advertisements[generation.key]
+        self.version += 1
+
+    def find_reachable_routers(self, source: int) -> BoolArray:
+        """Return [router], over the links that are up. The caller must not modify it."""
+        if source not in self._reachability:
+            is_live = self.topology.find_connecting_arcs(self.link_state.down_links)
+            self._reachability[source] = self.topology.find_reachable_routers([source], is_live)
+        return self._reachability[source]
 
     def get_link_advertisement(self, origin: int) -> LinkAdvertisement:
         entry = self.advertisements.get(origin)
@@ -147,16 +184,20 @@ class LinkStateDatabase:
         topology, intent = self.topology, self.intent
         for entry in changed_entries:
             if isinstance(entry, LinkAdvertisement):
-                origin = entry.origin
-                self._down_links[origin] = select_own_links(topology, origin, entry.down_links)
-                links = select_own_links(topology, origin, entry.unverified_links)
-                self._unverified_links[origin] = links
-        self.link_state = LinkState(
-            frozenset[int]().union(*self._down_links.values()),
+                self._down_links.set_report(topology, entry.origin, entry.down_links)
+                self._unverified_links.set_report(topology, entry.origin, entry.unverified_links)
+        previous, down_links = self.link_state, self._down_links.get_union()
+        if down_links == previous.down_links:
+            down_links = previous.down_links
+        else:
+            self._reachability = {}
+        link_state = LinkState(
+            down_links,
             frozenset(link for link in intent.drained_links if link < topology.link_count),
             frozenset(site for site in intent.drained_sites if site < topology.router_count),
-            frozenset[int]().union(*self._unverified_links.values()),
+            self._unverified_links.get_union(),
         )
+        self.link_state = previous if link_state == previous else link_state
 
 
 def is_later_version(advertisement: Advertisement, current: Advertisement | None) -> bool:
@@ -166,9 +207,10 @@ def is_later_version(advertisement: Advertisement, current: Advertisement | None
 
 def select_own_links(topology: Topology, site: int, links: Iterable[int]) -> list[int]:
     """Drop links that do not end at ``site``, or that only a later deployment has."""
+    get_source, get_target = topology.link_source.item, topology.link_target.item
+    link_count = topology.link_count
     return [
         link
         for link in links
-        if 0 <= link < topology.link_count
-        and site in (topology.link_source[link], topology.link_target[link])
+        if 0 <= link < link_count and site in (get_source(link), get_target(link))
     ]

@@ -105,7 +105,7 @@ class Router:
         self._logged_values: dict[type[events.Event], object] = {}
         self._awaits_shares = self._has_volatile_fence = False
         self._heartbeat_at_s = -math.inf
-        self._reported: tuple[LinkState | None, int, tuple[Advertisement, ...]] = None, 0, ()
+        self._reported: tuple[int, tuple[Advertisement, ...]] = 0, ()
         self._safe_allowance_report = migration.SafeAllowanceReport()
         topology, stored = self.forwarding_config.network.topology, self._decode_record(record)
         # If the record holds a plan, then cycle 0 has passed and the clock is wrong.
@@ -393,12 +393,11 @@ class Router:
         return self._drains.include_pending_plan(state)
 
     def _select_reported_advertisements(self) -> tuple[Advertisement, ...]:
-        """Every step builds a status. Each merge replaces the database's ``link_state``."""
-        link_state, entries = self._database.link_state, self._database.advertisements.values()
-        if link_state is not self._reported[0] or len(entries) != self._reported[1]:
-            selected = tuple(each for each in entries if not isinstance(each, _SHARE_TYPES))
-            self._reported = link_state, len(entries), selected
-        return self._reported[2]
+        """Every step builds a status."""
+        version, entries = self._database.version, self._database.advertisements.values()
+        if version != self._reported[0]:
+            self._reported = version, tuple(e for e in entries if not isinstance(e, _SHARE_TYPES))
+        return self._reported[1]
 
     def _build_write(self, request: RouterRequest | None, record: RouterRecord) -> PendingWrite:
         generations = filter(None, [self._generation, record.required_generation])

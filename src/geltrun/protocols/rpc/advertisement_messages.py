@@ -4,6 +4,7 @@ Most of them repeat one that the node already holds. So the last version of each
 its encoding: a duplicate is not decoded, and a forwarded advertisement is not encoded again.
 """
 
+from collections import defaultdict
 from collections.abc import Collection, Hashable
 from dataclasses import fields
 from typing import Any, TypeVar, get_origin
@@ -37,37 +38,44 @@ _FIELDS = {
     value_type: [(field.name, get_origin(field.type) is tuple) for field in fields(value_type)]
     for value_type in _FIELD_NAMES
 }
+_VALUE_TYPES = {field_name: value_type for value_type, field_name in _FIELD_NAMES.items()}
+_ENCODED_TYPES: dict[type, Any] = {
+    forwarding_pb2.LinkStateUpdate: forwarding_pb2.EncodedUpdateAdvertisements,
+    control_pb2.RouterStatus: forwarding_pb2.EncodedStatusAdvertisements,
+}
 # The arguments of ``encode_fields`` for a message that ``add_advertisements`` then completes.
 NO_ADVERTISEMENTS = dict.fromkeys(["intent", *_FIELD_NAMES.values()])
 
-_MAX_CACHED_COUNT = 16 * MAX_SITE_COUNT  # above the number of valid keys
+_MAX_CACHED_COUNT = 16 * MAX_SITE_COUNT
 
 _encodings: dict[Hashable, tuple[Advertisement, bytes]] = {}  # by key
 _decodings: dict[type, dict[bytes, Advertisement]] = {value_type: {} for value_type in _FIELD_NAMES}
 
 
 def add_advertisements(message: Carrier, advertisements: Collection[Advertisement]) -> Carrier:
-    if advertisements:
-        message.intent.extend(encode_intent(advertisements))
+    contents: dict[str, list[bytes]] = defaultdict(list)  # by field
     for advertisement in advertisements:
-        if field_name := _FIELD_NAMES.get(type(advertisement)):
-            add_entry = getattr(message, field_name).add
-            if (cached := _encodings.get(advertisement.key)) and cached[0] is advertisement:
-                add_entry().MergeFromString(cached[1])
-            else:
-                _cache_encoding(advertisement, add_entry(**vars(advertisement)).SerializeToString())
+        if not (field_name := _FIELD_NAMES.get(type(advertisement))):
+            message.intent.extend(encode_intent([advertisement]))
+        elif (cached := _encodings.get(advertisement.key)) and cached[0] is advertisement:
+            contents[field_name].append(cached[1])
+        else:
+            entry = _get_message_type(type(advertisement))(**vars(advertisement))
+            contents[field_name].append(content := entry.SerializeToString())
+            _cache_encoding(advertisement, content)
+    if contents:
+        message.MergeFromString(_ENCODED_TYPES[type(message)](**contents).SerializeToString())
     return message
 
 
 def decode_advertisements(message: Carrier) -> tuple[Advertisement, ...]:
     advertisements: list[Advertisement] = [*decode_intent(message.intent)] if message.intent else []
-    for value_type, field_name in _FIELD_NAMES.items():
-        decodings = _decodings[value_type]
-        for entry in getattr(message, field_name):
-            if (advertisement := decodings.get(content := entry.SerializeToString())) is None:
-                advertisement = decode_advertisement(entry, value_type)
-                _cache_encoding(advertisement, content)
-            advertisements.append(advertisement)
+    encoded = _ENCODED_TYPES[type(message)].FromString(message.SerializeToString())
+    for field, contents in encoded.ListFields():
+        decodings = _decodings[value_type := _VALUE_TYPES[field.name]]
+        advertisements += [
+            decodings.get(content) or _decode_content(content, value_type) for content in contents
+        ]
     return tuple(advertisements)
 
 
@@ -76,10 +84,22 @@ def decode_advertisement(message: Any, value_type: type[Value]) -> Value:
     return value_type(*(tuple(value) if is_tuple else value for value, is_tuple in values))
 
 
+def _get_message_type(value_type: type) -> Any:
+    return getattr(control_pb2, value_type.__name__)
+
+
+def _decode_content(content: bytes, value_type: type[Advertisement]) -> Advertisement:
+    entry = _get_message_type(value_type).FromString(content)
+    _cache_encoding(advertisement := decode_advertisement(entry, value_type), content)
+    return advertisement
+
+
 def _cache_encoding(advertisement: Advertisement, content: bytes) -> None:
     decodings = _decodings[type(advertisement)]
     if previous := _encodings.get(advertisement.key):
         decodings.pop(previous[1], None)
     elif len(_encodings) >= _MAX_CACHED_COUNT:
-        return
+        _encodings.clear()
+        for cache in _decodings.values():
+            cache.clear()
     _encodings[advertisement.key], decodings[content] = (advertisement, content), advertisement

@@ -4,6 +4,8 @@ A decoder raises ``InputError`` unless the message is valid for the receiving ``
 """
 
 import math
+from dataclasses import fields
+from operator import attrgetter
 from typing import Any
 
 import numpy as np
@@ -23,7 +25,6 @@ from geltrun.model.link_state import MAX_SEQUENCE
 from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.topology import Topology
 from geltrun.protocols.rpc.advertisement_messages import (
-    NO_ADVERTISEMENTS,
     add_advertisements,
     decode_advertisements,
 )
@@ -33,14 +34,16 @@ from geltrun.protocols.rpc.packed_arrays import (
     INT32,
     INT64,
     check_range,
-    decode_fields,
-    encode_fields,
     pack_array,
     unpack_array,
     unpack_measured_rates,
     unpack_offered_rates,
     unpack_rates,
 )
+
+# Most updates are a hello or a few advertisements, so these fields decide what one costs.
+_SCALAR_NAMES = [each.name for each in fields(LinkStateUpdate) if each.type in (int, float, bool)]
+_get_scalars = attrgetter(*_SCALAR_NAMES)
 
 
 def encode_flow_update(update: FlowUpdate) -> forwarding_pb2.FlowUpdate:
@@ -69,24 +72,40 @@ def decode_flow_update(message: forwarding_pb2.FlowUpdate, topology: Topology) -
 
 
 def encode_link_state(update: LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate:
-    message = encode_fields(update, forwarding_pb2.LinkStateUpdate, **NO_ADVERTISEMENTS)
+    scalars = zip(_SCALAR_NAMES, _get_scalars(update), strict=True)
+    message = forwarding_pb2.LinkStateUpdate(**{name: value for name, value in scalars if value})
+    if update.clock_voters or update.clock_vote_offsets_s:
+        message.clock_voters.extend(update.clock_voters)
+        message.clock_vote_offsets_s.update(update.clock_vote_offsets_s)
     return add_advertisements(message, update.advertisements)
 
 
 def decode_link_state(message: forwarding_pb2.LinkStateUpdate) -> LinkStateUpdate:
     """Check only the sizes. The link-state database validates each advertisement."""
-    # The sender's topology is larger if this router has missed a migration.
-    check_count("the update", "advertisements", len(message.advertisements), 0, MAX_SITE_COUNT)
-    link_end_count = sum(len(entry.down_links) for entry in message.advertisements)
-    check_count("the update", "down links", link_end_count, 0, 2 * MAX_LINK_COUNT)
-    check_count("the update", "clock voters", len(message.clock_voters), 0, MAX_SITE_COUNT)
-    check_count("the update", "clock votes", len(message.clock_vote_offsets_s), 0, MAX_SITE_COUNT)
+    values: dict[str, Any] = {"record_sequence": 0}
+    has_advertisements = False
+    for field, value in message.ListFields():
+        if field.name in _SCALAR_NAMES:
+            values[field.name] = value
+        elif field.name == "clock_voters":
+            check_count("the update", "clock voters", len(value), 0, MAX_SITE_COUNT)
+            values[field.name] = frozenset(value)
+        elif field.name == "clock_vote_offsets_s":
+            check_count("the update", "clock votes", len(value), 0, MAX_SITE_COUNT)
+            values[field.name] = dict(value)
+        else:
+            has_advertisements = True
     sequences = message.record_sequence, message.witnessed_sequence
     if min(sequences) < 0 or max(sequences) > MAX_SEQUENCE:
         raise InputError(f"the record sequences are {sequences}; expected 0 to {MAX_SEQUENCE}")
-    entries, voters = decode_advertisements(message), frozenset(message.clock_voters)
-    votes = {"clock_voters": voters, "clock_vote_offsets_s": dict(message.clock_vote_offsets_s)}
-    return decode_fields(message, LinkStateUpdate, advertisements=entries, **votes)
+    if has_advertisements:
+        # The sender's topology is larger if this router has missed a migration.
+        check_count("the update", "advertisements", len(message.advertisements), 0, MAX_SITE_COUNT)
+        if message.ByteSize() > 2 * MAX_LINK_COUNT:  # Each down link takes at least a byte.
+            link_end_count = sum(len(entry.down_links) for entry in message.advertisements)
+            check_count("the update", "down links", link_end_count, 0, 2 * MAX_LINK_COUNT)
+        values["advertisements"] = decode_advertisements(message)
+    return LinkStateUpdate(**values)
 
 
 def encode_conditions(conditions: SiteConditions) -> forwarding_pb2.SiteConditions:

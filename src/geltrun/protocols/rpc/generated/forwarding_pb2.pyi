@@ -113,6 +113,38 @@ class EmulatedLinkState(_message.Message):
     vector_clock: bytes
     def __init__(self, vector_clock: _Optional[bytes] = ...) -> None: ...
 
+class EncodedUpdateAdvertisements(_message.Message):
+    __slots__ = ("advertisements", "generations", "loan_revocations", "grant_resets", "frozen_shares", "share_records")
+    ADVERTISEMENTS_FIELD_NUMBER: _ClassVar[int]
+    GENERATIONS_FIELD_NUMBER: _ClassVar[int]
+    LOAN_REVOCATIONS_FIELD_NUMBER: _ClassVar[int]
+    GRANT_RESETS_FIELD_NUMBER: _ClassVar[int]
+    FROZEN_SHARES_FIELD_NUMBER: _ClassVar[int]
+    SHARE_RECORDS_FIELD_NUMBER: _ClassVar[int]
+    advertisements: _containers.RepeatedScalarFieldContainer[bytes]
+    generations: _containers.RepeatedScalarFieldContainer[bytes]
+    loan_revocations: _containers.RepeatedScalarFieldContainer[bytes]
+    grant_resets: _containers.RepeatedScalarFieldContainer[bytes]
+    frozen_shares: _containers.RepeatedScalarFieldContainer[bytes]
+    share_records: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, advertisements: _Optional[_Iterable[bytes]] = ..., generations: _Optional[_Iterable[bytes]] = ..., loan_revocations: _Optional[_Iterable[bytes]] = ..., grant_resets: _Optional[_Iterable[bytes]] = ..., frozen_shares: _Optional[_Iterable[bytes]] = ..., share_records: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
+class EncodedStatusAdvertisements(_message.Message):
+    __slots__ = ("advertisements", "generations", "loan_revocations", "grant_resets", "frozen_shares", "share_records")
+    ADVERTISEMENTS_FIELD_NUMBER: _ClassVar[int]
+    GENERATIONS_FIELD_NUMBER: _ClassVar[int]
+    LOAN_REVOCATIONS_FIELD_NUMBER: _ClassVar[int]
+    GRANT_RESETS_FIELD_NUMBER: _ClassVar[int]
+    FROZEN_SHARES_FIELD_NUMBER: _ClassVar[int]
+    SHARE_RECORDS_FIELD_NUMBER: _ClassVar[int]
+    advertisements: _containers.RepeatedScalarFieldContainer[bytes]
+    generations: _containers.RepeatedScalarFieldContainer[bytes]
+    loan_revocations: _containers.RepeatedScalarFieldContainer[bytes]
+    grant_resets: _containers.RepeatedScalarFieldContainer[bytes]
+    frozen_shares: _containers.RepeatedScalarFieldContainer[bytes]
+    share_records: _containers.RepeatedScalarFieldContainer[bytes]
+    def __init__(self, advertisements: _Optional[_Iterable[bytes]] = ..., generations: _Optional[_Iterable[bytes]] = ..., loan_revocations: _Optional[_Iterable[bytes]] = ..., grant_resets: _Optional[_Iterable[bytes]] = ..., frozen_shares: _Optional[_Iterable[bytes]] = ..., share_records: _Optional[_Iterable[bytes]] = ...) -> None: ...
+
 class StreamSummary(_message.Message):
     __slots__ = ("discarded_count", "last_error")
     DISCARDED_COUNT_FIELD_NUMBER: _ClassVar[int]
