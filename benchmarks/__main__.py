@@ -53,6 +53,7 @@ BENCHMARKS = {
     "regularization": Arguments("", "demo --cycles 10"),
     "roofline": Arguments("", "--workload demo --repeats 1"),
     "router_memory": Arguments("{deployment}", "{deployment} --relay --flows 1000"),
+    "router_steps": Arguments("{scenario} {deployment}", "{scenario} {deployment} --cycles 1"),
     "scaling": Arguments("", "--sizes demo --cycles 2"),
     "scarce_cpu": Arguments(
         "{scenario} {deployment} {root}/scarce --cores 2",
