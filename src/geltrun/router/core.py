@@ -25,7 +25,6 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.codec import compute_digest, decode_value, encode_value
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.intent import IntentWrite, OperationalState
-from geltrun.model.link_state import LinkState
 from geltrun.model.messages import (
     Advertisement,
     Fence,
@@ -105,7 +104,9 @@ class Router:
         self._logged_values: dict[type[events.Event], object] = {}
         self._awaits_shares = self._has_volatile_fence = False
         self._heartbeat_at_s = -math.inf
-        self._reported: tuple[int, tuple[Advertisement, ...]] = 0, ()
+        # Every step reads these, so each is cached with what it was computed from.
+        self._reported: tuple[int, tuple[Advertisement, ...]] = -1, ()
+        self._share_inputs: tuple[object, ShareInputs] | None = None
         self._safe_allowance_report = migration.SafeAllowanceReport()
         topology, stored = self.forwarding_config.network.topology, self._decode_record(record)
         # If the record holds a plan, then cycle 0 has passed and the clock is wrong.
@@ -249,16 +250,20 @@ class Router:
             event = events.SharesChanged(now_s, shares.policer_share, shares.has_unknown_grants)
             self._log_change(event, (shares.policer_share.tobytes(), shares.has_unknown_grants))
         grants = self.share_mode, shares.ungranted_arc_count, shares.is_below_provisioned
-        self._log_change(events.GrantsChanged(now_s, *grants), grants)
+        if grants != self._logged_values.get(events.GrantsChanged):
+            self._log_change(events.GrantsChanged(now_s, *grants), grants)
 
     @property
     def share_mode(self) -> ShareMode:
         return self._database.intent.share_mode or self.settings.share_mode
 
     def get_share_inputs(self) -> ShareInputs:
-        return ShareInputs.from_database(
-            self.config, self.settings, self._database, self.is_caught_up
-        )
+        config, database, is_caught_up = self.config, self._database, self.is_caught_up
+        key = config, database.version, database.link_state, is_caught_up
+        if self._share_inputs is None or self._share_inputs[0] != key:
+            inputs = ShareInputs.from_database(config, self.settings, database, is_caught_up)
+            self._share_inputs = key, inputs
+        return self._share_inputs[1]
 
     def set_offered(self, offered_gbps: FloatArray, now_s: float) -> None:
         """Record the rate offered to each site. The policies follow after the metering delay."""
@@ -364,6 +369,17 @@ class Router:
             resumable_bridge_at_s=resumable_bridge_at_s,
         )
 
+    def get_watched_state(self) -> object:
+        """Return the parts of the status whose changes a controller must hear of at once."""
+        is_quarantined = self._recovery.is_quarantined(self._now_s)
+        return (
+            ForwardingKind.EMPTY if is_quarantined else self.forwarding.kind,
+            self._select_reported_advertisements(),
+            self.config.deployment_id,
+            self.shares.granted_units,
+            self._recovery.has_failed_write,
+        )
+
     def find_expired_routing(self) -> Routing | None:
         """Return ``RouterState.expired_routing``."""
         is_frozen = self.config.slice_index in self._database.intent.frozen_slices
@@ -393,9 +409,8 @@ class Router:
         return self._drains.include_pending_plan(state)
 
     def _select_reported_advertisements(self) -> tuple[Advertisement, ...]:
-        """Every step builds a status."""
-        version, entries = self._database.version, self._database.advertisements.values()
-        if version != self._reported[0]:
+        if (version := self._database.version) != self._reported[0]:
+            entries = self._database.advertisements.values()
             self._reported = version, tuple(e for e in entries if not isinstance(e, _SHARE_TYPES))
         return self._reported[1]
 
@@ -587,18 +602,19 @@ class Router:
             self.synchronizer.set_topology(self.forwarding_config.network.topology)
         link_state, intent = self._database.link_state, self._database.intent
         flags = link_state.drained_links, link_state.drained_sites, intent.frozen_slices
-        event = events.IntentChanged(self._now_s, *(tuple(sorted(each)) for each in flags))
-        self._log_change(event, flags if any(flags) else None)
+        if (value := flags if any(flags) else None) != self._logged_values.get(
+            events.IntentChanged
+        ):
+            sorted_flags = (tuple(sorted(each)) for each in flags)
+            self._log_change(events.IntentChanged(self._now_s, *sorted_flags), value)
 
     def _update_forwarding(self) -> None:
         link_state, intent = self._database.link_state, self._database.intent
+        links = intent.enforced_links & link_state.drained_links
+        sites = intent.enforced_sites & link_state.drained_sites
         state = self._record, link_state, self.shares, self.admits_traffic, self._now_s
-        drains = LinkState(
-            drained_links=intent.enforced_links & link_state.drained_links,
-            drained_sites=intent.enforced_sites & link_state.drained_sites,
-        )
         delayed_sites = self._reconnection.delayed_sites
-        self.forwarding.update(ForwardingInputs(self.config, *state, delayed_sites, drains))
+        self.forwarding.update(ForwardingInputs(self.config, *state, delayed_sites, links, sites))
 
     def _log_change(self, event: events.Event, value: object) -> None:
         """Log ``event`` unless the last event of its type had the same ``value``."""

@@ -4,13 +4,15 @@ Invariants:
 
 1. In mode budgeted the policies' rate limits fit the allowance times the known live capacity.
    The allowance in force is the plan's, times the slice's current share over its provisioned one.
-2. The policies are a pure function of the record, lease state, link state, shares and offered
-   rates. They are never fitted from earlier policies, so the order of inputs does not matter.
+2. A fit is a pure function of the record, lease state, link state, shares and offered rates. It
+   never starts from earlier policies, so the order of inputs does not matter once they settle.
+   Policies that still fit a changed budget stay in force for at most ``MAX_REFIT_DELAY_S``.
 3. Unless ``admits_traffic`` is set, the policies keep their paths and have rate limits of 0.
 """
 
 import math
-from dataclasses import replace
+from dataclasses import dataclass, replace
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -20,19 +22,30 @@ from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.link_state import LinkState
-from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, Plan, Routing
+from geltrun.model.plan import (
+    NO_ALLOWANCE,
+    NO_POLICIES,
+    Allowance,
+    ForwardingKind,
+    Plan,
+    PolicyTable,
+    Routing,
+)
 from geltrun.model.settings import TIMER_LATENESS, ClusterSettings, Mode
-from geltrun.model.shares import RouterShares, decode_granted_share
+from geltrun.model.shares import RouterShares
 from geltrun.router import migration
-from geltrun.router.headend import fit_policies, raise_limits
+from geltrun.router.budget import RoutingBudget
+from geltrun.router.headend import PolicyFitter
 from geltrun.router.lease import RouterRecord
-from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 
 # A headend needs this long to measure a change of its offered rates and to reprogram its policers.
 METERING_DELAY_SCENARIO_S = 1.0
 MIN_METERING_DELAY_S = 0.05
-# Absorbs the rounding error of summing the loads of many headends.
-BUDGET_FRACTION = 1 - 1e-12
+# Increases of the budget share one refit, until they could have admitted as much as the router is
+# offered in MAX_FORGONE_TRAFFIC_S. See journal/refit-roofline.md.
+MAX_FORGONE_TRAFFIC_S = 1e-4
+MIN_REFIT_DELAY_S = 0.01  # a shorter delay is not worth a timer
+MAX_REFIT_DELAY_S = 1.0
 
 
 class ForwardingInputs(NamedTuple):
@@ -43,11 +56,15 @@ class ForwardingInputs(NamedTuple):
     admits_traffic: bool
     now_s: float
     delayed_sites: frozenset[int]  # the allowance is 0 on their arcs; see ``reconnection``
-    enforced_drains: LinkState  # they apply whatever the plan
+    enforced_links: frozenset[int]  # their drains apply whatever the plan
+    enforced_sites: frozenset[int]  # likewise
 
 
 class Forwarding:
-    """Call ``update`` at each change of an input, and at ``next_deadline_s``."""
+    """Call ``update`` at each change of an input, and at ``next_deadline_s``.
+
+    A new routing is fitted at once. All other changes of a step share one ``refit_policies``.
+    """
 
     def __init__(self, settings: ClusterSettings, log: events.EventSink) -> None:
         self._settings = settings
@@ -55,15 +72,30 @@ class Forwarding:
         self._offered_gbps: FloatArray = np.zeros(0)
         self._measured_gbps: FloatArray = self._offered_gbps
         self._meter_at_s = math.inf
-        # What the routing, its budget and its fit were last computed from.
+        self._refit_at_s = math.inf  # of a deferred refit
+        # What the routing and its budget were last computed from.
         self._routing_key: object = None
         self._budget_key: object = None
-        self._fit_key: object = None
-        self._source_policies = self._fitted_policies = self.policies = NO_POLICIES
-        self.allowance = NO_ALLOWANCE
+        self._is_budget_stale = False
+        self._budget: RoutingBudget | None = None
+        self._source_policies = self._policies = NO_POLICIES
+        self._fit: _Fit | None = None  # None if the next refit must not be deferred
         self.next_deadline_s = math.inf
         # When the data plane must stop admitting by the policies, even if no timer has run.
         self.expires_at_s = math.inf
+
+    @property
+    def policies(self) -> PolicyTable:
+        self.refit_policies(self._inputs.now_s)
+        return self._policies
+
+    @property
+    def allowance(self) -> Allowance:
+        inputs = self._inputs
+        if self._budget is None or not inputs.admits_traffic:
+            return NO_ALLOWANCE
+        self.refit_policies(inputs.now_s)
+        return self._budget.allowance
 
     def set_offered(self, offered_gbps: FloatArray, now_s: float) -> None:
         """Record the rate offered to each site. The policies follow after the metering delay."""
@@ -76,15 +108,18 @@ class Forwarding:
 
     def record_clock_step(self, step_s: float) -> None:
         self._meter_at_s += step_s
+        self._refit_at_s += step_s
         self.expires_at_s = math.inf  # until the next ``update``
 
     def update(self, inputs: ForwardingInputs) -> None:
-        config, record, link_state, shares, admits_traffic, now_s, delayed_sites, _ = inputs
+        config, record, link_state, shares, admits_traffic, now_s, delayed_sites, *drains = inputs
         self._inputs = inputs
         self.kind, lease_end_s = record.get_lease_state(now_s)
         if now_s >= self._meter_at_s:
             self._measured_gbps, self._meter_at_s = self._offered_gbps, math.inf
-            self._budget_key = None
+            self._fit = self._budget_key = None
+        if now_s >= self._refit_at_s:
+            self._refit_at_s, self._fit, self._budget_key = math.inf, None, None
         has_grants = now_s < shares.expires_at_s
         source = config if self.kind is ForwardingKind.SAFE else record.empty_until_s
         routing_key = self.kind, record.plan, source
@@ -93,22 +128,27 @@ class Forwarding:
             link_state,
             shares.granted_units,
             has_grants,
-            admits_traffic,
             delayed_sites,
-            inputs.enforced_drains,
+            drains,
         )
         if not admits_traffic:  # The budget is then 0, whatever the link state and the shares.
-            budget_key = config
-        if routing_key != self._routing_key:
-            self._refit_policies(self.kind)
-        elif budget_key != self._budget_key:
-            self._refit_policies(ForwardingKind.REPAIR)
+            budget_key, self._fit = config, None
+        self._is_budget_stale |= budget_key != self._budget_key
+        is_new_routing = routing_key != self._routing_key
         self._routing_key, self._budget_key = routing_key, budget_key
+        if is_new_routing:
+            self._budget = None
+            self._update_policies(self.kind, now_s)
         # A bridge fits the safe allowance as well, so its policies expire only with a grant.
         is_plan = self.kind is ForwardingKind.PLAN
         self.expires_at_s = min(lease_end_s if is_plan else math.inf, shares.expires_at_s)
         grants_end_s = shares.expires_at_s if has_grants else math.inf
-        self.next_deadline_s = min(lease_end_s, grants_end_s, self._meter_at_s)
+        self.next_deadline_s = min(lease_end_s, grants_end_s, self._meter_at_s, self._refit_at_s)
+
+    def refit_policies(self, now_s: float) -> None:
+        """Apply the changes since the last call. Call it at the end of each step."""
+        if self._is_budget_stale:
+            self._update_policies(ForwardingKind.REPAIR, now_s)
 
     def find_plan_routing(self) -> Routing | None:
         """Return the last accepted plan's routing, if its deployment is loaded."""
@@ -129,62 +169,68 @@ class Forwarding:
         A router that has missed the drain does not wait, since the link may be shut down already.
         """
         if plan := self.get_leased_plan():
-            return self._inputs.enforced_drains.drained_links.union(plan.drained_links)
+            return self._inputs.enforced_links.union(plan.drained_links)
         return self._inputs.link_state.drained_links
 
     def get_avoided_sites(self) -> frozenset[int]:
         """A controller routes around drained sites. A safe plan only stops using their paths."""
         inputs = self._inputs
-        drains = inputs.enforced_drains if self.get_leased_plan() else inputs.link_state
-        return drains.drained_sites - {inputs.config.site}
+        sites = inputs.enforced_sites if self.get_leased_plan() else inputs.link_state.drained_sites
+        return sites - {inputs.config.site}
 
     def expire_policies(self, now_s: float) -> None:
         """If a timer is late, log that the data plane has already expired the policies."""
         expires_at_s, lateness_s = self.expires_at_s, TIMER_LATENESS * self._settings.clock_error_s
         if now_s - lateness_s > expires_at_s > self._inputs.now_s:
-            limit_gbps = np.zeros_like(self.policies.rate_limit_gbps)
-            self.policies = replace(self.policies, rate_limit_gbps=limit_gbps)
+            limit_gbps = np.zeros_like(self._policies.rate_limit_gbps)
+            self._policies = replace(self._policies, rate_limit_gbps=limit_gbps)
             kind, version = ForwardingKind.REPAIR, self._inputs.record.version
-            self._log(events.ForwardingChanged(expires_at_s, kind, version, self.policies))
-            self._budget_key = None
+            self._log(events.ForwardingChanged(expires_at_s, kind, version, self._policies))
+            self._fit = self._budget_key = None
 
-    def _refit_policies(self, kind: ForwardingKind) -> None:
-        config, record, _, shares, admits_traffic, now_s, delayed_sites, _ = self._inputs
-        routing, share = self._select_routing(), migration.compute_usable_share(config)
-        if shares.granted_units:
-            granted_share = decode_granted_share(shares.granted_units, len(share))
-            granted_share *= now_s < shares.expires_at_s
-            share = np.maximum(granted_share, MIN_SHARE_FRACTION * share)
-        if delayed_sites:
-            share = share * ~np.isin(config.network.topology.arc_tail, list(delayed_sites))
-        allowance = migration.rescale_allowance(routing.allowance, config.share, share)
-        self.allowance = allowance if admits_traffic else NO_ALLOWANCE
-        network = migration.build_forwarding_config(config).network
-        measured_gbps = resize_with_zeros(self._measured_gbps, network.topology.site_count)
-        unusable_links = self._inputs.link_state.down_links | self.get_avoided_links()
-        budget_gbps = self._compute_budget(unusable_links)
-        # Most changes of link state and shares concern only arcs without an allowance.
-        rates = budget_gbps.tobytes(), measured_gbps.tobytes()
-        latency_key = network.has_classes and unusable_links
-        fit_key = config, routing.policies, rates, latency_key, bool(shares.granted_units)
-        if fit_key != self._fit_key:
-            policies = fit_policies(
-                routing.policies, budget_gbps, measured_gbps, network, unusable_links
-            )
-            if policies is routing.policies and shares.granted_units:
-                policies = raise_limits(policies, budget_gbps)
-            self._fit_key, self._fitted_policies = fit_key, policies
-        policies = self._fitted_policies
+    def _update_policies(self, kind: ForwardingKind, now_s: float) -> None:
+        config, version = self._inputs.config, self._inputs.record.version
+        self._is_budget_stale = False
+        if self._budget is None or self._budget.config is not config:
+            self._budget, self._fit = RoutingBudget(config, self._select_routing()), None
+        policies, previous = self._fit_policies(self._budget, now_s), self._policies
         if kind is not ForwardingKind.REPAIR or not (
-            np.array_equal(policies.weight, self.policies.weight)
-            and np.array_equal(policies.rate_limit_gbps, self.policies.rate_limit_gbps)
+            policies is previous or _have_equal_rates(policies, previous)
         ):
-            self.policies = policies
-            self._log(events.ForwardingChanged(now_s, kind, record.version, policies))
-        source, previous = routing.policies, self._source_policies
+            self._policies = policies
+            self._log(events.ForwardingChanged(now_s, kind, version, policies))
+        source, previous = self._budget.fitter.policies, self._source_policies
         self._source_policies = source
         if source is not previous and source is not NO_POLICIES and self.get_leased_plan():
-            self._log(events.PoliciesSelected(now_s, record.version, compute_digest(source)))
+            self._log(events.PoliciesSelected(now_s, version, compute_digest(source)))
+
+    def _fit_policies(self, budget: RoutingBudget, now_s: float) -> PolicyTable:
+        """Return the policies in force if they need no refit yet."""
+        inputs, fitter, fit = self._inputs, budget.fitter, self._fit
+        budget.set_shares(inputs.shares, inputs.delayed_sites, inputs.now_s)
+        budget.set_links(
+            (self.get_leased_plan() or inputs.config).deployment_id,
+            inputs.link_state.down_links | self.get_avoided_links(),
+            inputs.link_state.unverified_links,
+            self.get_avoided_sites(),
+        )
+        if self._settings.mode is not Mode.BUDGETED:
+            return fitter.avoid_dead_arcs(budget.capacity_gbps * inputs.admits_traffic)
+        budget_gbps = budget.compute_budget() * inputs.admits_traffic
+        key = budget.latency_ms.tobytes(), bool(inputs.shares.granted_units)
+        if fit and fit.key == key:
+            delay_s = fit.compute_refit_delay(budget_gbps)
+            if delay_s >= MIN_REFIT_DELAY_S:
+                self._refit_at_s = min(self._refit_at_s, now_s + delay_s)
+                self.next_deadline_s = min(self.next_deadline_s, self._refit_at_s)
+                return self._policies
+        fitter.set_offered(resize_with_zeros(self._measured_gbps, budget.site_count))
+        policies = fitter.fit_budget(budget_gbps, budget.latency_ms)
+        if policies is fitter.policies and inputs.shares.granted_units:
+            policies = fitter.raise_limits(budget_gbps)
+        self._fit = _Fit(fitter, policies, budget_gbps, key) if inputs.admits_traffic else None
+        self._refit_at_s = math.inf
+        return policies
 
     def _select_routing(self) -> Routing:
         """Return the routing of the lease state, in terms of the active deployment's share."""
@@ -196,14 +242,42 @@ class Forwarding:
             return Routing(routing.policies, routing.allowance.compute_minimum(safe_allowance))
         return routing
 
-    def _compute_budget(self, unusable_links: frozenset[int]) -> FloatArray:
-        config, plan = self._inputs.config, self.get_leased_plan()
-        deployment_id = (plan or config).deployment_id
-        capacity_gbps = migration.compute_usable_capacity(
-            config, deployment_id, unusable_links, self._inputs.link_state.unverified_links
+
+@dataclass(eq=False)
+class _Fit:
+    """The last fit. Its arrays are by the ``arcs`` of ``fitter``."""
+
+    fitter: PolicyFitter
+    policies: PolicyTable
+    budget_gbps: FloatArray
+    key: object  # its other inputs
+
+    @cached_property
+    def _limit_load_gbps(self) -> FloatArray:
+        return self.fitter.compute_limit_load(self.policies)
+
+    def compute_refit_delay(self, budget_gbps: FloatArray) -> float:
+        """Return how long the policies may stay in force with ``budget_gbps``."""
+        if budget_gbps.tobytes() == self.budget_gbps.tobytes():
+            return math.inf
+        # An arc that returns may be the only way to an endpoint, whose traffic is not yet metered.
+        has_returned = (self.budget_gbps == 0) & (budget_gbps > 0)
+        if (has_returned | (self._limit_load_gbps > budget_gbps)).any():
+            return 0.0
+        demand_gbps = self.fitter.demand_gbps
+        max_gain_gbps = min(
+            np.maximum(demand_gbps - self.policies.rate_limit_gbps, 0.0).sum(),
+            np.maximum(budget_gbps - self.budget_gbps, 0.0).sum(),
         )
-        for site in self.get_avoided_sites():
-            capacity_gbps[config.network.topology.find_outgoing_arcs(site)] = 0.0
-        if self._settings.mode is not Mode.BUDGETED:
-            return np.where((capacity_gbps > 0) & self._inputs.admits_traffic, np.inf, 0.0)
-        return self.allowance.to_dense(len(capacity_gbps)) * capacity_gbps * BUDGET_FRACTION
+        if max_gain_gbps == 0:
+            return MAX_REFIT_DELAY_S
+        return float(
+            min(MAX_FORGONE_TRAFFIC_S * demand_gbps.sum() / max_gain_gbps, MAX_REFIT_DELAY_S)
+        )
+
+
+def _have_equal_rates(first: PolicyTable, second: PolicyTable) -> bool:
+    return (
+        first.rate_limit_gbps.tobytes() == second.rate_limit_gbps.tobytes()
+        and first.weight.tobytes() == second.weight.tobytes()
+    )

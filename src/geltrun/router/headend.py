@@ -9,7 +9,13 @@ from functools import cached_property, partial
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray, compact_indexes
+from geltrun.model.arrays import (
+    BoolArray,
+    FloatArray,
+    IntArray,
+    compact_indexes,
+    compute_row_lengths,
+)
 from geltrun.model.classes import TrafficClass
 from geltrun.model.deployment import Network
 from geltrun.model.packing import (
@@ -37,6 +43,7 @@ from geltrun.model.plan import (
     select_live_weights,
 )
 
+MAX_LIMIT_GBPS = 1e30  # exceeds every budget, and stands in for an infinite limit
 MAX_SCALING_ROUNDS = 22
 SCALING_TOLERANCE = 2e-3  # of the demand, on the loads' distance from their budgets
 SCALING_MOMENTUM = 0.8
@@ -81,101 +88,168 @@ def fit_policies(
     for the bound of interactive traffic. The result is ``policies`` itself if nothing needs to
     change.
     """
-    if policies.paths.path_count == 0:
-        return policies
+    fitter = PolicyFitter(policies, network)
     if np.isinf(budget_gbps).any():
-        return avoid_dead_arcs(policies, budget_gbps)
+        return fitter.avoid_dead_arcs(budget_gbps[fitter.arcs])
+    fitter.set_offered(offered_gbps)
+    return fitter.fit_budget(budget_gbps[fitter.arcs], fitter.compute_latency(unusable_links))
 
-    # Renumber the arcs, so that a round's work is independent of the size of the network.
-    used_arcs, local_arc = compact_indexes(policies.paths.arc)
-    paths = _LocalPaths(policies.paths.demand_offset, policies.paths.path_offset, local_arc)
-    budget_gbps = budget_gbps[used_arcs]
-    demand_gbps, split = policies.select_rates(offered_gbps), policies.compute_splits()
-    # An infinite limit becomes a finite one that still exceeds every budget.
-    limit_gbps = np.minimum(policies.rate_limit_gbps, budget_gbps.sum() + 1.0)
-    limit_load_gbps = paths.compute_arc_load(limit_gbps[paths.path_demand] * split, len(used_arcs))
-    is_within_budget = bool(np.all(limit_load_gbps <= budget_gbps))
-    latency_ms = paths.sum_along_paths(
-        _compute_arc_latency(network, unusable_links)[used_arcs] if network else 0 * budget_gbps
-    )
-    # Rounding the weights down costs a policy less than one unit per path.
-    routed_gbps = demand_gbps * (1 + np.diff(paths.demand_offset) / WEIGHT_TOTAL)
-    traffic = _Traffic(paths, split, latency_ms, routed_gbps)
-    is_unbounded = (policies.policy_class == TrafficClass.INTERACTIVE)[paths.path_demand]
-    if policies.has_classes:
-        is_unbounded &= ~traffic.find_bounded_paths(budget_gbps, network)
-    unbounded_gbps = (demand_gbps[paths.path_demand] * split) @ is_unbounded
-    if is_within_budget and np.all(demand_gbps <= limit_gbps) and not unbounded_gbps:
-        return policies
 
-    budget_gbps = budget_gbps * USABLE_FRACTION
-    admitted_gbps = np.minimum(demand_gbps, limit_gbps)
-    width_gbps = compute_width(paths, budget_gbps)
-    floor_gbps = compute_floor(demand_gbps, width_gbps)
-    if policies.has_classes:
-        interactive_gbps = admitted_gbps @ (policies.policy_class == TrafficClass.INTERACTIVE)
+class PolicyFitter:
+    """Fits one table and its traffic to a series of budgets.
+
+    An array by arc has only the ``arcs`` of the table's paths, so the work of a fit is independent
+    of the size of the network.
+    """
+
+    demand_gbps: FloatArray  # [policy], from ``set_offered``
+
+    def __init__(self, policies: PolicyTable, network: Network | None) -> None:
+        self.policies, self._network = policies, network
+        self.arcs, local_arc = compact_indexes(policies.paths.arc)
+        paths = _LocalPaths(policies.paths.demand_offset, policies.paths.path_offset, local_arc)
+        self._paths = paths
+        self._split = replace(policies, paths=paths).compute_splits()
+        self._limit_load_gbps = self.compute_limit_load(policies)
+
+    def set_offered(self, offered_gbps: FloatArray) -> None:
+        paths = self._paths
+        self.demand_gbps = demand_gbps = self.policies.select_rates(offered_gbps)
+        # Rounding the weights down costs a policy less than one unit per path.
+        path_count = compute_row_lengths(paths.demand_offset)
+        self._routed_gbps = demand_gbps * (1 + path_count / WEIGHT_TOTAL)
+        self._is_idle = demand_gbps == 0
+
+    def compute_latency(self, unusable_links: frozenset[int]) -> FloatArray:
+        """Return the latency of each arc in ms. Only with classes does it follow failures."""
+        if (network := self._network) is None:
+            return np.zeros(len(self.arcs))
+        topology = network.topology
+        # During a migration, the link state can name links of a later topology.
+        if network.has_classes and (
+            links := [e for e in unusable_links if e < topology.link_count]
+        ):
+            return topology.compute_arc_latency(links).take(self.arcs)
+        return topology.arc_latency_ms.take(self.arcs)
+
+    def compute_limit_load(self, policies: PolicyTable) -> FloatArray:
+        """Return each arc's load at the rate limits of ``policies``, which has the same paths."""
+        paths = self._paths
+        weight = policies.weight.astype(np.float64)
+        limit_gbps = np.minimum(policies.rate_limit_gbps, MAX_LIMIT_GBPS)
+        split = weight / np.maximum(paths.sum_by_demand(weight), 1.0).take(paths.path_demand)
+        return paths.compute_arc_load(limit_gbps.take(paths.path_demand) * split, len(self.arcs))
+
+    def fit_budget(self, budget_gbps: FloatArray, arc_latency_ms: FloatArray) -> PolicyTable:
+        """Return the result of ``fit_policies`` for a finite ``budget_gbps``."""
+        policies, paths, demand_gbps = self.policies, self._paths, self.demand_gbps
+        if paths.path_count == 0:
+            return policies
+        is_within_budget = bool((self._limit_load_gbps <= budget_gbps).all())
+        limit_gbps = np.minimum(policies.rate_limit_gbps, budget_gbps.sum() + 1.0)
+        traffic = _Traffic(paths, self._split, arc_latency_ms, self._routed_gbps)
+        is_unbounded, unbounded_gbps = np.zeros(paths.path_count, bool), 0.0
+        if policies.has_classes:
+            is_unbounded = (policies.policy_class == TrafficClass.INTERACTIVE)[paths.path_demand]
+            is_unbounded &= ~traffic.find_bounded_paths(budget_gbps, self._network)
+            unbounded_gbps = float((demand_gbps[paths.path_demand] * self._split) @ is_unbounded)
+        if is_within_budget and (demand_gbps <= limit_gbps).all() and not unbounded_gbps:
+            return policies
+
+        budget_gbps = budget_gbps * USABLE_FRACTION
+        admitted_gbps = np.minimum(demand_gbps, limit_gbps)
+        if policies.has_classes:
+            flow_gbps = self._route_by_class(traffic, budget_gbps, admitted_gbps, unbounded_gbps)
+        else:
+            flow_gbps = self._route_traffic(traffic, budget_gbps, admitted_gbps)
+        if is_within_budget and not self._is_improvement(
+            flow_gbps, budget_gbps, admitted_gbps, is_unbounded, unbounded_gbps
+        ):
+            return policies
+        # Idle policies keep a limit too, because their traffic can return before the next fit.
+        if (idle_gbps := limit_gbps * self._is_idle).any():
+            flow_gbps = flow_gbps + traffic.reserve_idle_flows(idle_gbps, flow_gbps, budget_gbps)
+        flow_gbps = grow_flows(paths, flow_gbps, budget_gbps, GROWTH_ROUNDS)
+        fitted = PolicyTable.from_flows(policies.endpoint, paths, flow_gbps)
+        limit_gbps = _round_headroom(fitted.rate_limit_gbps, demand_gbps)
+        return PolicyTable(
+            policies.endpoint, limit_gbps, policies.paths, fitted.weight, policies.traffic_class
+        )
+
+    def avoid_dead_arcs(self, capacity_gbps: FloatArray) -> PolicyTable:
+        """Return the policies without the paths that cross an arc of no capacity."""
+        local = replace(self.policies, paths=self._paths)
+        live = avoid_dead_arcs(local, capacity_gbps)
+        return self.policies if live is local else replace(live, paths=self.policies.paths)
+
+    def raise_limits(self, budget_gbps: FloatArray) -> PolicyTable:
+        """Raise the rate limits into a budget that has grown since they were planned.
+
+        A burst can end before the headend has metered it, so the limit must be high beforehand.
+        """
+        policies, paths, limit_gbps = self.policies, self._paths, self.policies.rate_limit_gbps
+        if not 0 < limit_gbps.max(initial=0.0) <= budget_gbps.sum():
+            return policies
+        flow_gbps = limit_gbps[paths.path_demand] * self._split
+        spare_gbps = np.maximum(USABLE_FRACTION * budget_gbps - self._limit_load_gbps, 0.0)
+        growth = compute_growth(paths, flow_gbps, spare_gbps)
+        if growth @ limit_gbps <= MIN_LIMIT_GROWTH * limit_gbps.sum():
+            return policies
+        raised_gbps = round_down((1 + growth) * limit_gbps, HEADROOM_BIT_COUNT)
+        return replace(policies, rate_limit_gbps=np.maximum(limit_gbps, raised_gbps))
+
+    def _route_traffic(
+        self, traffic: "_Traffic", budget_gbps: FloatArray, admitted_gbps: FloatArray
+    ) -> FloatArray:
+        paths, demand_gbps = self._paths, self.demand_gbps
+        width_gbps = compute_width(paths, budget_gbps)
+        protected_gbps = np.minimum(admitted_gbps, compute_protected_rate(demand_gbps, width_gbps))
+        min_gbps = np.maximum(protected_gbps, compute_floor(demand_gbps, width_gbps))
+        flow_gbps = traffic.add_flows(np.zeros(paths.path_count), budget_gbps)
+        return serve_floors(paths, flow_gbps, min_gbps, budget_gbps)
+
+    def _route_by_class(
+        self,
+        traffic: "_Traffic",
+        budget_gbps: FloatArray,
+        admitted_gbps: FloatArray,
+        unbounded_gbps: float,
+    ) -> FloatArray:
+        policy_class = self.policies.policy_class
+        interactive_gbps = admitted_gbps @ (policy_class == TrafficClass.INTERACTIVE)
         max_margin = MAX_MARGIN_COST * admitted_gbps.sum() / (interactive_gbps + EPSILON_GBPS)
         margin = min(INTERACTIVE_MARGIN, float(max_margin))
-        route = partial(
-            _route_classes, traffic, policies.policy_class, budget_gbps, network, margin
-        )
+        route = partial(_route_classes, traffic, policy_class, budget_gbps, self._network, margin)
         flow_gbps = route(keeps_detours=False)
         min_gain_gbps = MIN_DETOUR_GAIN * unbounded_gbps
         if unbounded_gbps and traffic.compute_loss(flow_gbps) > min_gain_gbps:
             planned_gbps = route(keeps_detours=True)
             if traffic.compute_loss(flow_gbps) - traffic.compute_loss(planned_gbps) > min_gain_gbps:
-                flow_gbps = planned_gbps
-    else:
-        protected_gbps = compute_protected_rate(demand_gbps, width_gbps)
-        min_gbps = np.maximum(np.minimum(admitted_gbps, protected_gbps), floor_gbps)
-        flow_gbps = serve_floors(
-            paths, traffic.add_flows(0 * split, budget_gbps), min_gbps, budget_gbps
-        )
-    if is_within_budget:
+                return planned_gbps
+        return flow_gbps
+
+    def _is_improvement(
+        self,
+        flow_gbps: FloatArray,
+        budget_gbps: FloatArray,
+        admitted_gbps: FloatArray,
+        is_unbounded: BoolArray,
+        unbounded_gbps: float,
+    ) -> bool:
+        """Return whether ``flow_gbps`` is better than the plan, which fits the budget too."""
+        paths, demand_gbps = self._paths, self.demand_gbps
         served_gbps = np.minimum(paths.sum_by_demand(flow_gbps), demand_gbps) * (1 - LOSS_TOLERANCE)
-        floor_gbps = np.minimum(served_gbps, floor_gbps)
-        gain_gbps = np.bincount(policies.policy_class, served_gbps - admitted_gbps).cumsum()
+        gain_gbps = np.bincount(self.policies.policy_class, served_gbps - admitted_gbps).cumsum()
+        if (gain_gbps > 0).any():
+            return True
+        floor_gbps = compute_floor(demand_gbps, compute_width(paths, budget_gbps))
         moved_gbps = unbounded_gbps - limit_flows(paths, flow_gbps, demand_gbps) @ is_unbounded
         has_lower_latency = unbounded_gbps > 0 and moved_gbps > max(
             MIN_MOVED_FRACTION * unbounded_gbps, -gain_gbps[0] / MIN_MOVED_FRACTION
         )
-        if np.all(gain_gbps <= 0) and np.all(admitted_gbps >= floor_gbps) and not has_lower_latency:
-            return policies
-    # Idle policies keep a limit too, because their traffic can return before the next fit.
-    if not demand_gbps.all():
-        idle_gbps = np.where(demand_gbps > 0, 0.0, limit_gbps)
-        flow_gbps += traffic.reserve_idle_flows(idle_gbps, flow_gbps, budget_gbps)
-    flow_gbps = grow_flows(paths, flow_gbps, budget_gbps, GROWTH_ROUNDS)
-    fitted = PolicyTable.from_flows(
-        policies.endpoint, policies.paths, flow_gbps, policies.traffic_class
-    )
-    return replace(fitted, rate_limit_gbps=_round_headroom(fitted.rate_limit_gbps, demand_gbps))
-
-
-def raise_limits(policies: PolicyTable, budget_gbps: FloatArray) -> PolicyTable:
-    """Raise the rate limits into a ``budget_gbps[arc]`` that has grown since they were planned.
-
-    A burst can end before the headend has metered it, so the limit must be high beforehand.
-    """
-    paths, limit_gbps = policies.paths, policies.rate_limit_gbps
-    if not 0 < limit_gbps.max(initial=0.0) <= budget_gbps.sum() < np.inf:
-        return policies
-    flow_gbps = limit_gbps[paths.path_demand] * policies.compute_splits()
-    spare_gbps = compute_spare(paths, flow_gbps, USABLE_FRACTION * budget_gbps)
-    growth = compute_growth(paths, flow_gbps, spare_gbps)
-    if growth @ limit_gbps <= MIN_LIMIT_GROWTH * limit_gbps.sum():
-        return policies
-    raised_gbps = round_down((1 + growth) * limit_gbps, HEADROOM_BIT_COUNT)
-    return replace(policies, rate_limit_gbps=np.maximum(limit_gbps, raised_gbps))
-
-
-def _compute_arc_latency(network: Network, unusable_links: frozenset[int]) -> FloatArray:
-    topology = network.topology
-    # During a migration, the link state can name links of a later topology.
-    known_links = [link for link in unusable_links if link < topology.link_count]
-    if known_links and network.has_classes:
-        return topology.compute_arc_latency(known_links)
-    return topology.arc_latency_ms
+        return bool(
+            has_lower_latency or (admitted_gbps < np.minimum(served_gbps, floor_gbps)).any()
+        )
 
 
 def _round_headroom(limit_gbps: FloatArray, demand_gbps: FloatArray) -> FloatArray:
@@ -189,11 +263,11 @@ class _LocalPaths(PathSet):
 
     @cached_property
     def path_demand(self) -> IntArray:
-        return np.arange(self.demand_count).repeat(np.diff(self.demand_offset))
+        return np.arange(self.demand_count).repeat(compute_row_lengths(self.demand_offset))
 
     @cached_property
     def hop_path(self) -> IntArray:
-        return np.arange(self.path_count).repeat(np.diff(self.path_offset))
+        return np.arange(self.path_count).repeat(compute_row_lengths(self.path_offset))
 
     def select_demands(self, demands: IntArray) -> "_LocalPaths":
         paths = super().select_demands(demands)
@@ -204,14 +278,19 @@ class _LocalPaths(PathSet):
 class _Traffic:
     paths: PathSet
     split: FloatArray  # [path], as planned
-    latency_ms: FloatArray  # [path]
+    arc_latency_ms: FloatArray
     demand_gbps: FloatArray  # [policy]
+
+    @cached_property
+    def latency_ms(self) -> FloatArray:
+        """[path]"""
+        return self.paths.sum_along_paths(self.arc_latency_ms)
 
     def select_policies(self, is_selected: BoolArray) -> "_Traffic":
         index = np.flatnonzero(is_selected[self.paths.path_demand])
         paths = self.paths.select_demands(np.flatnonzero(is_selected))
         return _Traffic(
-            paths, self.split[index], self.latency_ms[index], self.demand_gbps[is_selected]
+            paths, self.split[index], self.arc_latency_ms, self.demand_gbps[is_selected]
         )
 
     def find_bounded_paths(self, budget_gbps: FloatArray, network: Network | None) -> BoolArray:

@@ -82,8 +82,14 @@ def rescale_allowance(allowance: Allowance, share: FloatArray, new_share: FloatA
     """Return the allowance that is the same fraction of ``new_share`` as it is of ``share``."""
     if share is new_share:
         return allowance
-    fraction = allowance.to_dense(len(share)) / np.where(share > 0, share, 1.0)
-    return Allowance.from_dense(resize_with_zeros(fraction, len(new_share)) * new_share)
+    is_kept = allowance.arc < len(new_share)
+    arc = allowance.arc[is_kept]
+    fraction = divide_by_share(allowance.fraction[is_kept], share.take(arc)) * new_share.take(arc)
+    return Allowance(arc[fraction > 0], fraction[fraction > 0])
+
+
+def divide_by_share(fraction: FloatArray, share: FloatArray) -> FloatArray:
+    return fraction / np.where(share > 0, share, 1.0)
 
 
 def compute_usable_share(config: RouterConfig) -> FloatArray:

@@ -12,7 +12,6 @@ it. An overloaded router empties the inbox less often.
 """
 
 import math
-import operator
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial
@@ -21,7 +20,14 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
 from geltrun.model.errors import RunError
 from geltrun.model.flows import TrafficReading
-from geltrun.model.messages import Fence, RouterReply, RouterRequest, RouterStatus, is_status_poll
+from geltrun.model.messages import (
+    Fence,
+    RouterReply,
+    RouterRequest,
+    RouterStatus,
+    StepReport,
+    is_status_poll,
+)
 from geltrun.model.shares import Envelope, ShareMessage
 from geltrun.router.core import PendingWrite, Router
 from geltrun.router.pauses import PauseDetector
@@ -39,10 +45,6 @@ OVERLOADED_INTERVAL_S = 2.0
 OVERLOADED_SHARE_INTERVAL_S = 0.1
 
 SendReply = Callable[[RouterReply], None]
-
-_get_watched_fields = operator.attrgetter(
-    "kind", "advertisements", "deployment_id", "granted_units", "has_failed_write"
-)
 
 
 class QueueFullError(RunError):
@@ -66,7 +68,8 @@ class Sequencer:
         self._pause_detector = PauseDetector()
         self._requests: dict[SendReply, RouterRequest] = {}  # oldest first
         self._write: tuple[PendingWrite, SendReply | None] | None = None
-        self._pushed_status: RouterStatus | None = None
+        self._pushed_state: object = None  # of the last pushed status
+        self._pushed_report: StepReport | None = None
         self._has_share_agent = has_share_agent
         self.share_agent: ShareAgent | None = None  # None while the router starts
         self._reading_gbps: FloatArray | None = None
@@ -103,7 +106,7 @@ class Sequencer:
 
     def request_status(self) -> None:
         """Push the status even if it has not changed, because a watcher has connected."""
-        self._pushed_status = None
+        self._pushed_state = None
 
     def receive_share_message(self, message: ShareMessage) -> None:
         if self.share_agent:
@@ -154,6 +157,7 @@ class Sequencer:
             agent.is_overloaded = self.is_overloaded
             envelopes = agent.run_protocol(now_s)
             self._router.set_shares(agent.shares, now_s)
+        self._router.forwarding.refit_policies(now_s)
         return Output(
             record, self._take_status(), envelopes, agent.take_bid_job() if agent else None
         )
@@ -231,14 +235,9 @@ class Sequencer:
     def _take_status(self) -> RouterStatus | None:
         if not self._synchronizer.is_synchronized:
             return None
-        previous, status = self._pushed_status, self._router.get_status()
-        if report := self.steps.report:
-            status = replace(status, step_report=report)
-        if (
-            previous
-            and _get_watched_fields(previous) == _get_watched_fields(status)
-            and report in (None, previous.step_report)
-        ):
+        state, report = self._router.get_watched_state(), self.steps.report
+        if state == self._pushed_state and report in (None, self._pushed_report):
             return None
-        self._pushed_status = status
-        return status
+        self._pushed_state, self._pushed_report = state, report
+        status = self._router.get_status()
+        return replace(status, step_report=report) if report else status

@@ -1,0 +1,101 @@
+"""How much one routing may send on each arc of its paths, by the shares and the link state."""
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.deployment import RouterConfig
+from geltrun.model.plan import Allowance, Routing
+from geltrun.model.shares import SHARE_UNIT_COUNT, RouterShares
+from geltrun.router import migration
+from geltrun.router.headend import PolicyFitter
+from geltrun.te.shares.settings import MIN_SHARE_FRACTION
+
+# Absorbs the rounding error of summing the loads of many headends.
+BUDGET_FRACTION = 1 - 1e-12
+
+
+class RoutingBudget:
+    """Call ``set_shares`` and ``set_links`` before reading it.
+
+    A change of shares costs a pass over the routing's own arcs. A change of other arcs' links
+    costs no pass over any arc.
+    """
+
+    capacity_gbps: FloatArray  # by the ``arcs`` of ``fitter``
+    latency_ms: FloatArray  # likewise
+
+    def __init__(self, config: RouterConfig, routing: Routing) -> None:
+        """The allowance of ``routing`` is in terms of ``config.share``."""
+        self.config = config
+        network = migration.build_forwarding_config(config).network
+        self._topology, self.site_count = network.topology, network.topology.site_count
+        self.fitter = PolicyFitter(routing.policies, network)
+        self._planned_allowance = allowance = routing.allowance
+        self._provisioned_share = migration.compute_usable_share(config).take(allowance.arc)
+        self._share_fraction = migration.divide_by_share(
+            allowance.fraction, config.share.take(allowance.arc)
+        )
+        self._fraction = allowance.fraction  # in force, by entry of the planned allowance
+        self._allowance: Allowance | None = None
+        self._arc_entry = _find_entries(allowance.arc, self.fitter.arcs)
+        self._bundles = frozenset((self.fitter.arcs // 2).tolist())
+        self._links_key: object = None
+
+    @property
+    def allowance(self) -> Allowance:
+        """The planned allowance, times the slice's current share over its provisioned one."""
+        if self._allowance is None:
+            is_positive = self._fraction > 0
+            arc = self._planned_allowance.arc
+            self._allowance = Allowance(arc[is_positive], self._fraction[is_positive])
+        return self._allowance
+
+    def set_shares(self, shares: RouterShares, delayed_sites: frozenset[int], now_s: float) -> None:
+        """The share is 0 on the arcs of ``delayed_sites``."""
+        config, planned, share = self.config, self._planned_allowance, self._provisioned_share
+        if not (shares.granted_units or delayed_sites or (config.other and config.is_prepared)):
+            self._fraction, self._allowance = planned.fraction, planned
+            return
+        if shares.granted_units:
+            units = np.frombuffer(shares.granted_units, "<u2")
+            is_granted = (planned.arc < len(units)) & (now_s < shares.expires_at_s)
+            granted_share = units.take(planned.arc, mode="clip") * is_granted / SHARE_UNIT_COUNT
+            share = np.maximum(granted_share, MIN_SHARE_FRACTION * share)
+        if delayed_sites:
+            share = share * ~np.isin(self._topology.arc_tail[planned.arc], list(delayed_sites))
+        self._fraction, self._allowance = self._share_fraction * share, None
+
+    def set_links(
+        self,
+        deployment_id: str,
+        unusable_links: frozenset[int],
+        unverified_links: frozenset[int],
+        avoided_sites: frozenset[int],
+    ) -> None:
+        """``deployment_id`` is that of the routing."""
+        links = self._select_own_links(unusable_links), self._select_own_links(unverified_links)
+        if (key := (deployment_id, links, avoided_sites)) == self._links_key:
+            return
+        self._links_key, arcs = key, self.fitter.arcs
+        capacity_gbps = migration.compute_usable_capacity(self.config, deployment_id, *links)
+        self.capacity_gbps = capacity_gbps.take(arcs)
+        if avoided_sites:
+            self.capacity_gbps[np.isin(self._topology.arc_tail[arcs], list(avoided_sites))] = 0.0
+        self.latency_ms = self.fitter.compute_latency(links[0])
+
+    def compute_budget(self) -> FloatArray:
+        """Return it in Gbps, by the ``arcs`` of ``fitter``."""
+        fraction = np.concatenate([self._fraction, [0.0]]).take(self._arc_entry)
+        budget_gbps: FloatArray = fraction * self.capacity_gbps * BUDGET_FRACTION
+        return budget_gbps
+
+    def _select_own_links(self, links: frozenset[int]) -> frozenset[int]:
+        """During a migration, the link state can name links of a later topology."""
+        bundle = self._topology.link_bundle
+        return frozenset(e for e in links if e < len(bundle) and bundle.item(e) in self._bundles)
+
+
+def _find_entries(sorted_arcs: IntArray, arcs: IntArray) -> IntArray:
+    """Return the index of each of ``arcs`` in ``sorted_arcs``, or -1."""
+    entry = sorted_arcs.searchsorted(arcs)
+    return np.where(np.append(sorted_arcs, -1).take(entry) == arcs, entry, -1)
