@@ -25,6 +25,7 @@ class Arguments(NamedTuple):
 BENCHMARKS = {
     "class_planning": Arguments("", "--workload demo --repeats 1"),
     "classes": Arguments("", "demo --faults links"),
+    "cycle_latency": Arguments("{root}/cycles", "{root}/cycles --preset demo"),
     "data_plane": Arguments("{run}", "{run}"),
     "durability": Arguments("{deployment}", "{deployment} --kills 5"),
     "evaluation": Arguments("{root}/evaluation", "{root}/evaluation --preset demo --workers 1"),

@@ -21,7 +21,7 @@ from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord, Version
 from geltrun.model.limits import MAX_MESSAGE_BYTES, MAX_SITE_COUNT
 from geltrun.model.messages import Fence, LinkAdvertisement, LinkStateUpdate, Refusal
 from geltrun.model.node import NodeId
-from geltrun.model.plan import ForwardingKind
+from geltrun.model.plan import ForwardingKind, Plan
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.shares import ShareMode, decode_granted_share
 from geltrun.node.context import NodeContext
@@ -42,6 +42,7 @@ from tests.router.loopback_cluster import (
     DEPLOYMENT,
     NODES,
     OFFERED_GBPS,
+    ROUTING,
     TIMEOUT_S,
     LoopbackCluster,
     run_in_event_loop,
@@ -488,3 +489,17 @@ async def test_a_data_plane_error_during_a_call_ends_the_router(tmp_path, monkey
         with pytest.raises(ExceptionGroup) as errors:
             await asyncio.wait_for(cluster._tasks.pop("router-0"), TIMEOUT_S / 3)
         assert errors.group_contains(TimeoutError, match="the device")
+
+
+@run_in_event_loop
+async def test_a_plan_is_repeated_whole_if_another_caller_has_replaced_its_base(tmp_path):
+    async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
+        status = (await cluster.install_plan()).status
+        times_s = status.bridge_at_s, status.safe_at_s
+        cycle = cluster.settings.get_cycle(time.time())
+        plan = Plan("square", 0, 0, 1, 1, cycle, *times_s, status.boot_nonce, ROUTING)
+        channel = await cluster.connect("controller-0", "router-0")
+        first, second = RouterClient(channel), RouterClient(channel)
+        for version, client in enumerate([first, first, second, first], start=2):
+            reply = await client.send_request(dataclasses.replace(plan, version=version), TIMEOUT_S)
+            assert (reply.refusal, reply.status.version) == (None, version)

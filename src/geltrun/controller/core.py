@@ -294,7 +294,8 @@ class Controller:
         for session in self._sessions.values():
             deadlines_s += session.list_deadlines()
         self._timer_at_s = min(each for each in deadlines_s if each > now_s)
-        self._batch_at_s = math.inf
+        if now_s >= self._batch_at_s or not self._awaited_sites:
+            self._batch_at_s = math.inf
         return [request for request in requests if request is not None]
 
     def _take_over(self, now_s: float) -> None:
@@ -336,7 +337,8 @@ class Controller:
         database, self._has_new_link_state = self._link_state.database, False
         self._scheduler.set_unconfirmed_links(self._link_state.find_unconfirmed_links())
         self._scheduler.set_link_state(database.link_state, now_s)
-        self._monitor.set_down_links(database.link_state.down_links, now_s)
+        silent_sites = self._link_state.find_silent_sites()
+        self._monitor.set_down_links(database.link_state.down_links, now_s, silent_sites)
         self.is_frozen = self.config.slice_index in database.intent.frozen_slices
         self._timer_at_s = now_s
 
@@ -410,7 +412,10 @@ class Controller:
         routings, link_state = rollout.result.routings, self._link_state.database.link_state
         if self.is_frozen and not routings.items() <= self._last_routings.by_site.items():
             return
-        if rollout.avoids_drains(link_state) and (plans := rollout.build_plans(now_s)):
+        is_phase_over = not now_s < self._batch_at_s < math.inf
+        if rollout.avoids_drains(link_state) and (
+            plans := rollout.build_plans(now_s, is_phase_over)
+        ):
             self._last_routings.record_sent(routings, {plan.headend for plan in plans})
             self._scheduler.record_sent([plan.headend for plan in plans], now_s)
             for plan in plans:

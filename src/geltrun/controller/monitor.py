@@ -81,6 +81,8 @@ class RouterMonitor:
         self._cut: object = None
         self.clocks = PeerClocks(settings.clock_error_s)
         self._is_live_arc = config.network.topology.find_connecting_arcs()
+        self._has_new_clock_sample = False
+        self._partitions = self._find_partitions(self._contacts.keys() - self._retired_sites)
         self.set_down_links(frozenset())
 
     def is_quorum(self, sites: Set[int]) -> bool:
@@ -94,15 +96,20 @@ class RouterMonitor:
         """Without a quorum a leader sends no heartbeats, and need not hear of its successor."""
         return self._has_standbys and not self.is_quorum(self._reached_sites)
 
-    def set_down_links(self, down_links: frozenset[int], now_s: float = -math.inf) -> None:
-        """If the slice's routers may have been separated or joined, find out which ones answer."""
+    def set_down_links(
+        self,
+        down_links: frozenset[int],
+        now_s: float = -math.inf,
+        silent_sites: Set[int] = frozenset(),
+    ) -> None:
+        """``silent_sites`` have a down link that only its other end reports."""
         topology, was_live_arc = self._config.network.topology, self._is_live_arc
         self._is_live_arc = topology.find_connecting_arcs(down_links)
         self._linked_sites = self._contacts.keys() & topology.arc_tail[self._is_live_arc].tolist()
         self._update_connectivity()
         if (was_live_arc != self._is_live_arc).any():
             self._bundles_changed_at_s = now_s
-            self._poll_affected_routers(was_live_arc)
+            self._poll_affected_routers(was_live_arc, silent_sites)
 
     def expedite_polls(self, delay_s: float = MIN_POLL_INTERVAL_S) -> None:
         for contact in self._contacts.values():
@@ -137,7 +144,7 @@ class RouterMonitor:
         offset_s, round_trip_s = reply.status.clock_s - now_s, now_s - contact.polled_at_s
         if reply.status.site in self._linked_sites:  # No neighbour confirms another clock.
             self.clocks.record_response(reply.status.site, offset_s, round_trip_s)
-        contact.clock_offset_s = offset_s + round_trip_s
+        contact.clock_offset_s, self._has_new_clock_sample = offset_s + round_trip_s, True
         if self._is_standby:  # It polls again when the heartbeat would time out.
             interval_count = math.ceil(max(remaining_s / MIN_POLL_INTERVAL_S, 1))
             contact.poll_delay_s = interval_count * MIN_POLL_INTERVAL_S
@@ -189,8 +196,10 @@ class RouterMonitor:
     def compute_clock_correction(self) -> float:
         """Return the step to the routers' median, if that is far off or a router disagrees."""
         sites, clocks = self.answering_sites, self.clocks
-        if any(self._contacts[site].timeout_at_s < math.inf for site in sites):
+        is_polling = any(self._contacts[site].timeout_at_s < math.inf for site in sites)
+        if is_polling or not self._has_new_clock_sample:
             return 0.0
+        self._has_new_clock_sample = False
         is_tolerated = all(map(clocks.agrees_with, sites))
         fraction = MAX_MEDIAN_OFFSET_FRACTION if is_tolerated else MIN_CORRECTION_FRACTION
         step_s = clocks.compute_correction()
@@ -203,20 +212,33 @@ class RouterMonitor:
             *(self._contacts[site].timeout_at_s for site in self.answering_sites),
         )
 
-    def _poll_affected_routers(self, was_live_arc: BoolArray) -> None:
-        """Poll the ends of the changed bundles, and all routers if they are or were separated."""
-        topology, sites = self._config.network.topology, sorted(self._linked_sites)
+    def _poll_affected_routers(self, was_live_arc: BoolArray, silent_sites: Set[int]) -> None:
+        """Find out which routers answer, among those that may have stopped or returned.
+
+        Those are the silent ends of changed bundles, and all routers if their partitions differ.
+        """
+        topology = self._config.network.topology
         ends = topology.arc_tail[was_live_arc != self._is_live_arc].tolist()
         for site in self._contacts.keys() & ends:
-            self._contacts[site].poll_delay_s = MIN_POLL_INTERVAL_S
-        for is_live in was_live_arc, self._is_live_arc:
-            if sites and not topology.find_reachable_routers(sites[:1], is_live)[sites].all():
-                self.expedite_polls()
+            if site in silent_sites or site not in self.answering_sites:
+                self._contacts[site].poll_delay_s = MIN_POLL_INTERVAL_S
+        previous, self._partitions = self._partitions, self._find_partitions(self._linked_sites)
+        if previous != self._partitions and max(len(previous), len(self._partitions)) > 1:
+            self.expedite_polls()
+
+    def _find_partitions(self, sites: Set[int]) -> list[set[int]]:
+        topology, remaining, partitions = self._config.network.topology, set(sites), []
+        while remaining:
+            is_reachable = topology.find_reachable_routers([min(remaining)], self._is_live_arc)
+            partitions.append({site for site in remaining if is_reachable[site]})
+            remaining -= partitions[-1]
+        return partitions
 
     def _update_connectivity(self) -> None:
         """A router is *disconnected* if no live links lead to it from one that answers."""
         topology = self._config.network.topology
         self._reached_sites = self.answering_sites & self._linked_sites
+        self._has_new_clock_sample = True
         for site in self._contacts.keys() - self._reached_sites:
             self.clocks.discard_peer(site)
         sources = self._reached_sites or self._linked_sites

@@ -85,6 +85,16 @@ class ReportedLinkState:
         )
         return bool(self._topology.find_reachable_routers(sources, is_live)[list(targets)].any())
 
+    def find_silent_sites(self) -> set[int]:
+        """Return those with a down link that only its other end reports."""
+        topology, links = self._topology, sorted(self.database.link_state.down_links)
+        return {
+            site
+            for ends in (topology.link_source, topology.link_target)
+            for link, site in zip(links, ends[links].tolist(), strict=True)
+            if link not in self.database.get_link_advertisement(site).down_links
+        }
+
     def find_unconfirmed_links(self) -> frozenset[int]:
         """Return the down links that one end reports as up, although live links lead to it.
 

@@ -7,6 +7,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.link_state import LinkState
+from geltrun.model.messages import REPORTER_COUNT
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import decode_granted_share
 from geltrun.te.shares.settings import MIN_SHARE_FRACTION
@@ -17,6 +18,7 @@ class ReportedShares:
 
     def __init__(self, config: ControllerConfig, settings: ClusterSettings) -> None:
         self._topology = config.network.topology
+        self._sites = config.network.find_slice_sites(config.slice_index)
         self._follow_duration_s = settings.share_reading_interval_s / 4
         self.share = self._provisioned_share = config.share  # [arc]
         self.granted_units = b""  # the last ones taken; empty with static shares
@@ -31,6 +33,9 @@ class ReportedShares:
         is_live = self._topology.compute_arc_capacity(link_state.down_links) > 0
         is_reachable = self._topology.find_reachable_routers([site], is_live)
         is_repeated = site != self._followed_site and is_reachable[self._followed_site]
+        if is_repeated and site < self._followed_site:  # It pushes its changes sooner.
+            sites = self._sites[: self._sites.index(self._followed_site)]
+            is_repeated = is_reachable[sites].sum() < REPORTER_COUNT
         if is_repeated and now_s < self.follow_until_s:
             return False
         self.granted_units, self._followed_site = granted_units, site

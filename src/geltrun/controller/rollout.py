@@ -71,8 +71,11 @@ class Rollout:
             and link_state.drained_sites <= planned.drained_sites
         )
 
-    def build_plans(self, now_s: float) -> list[Plan]:
-        """Return the plans that can be sent now. The caller reserves them."""
+    def build_plans(self, now_s: float, is_phase_over: bool = True) -> list[Plan]:
+        """Return the plans that can be sent now. The caller reserves them.
+
+        Until the phase is over, a router gets only its first plan.
+        """
         quorum = self._election.find_quorum_stamp()
         if (
             self._election.state is not ElectionState.LEADING
@@ -88,7 +91,8 @@ class Rollout:
         for site in sites:
             session = self._election.sessions[site]
             is_connected = site not in self._election.disconnected_sites
-            if session.is_fenced and is_connected and session.is_idle(now_s):
+            is_due = is_phase_over or not self._get_installed(site)
+            if session.is_fenced and is_connected and is_due and session.is_idle(now_s):
                 targets[site] = self.result.routings[site].allowance
         if not targets or self._reservation_table.is_bridge_behind:
             return []

@@ -98,11 +98,12 @@ class PlanningScheduler:
     def set_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
         self._estimate = estimate
         self._policy.record_estimate(estimate)
-        self._record_change("demand", now_s)
         if estimate.cycle != self._inputs.cycle:
-            self._inputs = replace(self._inputs, cycle=estimate.cycle)
+            self._inputs, self._change = replace(self._inputs, cycle=estimate.cycle), "demand"
             self._request_job("telemetry", now_s, self._compute_deferral(now_s))
-        elif "telemetry" in self._requests and self._requests["telemetry"].due_at_s > now_s:
+            return
+        self._record_change("demand", now_s)
+        if "telemetry" in self._requests and self._requests["telemetry"].due_at_s > now_s:
             self._requests["telemetry"] = _Request(now_s, now_s)
 
     def revise_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
@@ -263,7 +264,9 @@ class PlanningScheduler:
         due_times_s["demand"] = min(replan_at_s, due_times_s.get("demand", math.inf))
         earliest_s = self._get_collection_end() if self._installing_since_s is None else math.inf
         due_at_s = min(
-            max(due_at_s, self._get_budget_time(trigger)) if is_budgeted else due_at_s
+            max(due_at_s, self._get_budget_time(trigger))
+            if is_budgeted and due_at_s < math.inf
+            else due_at_s
             for trigger, due_at_s in due_times_s.items()
         )
         return min(max(due_at_s, earliest_s), due_times_s.get("telemetry", math.inf))
@@ -393,7 +396,10 @@ class PlanningScheduler:
         latest_s = settings.get_cycle_start(cycle) + MAX_DEFERRED_FRACTION * settings.cycle_s
         delay_s = MIN_READ_INTERVAL_S + TELEMETRY_WAIT_S / settings.reaction_scale
         due_at_s = now_s + delay_s * settings.reaction_scale
-        return delay_s if due_at_s <= min(latest_s, self._replan_at_s) else 0.0
+        if due_at_s > latest_s:
+            return 0.0
+        self._record_change("demand", now_s)
+        return delay_s if due_at_s <= self._replan_at_s else 0.0
 
     def _set_inputs(self, inputs: PlanningInputs, now_s: float, delay_s: float = 0.0) -> None:
         if inputs == self._inputs:

@@ -12,6 +12,7 @@ from geltrun.model.software import SOFTWARE_VERSION
 
 # An election ID is a round number followed by this many bits of the instance's nonce.
 NONCE_BITS = 24
+REPORTER_COUNT = 2  # see ``router.status_pacing``
 
 
 @dataclass(frozen=True)

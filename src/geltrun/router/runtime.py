@@ -433,10 +433,13 @@ class RouterRuntime:
         if output.bid_job:
             self._solver.submit_job(output.bid_job)
         if output.status:
-            self._push_status(output.status, now_s)
+            self._follow_status(output.status, now_s)
+        if output.pushes_status:
+            self._status_changed.set()
+            self._status_changed = asyncio.Event()
         self._timer.limit_deadline(self._get_next_deadline())
 
-    def _push_status(self, status: RouterStatus, now_s: float) -> None:
+    def _follow_status(self, status: RouterStatus, now_s: float) -> None:
         down_links, previous = self._synchronizer.database.link_state.down_links, self._down_links
         if down_links != previous:
             self.data_plane.set_link_state(down_links, now_s)
@@ -447,5 +450,3 @@ class RouterRuntime:
         if is_empty != (self._status.kind is ForwardingKind.EMPTY):
             self._log.append(QuarantineChanged(now_s, is_empty))
         self._status, self._down_links = status, down_links
-        self._status_changed.set()
-        self._status_changed = asyncio.Event()

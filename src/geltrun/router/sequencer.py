@@ -32,6 +32,7 @@ from geltrun.model.shares import Envelope, ShareMessage
 from geltrun.router.core import PendingWrite, Router
 from geltrun.router.pauses import PauseDetector
 from geltrun.router.shares.agent import ShareAgent
+from geltrun.router.status_pacing import StatusPacer
 from geltrun.router.steps import StepDetector
 from geltrun.router.witnesses import CONFIRMATION_TIMEOUT_S
 from geltrun.te.shares.jobs import BidJob, BidResult
@@ -54,7 +55,8 @@ class QueueFullError(RunError):
 @dataclass(frozen=True)
 class Output:
     record: bytes | None  # to save; the adapter then calls ``finish_write``
-    status: RouterStatus | None  # to push to the watchers
+    status: RouterStatus | None  # if it has changed
+    pushes_status: bool  # to the watchers
     envelopes: list[Envelope]  # to send once the data plane has the router's state
     bid_job: BidJob | None  # to solve; the adapter then calls ``receive_bid``
 
@@ -70,6 +72,7 @@ class Sequencer:
         self._write: tuple[PendingWrite, SendReply | None] | None = None
         self._pushed_state: object = None  # of the last pushed status
         self._pushed_report: StepReport | None = None
+        self._status_pacer = StatusPacer(router.synchronizer.database)
         self._has_share_agent = has_share_agent
         self.share_agent: ShareAgent | None = None  # None while the router starts
         self._reading_gbps: FloatArray | None = None
@@ -106,6 +109,7 @@ class Sequencer:
 
     def request_status(self) -> None:
         """Push the status even if it has not changed, because a watcher has connected."""
+        self._status_pacer.reset_status()
         self._pushed_state = None
 
     def receive_share_message(self, message: ShareMessage) -> None:
@@ -158,14 +162,20 @@ class Sequencer:
             envelopes = agent.run_protocol(now_s)
             self._router.set_shares(agent.shares, now_s)
         self._router.forwarding.refit_policies(now_s)
-        return Output(
-            record, self._take_status(), envelopes, agent.take_bid_job() if agent else None
-        )
+        if self._status_pacer.is_due(now_s):
+            self.request_status()
+        status, job = self._take_status(), agent.take_bid_job() if agent else None
+        is_pushed = status and self._status_pacer.decide_push(status, self._router.config, now_s)
+        return Output(record, status, bool(is_pushed), envelopes, job)
 
     def get_next_deadline(self) -> float:
         if self._synchronizer.clocks.correction_s:
             return -math.inf
-        deadlines_s = [self._router.get_next_deadline(), self._synchronizer.witnesses.overdue_at_s]
+        deadlines_s = [
+            self._router.get_next_deadline(),
+            self._synchronizer.witnesses.get_next_deadline(),
+        ]
+        deadlines_s.append(self._status_pacer.due_at_s)
         if self.share_agent:
             deadlines_s += self.share_agent.get_safety_deadline(), self.get_share_deadline()
         return min(deadlines_s)
@@ -230,7 +240,7 @@ class Sequencer:
             send_reply(reply)
         else:
             timeout_s = OVERLOADED_INTERVAL_S if self.is_overloaded else CONFIRMATION_TIMEOUT_S
-            self._synchronizer.witnesses.hold_reply(partial(send_reply, reply), now_s + timeout_s)
+            self._synchronizer.witnesses.hold_reply(partial(send_reply, reply), timeout_s, now_s)
 
     def _take_status(self) -> RouterStatus | None:
         if not self._synchronizer.is_synchronized:

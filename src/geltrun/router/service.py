@@ -25,12 +25,7 @@ from geltrun.node.monitoring.router_metrics import collect_router_samples
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.gnmi.service import GnmiService
 from geltrun.protocols.rpc.addresses import wait_for_new_address
-from geltrun.protocols.rpc.control_messages import (
-    decode_request,
-    encode_reply,
-    encode_state,
-    encode_status,
-)
+from geltrun.protocols.rpc.control_messages import encode_state, encode_status
 from geltrun.protocols.rpc.deployment_files import (
     FETCH_INTERVAL_S,
     DeploymentFileService,
@@ -47,6 +42,7 @@ from geltrun.protocols.rpc.generated import (
     operations_pb2_grpc,
 )
 from geltrun.protocols.rpc.operations_messages import decode_intent_write, encode_operational_state
+from geltrun.protocols.rpc.request_deltas import ServerState
 from geltrun.protocols.rpc.share_streams import ShareTransport
 from geltrun.protocols.rpc.streams import ForwardingClient, StreamReceiver
 from geltrun.router.adjacency import Adjacency
@@ -81,6 +77,7 @@ class RouterService:
         self._controller = NodeId(Role.CONTROLLER, config.slice_index)
         self._incomplete_selections: asyncio.Queue[LoadedDeployments] = asyncio.Queue(1)
         self._selection_changed = asyncio.Event()
+        self._request_state = ServerState()
         self._stream_opened = defaultdict[int, asyncio.Event](asyncio.Event)  # by neighbour
         context.event_log.state.record_config(build_forwarding_config(config))
         self._data_plane = build_data_plane(context, build_forwarding_config(config))
@@ -142,7 +139,9 @@ class RouterService:
     ) -> control_pb2.RouterReply:
         await self._context.authorize(call, [self._controller])
         try:
-            return encode_reply(await self._runtime.process_request(decode_request(message)))
+            request = self._request_state.decode_request(message)
+            reply = await self._runtime.process_request(request)
+            return self._request_state.encode_reply(request, reply, message.cursor)
         except QueueFullError as error:
             await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, str(error))
 

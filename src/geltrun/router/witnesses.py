@@ -13,10 +13,10 @@ from geltrun.model.messages import INITIAL_SEQUENCE, LinkStateUpdate
 
 # The nearest neighbours are told of each write at once.
 WITNESS_COUNT = 2
-# After this long the others are told. They confirm it too, if a reply is still held.
-CONFIRMATION_TIMEOUT_S = 0.25
-# During a series of rollouts, the others are told this rarely. Hellos tell them too.
-NOTIFICATION_INTERVAL_S = 3.0
+CONFIRMATION_TIMEOUT_S = 0.25  # If a reply is still held then, the others are asked too.
+# Otherwise they are told after this long without a further write, so that they delay no rollout.
+# During a series of writes they are told once per interval. Hellos tell them too.
+NOTIFICATION_DELAY_S, NOTIFICATION_INTERVAL_S = 0.5, 3.0
 # A witness saves a sequence this long after confirming it, so that no reply waits for its disk.
 SAVE_DELAY_S = 1.0
 MAX_HELD_REPLIES = 32  # While the witnesses are silent, the oldest are dropped.
@@ -37,27 +37,36 @@ class Witnesses:
         self._witnessed_losses: set[tuple[int, int]] = set()  # neighbour and lost sequence
         self._overdue_sequence = 0  # announced to all neighbours
         self._notified_sequence = 0  # sent to all neighbours, without asking for a confirmation
-        self._notified_at_s = -math.inf
+        self._notified_at_s, self._notify_at_s = -math.inf, math.inf
+        self._notify_by_s = math.inf  # however many writes follow
         self.receivers: set[int] = set()  # the neighbours that are due an update
         self.held_replies: deque[tuple[int, Callable[[], None]]] = deque(maxlen=MAX_HELD_REPLIES)
-        self.overdue_at_s = math.inf  # when to call ``release_replies`` again
+        self._overdue_at_s = math.inf
 
-    def hold_reply(self, send_reply: Callable[[], None], overdue_at_s: float) -> None:
+    def get_next_deadline(self) -> float:
+        """Return when to call ``release_replies`` again."""
+        return min(self._overdue_at_s, self._notify_at_s)
+
+    def hold_reply(self, send_reply: Callable[[], None], timeout_s: float, now_s: float) -> None:
         self.held_replies.append((self.sequence, send_reply))
-        self.overdue_at_s = min(self.overdue_at_s, overdue_at_s)
+        self._overdue_at_s = min(self._overdue_at_s, now_s + timeout_s)
+        if self._notified_sequence != self.sequence:
+            self._notify_by_s = min(self._notify_by_s, now_s + NOTIFICATION_INTERVAL_S)
+            quiet_at_s = now_s + max(timeout_s, NOTIFICATION_DELAY_S)
+            ready_at_s = max(quiet_at_s, self._notified_at_s + NOTIFICATION_INTERVAL_S)
+            self._notify_at_s = min(ready_at_s, self._notify_by_s)
 
     def release_replies(self, neighbours: Sequence[int], now_s: float) -> None:
         while self.held_replies and self._is_witnessed(self.held_replies[0][0], neighbours):
             self.held_replies.popleft()[1]()
-        if now_s >= self.overdue_at_s:
-            self.overdue_at_s = math.inf
-            if self.held_replies:
-                self._overdue_sequence = self.sequence
-            elif self._notified_at_s <= now_s < self._notified_at_s + NOTIFICATION_INTERVAL_S:
-                self.overdue_at_s = self._notified_at_s + NOTIFICATION_INTERVAL_S
-            elif self._notified_sequence != self.sequence:
-                self._notified_sequence, self._notified_at_s = self.sequence, now_s
-                self.receivers.update(neighbours[WITNESS_COUNT:])
+        if not self.held_replies:
+            self._overdue_at_s = math.inf
+        elif now_s >= self._overdue_at_s:
+            self._overdue_at_s, self._overdue_sequence = math.inf, self.sequence
+        if now_s >= self._notify_at_s:
+            self._notify_at_s = self._notify_by_s = math.inf
+            self._notified_sequence, self._notified_at_s = self.sequence, now_s
+            self.receivers.update(neighbours[WITNESS_COUNT:])
 
     def announce_lost_sequence(self, sequence: int, neighbours: Iterable[int]) -> None:
         if sequence > self.lost_sequence:

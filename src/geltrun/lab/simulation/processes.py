@@ -213,7 +213,7 @@ class RouterProcess(Process):
         self.expires_at_s = self.core.forwarding.expires_at_s - self._clock_offset_s
         if output.record is not None:
             self._start_write(output.record)
-        if output.status:
+        if output.status and output.pushes_status:
             for controller in self.cluster.controllers[self.slice_index]:
                 self._send_step(controller, partial(controller.core.receive_status, output.status))
         if self.cluster.share_network:

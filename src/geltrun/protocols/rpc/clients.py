@@ -8,6 +8,8 @@ from collections.abc import AsyncGenerator
 from dataclasses import replace
 from typing import Any
 
+import grpc
+
 from geltrun.model.errors import InputError
 from geltrun.model.messages import (
     Advertisement,
@@ -19,12 +21,7 @@ from geltrun.model.messages import (
 )
 from geltrun.model.traffic import Telemetry
 from geltrun.node.frames.channel import Channel
-from geltrun.protocols.rpc.control_messages import (
-    decode_reply,
-    decode_state,
-    decode_status,
-    encode_request,
-)
+from geltrun.protocols.rpc.control_messages import decode_state, decode_status
 from geltrun.protocols.rpc.generated import (
     control_pb2,
     control_pb2_grpc,
@@ -33,18 +30,27 @@ from geltrun.protocols.rpc.generated import (
     telemetry_pb2,
     telemetry_pb2_grpc,
 )
+from geltrun.protocols.rpc.request_deltas import ClientState
 from geltrun.protocols.rpc.telemetry_messages import decode_telemetry
 
 
 class RouterClient:
     def __init__(self, channel: Channel) -> None:
         self._stub = control_pb2_grpc.RouterStub(channel)
+        self._state = ClientState()
 
     async def send_request(self, request: RouterRequest, timeout_s: float) -> RouterReply:
         """Wait up to ``timeout_s`` for a connection and the reply."""
-        message = encode_request(request)
-        reply = await self._stub.SendRequest(message, timeout=timeout_s, wait_for_ready=True)
-        return decode_reply(reply)
+        state, message = self._state, self._state.encode_request(request)
+        try:
+            response = await self._stub.SendRequest(message, timeout=timeout_s, wait_for_ready=True)
+        except grpc.aio.AioRpcError as error:
+            if not (message.base_version and error.code() is grpc.StatusCode.INVALID_ARGUMENT):
+                raise
+            self._state = ClientState()  # The router lacks the base, so the plan is sent whole.
+            return await self.send_request(request, timeout_s)
+        reply, self._state = state.decode_reply(request, response)
+        return reply
 
     async def watch_status(self) -> AsyncGenerator[RouterStatus]:
         """Wait for a connection, then yield the status and its changes until it breaks."""

@@ -62,14 +62,19 @@ _KIND_BY_NUMBER = {
 }
 
 
-def encode_request(request: RouterRequest) -> control_pb2.RouterRequest:
+def encode_request(request: RouterRequest, has_policies: bool = True) -> control_pb2.RouterRequest:
     if isinstance(request, Fence):
         return control_pb2.RouterRequest(fence=control_pb2.Fence(**asdict(request)))
-    plan = encode_fields(request, control_pb2.Plan, **_encode_routing(request.routing))
+    policies = _encode_policies(request.routing.policies) if has_policies else None
+    allowance = _encode_allowance(request.routing.allowance)
+    plan = encode_fields(request, control_pb2.Plan, policies=policies, allowance=allowance)
     return control_pb2.RouterRequest(plan=plan)
 
 
-def decode_request(message: control_pb2.RouterRequest) -> RouterRequest:
+def decode_request(
+    message: control_pb2.RouterRequest, policies: PolicyTable | None = None
+) -> RouterRequest:
+    """``policies`` are those of a plan that omits its own."""
     fence, plan = message.fence, message.plan
     if message.HasField("fence"):
         has_generation = fence.HasField("generation")
@@ -79,7 +84,9 @@ def decode_request(message: control_pb2.RouterRequest) -> RouterRequest:
     if not message.HasField("plan"):
         raise InputError("the request holds neither a plan nor a fence")
     check_count("the plan", "drained links", len(plan.drained_links), 0, MAX_LINK_COUNT)
-    routing = _decode_routing(plan)
+    routing = Routing(
+        policies or _decode_policies(plan.policies), _decode_allowance(plan.allowance)
+    )
     return decode_fields(plan, Plan, routing=routing, drained_links=tuple(plan.drained_links))
 
 
@@ -90,6 +97,8 @@ def encode_reply(reply: RouterReply) -> control_pb2.RouterReply:
         status=encode_status(reply.status),
         refusal=reply.refusal and f"REFUSAL_{reply.refusal.name}",
         safe_allowance=reply.safe_allowance and _encode_allowance(reply.safe_allowance),
+        cursor=0,
+        is_delta=False,
         **_encode_routing(reply.routing),
     )
 

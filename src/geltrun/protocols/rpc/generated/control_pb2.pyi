@@ -43,12 +43,16 @@ FORWARDING_KIND_SAFE: ForwardingKind
 FORWARDING_KIND_EMPTY: ForwardingKind
 
 class RouterRequest(_message.Message):
-    __slots__ = ("plan", "fence")
+    __slots__ = ("plan", "fence", "cursor", "base_version")
     PLAN_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    BASE_VERSION_FIELD_NUMBER: _ClassVar[int]
     plan: Plan
     fence: Fence
-    def __init__(self, plan: _Optional[_Union[Plan, _Mapping]] = ..., fence: _Optional[_Union[Fence, _Mapping]] = ...) -> None: ...
+    cursor: int
+    base_version: int
+    def __init__(self, plan: _Optional[_Union[Plan, _Mapping]] = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., cursor: _Optional[int] = ..., base_version: _Optional[int] = ...) -> None: ...
 
 class PolicyTable(_message.Message):
     __slots__ = ("endpoint", "rate_limit_gbps", "policy_offset", "path_offset", "arc", "weight", "traffic_class")
@@ -147,7 +151,7 @@ class Generation(_message.Message):
     def __init__(self, slice_index: _Optional[int] = ..., generation_id: _Optional[int] = ..., until_s: _Optional[float] = ..., revoked_sites: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class RouterReply(_message.Message):
-    __slots__ = ("election_id", "version", "status", "refusal", "detail", "request_id", "policies", "allowance", "safe_allowance")
+    __slots__ = ("election_id", "version", "status", "refusal", "detail", "request_id", "policies", "allowance", "safe_allowance", "cursor", "is_delta")
     ELECTION_ID_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
@@ -157,6 +161,8 @@ class RouterReply(_message.Message):
     POLICIES_FIELD_NUMBER: _ClassVar[int]
     ALLOWANCE_FIELD_NUMBER: _ClassVar[int]
     SAFE_ALLOWANCE_FIELD_NUMBER: _ClassVar[int]
+    CURSOR_FIELD_NUMBER: _ClassVar[int]
+    IS_DELTA_FIELD_NUMBER: _ClassVar[int]
     election_id: int
     version: int
     status: RouterStatus
@@ -166,7 +172,9 @@ class RouterReply(_message.Message):
     policies: PolicyTable
     allowance: Allowance
     safe_allowance: Allowance
-    def __init__(self, election_id: _Optional[int] = ..., version: _Optional[int] = ..., status: _Optional[_Union[RouterStatus, _Mapping]] = ..., refusal: _Optional[_Union[Refusal, str]] = ..., detail: _Optional[str] = ..., request_id: _Optional[int] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., safe_allowance: _Optional[_Union[Allowance, _Mapping]] = ...) -> None: ...
+    cursor: int
+    is_delta: bool
+    def __init__(self, election_id: _Optional[int] = ..., version: _Optional[int] = ..., status: _Optional[_Union[RouterStatus, _Mapping]] = ..., refusal: _Optional[_Union[Refusal, str]] = ..., detail: _Optional[str] = ..., request_id: _Optional[int] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., safe_allowance: _Optional[_Union[Allowance, _Mapping]] = ..., cursor: _Optional[int] = ..., is_delta: bool = ...) -> None: ...
 
 class LinkAdvertisement(_message.Message):
     __slots__ = ("origin", "sequence", "down_links", "generation_ids", "unverified_links", "healing_links")

@@ -69,6 +69,7 @@ class RouterServicer(object):
 
     def WatchStatus(self, request, context):
         """Sends the current status, then the latest one after each change of link state or lease state.
+        Most routers of a slice delay changes of other routers' links and of the shares by up to 2 s.
         Each advertisement is sent once per call.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
