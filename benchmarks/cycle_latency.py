@@ -4,6 +4,7 @@
 
 It imports nothing from geltrun, so it can measure any release since 0.5.0. It runs four cycles
 of 15 s of `backbone`, and then one in which the largest bundle fails. It reuses DIRECTORY's inputs.
+Nothing else may run on its cores.
 """
 
 import argparse
@@ -26,6 +27,15 @@ def run_geltrun(executable: str, *arguments: object) -> None:
     result = subprocess.run([executable, *map(str, arguments)], stdout=sys.stderr, check=False)
     if result.returncode != 1:
         result.check_returncode()
+
+
+def read_busy_time() -> float:
+    """Return the CPU seconds of this process's cores. A child's usage would omit the nodes."""
+    names = {f"cpu{core}" for core in os.sched_getaffinity(0)}
+    rows = [line.split() for line in Path("/proc/stat").read_text().splitlines()]
+    # The columns are user, nice, system, idle, iowait, irq and softirq.
+    tick_count = sum(int(tick) for row in rows if row[0] in names for tick in row[1:4] + row[6:8])
+    return tick_count / os.sysconf("SC_CLK_TCK")
 
 
 def find_largest_bundle(scenario_directory: Path) -> list[int]:
@@ -52,8 +62,8 @@ def prepare_scenarios(executable: str, directory: Path, seed: int, preset: str) 
 
 
 def run_scenario(executable: str, directory: Path, name: str, cycle_count: int) -> dict[str, Any]:
-    """Return the report, with the CPU time of the command and all of its processes."""
-    output_directory, start_cpu_s = directory / f"{name}-run", sum(os.times()[2:4])
+    """Return the report, with the CPU time of the whole command and of its nodes."""
+    output_directory, start_cpu_s = directory / f"{name}-run", read_busy_time()
     arguments = "--cycles", cycle_count, "--cycle-seconds", CYCLE_S, "--output", output_directory
     run_geltrun(
         executable, "run", directory / name, "--deployment", directory / "deployment", *arguments
@@ -61,7 +71,7 @@ def run_scenario(executable: str, directory: Path, name: str, cycle_count: int) 
     report: dict[str, Any] = json.loads((output_directory / "report.json").read_text())
     usage = json.loads((output_directory / "resources.json").read_text())
     return report | {
-        "cpu_s": sum(os.times()[2:4]) - start_cpu_s,
+        "cpu_s": read_busy_time() - start_cpu_s,
         "node_cpu_s": sum(role["cpu_s"] for role in usage.values()),
     }
 
