@@ -1,16 +1,26 @@
 """The line that ``geltrun run`` prints after each cycle, from what the nodes have logged."""
 
+import itertools
+
 import numpy as np
 
 from geltrun.model.deployment import Network
-from geltrun.model.events import FaultChanged, ForwardingChanged, LinkLoadChanged, RolloutFinished
+from geltrun.model.events import (
+    FaultChanged,
+    ForwardingChanged,
+    IngressChanged,
+    LinkLoadChanged,
+    RolloutFinished,
+)
+from geltrun.model.ingress import IngressTimeline
 from geltrun.model.formatting import format_number
-from geltrun.model.node import Role
+from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import PolicyTable
 from geltrun.model.scenario import Scenario
 from geltrun.model.topology import compute_utilization
 from geltrun.node.inventory import list_nodes
 from geltrun.ops.history.faults import ROUTER_FAULTS
+from geltrun.ops.history.ingress import build_ingress_timeline
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory
 
@@ -27,6 +37,7 @@ def print_cycle_line(
     tables: dict[int, PolicyTable] = {}
     loads: dict[int, LinkLoadChanged] = {}
     latency_s: dict[int, float] = {}
+    ingress = _read_ingress(directory, network)
     stopped_sites = _find_stopped_sites(directory, settings.compute_settled_time(cycle))
     for node in list_nodes(network, scenario.controllers_per_slice):
         if node.role is Role.ROUTER and node.index in stopped_sites:
@@ -42,9 +53,12 @@ def print_cycle_line(
 
     offset_s = scenario.list_row_offsets()[-1]
     offered_gbps = float(scenario.traffic.rate_gbps[scenario.get_row(cycle, offset_s)].sum())
+    fraction, router_site = ingress.get_fractions(end_s), network.topology.router_site
     admitted_gbps = sum(
-        table.compute_path_flow(scenario.get_offered_rates(site, cycle, offset_s)).sum()
-        for site, table in tables.items()
+        table.compute_path_flow(
+            scenario.get_offered_rates(router_site[router], cycle, offset_s) * fraction[router]
+        ).sum()
+        for router, table in tables.items()
     )
     delivered_gbps = max(admitted_gbps - sum(map(_compute_drops, loads.values())), 0.0)
     utilization = max(map(_compute_max_utilization, loads.values()), default=0.0)
@@ -58,6 +72,12 @@ def print_cycle_line(
         sep="  ",
         flush=True,
     )
+
+
+def _read_ingress(directory: RunDirectory, network: Network) -> IngressTimeline:
+    nodes = (NodeId(Role.REPLAYER, index) for index in range(network.slice_count))
+    logs = (read_events(directory.get_event_log_path(node), [IngressChanged]) for node in nodes)
+    return build_ingress_timeline(network.topology, itertools.chain(*logs))
 
 
 def _find_stopped_sites(directory: RunDirectory, time_s: float) -> set[int]:

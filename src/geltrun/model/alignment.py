@@ -30,6 +30,11 @@ class Alignment:
     @classmethod
     def from_topologies(cls, deployed: Topology, export: Topology) -> "Alignment":
         """Raise ``InputError``, naming the site or circuit, if the two cannot be matched."""
+        if deployed.has_routers or export.has_routers:
+            if deployed.is_same_network(export):
+                return cls(export, np.arange(export.site_count), np.arange(export.link_count))
+            for each in deployed, export:
+                each.check_one_router_per_site("a change to a deployed topology")
         if missing_names := set(deployed.site_names) - set(export.site_names):
             raise InputError(
                 f"site {min(missing_names)!r} is in the deployment, but not in the topology; a "
@@ -48,7 +53,8 @@ class Alignment:
         return traffic.select_pairs(np.argsort(traffic.pair_keys))
 
     def renumber_fault(self, fault: Fault) -> Fault:
-        index = {"site": self.site_index, "link": self.link_index}.get(fault.kind.target_key)
+        router_index = None if self.topology.has_routers else self.site_index
+        index = {"site": router_index, "link": self.link_index}.get(fault.kind.target_key)
         return fault if index is None else replace(fault, target=int(index[fault.target]))
 
 

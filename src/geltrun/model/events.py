@@ -179,6 +179,14 @@ class ConditionsApplied(Event, frozen=True):
     effective_at_s: float  # -inf until its replayer sends any: it has no traffic, and all signals
 
 
+class IngressChanged(Event, frozen=True):
+    """A replayer or a simulation decided at which of a slice's routers the traffic will enter."""
+
+    moves_at_s: float
+    routers: tuple[int, ...]
+    is_in_service: tuple[bool, ...]  # by element of ``routers``
+
+
 class SharesChanged(Event, frozen=True):
     """A router programmed its slice policers. Until the first, they hold the provisioned shares."""
 

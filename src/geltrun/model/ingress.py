@@ -3,13 +3,17 @@
 It enters in equal parts at the routers that are in service.
 """
 
+import math
+from bisect import bisect_left, bisect_right
 from collections.abc import Collection
 from dataclasses import dataclass
+from enum import StrEnum
 
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import ClassArray, select_classes
+from geltrun.model.settings import TIME_TOLERANCE_S
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, Pairs, TrafficSeries
 
@@ -40,6 +44,9 @@ class IngressPairs(Pairs):
         rate_gbps: FloatArray = site_gbps.take(self.site_pair, axis=-1)
         rate_gbps *= fraction[self.source]
         return rate_gbps
+
+    def sum_by_site_pair(self, value: FloatArray, site_pair_count: int) -> FloatArray:
+        return sum_by_index(self.site_pair, value, site_pair_count)
 
 
 def find_routers_in_service(
@@ -89,3 +96,56 @@ def find_local_pairs(pairs: Pairs, topology: Topology) -> BoolArray:
     """Return whether each pair's ingress router is in its target site, so that it needs no path."""
     is_local: BoolArray = topology.router_site[pairs.source] == pairs.target
     return is_local
+
+
+class IngressState(StrEnum):
+    """What a router announces to the networks that send it traffic."""
+
+    READY = "ready"
+    UNREADY = "unready"  # it cannot admit traffic, so a ready sibling should take its part
+    DRAINED = "drained"
+
+
+class IngressTimeline:
+    """The routers at which traffic enters, by time. An emulator's is in scenario seconds."""
+
+    def __init__(self, topology: Topology) -> None:
+        self._topology = topology
+        is_in_service = find_routers_in_service(topology, ()) | (not topology.has_routers)
+        self._times_s, self._states = [-math.inf], [is_in_service]
+        self._fractions = [compute_ingress_fractions(topology, is_in_service)]
+
+    def record_move(self, time_s: float, routers: IntArray | list[int], state: BoolArray) -> None:
+        """From ``time_s`` on, each of ``routers`` takes traffic if its ``state`` is set."""
+        index = self._find_index(time_s)
+        if self._times_s[index] < time_s - TIME_TOLERANCE_S:
+            if all(np.array_equal(each[routers], state) for each in self._states[index:]):
+                return
+            index += 1
+            self._times_s.insert(index, time_s)
+            self._states.insert(index, self._states[index - 1].copy())
+            self._fractions.insert(index, self._fractions[index - 1])
+        for later in range(index, len(self._states)):
+            self._states[later][routers] = state
+            self._fractions[later] = compute_ingress_fractions(self._topology, self._states[later])
+
+    def get_state(self, time_s: float) -> BoolArray:
+        return self._states[self._find_index(time_s)].copy()
+
+    def get_fractions(self, time_s: float) -> FloatArray:
+        """Return each router's part of its site's traffic."""
+        return self._fractions[self._find_index(time_s)]
+
+    def list_move_times(self, start_s: float, end_s: float) -> list[float]:
+        """Return those between ``start_s`` and ``end_s``, exclusive."""
+        stop = bisect_left(self._times_s, end_s - TIME_TOLERANCE_S)
+        return self._times_s[self._find_index(start_s) + 1 : stop]
+
+    def compute_mean_fractions(self, start_s: float, end_s: float) -> FloatArray:
+        if not (times_s := self.list_move_times(start_s, end_s)):
+            return self.get_fractions(start_s)
+        weight = np.diff([start_s, *times_s, end_s]) / (end_s - start_s)
+        return weight @ np.array([self.get_fractions(each) for each in (start_s, *times_s)])
+
+    def _find_index(self, time_s: float) -> int:
+        return bisect_right(self._times_s, time_s + TIME_TOLERANCE_S) - 1

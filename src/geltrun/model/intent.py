@@ -24,6 +24,7 @@ COPY_COUNT = 3
 class IntentKind(StrEnum):
     LINK_DRAIN = "link_drain"
     SITE_DRAIN = "site_drain"
+    ROUTER_DRAIN = "router_drain"  # unlike a site's drain, it also moves the ingress traffic
     FREEZE = "freeze"
     # Version 0.5.0 has stored these for any link or site. Only ``TURN_KEY`` is in use.
     LINK_PROPOSAL = "link_proposal"
@@ -36,6 +37,7 @@ class IntentKind(StrEnum):
 _INDEX_COUNTS = {
     IntentKind.LINK_DRAIN: MAX_LINK_COUNT,
     IntentKind.SITE_DRAIN: MAX_SITE_COUNT,
+    IntentKind.ROUTER_DRAIN: MAX_SITE_COUNT,
     IntentKind.FREEZE: MAX_SITE_COUNT,
     IntentKind.LINK_PROPOSAL: MAX_LINK_COUNT,
     IntentKind.SITE_PROPOSAL: MAX_SITE_COUNT,
@@ -44,7 +46,7 @@ _INDEX_COUNTS = {
 
 class IntentKey(NamedTuple):
     kind: IntentKind
-    target: int = 0  # the link, site or slice
+    target: int = 0  # the link, router or slice; a site's drain has a key for each router
 
 
 BALLOT_KEY = IntentKey(IntentKind.BALLOT)
@@ -127,7 +129,7 @@ class Intent:
     """The meaning of a set of records."""
 
     drained_links: frozenset[int] = frozenset()
-    drained_sites: frozenset[int] = frozenset()
+    drained_sites: frozenset[int] = frozenset()  # the routers of both kinds of drain
     frozen_slices: frozenset[int] = frozenset()
     selections: tuple[LoadedDeployments, ...] = ()  # by slice; empty before the first migration
     share_mode: ShareMode | None = None  # None for that of the cluster's settings
@@ -135,6 +137,7 @@ class Intent:
     enforced_links: frozenset[int] = frozenset()
     enforced_sites: frozenset[int] = frozenset()
     policed_id: str = ""  # empty before the first migration
+    withdrawn_routers: frozenset[int] = frozenset()  # those of kind ROUTER_DRAIN
 
     @classmethod
     def from_records(cls, records: Iterable[IntentRecord]) -> "Intent":
@@ -151,13 +154,14 @@ class Intent:
 
         return cls(
             select_targets(IntentKind.LINK_DRAIN),
-            select_targets(IntentKind.SITE_DRAIN),
+            select_targets(IntentKind.SITE_DRAIN) | select_targets(IntentKind.ROUTER_DRAIN),
             select_targets(IntentKind.FREEZE),
             latest[DEPLOYMENT_KEY].selections if DEPLOYMENT_KEY in latest else (),
             latest[SHARE_MODE_KEY].share_mode if SHARE_MODE_KEY in latest else None,
             select_enforced(IntentKind.LINK_DRAIN),
-            select_enforced(IntentKind.SITE_DRAIN),
+            select_enforced(IntentKind.SITE_DRAIN) | select_enforced(IntentKind.ROUTER_DRAIN),
             latest[DEPLOYMENT_KEY].policed_id if DEPLOYMENT_KEY in latest else "",
+            select_targets(IntentKind.ROUTER_DRAIN),
         )
 
 

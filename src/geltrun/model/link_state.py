@@ -33,8 +33,9 @@ MAX_CUT_COUNT = 16  # a database keeps this many of each origin, with the greate
 class LinkState:
     down_links: frozenset[int] = frozenset()
     drained_links: frozenset[int] = frozenset()
-    drained_sites: frozenset[int] = frozenset()
+    drained_sites: frozenset[int] = frozenset()  # the routers that must carry no transit traffic
     unverified_links: frozenset[int] = frozenset()  # see ``LinkAdvertisement``
+    withdrawn_routers: frozenset[int] = frozenset()  # the drained ones that take no ingress traffic
 
 
 class _ReportedLinks:
@@ -196,6 +197,7 @@ class LinkStateDatabase:
             frozenset(link for link in intent.drained_links if link < topology.link_count),
             frozenset(site for site in intent.drained_sites if site < topology.router_count),
             self._unverified_links.get_union(),
+            frozenset(each for each in intent.withdrawn_routers if each < topology.router_count),
         )
         self.link_state = previous if link_state == previous else link_state
 

@@ -10,6 +10,7 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.classes import DEFAULT_LATENCY_BOUND, LatencyBound
+from geltrun.model.ingress import IngressPairs
 from geltrun.model.node import Role
 from geltrun.model.settings import TIME_TOLERANCE_S
 from geltrun.model.topology import Topology
@@ -41,6 +42,7 @@ class FaultKind(StrEnum):
     ROUTER_DISK_LOSS = "router_disk_loss"
     ROUTER_POWER_LOSS = "router_power_loss"
     ROUTER_PAUSE = "router_pause"
+    ROUTER_DRAIN = "router_drain"
     CLOCK_STEP = "clock_step"
     SHARE_OUTAGE = "share_outage"
     SHARE_ROGUE = "share_rogue"
@@ -114,6 +116,17 @@ class Scenario:
     def cycle_count(self) -> int:
         """The cycles that have traffic. The last row fills an incomplete last cycle."""
         return math.ceil(self.traffic.row_count / self.rows_per_cycle)
+
+    @cached_property
+    def ingress_pairs(self) -> IngressPairs:
+        """The pairs of ``traffic`` by ingress router."""
+        return IngressPairs.from_site_pairs(self.traffic, self.topology)
+
+    @property
+    def has_ingress_moves(self) -> bool:
+        """Whether a router's part of its site's traffic can change."""
+        has_drains = any(fault.kind is FaultKind.ROUTER_DRAIN for fault in self.faults)
+        return self.topology.has_routers or has_drains
 
     @cached_property
     def relative_load(self) -> FloatArray:

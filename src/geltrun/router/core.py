@@ -24,6 +24,7 @@ from geltrun.model import events
 from geltrun.model.arrays import FloatArray
 from geltrun.model.codec import compute_digest, decode_value, encode_value
 from geltrun.model.deployment import RouterConfig
+from geltrun.model.ingress import IngressState
 from geltrun.model.intent import IntentWrite, OperationalState
 from geltrun.model.messages import (
     Advertisement,
@@ -48,6 +49,7 @@ from geltrun.model.write_marker import WriteMarker
 from geltrun.router import migration
 from geltrun.router.drains import DrainFilter
 from geltrun.router.forwarding import Forwarding, ForwardingInputs
+from geltrun.router.ingress import IngressAnnouncement
 from geltrun.router.intent import IntentReplica, LoadConfig, refuse_migration
 from geltrun.router.lease import RouterRecord
 from geltrun.router.reconnection import ReconnectionDelay
@@ -122,6 +124,7 @@ class Router:
         self._intent = IntentReplica(config, self._database, self._record, load_config, log)
         self._reconnection = ReconnectionDelay(config.site, self._database)
         self._drains = DrainFilter(self._database)
+        self._ingress = IngressAnnouncement(config.site, self._database)
         self.forwarding = Forwarding(settings, log)
         self._recovery.follow_generation(self._record.generation)
         self.synchronizer.merge_advertisements(filter(None, [self._record.frozen_shares]))
@@ -138,6 +141,11 @@ class Router:
         is_quarantined = self._recovery.is_quarantined(self._now_s)
         is_waiting = self._awaits_shares or self._may_be_late_start
         return self.is_caught_up and not is_quarantined and not is_waiting
+
+    @property
+    def ingress_state(self) -> IngressState:
+        is_empty = self.forwarding.kind is ForwardingKind.EMPTY
+        return self._ingress.compute_state(self.admits_traffic and not is_empty)
 
     @property
     def _may_be_late_start(self) -> bool:

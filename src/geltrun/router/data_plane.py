@@ -8,6 +8,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.flows import TrafficReading
+from geltrun.model.ingress import IngressState
 from geltrun.model.messages import RouterState, RouterStatus
 from geltrun.model.plan import NO_POLICIES, Allowance, PolicyTable
 from geltrun.node.context import NodeContext
@@ -52,6 +53,11 @@ class DataPlane:
         the control plane has stopped running.
         """
         self.policies = policies
+
+    def set_ingress_state(self, state: IngressState, now_s: float) -> None:
+        """Announce the routes that attract the site's traffic: as usual if ``state`` is ``READY``,
+        as a last resort if it is ``UNREADY``, and not at all if it is ``DRAINED``.
+        """
 
     def set_policer_share(self, policer_share: FloatArray, now_s: float) -> None:
         """Hold each slice to ``policer_share[slice, outgoing arc]`` of the live capacity."""

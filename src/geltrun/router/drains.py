@@ -46,6 +46,7 @@ class DrainFilter:
         keys = {IntentKey(IntentKind.FREEZE, plan.slice_index)}
         keys |= {IntentKey(IntentKind.LINK_DRAIN, link) for link in links}
         keys |= {IntentKey(IntentKind.SITE_DRAIN, site) for site in sites}
+        keys |= {IntentKey(IntentKind.ROUTER_DRAIN, router) for router in sites}
         is_unreported = any(e.key in keys and e not in self._reported_records for e in records)
         if (links or (sites and plan.slice_index not in intent.frozen_slices)) and (
             plan.version <= self._refused_version or is_unreported

@@ -14,6 +14,7 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.events import NeighbourLost, QuarantineChanged, TimerDelayed
 from geltrun.model.flows import TrafficReading
+from geltrun.model.ingress import IngressState
 from geltrun.model.intent import IntentWrite, OperationalState
 from geltrun.model.messages import (
     Advertisement,
@@ -328,6 +329,7 @@ class RouterRuntime:
         """Apply a migration step in place: no stream to a remaining neighbour is interrupted."""
         self.data_plane.set_config(self._core.forwarding_config, now_s)
         self._policer_share: FloatArray | None = None
+        self._ingress_state: IngressState | None = None
         self.adjacencies = {
             neighbour: self.adjacencies.get(neighbour)
             or Adjacency(neighbour, self._synchronizer, self._receive_response, self._wake_timer)
@@ -425,6 +427,9 @@ class RouterRuntime:
             self.data_plane.set_down_links(self._unused_links, now_s)
         forwarding = self._core.forwarding
         self.data_plane.set_policies(forwarding.policies, forwarding.expires_at_s, now_s)
+        if (ingress_state := self._core.ingress_state) is not self._ingress_state:
+            self._ingress_state = ingress_state
+            self.data_plane.set_ingress_state(ingress_state, now_s)
         if self._core.shares.policer_share is not self._policer_share:
             self._policer_share = self._core.shares.policer_share
             self.data_plane.set_policer_share(self._policer_share, now_s)

@@ -113,7 +113,8 @@ def _validate_segment_lists(policies: PolicyTable, config: RouterConfig) -> None
     expected_tail[paths.path_offset[:-1]] = config.site
     is_connected = topology.arc_tail[paths.arc] == expected_tail
     _check_all("arc", paths.arc, is_connected, "an arc from the previous site of its path")
-    last_site = head[paths.path_offset[1:] - 1]
+    head_site = topology.router_site[head]
+    last_site = head_site[paths.path_offset[1:] - 1]
     is_endpoint = last_site == policies.endpoint[paths.path_demand]
     _check_all("last site of path", last_site, is_endpoint, "its policy's endpoint")
 
@@ -121,6 +122,9 @@ def _validate_segment_lists(policies: PolicyTable, config: RouterConfig) -> None
     is_first_visit = np.zeros(len(head), bool)
     is_first_visit[np.unique(visit_key, return_index=True)[1]] = True
     _check_all("arc", paths.arc, is_first_visit & (head != config.site), "a path without a loop")
+    is_inside = head_site == policies.endpoint[paths.path_demand][paths.hop_path]
+    is_inside[paths.path_offset[1:] - 1] = False
+    _check_all("arc", paths.arc, ~is_inside, "a path that ends where it enters its endpoint")
 
 
 def _validate_allowance(allowance: Allowance, config: RouterConfig) -> None:

@@ -13,6 +13,7 @@ from geltrun.model.events import (
     Event,
     ForwardingChanged,
     GrantsChanged,
+    IngressChanged,
     IntentChanged,
     LeadershipChanged,
     LeaseStateRetained,
@@ -31,6 +32,7 @@ StateEvent = (
     | DriverStarted
     | DriverStatusChanged
     | GrantsChanged
+    | IngressChanged
     | IntentChanged
     | LeadershipChanged
     | LeaseStateRetained

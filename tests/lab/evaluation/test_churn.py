@@ -15,7 +15,7 @@ def build_table(weights):
 
 def test_a_class_is_compared_with_its_own_previous_split():
     demands = Demands(0 * ENDPOINT, ENDPOINT, np.array([1.0, 3.0]), CLASSES)
-    meter = ChurnMeter([build_table([1, 0, 0, 1])] * 2, demands)
+    meter = ChurnMeter([build_table([1, 0, 0, 1])] * 2, demands, 2)
     meter.set_table(0, build_table([1, 0, 0, 1]))
     assert meter.churn == 0
     meter.set_table(0, build_table([1, 0, 1, 0]))

@@ -4,7 +4,7 @@ import asyncio
 import math
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Callable, Collection, Iterator
-from contextlib import contextmanager, nullcontext
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 
 import numpy as np
@@ -16,6 +16,7 @@ from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.events import ConditionsApplied
 from geltrun.model.flows import FlowUpdate, SiteConditions, TrafficReading
+from geltrun.model.ingress import IngressState
 from geltrun.model.link_state import select_own_links
 from geltrun.model.messages import RouterState, RouterStatus
 from geltrun.model.node import NodeId, Role
@@ -29,6 +30,7 @@ from geltrun.router.data_plane import DataPlane, DataPlaneListener
 from geltrun.router.pauses import MIN_PAUSE_S
 
 MAX_SCHEDULED_CONDITIONS = 8
+ANNOUNCEMENT_INTERVAL_S = 0.3
 
 
 class EmulatedDataPlane(DataPlane):
@@ -53,6 +55,7 @@ class EmulatedDataPlane(DataPlane):
         self._reading_at_s = -math.inf
         self._short_readings: list[TrafficReading] = []  # of the conditions, until they arrive
         self._timer = DeadlineTimer()
+        self._ingress_state, self._ingress_changed = IngressState.UNREADY, asyncio.Event()
         self.flow_receiver = StreamReceiver(
             context,
             forwarding_pb2.FlowUpdate,
@@ -104,6 +107,18 @@ class EmulatedDataPlane(DataPlane):
                 await self._flows_changed[neighbour].wait()
 
         await client.stream_flows(generate_updates)
+
+    async def watch_ingress_state(self) -> AsyncGenerator[IngressState]:
+        while True:
+            is_changed = self._ingress_changed
+            yield self._ingress_state
+            with suppress(TimeoutError):
+                async with asyncio.timeout(ANNOUNCEMENT_INTERVAL_S):
+                    await is_changed.wait()
+
+    def set_ingress_state(self, state: IngressState, now_s: float) -> None:
+        self._ingress_changed.set()
+        self._ingress_state, self._ingress_changed = state, asyncio.Event()
 
     def set_config(self, config: RouterConfig, now_s: float) -> None:
         def resize_conditions(conditions: SiteConditions) -> SiteConditions:

@@ -6,7 +6,7 @@ the causal context on each control message that lets one headend's traffic repla
 
 import asyncio
 import math
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import contextmanager
 from typing import TypeVar
 
@@ -22,6 +22,7 @@ from geltrun.lab.emulator.share_faults import apply_share_faults
 from geltrun.model.arrays import BoolArray
 from geltrun.model.codec import encode_value
 from geltrun.model.messages import LinkStateUpdate
+from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind
 from geltrun.model.shares import ShareMessage, SliceClaims
 from geltrun.node.context import Call, NodeContext
@@ -74,6 +75,13 @@ class EmulatedRouterService(RouterService):
         self, message: forwarding_pb2.LinkStateUpdate, call: Call
     ) -> forwarding_pb2.LinkStateUpdate:
         return self._append_vector_clock(await super().ExchangeLinkState(message, call))
+
+    async def WatchIngress(  # noqa: N802 (gRPC dictates the name)
+        self, _: object, call: Call
+    ) -> AsyncIterator[forwarding_pb2.IngressAnnouncement]:
+        await self._context.authorize(call, [NodeId(Role.REPLAYER, self._controller.index)])
+        async for state in self._data_plane.watch_ingress_state():
+            yield forwarding_pb2.IngressAnnouncement(state=state)
 
     def _merge_causal_context(self, call: Call, is_trusted: BoolArray | bool) -> None:
         """Merge the entries of the sites with ``is_trusted[site]``."""

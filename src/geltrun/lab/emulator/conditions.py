@@ -1,30 +1,39 @@
 """What a scenario imposes on router processes: traffic, link signals and traffic readings."""
 
 import itertools
+from dataclasses import replace
 
 import numpy as np
 
 from geltrun.lab.emulator.readings import RouterReadings
 from geltrun.model.flows import SiteConditions, TrafficReading
+from geltrun.model.ingress import IngressTimeline
 from geltrun.model.scenario import ROUTER_CRASHES, SHARE_FAULTS, Scenario
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.traffic import SHORT_READING_S
 
 
 class ConditionSchedule:
     """Builds one cycle at a time for all of ``sites``, because they share each reading's draws."""
 
     def __init__(
-        self, scenario: Scenario, settings: ClusterSettings, sites: list[int], slice_index: int
+        self,
+        scenario: Scenario,
+        settings: ClusterSettings,
+        sites: list[int],
+        slice_index: int,
+        timeline: IngressTimeline | None = None,
     ) -> None:
         self._scenario = scenario
         self._settings = settings
         self._sites, self._slice_index = sites, slice_index
-        self._readings = RouterReadings(scenario)
+        self._timeline = timeline or IngressTimeline(scenario.topology)
+        self._readings = RouterReadings(scenario, self._timeline)
         self._cycle: int | None = None
-        self._conditions: list[dict[int, SiteConditions]] = []  # each change's, by site
+        self._conditions: list[dict[int, SiteConditions]] = []  # each change's, by router
 
     def list_conditions(self, site: int, cycle: int) -> list[SiteConditions]:
-        """Return the conditions from each row, and each start or end of a fault, in ``cycle``."""
+        """Return the conditions from each row, move, and start or end of a fault in ``cycle``."""
         if cycle != self._cycle:
             scenario = self._scenario
             offsets_s = {*scenario.list_row_offsets(), scenario.cycle_s}
@@ -37,7 +46,47 @@ class ConditionSchedule:
             intervals = itertools.pairwise(sorted(offsets_s))
             self._conditions = [self._build_conditions(cycle, *each) for each in intervals]
             self._cycle = cycle
-        return [by_site[site] for by_site in self._conditions]
+        whole = [by_router[site] for by_router in self._conditions]
+        if not self._scenario.has_ingress_moves:
+            return whole
+        ends_s = [
+            *(each.effective_at_s for each in whole[1:]),
+            self._settings.get_time(cycle + 1, 0),
+        ]
+        return [
+            part
+            for conditions, end_s in zip(whole, ends_s, strict=True)
+            for part in self._apply_moves(site, conditions, end_s)
+        ]
+
+    def _apply_moves(
+        self, router: int, whole: SiteConditions, end_s: float
+    ) -> list[SiteConditions]:
+        """``whole`` lasts until ``end_s``, and has the traffic of the router's whole site."""
+
+        def scale_reading(reading: TrafficReading, duration_s: float) -> TrafficReading:
+            arrival_s = settings.get_offset(0, reading.arrives_at_s)
+            fraction = self._readings.compute_fraction(router, arrival_s, duration_s)
+            return TrafficReading(reading.arrives_at_s, reading.rate_gbps * fraction)
+
+        settings, timeline = self._settings, self._timeline
+        start_s = settings.get_offset(0, whole.effective_at_s)
+        fractions = [(whole.effective_at_s, timeline.get_fractions(start_s)[router])]
+        for time_s in timeline.list_move_times(start_s, settings.get_offset(0, end_s)):
+            if (fraction := timeline.get_fractions(time_s)[router]) != fractions[-1][1]:
+                fractions.append((settings.get_time(0, time_s), fraction))
+        readings = tuple(scale_reading(each, self._readings.interval_s) for each in whole.readings)
+        short_readings = [scale_reading(each, SHORT_READING_S) for each in whole.short_readings]
+        return [
+            replace(
+                whole,
+                effective_at_s=at_s,
+                offered_gbps=whole.offered_gbps * fraction,
+                readings=readings,
+                short_readings=tuple(each for each in short_readings if each.arrives_at_s >= at_s),
+            )
+            for at_s, fraction in fractions
+        ]
 
     def _build_conditions(
         self, cycle: int, start_s: float, end_s: float
@@ -47,13 +96,14 @@ class ConditionSchedule:
         readings: dict[int, list[TrafficReading]] = {site: [] for site in self._sites}
         for index, site in itertools.product(range(first, last + 1), self._sites):
             arrives_at_s = self._settings.get_time(0, source.get_arrival_time(index))
-            readings[site].append(TrafficReading(arrives_at_s, source.read_site(site, index)))
+            site_gbps = source.select_pairs(site, source.read_pairs(index))
+            readings[site].append(TrafficReading(arrives_at_s, site_gbps))
         short_readings: dict[int, list[TrafficReading]] = {site: [] for site in self._sites}
         for time_s, rate_gbps in source.list_short_readings(
             cycle_start_s + start_s, cycle_start_s + end_s
         ):
             for site, site_readings in short_readings.items():
-                site_gbps = self._scenario.select_site_rates(site, rate_gbps)
+                site_gbps = source.select_pairs(site, rate_gbps)
                 site_readings.append(TrafficReading(self._settings.get_time(0, time_s), site_gbps))
         share_faults = tuple(
             fault.kind
@@ -62,10 +112,11 @@ class ConditionSchedule:
             and fault.target == self._slice_index
             and fault.is_active(cycle, start_s)
         )
+        router_site = self._scenario.topology.router_site
         return {
             site: SiteConditions(
                 self._settings.get_time(cycle, start_s),
-                self._scenario.get_offered_rates(site, cycle, start_s),
+                self._scenario.get_offered_rates(router_site[site], cycle, start_s),
                 self._find_down_links(site, cycle, start_s),
                 tuple(readings[site]),
                 share_faults,

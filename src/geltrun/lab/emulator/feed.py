@@ -2,12 +2,13 @@
 
 Every random draw is keyed by (seed, stream, slice, time). Each interval between two scheduled reads
 has its own noise. A sample depends only on its time, so neither another reader nor a restart can
-change it.
+change it. Counters are by ingress router, and the parts of a pair of sites share its errors.
 
 A cluster outlives its scenario, at constant traffic. From ``steady_cycle`` on, the counters have a
 closed form, so that a restart does not recompute the cluster's whole age.
 """
 
+import itertools
 import math
 from collections import defaultdict, deque
 from dataclasses import dataclass
@@ -25,6 +26,7 @@ from geltrun.lab.emulator.observation import (
 )
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.classes import select_classes
+from geltrun.model.ingress import IngressTimeline
 from geltrun.model.scenario import ROUTER_CRASHES, Scenario, TelemetryModel
 from geltrun.model.settings import TIME_TOLERANCE_S
 from geltrun.model.traffic import (
@@ -48,7 +50,7 @@ _REMEMBERED_READ_COUNT = 512  # of each reader
 class _CounterState:
     cycle: int
     offset_s: float
-    byte_count: IntArray  # [pair], uint64
+    byte_count: IntArray  # [ingress pair], uint64
     bias: FloatArray  # [pair], of the log rate during ``cycle``
 
 
@@ -59,14 +61,23 @@ class TelemetryFeed:
         site_slice: IntArray,
         slice_index: int,
         read_interval_s: float | None = None,
+        timeline: IngressTimeline | None = None,
     ) -> None:
-        """``read_interval_s`` is in scenario seconds. The default is one read per cycle."""
+        """``read_interval_s`` is in scenario seconds. The default is one read per cycle.
+
+        ``timeline`` must have the moves up to the time of each read.
+        """
         self.steady_cycle = scenario.cycle_count + STEADY_DELAY_CYCLES
         self._scenario = scenario
-        self._traffic = scenario.traffic
+        self._traffic, self._pairs = scenario.traffic, scenario.ingress_pairs
+        self._timeline = timeline or IngressTimeline(scenario.topology)
         self._slice_index = slice_index
         self._slice_count = int(site_slice.max()) + 1
-        self._is_own_pair = site_slice[self._traffic.source] == slice_index
+        is_own_site = scenario.topology.find_sites_with(site_slice == slice_index)
+        self._is_own_pair = is_own_site[self._traffic.source]
+        # The time of the last move in the steady cycles that a read has passed, and the seconds by
+        # [ingress pair] that the moves until then add to those counted at the present fractions.
+        self._steady_moves: tuple[float, FloatArray | float] = -math.inf, 0.0
         self._router_crashes = [fault for fault in scenario.faults if fault.kind in ROUTER_CRASHES]
         self._read_interval_s = read_interval_s or scenario.cycle_s
         # By reader, the (cycle, offset_s) of its last reads inside a cycle.
@@ -107,7 +118,9 @@ class TelemetryFeed:
         exponent = self._draw_exponents(cycle, offset_s)
         factor = (1 + self._scenario.telemetry.max_divergence) ** exponent
         demands = self._traffic.get_demands(self._scenario.get_row(cycle, offset_s))
-        return DemandView(cycle, demands.build_demands(demands.rate_gbps * factor))
+        fraction = self._timeline.get_fractions(cycle * self._scenario.cycle_s + offset_s)
+        rate_gbps = self._pairs.split_rates(demands.rate_gbps * factor, fraction)
+        return DemandView(cycle, self._pairs.build_demands(rate_gbps))
 
     def _draw_exponents(self, cycle: int, offset_s: float) -> FloatArray:
         """Return values in [-1/2, 1/2], of shape [pair] or [1]; 0 is the true demand."""
@@ -127,7 +140,7 @@ class TelemetryFeed:
         return np.where(high_slice == self._slice_index, np.abs(exponent), exponent)
 
     def _read_counters(self, cycle: int, offset_s: float) -> CounterReads:
-        traffic, scenario = self._traffic, self._scenario
+        traffic, scenario = self._pairs, self._scenario
         generator = self._create_generator(Stream.LOSS, cycle, offset_s)
         is_read = ~draw_losses(scenario, scenario.get_row(cycle, offset_s), generator)
         for fault in self._router_crashes:
@@ -174,17 +187,33 @@ class TelemetryFeed:
 
     def _compute_steady_counts(self, cycle: int, offset_s: float) -> IntArray:
         """Each counter runs at the true rate, on a clock with a slow and a fast error."""
+        pairs, timeline, cycle_s = self._pairs, self._timeline, self._scenario.cycle_s
+        time_s = cycle * cycle_s + offset_s
+        since_s, moved_s = self._steady_moves
+        if not self.steady_cycle * cycle_s <= since_s <= time_s:
+            since_s, moved_s = self.steady_cycle * cycle_s, 0.0
+        for move_at_s in timeline.list_move_times(since_s, time_s):
+            step = timeline.get_fractions(since_s) - timeline.get_fractions(move_at_s)
+            moved_s = moved_s + pairs.split_rates(self._compute_counted_time(0, move_at_s), step)
+            self._steady_moves = (since_s := move_at_s), moved_s
+        counted_s = moved_s + pairs.split_rates(
+            self._compute_counted_time(cycle, offset_s), timeline.get_fractions(since_s)
+        )
+        rate_gbps = self._traffic.rate_gbps[-1][pairs.site_pair]
+        byte_count = rate_gbps * counted_s * BYTES_PER_GIGABIT % 2.0**64
+        return np.asarray(byte_count, np.uint64) + self._initial_byte_count + _STEADY_JUMP_BYTES
+
+    def _compute_counted_time(self, cycle: int, offset_s: float) -> FloatArray:
+        """Return the seconds on each pair's clock."""
         cycle_s = self._scenario.cycle_s
         elapsed_s = (cycle - FIRST_CYCLE) * cycle_s + offset_s
-        counted_s = (
+        return (
             elapsed_s
             + self._draw_time_error(
                 Stream.STEADY_BIAS, elapsed_s, BIAS_CORRELATION_CYCLES * cycle_s
             )
             + self._draw_time_error(Stream.STEADY_NOISE, elapsed_s, cycle_s)
         )
-        byte_count = self._traffic.rate_gbps[-1] * counted_s * BYTES_PER_GIGABIT % 2.0**64
-        return np.asarray(byte_count, np.uint64) + self._initial_byte_count + _STEADY_JUMP_BYTES
 
     def _draw_time_error(self, stream: Stream, elapsed_s: float, interval_s: float) -> FloatArray:
         """Interpolate one draw per ``interval_s``. The slope's deviation is that of a rate."""
@@ -198,15 +227,17 @@ class TelemetryFeed:
 
     def _initialize_counters(self) -> None:
         generator = self._create_generator(Stream.INITIAL_STATE, FIRST_CYCLE, 0.0)
-        scenario, pair_count = self._scenario, len(self._is_own_pair)
+        scenario, pair_count = self._scenario, len(self._pairs.source)
+        fraction = self._timeline.get_fractions(-math.inf)
+        rate_gbps = self._pairs.split_rates(self._traffic.get_demands(0).rate_gbps, fraction)
         cycles_to_wrap = generator.uniform(0, scenario.cycle_count - FIRST_CYCLE, pair_count)
         byte_count = np.where(
             generator.random(pair_count) < _WRAPPING_FRACTION,
-            ~_count_bytes(self._traffic.rate_gbps[0] * cycles_to_wrap, scenario.cycle_s),
+            ~_count_bytes(rate_gbps * cycles_to_wrap, scenario.cycle_s),
             generator.integers(2**64, size=pair_count, dtype=np.uint64),
         )
         self._initial_byte_count = byte_count
-        bias = generator.normal(0, LOG_ERROR_DEVIATION, pair_count)
+        bias = generator.normal(0, LOG_ERROR_DEVIATION, len(self._is_own_pair))
         # At the start of the last read's interval, and of the latest cycles.
         self._state = _CounterState(FIRST_CYCLE, 0.0, byte_count, bias)
         self._cycle_states: deque[_CounterState] = deque([self._state], maxlen=1 - FIRST_CYCLE)
@@ -220,13 +251,21 @@ class TelemetryFeed:
         factor = np.exp(bias + generator.normal(0, LOG_ERROR_DEVIATION, len(bias)))
 
         def count_bytes_since(since_s: float) -> IntArray:
-            rate_gbps = scenario.compute_mean_rates(cycle, since_s, end_s)
-            return _count_bytes(rate_gbps * factor, end_s - since_s)
+            origin_s, count = cycle * scenario.cycle_s, np.zeros_like(state.byte_count)
+            times_s = self._timeline.list_move_times(origin_s + since_s, origin_s + end_s)
+            offsets_s = since_s, *(each - origin_s for each in times_s), end_s
+            for from_s, until_s in itertools.pairwise(offsets_s):
+                site_gbps = scenario.compute_mean_rates(cycle, from_s, until_s) * factor
+                fraction = self._timeline.get_fractions(origin_s + from_s)
+                count += _count_bytes(
+                    self._pairs.split_rates(site_gbps, fraction), until_s - from_s
+                )
+            return count
 
         byte_count = state.byte_count + count_bytes_since(start_s)
         for fault in sorted(self._router_crashes, key=lambda fault: fault.end):
             if (cycle, start_s) < fault.end <= (next_cycle, offset_s):
-                is_reset = self._traffic.source == fault.target
+                is_reset = self._pairs.source == fault.target
                 byte_count[is_reset] = count_bytes_since(fault.end[1] or end_s)[is_reset]
         if next_cycle > cycle:
             bias = advance_bias(bias, generator.normal(0, LOG_ERROR_DEVIATION, len(bias)))

@@ -44,10 +44,10 @@ def advance_bias(bias: FloatArray, innovation: FloatArray) -> FloatArray:
 
 
 def draw_losses(scenario: Scenario, row: int, generator: np.random.Generator) -> BoolArray:
-    """Return ``is_lost[pair]``. Half of the loss probability is for whole routers."""
-    source = scenario.traffic.source
+    """Return ``is_lost[ingress pair]``. Half of the loss probability is for whole routers."""
+    source = scenario.ingress_pairs.source
     half_loss = scenario.telemetry.peak_read_loss * scenario.relative_load[row] / 2
-    is_site_lost = generator.random(scenario.topology.router_count) < half_loss
+    is_router_lost = generator.random(scenario.topology.router_count) < half_loss
     is_pair_lost = generator.random(len(source)) < half_loss / (1 - half_loss)
-    is_lost: BoolArray = is_site_lost[source] | is_pair_lost
+    is_lost: BoolArray = is_router_lost[source] | is_pair_lost
     return is_lost

@@ -4,8 +4,10 @@ import asyncio
 from collections import deque
 from collections.abc import AsyncGenerator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 
 from geltrun.clock import node_clock
+from geltrun.lab.emulator.announcements import AnnouncementWatcher
 from geltrun.lab.emulator.conditions import ConditionSchedule
 from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.lab.emulator.router_time import correct_clock
@@ -31,7 +33,8 @@ async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
     ) -> list[Telemetry]:
         settings = context.settings
         # The last sample is prepared early, which keeps it off the cycle's critical path.
-        await sleep_until(settings.get_time(cycle, offset_s) - settings.cycle_s / 2)
+        lead_s = watcher.emulator.delay_s if scenario.has_ingress_moves else settings.cycle_s / 2
+        await sleep_until(settings.get_time(cycle, offset_s) - lead_s)
         loop = asyncio.get_running_loop()
         samples = await loop.run_in_executor(
             executor, feed.read, first_cycle, cycle, offset_s, reader
@@ -41,37 +44,58 @@ async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
 
     network, index = read_network(context.deployment_directory), context.node.index
     sites = network.find_slice_sites(index)
-    schedule = ConditionSchedule(scenario, context.settings, sites, index)
-    feed = TelemetryFeed(scenario, network.site_slice, index, context.settings.read_interval_s)
+    watcher = AnnouncementWatcher(context, scenario, sites)
+    timeline, read_interval_s = watcher.emulator.timeline, context.settings.read_interval_s
+    schedule = ConditionSchedule(scenario, context.settings, sites, index, timeline)
+    feed = TelemetryFeed(scenario, network.site_slice, index, read_interval_s, timeline)
     # The feed is not thread-safe, and a cancelled call leaves its read running.
     with ThreadPoolExecutor(1) as executor:
         service = TelemetryService(context, read_samples)
         async with context.serve(service.add_to_server), asyncio.TaskGroup() as tasks:
+            tasks.create_task(watcher.run())
             while True:
                 streams = [
-                    tasks.create_task(_stream_conditions(context, schedule, s)) for s in sites
+                    tasks.create_task(
+                        _stream_conditions(context, schedule, s, watcher.move_events[s])
+                    )
+                    for s in sites
                 ]
                 await correct_clock(context, sites)
                 for stream in streams:
                     stream.cancel()
 
 
-async def _stream_conditions(context: NodeContext, schedule: ConditionSchedule, site: int) -> None:
+async def _stream_conditions(
+    context: NodeContext, schedule: ConditionSchedule, site: int, has_moved: asyncio.Event
+) -> None:
     settings = context.settings
 
+    async def wait_for_move(until_s: float) -> bool:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(until_s - node_clock.read_time()):
+                await has_moved.wait()
+        return has_moved.is_set()
+
     async def generate_conditions() -> AsyncGenerator[SiteConditions]:
-        """Yield the current conditions, then each later one ahead of its time."""
-        sent_times_s = deque([0.0], MAX_PENDING_CONDITIONS)
-        cycle = settings.get_cycle(node_clock.read_time())
+        """Yield the current conditions, then each later one ahead of its time.
+
+        A move outdates those that were sent ahead, and the router replaces them with their repeats.
+        """
+        has_moved.set()
         while True:
+            if has_moved.is_set():
+                has_moved.clear()
+                sent_times_s = deque([0.0], MAX_PENDING_CONDITIONS)
+                cycle = settings.get_cycle(node_clock.read_time())
             changes = schedule.list_conditions(site, cycle)
             past_count = sum(each.effective_at_s <= node_clock.read_time() for each in changes)
             for conditions in changes[max(past_count - 1, 0) :]:
                 send_at_s = conditions.effective_at_s - settings.cycle_s / 2
-                await sleep_until(max(send_at_s, sent_times_s[0]))
+                if await wait_for_move(max(send_at_s, sent_times_s[0])):
+                    break
                 sent_times_s.append(conditions.effective_at_s)
                 yield conditions
-            await sleep_until(settings.get_cycle_start(cycle) + settings.cycle_s / 2)
+            await wait_for_move(settings.get_cycle_start(cycle) + settings.cycle_s / 2)
             cycle = max(cycle + 1, settings.get_cycle(node_clock.read_time()))
 
     async with context.open_channel(NodeId(Role.ROUTER, site)) as channel:

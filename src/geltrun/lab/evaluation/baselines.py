@@ -16,7 +16,7 @@ from geltrun.model.arrays import FloatArray, select_rows, sum_by_index
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.topology import Topology
-from geltrun.model.traffic import Demands, match_pairs
+from geltrun.model.traffic import Demands, compute_pair_keys, match_pairs
 from geltrun.solver.throughput import ThroughputSolution, Tiers, maximize_throughput
 
 GAP_TOLERANCE = 2e-4
@@ -94,7 +94,7 @@ class _Optimum:
 
 
 class Baselines:
-    """Solves consecutive cycles. Both baselines react to a failure or a drain at once."""
+    """Solves consecutive cycles. Both baselines react to a failure, drain or move at once."""
 
     def __init__(self, context: RunContext, has_optimum: bool = True) -> None:
         self._has_optimum = has_optimum
@@ -121,9 +121,12 @@ class Baselines:
             row = traffic.rows[traffic.find_row(time_s)]
             index = bisect_right(replan_times_s, time_s) - 1
             usable = _UsableNetwork(capacity_gbps, context.get_drains(time_s).sites)
-            if planned_input != (index, usable.key):
-                planned_input = index, usable.key
-                plans = [self._solve_central(usable, c) for c in replans[index].candidates]
+            fraction = context.ingress.get_fractions(time_s) if context.ingress else None
+            key = index, usable.key, None if fraction is None else fraction.tobytes()
+            if planned_input != key:
+                planned_input = key
+                estimates = (self._follow_moves(c, fraction) for c in replans[index].candidates)
+                plans = [self._solve_central(usable, estimate) for estimate in estimates]
             self._central, central_gbps = max(
                 ((plan, replay_central(plan, row, capacity_gbps)) for plan in plans),
                 key=lambda item: item[1].sum(),
@@ -139,6 +142,16 @@ class Baselines:
                 class_optimum_gbps = self._divide_optimum(usable, row, bound_gbps)
                 rates.class_gbps.append(np.array([class_central_gbps, class_optimum_gbps]))
         return rates
+
+    def _follow_moves(self, estimate: Demands, fraction: FloatArray | None) -> Demands:
+        """Divide each site's estimated traffic among its routers as the true traffic divides."""
+        if fraction is None:
+            return estimate
+        source_site = self._topology.router_site[estimate.source]
+        keys = compute_pair_keys(source_site, estimate.target, estimate.traffic_class)
+        site_pair = np.unique(keys, return_inverse=True)[1]
+        site_gbps = np.bincount(site_pair, estimate.rate_gbps)
+        return estimate.build_demands(site_gbps[site_pair] * fraction[estimate.source])
 
     def _divide_optimum(
         self, usable: _UsableNetwork, demands: Demands, optimum_gbps: float

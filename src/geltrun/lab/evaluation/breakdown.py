@@ -55,7 +55,8 @@ class LossAnalysis:
         settled_at_s = context.settings.compute_settled_time(summary.cycle)
         conditions = context.compute_conditions(settled_at_s)
         optimum_gbps = rates.optimum_gbps[rates.find_segment(settled_at_s)]
-        offered_gbps = demands.to_dense(context.network.topology.site_count)
+        topology = context.network.topology
+        offered_gbps = demands.to_dense(topology.site_count, topology.router_count)
         state = NetworkState(context, conditions, demands, self.configuration)
         state.advance_time(1.0, DROP_TOLERANCE)
         settled_gbps = state.compute_pair_totals()[DELIVERED]

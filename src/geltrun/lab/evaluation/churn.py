@@ -17,10 +17,10 @@ from geltrun.solver.compiled_paths import match_paths
 class ChurnMeter:
     """Sums the fraction of ``demands`` that leaves its path at each change of ``tables``."""
 
-    def __init__(self, tables: Sequence[PolicyTable], demands: Demands) -> None:
+    def __init__(self, tables: Sequence[PolicyTable], demands: Demands, site_count: int) -> None:
         self._tables = list(tables)
         total_gbps = max(float(demands.rate_gbps.sum()), EPSILON_GBPS)
-        self._offered_fraction = demands.to_dense(len(tables)) / total_gbps
+        self._offered_fraction = demands.to_dense(site_count, len(tables)) / total_gbps
         self.churn = 0.0
 
     def set_table(self, site: int, table: PolicyTable) -> None:

@@ -9,25 +9,30 @@ from geltrun.lab.evaluation.baselines import BaselineRates
 from geltrun.lab.evaluation.replay import CycleReplay
 from geltrun.lab.evaluation.schema import ClassTraffic
 from geltrun.lab.verification.traffic import ClassCycle, compute_ratio
-from geltrun.model.arrays import BoolArray
+from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.classes import CLASS_NAMES, TrafficClass
 from geltrun.model.traffic import Demands
 
 
 def measure_classes(
-    demands: Demands, is_servable: BoolArray, replay: CycleReplay, baselines: BaselineRates | None
+    demands: Demands,
+    replay: CycleReplay,
+    baselines: BaselineRates | None,
+    satisfaction: FloatArray,
+    site_pair_class: IntArray,
 ) -> dict[str, ClassCycle]:
-    """Return one cycle's figures of each class that ``demands`` has."""
+    """Return one cycle's figures of each class that ``demands`` has.
+
+    The last two arrays are by pair of sites.
+    """
     classes = {}
     for index in np.unique(demands.pair_class).tolist():
         is_member = demands.pair_class == index
-        is_active = is_member & is_servable & (demands.rate_gbps > 0)
-        satisfaction = replay.pair_delivered_gbps[is_active] / demands.rate_gbps[is_active]
         classes[CLASS_NAMES[index]] = ClassCycle(
             float(demands.rate_gbps @ is_member),
             float(replay.pair_delivered_gbps @ is_member),
             replay.above_bound_gbps if index == TrafficClass.INTERACTIVE else None,
-            float(satisfaction.min(initial=1.0)),
+            float(np.fmin.reduce(satisfaction[site_pair_class == index], initial=1.0)),
             *(baselines.compute_class_means(index) if baselines else (None, None)),
         )
     return classes

@@ -13,9 +13,11 @@ from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.deployment import Network
 from geltrun.model.events import (
     GrantsChanged,
+    IngressChanged,
     LogGap,
     PlanSent,
 )
+from geltrun.model.ingress import IngressTimeline
 from geltrun.model.scenario import ROUTER_CRASHES, FaultKind
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.ops.history.applied_conditions import list_conditions_periods, list_driver_periods
@@ -29,6 +31,7 @@ from geltrun.ops.history.faults import (
     list_disconnections,
 )
 from geltrun.ops.history.history import History
+from geltrun.ops.history.ingress import build_ingress_timeline
 from geltrun.ops.history.intent import LoggedIntent, find_intent
 from geltrun.ops.history.interruptions import is_in_gaps, merge_gaps
 from geltrun.ops.history.migrations import CapacityChange, apply_capacity_changes
@@ -84,6 +87,7 @@ class RunContext:
     refused_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
     numbering: Numbering = IDENTITY_NUMBERING
     failure_skew_s: float = 0.0
+    ingress: IngressTimeline | None = None  # on the node clock; None if no traffic can move
 
     @classmethod
     def from_history(cls, history: History, share: FloatArray) -> "RunContext":
@@ -120,6 +124,7 @@ class RunContext:
             refused_periods,
             history.numbering,
             history.failure_skew_s,
+            _read_ingress(history),
         )
 
     @property
@@ -241,6 +246,12 @@ class RunContext:
             (fault.start_s, fault.start_s + FIRST_SECOND_S + self.failure_skew_s),
             (max(fault.end_s - self.failure_skew_s, fault.start_s), fault.end_s),
         ]
+
+
+def _read_ingress(history: History) -> IngressTimeline | None:
+    logs, topology = history.logs.by_writer.values(), history.network.topology
+    events = [event for log in logs for event in log.select_events(IngressChanged)]
+    return build_ingress_timeline(topology, events) if events or topology.has_routers else None
 
 
 def _list_unmeasured_periods(history: History, site: int) -> list[LogGap]:

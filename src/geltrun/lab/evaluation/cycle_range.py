@@ -37,6 +37,7 @@ from geltrun.lab.verification.isolation import Deliveries
 from geltrun.lab.verification.traffic import CycleSummary, compute_ratio
 from geltrun.model.arrays import FloatArray, sum_by_index
 from geltrun.model.events import LogGap
+from geltrun.model.ingress import IngressPairs
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.settings import TIME_TOLERANCE_S
 from geltrun.model.traffic import TrafficSeries
@@ -80,6 +81,7 @@ class CycleRange:
     context: RunContext
     cycles: range
     traffic: TrafficSeries  # the rows of the range and the one before, as far as they exist
+    pairs: IngressPairs  # of ``traffic``; every array by pair has these
     first_row: int  # of traffic, in the scenario
     rows_per_cycle: int
     pair_latency_ms: FloatArray  # [pair], of the lowest-latency path; inf if unservable
@@ -96,7 +98,7 @@ class CycleRange:
 
     def evaluate_cycles(self) -> RangeResult:
         directory, context = self.run_directory, self.context
-        pair_count, arc_count = len(self.traffic.source), context.share.shape[1]
+        pair_count, arc_count = len(self.pairs.source), context.share.shape[1]
         result = RangeResult(np.zeros(pair_count), np.zeros(pair_count), np.zeros(arc_count))
         stream = ChangeStream(directory, context, self.cycles, self.positions)
         changes = list(stream.take_changes(context.settings.get_cycle_start(self.cycles.start)))
@@ -104,9 +106,11 @@ class CycleRange:
         changes = [each for each in changes if self.has_trace and isinstance(each, TableChange)]
         changes.append(PolicerChange(-math.inf, np.arange(arc_count), *configuration[1:]))
         if self.has_statistics:
-            estimates = EstimateReader(directory, context, self.cycles, self.traffic)
+            estimates = EstimateReader(directory, context, self.cycles, self.pairs)
         measurements = MeasurementReader(directory, context, self.cycles)
-        offered = OfferedTrafficReader(directory, context, self.cycles, self.stale_traffic)
+        offered = OfferedTrafficReader(
+            directory, context, self.cycles, self.stale_traffic, self.pairs
+        )
         for index, cycle in enumerate(self.cycles):
             traffic = offered.split_rows(self._get_traffic(cycle))
             evaluation = _CycleEvaluation(self, result, traffic, configuration)
@@ -169,10 +173,11 @@ class _CycleEvaluation:
         conditions = context.compute_conditions(traffic.boundary_s[0])
         state = NetworkState(context, conditions, traffic.rows[0], self.configuration)
         meter = total_meter = None
+        site_count = context.network.topology.site_count
         if job.has_statistics:
-            meter = ChurnMeter(self.configuration.tables, traffic.mean)
+            meter = ChurnMeter(self.configuration.tables, traffic.mean, site_count)
             if job.has_baselines:
-                total_meter = ChurnMeter(self.configuration.tables, traffic.mean)
+                total_meter = ChurnMeter(self.configuration.tables, traffic.mean, site_count)
         min_sample_s = compute_propagation_time(context) if job.has_measurements else math.inf
         self._replay = CycleReplay(context, traffic, state, take_changes, min_sample_s)
         self.configuration, self.summary = state.copy_configuration(), self._summarize_replay()
@@ -187,7 +192,7 @@ class _CycleEvaluation:
     def add_measurement(self, reader: MeasurementReader) -> None:
         """Of the routers' measurement and the replay, the worse figure counts."""
         result, replayed_gbps = self._result, self.summary.delivered_gbps
-        measured = reader.measure_cycle(self._replay, self._job.traffic.target)
+        measured = reader.measure_cycle(self._replay, self._job.pairs.target)
         result.measurements[self._cycle] = measured
         result.peak_utilization = np.maximum(result.peak_utilization, reader.peak_utilization)
         self._update_summary(
@@ -205,14 +210,14 @@ class _CycleEvaluation:
         """Use the connected pairs' traffic, which no solver exceeds, if that proves promise 5."""
         job, context, traffic, cycle = self._job, self._context, self._traffic, self._cycle
         connected_gbps = traffic.compute_connected_mean(context) * self._is_servable
-        pair_slice = context.network.site_slice[job.traffic.source]
+        pair_slice = context.network.site_slice[job.pairs.source]
         self._add_central(sum_by_index(pair_slice, connected_gbps, context.network.slice_count))
         if cycle >= context.settings.get_cycle(context.end_s + TIME_TOLERANCE_S):
             return  # The promise is judged only on complete cycles.
         self._result.is_central_bounded[cycle] = self.summary.is_throughput_proven
         if not self.summary.is_throughput_proven:
             cycles, baselines = range(cycle, cycle + 1), Baselines(context, has_optimum=False)
-            reader = EstimateReader(job.run_directory, context, cycles, job.traffic)
+            reader = EstimateReader(job.run_directory, context, cycles, job.pairs)
             self._solve_baselines(baselines, reader.read_cycle(traffic))
 
     def add_statistics(self, estimates: CycleEstimates, baselines: Baselines) -> None:
@@ -229,7 +234,10 @@ class _CycleEvaluation:
             if cycle in job.breakdown_cycles:
                 self._result.loss_gbps[cycle] = self._attribute_loss(estimates, rates)
         if job.traffic.has_classes:
-            classes = measure_classes(traffic.mean, self._is_servable, self._replay, rates)
+            satisfaction = self._compute_satisfaction()
+            classes = measure_classes(
+                traffic.offered, self._replay, rates, satisfaction, job.traffic.pair_class
+            )
             self._update_summary(classes=classes)
 
     def _solve_baselines(self, baselines: Baselines, estimates: CycleEstimates) -> BaselineRates:
@@ -264,14 +272,24 @@ class _CycleEvaluation:
         )
         return float(gigabits / (end_s - start_s))
 
+    def _compute_satisfaction(self) -> FloatArray:
+        """Return the delivered fraction of each pair of sites; NaN without servable traffic."""
+        pairs, count = self._job.pairs, len(self._job.traffic.source)
+        offered_gbps, delivered_gbps = (
+            pairs.sum_by_site_pair(each * self._is_servable, count)
+            for each in (self._traffic.offered.rate_gbps, self._replay.pair_delivered_gbps)
+        )
+        return delivered_gbps / np.where(offered_gbps > 0, offered_gbps, np.nan)
+
     def _summarize_replay(self) -> CycleSummary:
         network, traffic, replay = self._context.network, self._traffic, self._replay
-        rate_gbps, delivered_gbps = traffic.mean.rate_gbps, replay.pair_delivered_gbps
+        rate_gbps, delivered_gbps = traffic.offered.rate_gbps, replay.pair_delivered_gbps
         pair_totals = delivered_gbps, replay.pair_delay_gbps_ms, replay.peaks.utilization
         deliveries = {self._cycle: Deliveries.from_pairs(network, traffic.mean, delivered_gbps)}
         self._result.add_result(RangeResult(*pair_totals, deliveries=deliveries))
         pairs = np.flatnonzero(self._is_servable & (rate_gbps > 0))
-        satisfaction = delivered_gbps[pairs] / rate_gbps[pairs]
+        satisfaction = self._compute_satisfaction()
+        satisfaction = satisfaction[~np.isnan(satisfaction)]
         shortest_gbps_ms = float(delivered_gbps[pairs] @ self._job.pair_latency_ms[pairs])
         gaps = itertools.chain(*self._context.unknown_periods.values())
         rates, max_utilization = replay.mean_rates, float(replay.peaks.utilization.max(initial=0.0))
@@ -285,7 +303,7 @@ class _CycleEvaluation:
             max_total_excess=replay.peaks.total_excess,
             rogue_damage_gbps=rates.rogue_damage,
             unservable_gbps=float(rate_gbps[~self._is_servable].sum()),
-            rate_limited_gbps=max(float(rate_gbps[pairs].sum()) - rates.admitted, 0.0),
+            rate_limited_gbps=max(float(traffic.mean.rate_gbps[pairs].sum()) - rates.admitted, 0.0),
             dropped_gbps=max(rates.admitted - rates.delivered, 0.0),
             excess_gbps=rates.excess,
             healthy_policer_drop_gbps=rates.healthy_policer_drop,

@@ -50,6 +50,7 @@ class MeasurementReader:
         topology = self._context.network.topology
         result = CycleMeasurement(replay.mean_rates.delivered)
         site_gbps = sum_by_index(pair_target, replay.pair_delivered_gbps, topology.site_count)
+        site_gbps = (site_gbps / topology.site_router_count)[topology.router_site]
         difference_gbps = replay.sample_load_gbps.copy()
         start_s, end_s = replay.boundary_s[0], replay.boundary_s[-1]
         for site, readings in enumerate(map(next, self._readings)):

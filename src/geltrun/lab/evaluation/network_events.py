@@ -124,16 +124,17 @@ def measure_events(
 
 def _describe_changes(context: RunContext) -> Iterator[tuple[float, str]]:
     topology = context.network.topology
+    noun = "router" if topology.has_routers else "site"
     for fault in context.faults:
         verbs = "fail", "heal"
-        if fault.origin == "migration":
+        if fault.origin == "migration" or fault.kind is FaultKind.ROUTER_DRAIN:
             continue
         if fault.kind is FaultKind.LINK_DOWN:
             target = f"link {topology.get_link_name(fault.target)}"
         elif fault.kind is FaultKind.CLOCK_STEP:
             verbs, target = ("step", "correct"), f"clock {topology.router_names[fault.target]}"
         elif fault.kind in ROUTER_FAULTS:
-            target = f"site {topology.router_names[fault.target]}"
+            target = f"{noun} {topology.router_names[fault.target]}"
         else:
             verbs, target = ("start", "end"), f"{fault.kind} {fault.target}"
         yield fault.start_s, f"{verbs[0]} {target}"
@@ -143,7 +144,7 @@ def _describe_changes(context: RunContext) -> Iterator[tuple[float, str]]:
             for link in sorted(first.links - second.links):
                 yield new.since_s, f"{verb} link {topology.get_link_name(link)}"
             for site in sorted(first.sites - second.sites):
-                yield new.since_s, f"{verb} site {topology.router_names[site]}"
+                yield new.since_s, f"{verb} {noun} {topology.router_names[site]}"
 
 
 def _measure_event(

@@ -174,7 +174,7 @@ class NetworkState:
     def _max_latency_ms(self) -> FloatArray:
         """[source, target], the bound of interactive traffic."""
         network = self._context.network
-        ends = np.indices((network.topology.router_count,) * 2)
+        ends = np.indices((network.topology.router_count, network.topology.site_count))
         arc_latency_ms = np.where(self._is_live, self.conditions.latency_ms, np.inf)
         lowest_ms = compute_distances(network.topology, arc_latency_ms, *ends.reshape(2, -1))
         bound_ms = network.compute_latency_bound(lowest_ms) + LATENCY_TOLERANCE_MS

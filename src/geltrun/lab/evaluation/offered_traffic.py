@@ -1,4 +1,8 @@
-"""The rows of a cycle, split wherever a router was offered other traffic than the scenario's."""
+"""The rows of a cycle by ingress router.
+
+They are split where traffic moved between routers, or a router was offered other traffic than the
+scenario's.
+"""
 
 import itertools
 import math
@@ -10,6 +14,7 @@ from geltrun.lab.evaluation.conditions import RunContext
 from geltrun.lab.evaluation.replay import CycleTraffic
 from geltrun.model.arrays import FloatArray
 from geltrun.model.events import OfferedRatesChanged
+from geltrun.model.ingress import IngressPairs, compute_ingress_fractions
 from geltrun.model.settings import SAMPLE_INTERVAL_S
 from geltrun.model.traffic import Demands, Pairs
 from geltrun.ops.history.driver_traffic import select_rates
@@ -27,9 +32,15 @@ class OfferedTrafficReader:
         context: RunContext,
         cycles: range,
         stale_traffic: list[StaleTraffic],
+        pairs: IngressPairs,
     ) -> None:
         since_s = context.settings.get_cycle_start(cycles.start)
         self._site_count = context.network.topology.site_count
+        self._topology, self._pairs, self._ingress = (
+            context.network.topology,
+            pairs,
+            context.ingress,
+        )
         self._stale_traffic = stale_traffic
         self._drivers = {
             site: _Driver(context.read_router_events(directory, site, OfferedRatesChanged, since_s))
@@ -39,13 +50,16 @@ class OfferedTrafficReader:
         self._previous_row: Demands | None = None
 
     def split_rows(self, traffic: CycleTraffic) -> CycleTraffic:
-        """Each driver's reading in the middle of a second applies to all of that second."""
+        """``traffic`` is between sites. A driver's reading in mid-second applies to that second."""
         start_s, end_s = traffic.period_s
         stale = [s for s in self._stale_traffic if s.start_s < end_s and start_s < s.end_s]
-        previous_row, self._previous_row = self._previous_row or traffic.previous_row, None
-        if not (stale or self._drivers):
+        previous_row = self._previous_row or self._split_row(traffic.previous_row, start_s - 1e-3)
+        self._previous_row = None
+        if not (stale or self._drivers or self._ingress):
             return CycleTraffic(traffic.cycle, traffic.boundary_s, traffic.rows, previous_row)
         times_s = {*traffic.boundary_s, *(at_s for s in stale for at_s in (s.start_s, s.end_s))}
+        if self._ingress:
+            times_s.update(self._ingress.list_move_times(start_s, end_s))
         if self._drivers:
             steps = range(
                 math.ceil(start_s / SAMPLE_INTERVAL_S), int(end_s / SAMPLE_INTERVAL_S) + 1
@@ -61,14 +75,37 @@ class OfferedTrafficReader:
                 boundary_s.append(time_s)
                 rows.append(row)
         self._previous_row = rows[-1]
-        return CycleTraffic(traffic.cycle, [*boundary_s, end_s], rows, previous_row)
+        unoffered_gbps = self._average_unoffered_traffic(traffic, [*boundary_s, end_s])
+        return CycleTraffic(traffic.cycle, [*boundary_s, end_s], rows, previous_row, unoffered_gbps)
+
+    def _split_row(self, row: Demands, time_s: float) -> Demands:
+        if not self._ingress:
+            return row
+        fraction = self._ingress.get_fractions(time_s)
+        return self._pairs.build_demands(self._pairs.split_rates(row.rate_gbps, fraction))
+
+    def _average_unoffered_traffic(
+        self, traffic: CycleTraffic, boundary_s: list[float]
+    ) -> FloatArray | float:
+        """The traffic of a site without a router in service counts equally for its routers."""
+        topology, gigabits = self._topology, np.zeros(len(self._pairs.source))
+        for start_s, end_s in itertools.pairwise(boundary_s) if self._ingress else ():
+            assert self._ingress
+            has_router = topology.find_sites_with(self._ingress.get_state(start_s))
+            if not has_router.all():
+                fraction = compute_ingress_fractions(topology, ~has_router[topology.router_site])
+                rate_gbps = traffic.rows[traffic.find_row(start_s)].rate_gbps
+                gigabits += self._pairs.split_rates(rate_gbps, fraction) * (end_s - start_s)
+        return gigabits / (boundary_s[-1] - boundary_s[0])
 
     def _build_row(self, row: Demands, time_s: float, stale: list[StaleTraffic]) -> Demands:
+        row = self._split_row(row, time_s)
         rate_gbps = row.rate_gbps.copy()
         for each in stale:
             if each.start_s <= time_s < each.end_s:
                 own = _find_site_pairs(row, each.site)
-                rate_gbps[own] = each.rate_gbps[own]
+                fraction = self._ingress.get_fractions(time_s)[each.site] if self._ingress else 1.0
+                rate_gbps[own] = each.rate_gbps[self._pairs.site_pair[own]] * fraction
         sampled_at_s = (time_s // SAMPLE_INTERVAL_S + 0.5) * SAMPLE_INTERVAL_S
         for site, driver in self._drivers.items():
             offered_gbps = driver.read_rates(sampled_at_s)

@@ -29,6 +29,8 @@ class CycleTraffic:
     boundary_s: list[float]  # [row + 1], node clock
     rows: list[Demands]
     previous_row: Demands
+    # [pair], the mean of what enters nowhere, because its site has no router in service
+    unoffered_gbps: FloatArray | float = 0.0
 
     @property
     def period_s(self) -> tuple[float, float]:
@@ -43,6 +45,11 @@ class CycleTraffic:
         weight = np.diff(self.boundary_s)
         return self.previous_row.build_demands((weight / weight.sum()) @ rate_gbps)
 
+    @cached_property
+    def offered(self) -> Demands:
+        """The mean of the true traffic, of which ``mean`` is the part that reaches a router."""
+        return self.mean.build_demands(self.mean.rate_gbps + self.unoffered_gbps)
+
     def compute_connected_mean(self, context: RunContext) -> FloatArray:
         """Return each pair's mean rate, counted only while live links connect it."""
         topology, gigabits = context.network.topology, np.zeros(len(self.previous_row.source))
@@ -51,7 +58,9 @@ class CycleTraffic:
             ends = topology.arc_tail[is_live], topology.arc_head[is_live]
             graph = csr_array((is_live[is_live], ends), (topology.router_count,) * 2)
             component, row = connected_components(graph)[1], self.rows[self.find_row(start_s)]
-            is_connected = component[row.source] == component[row.target]
+            has_site = np.zeros((component.max() + 1, topology.site_count), bool)
+            has_site[component, topology.router_site] = True
+            is_connected = has_site[component[row.source], row.target]
             gigabits += row.rate_gbps * is_connected * (end_s - start_s)
         return gigabits / (self.boundary_s[-1] - self.boundary_s[0])
 

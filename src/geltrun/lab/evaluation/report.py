@@ -32,6 +32,7 @@ from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
+from geltrun.model.ingress import find_local_pairs
 from geltrun.model.limits import check_count
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario, TelemetryModel
@@ -100,7 +101,9 @@ def evaluate_run(
 
 
 def write_slices(network: Network, run_directory: RunDirectory) -> None:
-    columns = {"site": network.topology.site_names, "slice": network.site_slice.tolist()}
+    topology, site_slice = network.topology, np.zeros(network.topology.site_count, int)
+    site_slice[topology.router_site] = network.router_slice
+    columns = {"site": topology.site_names, "slice": site_slice.tolist()}
     write_table(run_directory.slice_list_path, columns)
 
 
@@ -134,6 +137,7 @@ def _build_report(
         result,
         measure_events(context, end_s, result.timelines),
         mean_demands=scenario.traffic.build_demands(mean_gbps),
+        pairs=scenario.ingress_pairs,
         pair_latency_ms=evaluation.pair_latency_ms,
     ).build_report()
 
@@ -202,7 +206,7 @@ def _build_evaluation(
     check_count(directory.manifest_path, "cycles", cycle_count, 1, scenario.cycle_count)
     if not scenario.topology.is_same_network(deployments.first_network.topology):
         raise InputError(f"the scenario and deployment in {directory.root} differ in topology")
-    pair_count = len(scenario.traffic.source)
+    pair_count = len(scenario.ingress_pairs.source)
     worker_count = options.worker_count or choose_worker_count(pair_count, cycle_count)
     if not options.has_statistics:
         worker_count = min(worker_count, pair_count * cycle_count // WORKER_START_PAIR_CYCLES or 1)
@@ -248,12 +252,12 @@ class _Evaluation:
     def pair_latency_ms(self) -> FloatArray:
         """[pair], of the lowest-latency path; inf if the pair is unservable."""
         traffic, topology = (
-            self.scenario.traffic,
+            self.scenario.ingress_pairs,
             find_largest_network(self.deployments.networks).topology,
         )
         latency_ms = np.where(topology.compute_arc_capacity() > 0, topology.arc_latency_ms, np.inf)
         latency_ms = compute_distances(topology, latency_ms, traffic.source, traffic.target)
-        return np.where(traffic.source == traffic.target, np.inf, latency_ms)
+        return np.where(find_local_pairs(traffic, topology), np.inf, latency_ms)
 
     def read_history(self, directory: RunDirectory, read_at_s: float | None = None) -> History:
         manifest, read_at_s = directory.read_manifest(), read_at_s or get_read_time(directory)
@@ -356,6 +360,7 @@ class _Evaluation:
                 context,
                 cycles,
                 dataclasses.replace(traffic, rate_gbps=rate_gbps),
+                self.scenario.ingress_pairs,
                 first_row,
                 row_count,
                 self.pair_latency_ms,

@@ -19,6 +19,7 @@ from geltrun.lab.verification.traffic import CycleSummary, compute_ratio, find_w
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import CLASS_NAMES, get_class_name
 from geltrun.model.events import PlanRefused, RolloutFinished
+from geltrun.model.ingress import IngressPairs
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import FaultKind
 from geltrun.model.traffic import Demands
@@ -37,11 +38,16 @@ class RunSummary:
     result: RangeResult
     network_events: list[NetworkEvent]
     mean_demands: Demands
-    pair_latency_ms: FloatArray  # [pair], of the lowest-latency path; inf if unservable
+    pairs: IngressPairs  # of ``mean_demands``, which are between sites; ``result`` has these
+    pair_latency_ms: FloatArray  # [ingress pair], of the lowest-latency path; inf if unservable
 
     @property
     def is_servable(self) -> BoolArray:
-        return np.isfinite(self.pair_latency_ms)
+        """[pair of sites]"""
+        return self._sum_by_site_pair(np.isfinite(self.pair_latency_ms) * 1.0) > 0
+
+    def _sum_by_site_pair(self, value: FloatArray) -> FloatArray:
+        return self.pairs.sum_by_site_pair(value, len(self.mean_demands.source))
 
     def build_report(self) -> schema.Report:
         history, cycles = self.history, self.checks.cycles[: len(self.result.cycles)]
@@ -113,12 +119,13 @@ class RunSummary:
         )
 
     def _compute_stretch(self, is_selected: BoolArray) -> float:
-        pairs, result = is_selected & self.is_servable, self.result
+        pairs = is_selected[self.pairs.site_pair] & np.isfinite(self.pair_latency_ms)
+        result = self.result
         shortest_gbps_ms = float(result.pair_delivered_gbps[pairs] @ self.pair_latency_ms[pairs])
         return compute_ratio(result.pair_delay_gbps_ms[pairs].sum(), shortest_gbps_ms)
 
     def _summarize_classes(self) -> dict[str, schema.ClassTraffic]:
-        classes, pair_gbps = {}, self.result.pair_delivered_gbps
+        classes, pair_gbps = {}, self._sum_by_site_pair(self.result.pair_delivered_gbps)
         # The routers measure no classes, so a shortfall that they report is spread evenly.
         total_gbps = fmean(cycle.delivered_gbps for cycle in self.result.cycles.values())
         pair_gbps = pair_gbps * compute_ratio(total_gbps, pair_gbps.sum())
@@ -184,7 +191,9 @@ class RunSummary:
 
     def _list_largest_losses(self, is_selected: BoolArray) -> list[schema.PairTraffic]:
         demands, site_names = self.mean_demands, self.history.network.topology.site_names
-        delivered_gbps = self.result.pair_delivered_gbps / len(self.result.cycles)
+        delivered_gbps = self._sum_by_site_pair(self.result.pair_delivered_gbps) / len(
+            self.result.cycles
+        )
         pairs = np.flatnonzero(is_selected & (delivered_gbps < demands.rate_gbps * (1 - 1e-9)))
         pairs = pairs[np.argsort((delivered_gbps - demands.rate_gbps)[pairs])[:LISTED_ITEM_COUNT]]
         return [

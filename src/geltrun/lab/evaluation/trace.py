@@ -60,7 +60,20 @@ def write_cycle_trace(
         share_target=topology.arc_head[share_arc],
         share_fraction=np.concatenate([change.share.T for change in shares]),
         **_describe_policies([change.policies for change in tables], topology, has_classes),
+        **_describe_ingress(context, cycle),
     )
+
+
+def _describe_ingress(context: RunContext, cycle: int) -> dict[str, Any]:
+    """Each cycle starts with an entry at time 0."""
+    if not (timeline := context.ingress):
+        return {}
+    start_s, end_s = map(context.settings.get_cycle_start, (cycle, cycle + 1))
+    times_s = [start_s, *timeline.list_move_times(start_s, end_s)]
+    return {
+        "ingress_time_s": np.array([context.settings.get_offset(cycle, each) for each in times_s]),
+        "ingress_fraction": np.array([timeline.get_fractions(each) for each in times_s]),
+    }
 
 
 def _describe_policies(

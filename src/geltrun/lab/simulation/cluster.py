@@ -16,6 +16,7 @@ from scipy.sparse.csgraph import dijkstra
 
 from geltrun.controller.core import BuildController, Controller
 from geltrun.lab.emulator.feed import TelemetryFeed
+from geltrun.lab.emulator.ingress import IngressEmulator
 from geltrun.lab.emulator.readings import RouterReadings
 from geltrun.lab.simulation.environment import Environment, Machine
 from geltrun.lab.simulation.flooding import LinkLayer, LinkStateSpeaker, TransitSpeaker
@@ -27,6 +28,7 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Deployment, RouterConfig
 from geltrun.model.events import EventSink, FaultChanged
 from geltrun.model.flows import TrafficReading
+from geltrun.model.ingress import IngressState
 from geltrun.model.limits import MAX_CONTROLLERS_PER_SLICE
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
@@ -62,21 +64,26 @@ class SimulatedCluster:
         self.scheduler = Scheduler(settings.epoch_s)
         network = deployment.network
         self.link_layer = LinkLayer(network.topology, self.scheduler)
+        self.supervisor_log = open_log(f"supervisor-{min(slices, default=0)}")
+        own_routers = [each for index in slices for each in network.find_slice_sites(index)]
+        self.ingress = IngressEmulator(scenario, settings, own_routers, self.supervisor_log)
         self.share_network = None
         if has_share_agents:
+            readings = RouterReadings(scenario, self.ingress.timeline)
             self.share_network = ShareNetwork(
-                scenario, network, settings, self.environment, self.link_layer, self.scheduler
+                network, settings, self.environment, self.link_layer, self.scheduler, readings
             )
         self._replays_shares = False
         self.slice_sites = {index: network.find_slice_sites(index) for index in slices}
         self.feeds = {
-            index: TelemetryFeed(scenario, network.site_slice, index, settings.read_interval_s)
+            index: TelemetryFeed(
+                scenario, network.site_slice, index, settings.read_interval_s, self.ingress.timeline
+            )
             for index in slices
         }
         self.routers: dict[int, RouterProcess] = {}  # the running ones, by site
         self.controllers: dict[int, list[ControllerProcess]] = {index: [] for index in slices}
         self.partitioned_controllers: set[NodeId] = set()
-        self.supervisor_log = open_log(f"supervisor-{min(slices, default=0)}")
         self.machines: dict[NodeId, Machine] = {}
         self._build_controller = build_controller
         self._control_delay_s: dict[tuple[int, int], float] = {}  # by instance and site
@@ -93,6 +100,16 @@ class SimulatedCluster:
     def get_cycle(self) -> int:
         # The nanosecond keeps a rounding error at a cycle's start from selecting the previous one.
         return self.settings.get_cycle(self.scheduler.now_s + 1e-9)
+
+    def get_offered_rates(self, router: int) -> FloatArray:
+        """Return a router's present part of ``Scenario.get_offered_rates``."""
+        settings, now_s, cycle = self.settings, self.scheduler.now_s, self.get_cycle()
+        fraction = float(self.ingress.timeline.get_fractions(settings.get_offset(0, now_s))[router])
+        site, offset_s = (
+            self.scenario.topology.router_site[router],
+            settings.get_offset(cycle, now_s),
+        )
+        return self.scenario.get_offered_rates(site, cycle, offset_s) * fraction
 
     def list_controller_nodes(self, slice_index: int) -> list[NodeId]:
         instances = range(self.scenario.controllers_per_slice)
@@ -115,6 +132,8 @@ class SimulatedCluster:
                 self.start_controller(self.machines[node])
         self._schedule_row(1)
         self._schedule_cycle(1)
+        for time_s in self.ingress.list_change_times():
+            self.scheduler.call_at(time_s, self._update_ingress)
 
     def start_router(self, site: int) -> None:
         self.link_layer.attach_speakers({site: self._create_speaker(site)})
@@ -125,6 +144,12 @@ class SimulatedCluster:
             del self.share_network.speakers[site]
         if site in self.routers:
             self.routers.pop(site).is_alive = False
+            self.report_ingress_state(site, None)
+
+    def report_ingress_state(self, router: int, state: IngressState | None) -> None:
+        self.ingress.report_state(router, state)
+        if self.ingress.has_moves:  # after the other changes of this instant
+            self.scheduler.call_later(0.0, self._update_ingress)
 
     def replay_shares(self, changes: Iterable[ShareChange]) -> None:
         def apply_change(change: ShareChange) -> None:
@@ -141,7 +166,8 @@ class SimulatedCluster:
     def schedule_short_readings(self, readings: RouterReadings, cycle: int) -> None:
         def deliver_readings(arrives_at_s: float, rate_gbps: FloatArray) -> None:
             for site, router in list(self.routers.items()):
-                site_gbps = self.scenario.select_site_rates(site, rate_gbps)
+                arrival_s = self.settings.get_offset(0, arrives_at_s)
+                site_gbps = readings.select_short_reading(site, arrival_s, rate_gbps)
                 router.receive_short_reading(TrafficReading(arrives_at_s, site_gbps))
 
         cycle_s = self.scenario.cycle_s
@@ -258,10 +284,15 @@ class SimulatedCluster:
         return router
 
     def _offer_traffic(self, router: RouterProcess, now_s: float) -> None:
-        cycle = self.get_cycle()
-        offset_s = self.settings.get_offset(cycle, self.scheduler.now_s)
-        offered_gbps = self.scenario.get_offered_rates(router.node.index, cycle, offset_s)
-        router.core.set_offered(offered_gbps, now_s)
+        router.core.set_offered(self.get_offered_rates(router.node.index), now_s)
+
+    def _update_ingress(self) -> None:
+        def offer_traffic(index: int) -> None:
+            if router := self.routers.get(index):
+                router.run_step(partial(self._offer_traffic, router))
+
+        for index in self.ingress.update(self.scheduler.now_s):
+            self.scheduler.call_later(self.ingress.delay_s, partial(offer_traffic, index))
 
     def _schedule_row(self, row: int) -> None:
         def start_row() -> None:

@@ -22,6 +22,7 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
 from geltrun.model.events import CycleTimed, Event, RolloutFinished, StoreOpened
 from geltrun.model.flows import TrafficReading
+from geltrun.model.ingress import IngressState
 from geltrun.model.messages import (
     Advertisement,
     LinkStateUpdate,
@@ -150,6 +151,7 @@ class RouterProcess(Process):
         self.synchronizer = self.core.synchronizer
         self.slice_index = config.slice_index
         self.expires_at_s = math.inf  # true time; the data plane then stops admitting
+        self._ingress_state: IngressState | None = None
         has_share_agent = cluster.share_network is not None
         self.sequencer = Sequencer(self.core, self.clock, has_share_agent)
 
@@ -211,6 +213,9 @@ class RouterProcess(Process):
         self._merge_batch(now_s)
         output = self.sequencer.advance(now_s)
         self.expires_at_s = self.core.forwarding.expires_at_s - self._clock_offset_s
+        if (ingress_state := self.core.ingress_state) is not self._ingress_state:
+            self._ingress_state = ingress_state
+            self.cluster.report_ingress_state(self.node.index, ingress_state)
         if output.record is not None:
             self._start_write(output.record)
         if output.status and output.pushes_status:

@@ -121,7 +121,7 @@ def _simulate_slice(job: _SliceJob, timeline: ShareTimeline, progress_path: Path
         faults = ScenarioFaults(cluster)
         faults.schedule_faults()
         cluster.start_nodes()
-        readings = RouterReadings(job.scenario)
+        readings = RouterReadings(job.scenario, cluster.ingress.timeline)
         for cycle in range(job.manifest.cycle_count):
             cluster.schedule_short_readings(readings, cycle)
             if settings.share_mode is ShareMode.DYNAMIC:

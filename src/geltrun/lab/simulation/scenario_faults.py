@@ -7,6 +7,7 @@ from geltrun.lab.emulator.rogue import RogueController
 from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.scheduler import Scheduler
 from geltrun.model.events import Event, EventSink, FaultChanged, Heartbeat, RecordSaved
+from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, Version
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import ROUTER_CRASHES, SHARE_FAULTS, Fault, FaultKind
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
@@ -36,6 +37,7 @@ class ScenarioFaults:
         self._cluster = cluster
         self._active_faults: dict[NodeId, dict[FaultKind, Fault]] = {}
         self._unsynced_logs: dict[NodeId, _UnsyncedLog] = {}  # of the routers that lose power
+        self._write_count = 0
 
     def schedule_faults(self) -> None:
         """Call before ``start_nodes``, so that a fault precedes its cycle's counter read."""
@@ -72,6 +74,11 @@ class ScenarioFaults:
             cluster.share_network.slice_faults[fault.target] ^= {fault.kind}
         if node is None:
             return
+        if kind is FaultKind.ROUTER_DRAIN:
+            self._write_count += 1
+            key = IntentKey(IntentKind.ROUTER_DRAIN, fault.target)
+            self._write_record(IntentRecord(key, Version(self._write_count), is_active))
+            return
         if kind is FaultKind.CLOCK_STEP:
             if node in cluster.machines:
                 cluster.step_wall_clock(node, fault.step_s if is_active else -fault.step_s)
@@ -89,6 +96,15 @@ class ScenarioFaults:
             self._update_router(node, kind, is_active)
         elif node in cluster.machines:
             self._update_controller(node, kind, is_active)
+
+    def _write_record(self, record: IntentRecord) -> None:
+        """Like an operator's command, write to every router that responds."""
+        link_layer = self._cluster.link_layer
+        routers = link_layer.speakers.keys() - link_layer.paused_at_s.keys()
+        for router in sorted(routers):
+            link_layer.speakers[router].originate_advertisements([record])
+        if not routers:
+            self._cluster.scheduler.call_later(1.0, partial(self._write_record, record))
 
     def _update_router(self, node: NodeId, kind: FaultKind, is_active: bool) -> None:
         cluster, active_faults = self._cluster, self._active_faults[node]

@@ -21,7 +21,6 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.flows import TrafficReading
 from geltrun.model.messages import Advertisement
-from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import Envelope, RouterShares, ShareMessage
 from geltrun.router.shares.agent import ShareAgent, ShareInputs
@@ -41,19 +40,19 @@ class ShareSpeaker(Protocol):
 class ShareNetwork:
     def __init__(
         self,
-        scenario: Scenario,
         network: Network,
         settings: ClusterSettings,
         environment: Environment,
         link_layer: LinkLayer,
         scheduler: Scheduler,
+        readings: RouterReadings,
     ) -> None:
-        self._scenario, self._network = scenario, network
+        self._network = network
         self.settings = settings
         self._environment = environment
         self.link_layer = link_layer
         self.scheduler = scheduler
-        self.readings = RouterReadings(scenario)
+        self.readings = readings
         self._delay_s: dict[int, FloatArray] = {}  # by sender, then [receiver]
         self._adjacency_change_count = -1
         self.speakers: dict[int, ShareSpeaker] = {}  # the running routers, by site
@@ -123,8 +122,9 @@ class ShareNetwork:
 
     def _deliver_short_readings(self, reading: TrafficReading) -> None:
         """``reading`` has the rates of all pairs."""
+        arrival_s = self.settings.get_offset(0, reading.arrives_at_s)
         for site, speaker in list(self.speakers.items()):
-            rate_gbps = self._scenario.select_site_rates(site, reading.rate_gbps)
+            rate_gbps = self.readings.select_short_reading(site, arrival_s, reading.rate_gbps)
             speaker.receive_short_reading(TrafficReading(reading.arrives_at_s, rate_gbps))
 
 

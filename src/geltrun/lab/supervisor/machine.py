@@ -9,7 +9,7 @@ import logging
 import math
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable, Iterable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from dataclasses import dataclass, field, replace
@@ -17,7 +17,7 @@ from functools import cached_property, partial
 from typing import TypeVar
 
 from geltrun.clock import node_clock
-from geltrun.lab.emulator.fault_schedule import get_fault_node, list_fault_changes
+from geltrun.lab.emulator.fault_schedule import FaultChange, get_fault_node, list_fault_changes
 from geltrun.lab.supervisor.host_faults import HostFaults
 from geltrun.lab.supervisor.partition import PartitionProxy
 from geltrun.lab.supervisor.process_list import ProcessList
@@ -160,6 +160,7 @@ class Supervisor:
                     tasks.create_task(self._inject_faults(child))
                 if child.options.node.role in PAUSE_FAULTS:
                     tasks.create_task(self._report_external_pauses(child))
+            tasks.create_task(self._inject_drains())
             self.is_started.set()
 
     def get_process_ids(self) -> dict[NodeId, int]:
@@ -321,14 +322,26 @@ class Supervisor:
         if FaultKind.CONTROLLER_PARTITION in child.active_faults:
             proxy.set_cut(True)
 
+    def _list_future_changes(self, faults: Iterable[Fault]) -> list[FaultChange]:
+        """After a reboot, the faults that started earlier are not repeated."""
+        settings, now_s = self._settings, node_clock.read_time()
+        faults = (f for f in faults if settings.get_time(f.start_cycle, f.offset_s) > now_s)
+        return list_fault_changes(faults, settings)
+
+    async def _inject_drains(self) -> None:
+        faults = (fault for child in self._children for fault in child.faults)
+        drains = (fault for fault in faults if fault.kind is FaultKind.ROUTER_DRAIN)
+        if changes := self._list_future_changes(drains):
+            from geltrun.lab.supervisor.drains import inject_drains  # loads gRPC
+
+            try:
+                await inject_drains(self._directory, changes)
+            except (InputError, OSError) as error:
+                logger.error("cannot drain routers: %s", error)
+
     async def _inject_faults(self, child: _Child) -> None:
-        # After a reboot, the faults that started earlier are not repeated.
-        faults = [
-            fault
-            for fault in child.faults
-            if self._settings.get_time(fault.start_cycle, fault.offset_s) > node_clock.read_time()
-        ]
-        for change in list_fault_changes(faults, self._settings):
+        faults = (fault for fault in child.faults if fault.kind is not FaultKind.ROUTER_DRAIN)
+        for change in self._list_future_changes(faults):
             await asyncio.sleep(change.time_s - node_clock.read_time())
             try:
                 await self._apply_fault(child, change.fault, change.is_active)

@@ -15,6 +15,7 @@ from geltrun.lab.verification.verdict import PromiseStatus, Verdict, build_verdi
 from geltrun.model.arrays import FloatArray, sum_by_index
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.events import GrantsChanged, LogGap, RolloutFinished
+from geltrun.model.ingress import find_local_pairs, split_demands
 from geltrun.model.scenario import SHARE_FAULTS, FaultKind, Scenario
 from geltrun.model.settings import LEASE_CYCLES
 from geltrun.model.shares import ShareMode
@@ -47,9 +48,9 @@ class Deliveries(NamedTuple):
     def from_pairs(cls, network: Network, demands: Demands, pair_gbps: FloatArray) -> "Deliveries":
         gbps = _sum_by_slice_and_target(network, demands.build_demands(pair_gbps))
         keys = _list_flooded_pairs(network, demands)
-        is_remote, site_count = demands.source != demands.target, network.topology.router_count
+        is_remote = ~find_local_pairs(demands, network.topology)
         source_gbps, offered_gbps = (
-            sum_by_index(demands.source, each * is_remote, site_count)
+            sum_by_index(demands.source, each * is_remote, network.topology.router_count)
             for each in (pair_gbps, demands.rate_gbps)
         )
         return cls(gbps.sum(axis=1), {key: gbps[key] for key in keys}, source_gbps, offered_gbps)
@@ -84,7 +85,8 @@ def check_isolation(
 
 
 def needs_static_reference(scenario: Scenario, deployment: Deployment) -> bool:
-    rows = map(scenario.traffic.get_demands, range(scenario.traffic.row_count))
+    site_rows = map(scenario.traffic.get_demands, range(scenario.traffic.row_count))
+    rows = (split_demands(row, scenario.topology) for row in site_rows)
     has_share_fault = any(fault.kind in SHARE_FAULTS for fault in scenario.faults)
     return has_share_fault or any(_list_flooded_pairs(deployment.network, row) for row in rows)
 
@@ -92,17 +94,17 @@ def needs_static_reference(scenario: Scenario, deployment: Deployment) -> bool:
 def _list_flooded_pairs(network: Network, demands: Demands) -> list[tuple[int, int]]:
     """Return each (slice, site) where the site is flooded, but not by that slice."""
     topology = network.topology
-    capacity_gbps = topology.compute_arc_capacity()
-    site_gbps = sum_by_index(topology.arc_head, capacity_gbps, topology.router_count)
+    capacity_gbps = topology.compute_arc_capacity() * topology.is_long_haul
+    site_gbps = sum_by_index(topology.arc_head_site, capacity_gbps, topology.site_count)
     offered_gbps = _sum_by_slice_and_target(network, demands)
     is_flood = (offered_gbps > FLOOD_FACTOR * site_gbps) & (site_gbps > 0)
     return [(index, site) for index, site in np.argwhere(is_flood.any(axis=0) & ~is_flood).tolist()]
 
 
 def _sum_by_slice_and_target(network: Network, demands: Demands) -> FloatArray:
-    gbps = np.zeros((network.slice_count, network.topology.router_count))
+    gbps = np.zeros((network.slice_count, network.topology.site_count))
     index = network.site_slice[demands.source], demands.target
-    np.add.at(gbps, index, demands.rate_gbps * (demands.source != demands.target))
+    np.add.at(gbps, index, demands.rate_gbps * ~find_local_pairs(demands, network.topology))
     return gbps
 
 
@@ -117,7 +119,7 @@ def _check_floods(history: History, references: References) -> Verdict:
         return Verdict(PromiseStatus.NOT_EXERCISED, "no site was flooded")
     (index, site), ratio = min(ratios.items(), key=lambda item: item[1])
     evidence = (
-        f"toward the flooded site {history.network.topology.router_names[site]!r}, "
+        f"toward the flooded site {history.network.topology.site_names[site]!r}, "
         f"the worst other slice ({index}) carried {ratio:.1%} of what static shares do"
     )
     return build_verdict([evidence] if ratio < MIN_VS_STATIC else [], evidence, True)

@@ -310,7 +310,9 @@ def _format_settings(scenario: Scenario) -> str:
     if has_standbys or kinds & _VERSION_3_FAULTS:
         format_version = 3
     topology = scenario.topology
-    if topology.has_routers or any(fault.end_offset_s is not None for fault in scenario.faults):
+    if scenario.has_ingress_moves or any(
+        fault.end_offset_s is not None for fault in scenario.faults
+    ):
         format_version = 4
     text = OWNERSHIP_COMMENT + tomli_w.dumps(
         {

@@ -74,6 +74,7 @@ def apply_driver_traffic(
     periods = find_driver_periods(history)
     if not (sites := list(periods)) or not history.logged_cycles:
         return scenario
+    scenario.topology.check_one_router_per_site("the evaluation of a data plane driver")
     pairs, row_count = _list_pairs(scenario, sites, site_count), scenario.rows_per_cycle
     rows = [cycle * row_count + row for cycle in history.logged_cycles for row in range(row_count)]
     shape = rows[-1] + 1, len(pairs.source)

@@ -6,6 +6,16 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
+class WatchIngressRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class IngressAnnouncement(_message.Message):
+    __slots__ = ("state",)
+    STATE_FIELD_NUMBER: _ClassVar[int]
+    state: str
+    def __init__(self, state: _Optional[str] = ...) -> None: ...
+
 class FlowUpdate(_message.Message):
     __slots__ = ("header", "rate_gbps", "segment", "min_generation", "site_count")
     HEADER_FIELD_NUMBER: _ClassVar[int]

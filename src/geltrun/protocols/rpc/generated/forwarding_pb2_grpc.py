@@ -57,6 +57,11 @@ class ForwardingStub(object):
                 request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_forwarding__pb2.SiteConditions.SerializeToString,
                 response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_forwarding__pb2.StreamSummary.FromString,
                 _registered_method=True)
+        self.WatchIngress = channel.unary_stream(
+                '/geltrun.v1.Forwarding/WatchIngress',
+                request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_forwarding__pb2.WatchIngressRequest.SerializeToString,
+                response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_forwarding__pb2.IngressAnnouncement.FromString,
+                _registered_method=True)
 
 
 class ForwardingServicer(object):
@@ -94,6 +99,13 @@ class ForwardingServicer(object):
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def WatchIngress(self, request, context):
+        """From the same replayer. The router responds at each change, and at least every 0.3 s.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
 
 def add_ForwardingServicer_to_server(servicer, server):
     rpc_method_handlers = {
@@ -116,6 +128,11 @@ def add_ForwardingServicer_to_server(servicer, server):
                     servicer.StreamConditions,
                     request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_forwarding__pb2.SiteConditions.FromString,
                     response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_forwarding__pb2.StreamSummary.SerializeToString,
+            ),
+            'WatchIngress': grpc.unary_stream_rpc_method_handler(
+                    servicer.WatchIngress,
+                    request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_forwarding__pb2.WatchIngressRequest.FromString,
+                    response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_forwarding__pb2.IngressAnnouncement.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -229,6 +246,33 @@ class Forwarding(object):
             '/geltrun.v1.Forwarding/StreamConditions',
             geltrun_dot_protocols_dot_rpc_dot_generated_dot_forwarding__pb2.SiteConditions.SerializeToString,
             geltrun_dot_protocols_dot_rpc_dot_generated_dot_forwarding__pb2.StreamSummary.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def WatchIngress(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_stream(
+            request,
+            target,
+            '/geltrun.v1.Forwarding/WatchIngress',
+            geltrun_dot_protocols_dot_rpc_dot_generated_dot_forwarding__pb2.WatchIngressRequest.SerializeToString,
+            geltrun_dot_protocols_dot_rpc_dot_generated_dot_forwarding__pb2.IngressAnnouncement.FromString,
             options,
             channel_credentials,
             insecure,

@@ -1,0 +1,24 @@
+"""Whether a router attracts its site's traffic, as a real one does by announcing routes. No I/O."""
+
+from geltrun.model.ingress import IngressState, find_routers_in_service
+from geltrun.model.link_state import LinkState, LinkStateDatabase
+
+
+class IngressAnnouncement:
+    def __init__(self, router: int, database: LinkStateDatabase) -> None:
+        self._router, self._database = router, database
+        self._link_state: LinkState | None = None  # that ``_has_exit`` was computed from
+        self._has_exit = False
+
+    def compute_state(self, has_policies: bool) -> IngressState:
+        """``has_policies`` means that the router admits traffic by a plan or its safe plan."""
+        topology, link_state = self._database.topology, self._database.link_state
+        if self._router in link_state.withdrawn_routers:
+            return IngressState.DRAINED
+        if not topology.has_routers:  # No sibling could take its traffic.
+            return IngressState.READY
+        if has_policies and link_state != self._link_state:
+            self._link_state = link_state
+            unusable_links = link_state.down_links | link_state.drained_links
+            self._has_exit = bool(find_routers_in_service(topology, unusable_links)[self._router])
+        return IngressState.READY if has_policies and self._has_exit else IngressState.UNREADY
