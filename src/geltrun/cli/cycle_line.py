@@ -12,8 +12,8 @@ from geltrun.model.events import (
     LinkLoadChanged,
     RolloutFinished,
 )
-from geltrun.model.ingress import IngressTimeline
 from geltrun.model.formatting import format_number
+from geltrun.model.ingress import IngressTimeline
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import PolicyTable
 from geltrun.model.scenario import Scenario

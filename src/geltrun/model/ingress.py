@@ -145,7 +145,7 @@ class IngressTimeline:
         if not (times_s := self.list_move_times(start_s, end_s)):
             return self.get_fractions(start_s)
         weight = np.diff([start_s, *times_s, end_s]) / (end_s - start_s)
-        return weight @ np.array([self.get_fractions(each) for each in (start_s, *times_s)])
+        return np.asarray(weight @ [self.get_fractions(each) for each in (start_s, *times_s)])
 
     def _find_index(self, time_s: float) -> int:
         return bisect_right(self._times_s, time_s + TIME_TOLERANCE_S) - 1

@@ -42,6 +42,12 @@ class PathConstraints:
         is_transit: BoolArray = (group == NOT_DRAINED) | (group == group[source])
         return is_transit
 
+    def list_avoided_routers(self, topology: Topology, source: int) -> frozenset[int]:
+        """Return the routers that a path from ``source`` may not leave."""
+        if not (self.drained_routers and topology.has_routers):
+            return self.drained_routers - {source}
+        return frozenset(np.flatnonzero(~self.find_transit_routers(topology, source)).tolist())
+
     def find_drained_transits(self, topology: Topology, paths: PathSet) -> BoolArray:
         """Return the paths that transit a drained router."""
         is_violating = np.zeros(paths.path_count, bool)

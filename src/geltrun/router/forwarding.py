@@ -22,6 +22,7 @@ from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.link_state import LinkState
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.plan import (
     NO_ALLOWANCE,
     NO_POLICIES,
@@ -176,7 +177,10 @@ class Forwarding:
         """A controller routes around drained sites. A safe plan only stops using their paths."""
         inputs = self._inputs
         sites = inputs.enforced_sites if self.get_leased_plan() else inputs.link_state.drained_sites
-        return sites - {inputs.config.site}
+        if not sites:
+            return sites
+        topology = migration.build_forwarding_config(inputs.config).network.topology
+        return PathConstraints(None, sites).list_avoided_routers(topology, inputs.config.site)
 
     def expire_policies(self, now_s: float) -> None:
         """If a timer is late, log that the data plane has already expired the policies."""

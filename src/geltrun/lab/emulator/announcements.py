@@ -33,7 +33,7 @@ class AnnouncementWatcher:
         self._is_outdated = asyncio.Event()
         self._states: dict[int, IngressState | None] = {}
         # The counters are sums over all earlier moves, so a restart must not forget any.
-        path = context.directory.get_event_log_path(context.node)
+        path = context.cluster_directory.get_event_log_path(context.node)
         for event in read_events(path, [IngressChanged]) if self.emulator.has_moves else ():
             if isinstance(event, IngressChanged):
                 self.emulator.restore_move(event)

@@ -78,7 +78,7 @@ class RouterReadings:
         return self._cached[1]
 
     def list_short_readings(self, start_s: float, end_s: float) -> list[tuple[float, FloatArray]]:
-        """Return (arrival time, Gbps as in ``read_pairs``) of those arriving in [start_s, end_s)."""
+        """Return (arrival time, Gbps as in ``read_pairs``) of those due in [start_s, end_s)."""
         row_s = self._scenario.traffic.interval_s
         earliest_s = start_s - READING_DELAY_S - (_SHORT_READINGS_PER_ROW + 1) * SHORT_READING_S
         ends_s = {

@@ -26,6 +26,7 @@ from geltrun.model.events import (
 )
 from geltrun.model.limits import MAX_CONTROLLERS_PER_SLICE
 from geltrun.model.node import NodeId, Role
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.topology import Topology
@@ -260,8 +261,9 @@ def _compute_drain_use(
     limit_gbps = np.where(split > 0, policies.rate_limit_gbps[paths.path_demand], 0.0) * split
     load_gbps = paths.compute_arc_load(limit_gbps, topology.arc_count)
     links = [link for link in intent.drained_links if link < topology.link_count]
-    transit_sites = frozenset(topology.arc_tail[load_gbps > 0].tolist()) - {headend}
+    transit_sites = frozenset(topology.arc_tail[load_gbps > 0].tolist())
+    constraints = PathConstraints(None, frozenset(intent.drained_sites))
     return (
         {arc: float(load_gbps[arc]) for arc in topology.link_arcs[links].ravel().tolist()},
-        transit_sites.intersection(intent.drained_sites),
+        transit_sites & constraints.list_avoided_routers(topology, headend),
     )
