@@ -88,6 +88,7 @@ async def _change_circuit(
 
 
 def _edit_topology(arguments: argparse.Namespace, topology: Topology) -> Topology:
+    topology.check_one_router_per_site("geltrun circuit")
     capacities_gbps = arguments.capacity_gbps, arguments.reverse_capacity_gbps
     if arguments.change != "add":
         return circuits.set_capacity(topology, arguments.circuit, *capacities_gbps)

@@ -76,5 +76,7 @@ def _find_targets(
         each: read_network(client.catalog.get_directory(each)) for each in list_loaded_ids(states)
     }
     links = frozenset(drain.find_link(networks, name) for name in arguments.link)
-    sites = frozenset(map(drain.get_largest_topology(networks).get_site_index, arguments.site))
+    topology = drain.get_largest_topology(networks)
+    topology.check_one_router_per_site(f"geltrun {arguments.command}")
+    sites = frozenset(map(topology.get_site_index, arguments.site))
     return networks, links, sites

@@ -111,6 +111,7 @@ def take_snapshot(
                 )
         return snapshot
 
+    cluster.network.topology.check_one_router_per_site(f"geltrun {arguments.command}")
     if is_live(cluster, arguments):
         return asyncio.run(poll_once())
     if cluster.can_restart and arguments.cycle is None and arguments.time is None:

@@ -58,6 +58,7 @@ async def run_command(arguments: argparse.Namespace) -> None:
     if arguments.to is None:
         raise InputError(f"step {arguments.step} needs --to DEPLOYMENT_DIRECTORY")
     target, inventory = read_deployment(arguments.to), None
+    target.network.topology.check_one_router_per_site("geltrun migrate")
     _check_shadow_classes(RunDirectory(arguments.cluster_directory), target)
     if arguments.inventory:
         nodes = list_nodes(target.network)
@@ -76,6 +77,7 @@ async def _apply_step(
 ) -> None:
     other_ids = set(list_loaded_ids(states)) - {target.deployment_id}
     source_id = min(other_ids, default=target.deployment_id)
+    client.catalog.read_active_network().topology.check_one_router_per_site("geltrun migrate")
     migration = Migration(client, source_id, target, arguments.force)
     repeat_check = await _review_step(client, arguments, states, source_id, target)
     await migration.apply_step(Step(arguments.step), arguments.slice, inventory, repeat_check)

@@ -145,7 +145,8 @@ class Router:
     @property
     def ingress_state(self) -> IngressState:
         is_empty = self.forwarding.kind is ForwardingKind.EMPTY
-        return self._ingress.compute_state(self.admits_traffic and not is_empty)
+        is_empty |= self._recovery.is_quarantined(self._now_s)
+        return self._ingress.compute_state(self.admits_traffic, is_empty)
 
     @property
     def _may_be_late_start(self) -> bool:

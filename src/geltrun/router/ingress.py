@@ -8,16 +8,21 @@ class IngressAnnouncement:
     def __init__(self, router: int, database: LinkStateDatabase) -> None:
         self._router, self._database = router, database
         self._link_state: LinkState | None = None  # that ``_has_exit`` was computed from
-        self._has_exit = False
+        self._has_exit = self._has_admitted = False
 
-    def compute_state(self, has_policies: bool) -> IngressState:
-        """``has_policies`` means that the router admits traffic by a plan or its safe plan."""
+    def compute_state(self, admits_traffic: bool, is_empty: bool) -> IngressState:
+        """``is_empty`` means that the router may use neither a plan nor its safe plan.
+
+        Once it has admitted traffic, a resynchronization ends sooner than the traffic could move.
+        """
+        self._has_admitted |= admits_traffic
+        has_policies = self._has_admitted and not is_empty
         topology, link_state = self._database.topology, self._database.link_state
         if self._router in link_state.withdrawn_routers:
             return IngressState.DRAINED
         if not topology.has_routers:  # No sibling could take its traffic.
             return IngressState.READY
-        if has_policies and link_state != self._link_state:
+        if has_policies and link_state is not self._link_state:
             self._link_state = link_state
             unusable_links = link_state.down_links | link_state.drained_links
             self._has_exit = bool(find_routers_in_service(topology, unusable_links)[self._router])
