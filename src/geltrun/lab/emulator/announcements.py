@@ -4,8 +4,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Sequence
 from contextlib import suppress
-
-import grpc
+from functools import partial
 
 from geltrun.clock import node_clock
 from geltrun.lab.emulator.ingress import IngressEmulator
@@ -15,11 +14,8 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
 from geltrun.node.context import NodeContext
 from geltrun.node.timer import sleep_until
-from geltrun.protocols.rpc.generated import forwarding_pb2, forwarding_pb2_grpc
-from geltrun.protocols.rpc.streams import REOPEN_DELAY_S
+from geltrun.protocols.rpc.ingress_stream import HOLD_TIME_S, watch_ingress_state
 from geltrun.storage.event_log import read_events
-
-HOLD_TIME_S = 1.0  # a router that is silent for this long is paused or cut off
 
 
 class AnnouncementWatcher:
@@ -64,36 +60,7 @@ class AnnouncementWatcher:
 
     async def _watch_router(self, router: int) -> None:
         async with self._context.open_channel(NodeId(Role.ROUTER, router)) as channel:
-            stub = forwarding_pb2_grpc.ForwardingStub(channel)
-            while True:
-                call = stub.WatchIngress(forwarding_pb2.WatchIngressRequest(), wait_for_ready=True)
-                try:
-                    await self._read_states(router, call)
-                except grpc.aio.AioRpcError as error:
-                    # A router with a driver, or of version 0.5.0, announces nothing.
-                    if error.code() is grpc.StatusCode.UNIMPLEMENTED:
-                        self._report_state(router, IngressState.READY)
-                        await asyncio.sleep(HOLD_TIME_S)
-                        continue
-                finally:
-                    call.cancel()
-                self._report_state(router, None)
-                await asyncio.sleep(REOPEN_DELAY_S)
-
-    async def _read_states(
-        self,
-        router: int,
-        call: grpc.aio.UnaryStreamCall[object, forwarding_pb2.IngressAnnouncement],
-    ) -> None:
-        loop = asyncio.get_running_loop()
-        timer = loop.call_later(HOLD_TIME_S, self._report_state, router, None)
-        try:
-            async for message in call:
-                timer.cancel()
-                timer = loop.call_later(HOLD_TIME_S, self._report_state, router, None)
-                self._report_state(router, IngressState(message.state))
-        finally:
-            timer.cancel()
+            await watch_ingress_state(channel, partial(self._report_state, router))
 
     def _report_state(self, router: int, state: IngressState | None) -> None:
         if router not in self._states or state is not self._states[router]:
