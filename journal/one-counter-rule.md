@@ -123,8 +123,28 @@ Restored: the two deleted runs, the judging of held polls too, the returning lab
 | A wrong value of 3 s of traffic behind a dated cache causes 15% | Not agreed. The release required two steps to agree. |
 | An undeclared driver that polls a caching device errs by 20% per read | Not agreed. The probe cannot see it, since the counters are dated. The release averaged rates that alternated. |
 
+## The rows that were not agreed
+
+The release's assertions are restored for all of them but the wrong value. Each change fixed the named cases alone.
+
+| Cause | Change | Fixes |
+| --- | --- | --- |
+| An idle counter counted as known up to its last sample, although a stall of any other counter is held for 7 updates | Beside a sibling, its values are as old as a stall can last, and so is the start of its first step | Seed 1200040, the move to a slower collector, and the move to a stalled backup, which the release got wrong too |
+| Repeated values proved a cache for 40 samples | The proof ends when the next repetition is overdue | Traffic that returns after frequent probes |
+| The upper bound ignored every short step of a slow counter | It ignores only a single one | The move to a bursty series |
+| The value after a pause was never dated | The next step dates it | The end of a pause |
+| A second cache behind a driver misdates values | Two steps that lie outside both neighbours give the error, and the span is 20 times that | The polling driver: 5%, 5% and 10% instead of 20% |
+
+The price is that a true fall beside an idle backup is unknown for up to 15 polls. `counter_faults 30000` has the same share of unknown polls (1.1 to 4.0%, against 1.1 to 4.3%),
+and 3 runs of 180 with a wrong poll after two faults, against 4.
+
+What failed: applying the age to a series that had been absent doubled alternating series (80 for 40). An unbounded rate for every idle counter made a fall return for two polls beside a bursty series.
+Starting every span after the returning step cut a slow sibling's step, and read 93 for 70.
+
+**The wrong value behind a dated cache was no regression.** The release was exact only if that value came in the second read, before it had any rate. In the third read it erred by 21%, and in any
+later one by 43%. The present rule errs by 13% in the second read and by 8% later. We tried the release's wait for two agreeing steps, which only delayed first rates.
+
 ## What stays open
 
-- A stall of an idle or new counter has the samples of an idle one. No rule can find the traffic before the stall ends; a declared period waits for it.
-- A stray value of a live counter during a failover or a stall gave one wrong poll (58 and 92 for 70 Gbps; seeds 20023 and 20029).
-- The rows above that are not agreed.
+- A stall of an idle counter that has no sibling has the samples of an idle one. No rule can find the traffic before the stall ends; a declared period waits for it.
+- Two faults within a few updates can give a wrong poll (seed 20027: 80 for 70 Gbps).

@@ -42,6 +42,8 @@ class Counters(NamedTuple):
     end_s: FloatArray
     step_gbps: FloatArray
     dated_at_s: FloatArray  # the last known time before a step with an undated end; otherwise NaN
+    is_widened: BoolArray  # it follows a pause, and starts at the earliest possible time
+    is_lost: BoolArray  # its bytes are unknown
     # [counter]
     group: IntArray
     sample_s: FloatArray  # between its samples
@@ -49,9 +51,8 @@ class Counters(NamedTuple):
     time_error_s: FloatArray  # of its values; above 0 if it is cached
     recent_gbps: FloatArray  # the mean of its newest steps; NaN without any
     min_gbps: FloatArray
-    max_gbps: FloatArray  # NaN if it is new, or if its declared cache may hide new traffic
+    max_gbps: FloatArray  # NaN if it is new, or if a cache may hide any traffic
     is_held: BoolArray  # its present rate is unknown
-    lost_until_s: FloatArray  # the end of its newest lost step, or NaN
     changed_at_s: FloatArray
     step_count: IntArray
     reset_count: IntArray
@@ -88,6 +89,7 @@ class _Steps(NamedTuple):
     gbps: FloatArray  # of an invalid step, that of the valid ones before it
     is_valid: BoolArray
     is_resumed: BoolArray  # it follows a pause
+    was_absent: BoolArray  # that pause had no samples
     is_long: BoolArray  # it spans a missed update
     is_undated: BoolArray  # the time of the value at its end is unknown
     is_lost: BoolArray  # a decrease or its neighbour, with a gap or an undated value
@@ -139,37 +141,43 @@ def parse_counters(
     is_undated &= ~is_sporadic
     mean_gbps = _compute_mean_rate(steps)
     error_s = np.where(is_sporadic, np.fmax(timing.update_s / 2, timing.error_s), timing.error_s)
-    resumed_at_s = steps.start_s + _mask(steps.is_resumed & steps.is_valid)
+    has_siblings = np.bincount(samples.group)[samples.group] > 1
+    start_s, idle_until_s = _date_pauses(steps, timing, time_s[idle_index], has_siblings)
+    is_widened = start_s < steps.start_s
+    step_gbps = steps.gbps * (steps.end_s - steps.start_s) / (steps.end_s - start_s)
+    resumed_at_s = start_s + _mask(steps.is_resumed & steps.is_valid)
     dated_s = np.fmax(steps.end_s + _mask(is_usable & ~is_undated), resumed_at_s)
     dated_s = np.fmax.accumulate(dated_s, axis=1)
     known_until_s = np.select(
         [has_ended, is_idle, is_new],
-        [
-            np.inf,
-            time_s[idle_index] - timing.max_age_s,
-            samples.started_at_s[:, None] - timing.max_age_s,
-        ],
+        [np.inf, idle_until_s, samples.started_at_s[:, None] - timing.max_age_s],
         dated_s[:, -1:],
     )
     recent_gbps, min_gbps, max_gbps = _compute_bounds(steps, timing)
     burst_gigabits = (steps.gbps * (steps.end_s - steps.start_s))[:, -1:]
     max_gbps = np.fmax(max_gbps, (burst_gigabits / timing.update_s + _mask(is_sporadic))[:, 0])
+    # The most that a stalled collector may hide of an idle counter.
+    idle_gbps = np.where(has_siblings, max_gbps, 0.0) if period_s is None else _mask(period_s == 0)
+    # An invalid step before a pause may have ended with any rate.
+    is_lost = steps.is_lost | ~steps.is_valid & _shift_left(steps.is_resumed, False)
+    is_lost[:, -1:] |= ~steps.is_valid[:, -1:] & is_idle
     is_first = ~np.isnan(steps.start_s) & np.isnan(_shift_right(steps.start_s))
     return Counters(
-        np.where(is_first & ~steps.is_resumed, samples.started_at_s[:, None], steps.start_s),
+        np.where(is_first & ~steps.is_resumed, samples.started_at_s[:, None], start_s),
         steps.end_s,
-        np.nan_to_num(np.where(is_sporadic & ~steps.is_valid, mean_gbps, steps.gbps)),
+        np.nan_to_num(np.where(is_sporadic & ~steps.is_valid, mean_gbps, step_gbps)),
         np.fmax(_shift_right(dated_s), resumed_at_s)
-        + _mask(is_undated | _shift_right(is_undated, False)),
+        + _mask(is_undated | _shift_right(is_undated, False) | is_widened),
+        is_widened,
+        is_lost,
         samples.group,
         timing.sample_s[:, 0],
         known_until_s[:, 0],
         np.where(is_zero, 0.0, error_s[:, 0]),
         np.where(is_zero, 0.0, recent_gbps + _mask(~is_new[:, 0])),
         np.where(is_zero | is_held | (is_new | is_sporadic)[:, 0], 0.0, min_gbps),
-        np.where(is_zero, _mask(has_ended[:, 0] | (period_s is None or period_s == 0)), max_gbps),
+        np.select([has_ended[:, 0], is_zero], [0.0, idle_gbps], max_gbps),
         is_held,
-        np.fmax.reduce(steps.end_s + _mask(steps.is_lost), axis=1),
         (steps.end_s[:, -1:] - timing.max_age_s)[:, 0],
         *[*steps.counts, is_stray.sum(axis=1)],
     )
@@ -194,7 +202,13 @@ def sum_rates(
     until_s = _reduce_groups(np.fmin, counters.known_until_s, group, group_count)
     until_s = move_to_dated_time(until_s + _mask(until_s < np.inf))
     error_s = _reduce_groups(np.fmax, counters.time_error_s, group, group_count)
-    since_s = move_to_dated_time(until_s - np.fmax(min_span_s, SPAN_ERRORS * error_s))
+    since_s = until_s - np.fmax(min_span_s, SPAN_ERRORS * error_s)
+    # A span starts after the first step of returning traffic, if that leaves half of it.
+    middle_s = (since_s + until_s)[group, None] / 2
+    is_cut = counters.is_widened & (start_s < since_s[group, None]) & (end_s < middle_s)
+    resumed_s = np.fmax.reduce(end_s + _mask(is_cut), axis=1)
+    since_s = np.fmax(since_s, _reduce_groups(np.fmax, resumed_s, group, group_count))
+    since_s = move_to_dated_time(since_s)
     # A counter that starts within one sample of the first one had traffic before that, too.
     started_s = np.fmin.reduce(start_s, axis=1)
     first_s = _reduce_groups(np.fmin, started_s, group, group_count)
@@ -208,10 +222,10 @@ def sum_rates(
     gbps = np.clip(gbps, sum_values(np.nan_to_num(counters.min_gbps)), max_gbps)
     # A group is not idle while one of its counters has no rate.
     gbps[(gbps == 0) & np.isnan(sum_values(counters.recent_gbps))] = np.nan
-    is_unknown = counters.is_held | (counters.lost_until_s > since_s[group])
-    held_gbps = sum_values(np.nan_to_num(counters.max_gbps) * is_unknown)
-    explained_gbps = sum_values(np.nan_to_num(counters.max_gbps)) - held_gbps
-    return gbps, np.clip(np.nan_to_num(gbps - explained_gbps), 0.0, held_gbps)
+    is_unknown = counters.is_held | (counters.is_lost & (overlap_s > 0)).any(axis=1)
+    is_unknown |= counters.recent_gbps == 0
+    explained_gbps = sum_values(np.nan_to_num(counters.max_gbps) * ~is_unknown)
+    return gbps, np.fmax(gbps - explained_gbps, 0.0)
 
 
 def _find_stray_samples(
@@ -246,7 +260,11 @@ def _measure_timing(
         return _Timing(sample_s, update_s, age_s, error_s, overdue_s, age_s, age_s, error_s > 0)
     idle_s, repeated_s = IDLE_UPDATES * update_s - sample_s, _shift_right(unchanged_s)
     ends_repetition = is_change & (repeated_s > 0) & (repeated_s <= idle_s)
-    is_cached = ends_repetition[:, -2 * SPAN_ERRORS :].sum(axis=1, keepdims=True) > 1
+    # A cache repeats values at regular times, so an overdue repetition shows that there is none.
+    repetition_s = (time_s + _mask(ends_repetition))[:, -2 * SPAN_ERRORS :]
+    latest_s = np.fmax.accumulate(repetition_s, axis=1)
+    max_interval_s = np.fmax.reduce(repetition_s - _shift_right(latest_s), axis=1, keepdims=True)
+    is_cached = time_s[:, -1:] - latest_s[:, -1:] < OVERDUE_UPDATES * max_interval_s - sample_s / 2
     is_slow = update_s > MAX_SAMPLE_JITTER * sample_s
     error_s = sample_s * (is_cached | is_slow)
     age_s, overdue_s = update_s - sample_s + error_s, OVERDUE_UPDATES * update_s + error_s
@@ -280,7 +298,10 @@ def _list_steps(changes: list[FloatArray], limit_gbps: FloatArray, timing: _Timi
     is_valid &= is_resumed | ~(is_first & _shift_right(is_undated, False))
     # A value on either side of a long step may be that of a stalled collector.
     is_long = (duration_s > timing.overdue_s + timing.sample_s * (repeated_s == 0)) & ~is_resumed
-    is_undated |= is_long | _shift_left(is_long, False) | (is_resumed & (timing.overdue_s < np.inf))
+    is_undated |= is_long | _shift_left(is_long, False)
+    is_undated |= (
+        is_resumed & (timing.overdue_s < np.inf) & (was_absent | _shift_left(is_resumed, True))
+    )
     # A step that shares an undated value with a decrease has an unknown duration.
     is_lost = (increase < 0) & ~is_resumed
     for _ in range(MAX_SPAN_MOVES):
@@ -292,7 +313,25 @@ def _list_steps(changes: list[FloatArray], limit_gbps: FloatArray, timing: _Timi
     gbps = _compute_step_rates(increase, duration_s, is_valid)
     masks = ~np.isnan(increase), is_reset, is_decrease, is_excess
     counts = [mask.sum(axis=1) for mask in masks]
-    return _Steps(start_s, end_s, gbps, is_valid, is_resumed, is_long, is_undated, is_lost, counts)
+    return _Steps(
+        start_s, end_s, gbps, is_valid, is_resumed, was_absent, is_long, is_undated, is_lost, counts
+    )
+
+
+def _date_pauses(
+    steps: _Steps, timing: _Timing, last_s: FloatArray, has_siblings: BoolArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return the earliest start of each step, and until when a counter that is idle had no traffic.
+
+    Traffic may have moved from a sibling to an idle counter whose collector has stalled. That
+    counter's values are therefore as old as a stall can last, except directly after its stop.
+    """
+    age_s = np.where(has_siblings[:, None], timing.first_idle_s, timing.max_age_s)
+    stop_s = np.minimum(BOUND_STEP_COUNT * timing.sample_s, timing.idle_s - timing.max_age_s)
+    stopped_until_s = steps.end_s + stop_s + _mask(~np.isnan(steps.start_s))
+    start_s = np.fmax(steps.start_s + timing.max_age_s - age_s, _shift_right(stopped_until_s))
+    start_s = np.fmin(steps.start_s, start_s + _mask(steps.is_resumed & ~steps.was_absent))
+    return start_s, np.fmax(last_s - age_s, stopped_until_s[:, -1:])
 
 
 def _find_sporadic_counters(steps: _Steps, timing: _Timing) -> BoolArray:
@@ -339,10 +378,9 @@ def _compute_bounds(steps: _Steps, timing: _Timing) -> tuple[FloatArray, FloatAr
     )
     min_gbps = np.fmin(np.fmin.reduce(gbps, axis=1), mean_gbps / (1 + error))
     min_gbps[(steps.is_resumed[newest] | steps.is_long[newest]).any(axis=1)] = 0.0
-    # A step of a slow counter that is shorter than half an update says little about its rate.
-    max_gbps = np.fmax.reduce(
-        gbps + _mask(2 * duration_s >= timing.update_s * timing.is_slow), axis=1
-    )
+    # One step of a slow counter that is shorter than half an update says little about its rate.
+    is_short = 2 * duration_s < timing.update_s * timing.is_slow
+    max_gbps = np.fmax.reduce(gbps + _mask(~is_short | _shift_right(is_short, False)), axis=1)
     error = np.minimum(error * timing.is_slow[:, 0], 0.9)
     return mean_gbps, min_gbps, np.fmax(max_gbps, mean_gbps / (1 - error))
 

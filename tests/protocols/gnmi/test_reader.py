@@ -601,8 +601,10 @@ def test_a_ramp_is_followed_behind_a_drivers_cache(estimate_rates, cache_s):
     assert np.allclose(rate_gbps, 20 * np.exp(np.arange(20) / 10), 0.3)
 
 
-@pytest.mark.parametrize("update_s", [3, 4, 7])
-@pytest.mark.parametrize(("cache_s", "tolerance"), [(5, 0.05), (0, 0.2)])
+@pytest.mark.parametrize(
+    ("update_s", "cache_s", "tolerance"),
+    [(3, 0, 0.05), (4, 0, 0.05), (7, 0, 0.1), (3, 5, 0.05), (4, 5, 0.05), (7, 5, 0.05)],
+)
 @pytest.mark.parametrize("estimate_rates", [10], indirect=True)
 def test_a_driver_may_poll_a_device_that_caches(estimate_rates, update_s, cache_s, tolerance):
     get_response = build_driver_responder(lambda t: count_bytes(t // 5 * 5 // update_s * update_s))

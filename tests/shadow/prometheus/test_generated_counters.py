@@ -141,6 +141,7 @@ def test_no_fault_changes_the_rate(fault, update_s):
         (911436, ["relabel", "instance"], 10),
         (1100035, ["failover", "stall"], 10),  # the regular updates leave the window
         (1101475, ["failover", "stall"], 10),  # so does the last common span
+        (1200040, ["failover", "stall"], 1),  # the stall hides the traffic's return
         (1200049, ["failover", "stall"], 2.7),  # and the end of a long pause
         (1200096, ["failover", "stall"], 1),  # and that of a short pause
         (1200272, ["failover", "stall"], 1),  # the delayed bytes are as small as a probe
@@ -238,7 +239,7 @@ def test_a_slow_counter_keeps_its_rate_while_it_misses_updates(missed_count):
 @pytest.mark.parametrize("pause_s", [3, 30, 200])
 def test_traffic_has_its_rate_soon_after_a_pause(pause_s):
     series = build_series(lambda t: count_bytes(t - min(max(t - 60, 0), pause_s)), range(300))
-    assert poll_rates([series], range(50, 300))[pause_s + 13 :] == pytest.approx(40)
+    assert poll_rates([series], range(50, 300))[pause_s + 12 :] == pytest.approx(40)
     assert poll_rates([series], range(50, 300), cache_s=0)[pause_s + 12 :] == pytest.approx(40)
 
 
@@ -281,12 +282,9 @@ def test_probes_neither_restore_stopped_traffic_nor_delay_its_return(
         steady_gbps
     )
     rates_gbps = poll_rates([build_series(get_value, range(240)), *steady], range(50, 240))
-    # Frequent probes look like a slow collector's updates, whose rate is a mean of 20 scrapes.
-    return_index = 152 if probe_interval_s == 3 else 136
     probe_gbps = probe_gigabits / probe_interval_s
     assert rates_gbps[22:130] == pytest.approx(steady_gbps + probe_gbps, abs=probe_gbps + 0.01)
-    assert rates_gbps[return_index:] == pytest.approx(steady_gbps + 60, abs=probe_gigabits + 0.01)
-    assert rates_gbps[136:].min() >= steady_gbps + 45 - 0.01
+    assert rates_gbps[136:] == pytest.approx(steady_gbps + 60, abs=probe_gigabits + 0.01)
 
 
 @pytest.mark.parametrize(("old_gbps", "new_gbps"), [(10, 80), (80, 10)])
@@ -381,10 +379,11 @@ def test_two_routers_count_again_after_their_counters_have_crossed():
     assert poll_rates(all_series, range(50, 130), **SUMMED)[-20:] == pytest.approx([40] * 20)
 
 
-def test_half_of_the_traffic_may_move_to_a_stalled_backup():
+@pytest.mark.parametrize("cache_s", [None, 6])
+def test_half_of_the_traffic_may_move_to_a_stalled_backup(cache_s):
     primary = build_series(lambda t: count_bytes(t - max(t - 60, 0) / 2))
     backup = build_series(lambda t: count_bytes((t > 65) * (t - 60) / 2), path="backup")
-    assert poll_rates([primary, backup], range(50, 80), cache_s=6) == pytest.approx([40] * 30)
+    assert poll_rates([primary, backup], range(50, 80), cache_s=cache_s) == pytest.approx([40] * 30)
 
 
 def test_a_large_slow_series_does_not_delay_a_fall_of_another():
@@ -481,7 +480,7 @@ def test_traffic_may_move_to_a_series_of_rare_bursts(moved_gbps):
 
     steady = build_series(lambda t: count_bytes(40 * t - get_gigabits(t), 1), range(200))
     other = build_burst_series(np.arange(200) % 20 == 3, get_gigabits, color="1")
-    assert poll_rates([steady, other], range(50, 200)) == pytest.approx(40, rel=0.2)
+    assert poll_rates([steady, other], range(50, 200)) == pytest.approx(40, rel=0.12)
     assert poll_rates([steady, other], range(50, 200), cache_s=0) == pytest.approx(40, rel=0.12)
 
 
@@ -508,10 +507,13 @@ def test_a_pair_of_only_rare_bursts_has_their_mean(seed):
 
 
 @pytest.mark.parametrize("update_s", [6, 7])
-def test_traffic_may_move_to_an_idle_counter_with_a_slower_collector(update_s):
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_traffic_may_move_to_an_idle_counter_with_a_slower_collector(update_s, is_declared):
     primary = build_series(lambda t: count_bytes(min(t, 60.5)))
     backup = build_series(lambda t: count_bytes(max(t - (t - 60) % update_s, 60.5)), path="backup")
-    rates_gbps = poll_rates([primary, backup], range(50, 110), cache_s=update_s)
+    rates_gbps = poll_rates(
+        [primary, backup], range(50, 110), cache_s=update_s if is_declared else None
+    )
     assert rates_gbps[~np.isnan(rates_gbps)] == pytest.approx(40, rel=0.12)
     assert np.isnan(rates_gbps).sum() < 30
 
@@ -551,3 +553,23 @@ def test_a_new_counter_with_late_updates_has_a_rate_after_three():
     slow = build_series(lambda t: count_bytes(times_s[bisect_right(times_s, t) - 1]), range(85))
     steady = build_series(lambda t: count_bytes(t, 10), color="1")
     assert poll_rates([slow, steady], range(21, 85)) == pytest.approx(50, rel=0.05)
+
+
+@pytest.mark.parametrize("new_gbps", [5, 25, 80])
+def test_a_change_beside_an_idle_backup_is_right_or_unknown(new_gbps):
+    primary = build_series(lambda t: count_bytes(40 * t + (new_gbps - 40) * max(t - 70, 0), 1))
+    backup = build_series(lambda _: count_bytes(0), path="backup")
+    rates_gbps = poll_rates([primary, backup], range(50, 130), omits_held=True)
+    assert rates_gbps[:21] == pytest.approx(40)
+    assert rates_gbps[23:][~np.isnan(rates_gbps[23:])] == pytest.approx(new_gbps)
+    assert rates_gbps[36:] == pytest.approx(new_gbps)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the step of a reset gets the rate before the move"
+)
+def test_a_reset_during_a_failover_gives_no_wrong_rate():
+    generator = random.Random(20027)
+    all_series = generate_series(generator, generator.sample(FAULTS, 2), 2.7, 144)
+    rates_gbps = poll_rates(all_series, range(50, 144), omits_held=True)
+    assert rates_gbps[~np.isnan(rates_gbps)] == pytest.approx(RATE_GBPS, rel=0.12)

@@ -14,6 +14,7 @@ from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.counter_rates import (
     BOUND_STEP_COUNT,
     SPAN_ERRORS,
+    Counters,
     Samples,
     parse_counters,
     sum_rates,
@@ -25,6 +26,7 @@ from geltrun.protocols.gnmi.counter_samples import CounterSample
 # A driver may poll a device that has a cache of its own, and then dates a value late by up to its
 # polling interval. The counter's greatest recent age stands for that, and sets the span of a rate.
 DATED_SPAN_AGES, MAX_DATED_SPAN_READS, AGE_DECAY = 10, 3, 0.98
+MAX_STEP_DIFFERENCE = 0.05  # between the rates of two steps that agree
 MAX_TIME_ERROR_S = 0.1  # between two reads of one dated value
 # In errors of a value's time: a counter has a rate once its samples span this, which errs by 20%.
 MIN_SPAN_ERRORS = 5
@@ -54,7 +56,7 @@ class CounterHistory:
 
         ``cached_sites`` have a cache that is not declared.
         """
-        if cached_sites:
+        if cached_sites or self._counters["time_errors_s"].any():
             self._extend_history()
         added = [self._build_new_counters(site, sample.key) for site, sample in samples.items()]
         if any(map(len, added)):
@@ -118,7 +120,8 @@ class CounterHistory:
         counters = parse_counters(samples, self._cache_s[rows["site"]])
         max_span_s = MAX_DATED_SPAN_READS * self._read_interval_s
         min_span_s = np.clip(DATED_SPAN_AGES * rows["max_age_s"], 1e-3, max_span_s)
-        gbps, _ = sum_rates(counters, count, min_span_s)
+        error_s = self._update_time_errors(counters)
+        gbps, _ = sum_rates(counters, count, np.maximum(min_span_s, SPAN_ERRORS * error_s))
         is_warmed_up = self.is_warmed_up[rows["site"]] | (
             rows["total_time_s"] != _UNMEASURED_TIME_S
         )
@@ -129,6 +132,24 @@ class CounterHistory:
         gbps[rows["has_new_sample"] & self._find_unchanged_counters()] = 0.0
         rows["has_new_sample"] = False
         return gbps, np.unique(rows["site"][is_faulty]).tolist()
+
+    def _update_time_errors(self, counters: Counters) -> FloatArray:
+        """Return by how much each dated counter's values are misdated, as a second cache does.
+
+        Such a value gives a step that is above or below both of its neighbours. One step like
+        that may be a burst, so the result is the second largest recent error.
+        """
+        rows = self._counters
+        if counters.step_gbps.shape[1] >= BOUND_STEP_COUNT:
+            gbps = counters.step_gbps[:, -BOUND_STEP_COUNT:]
+            median_gbps = np.median(gbps, axis=1)
+            change = np.abs(gbps[:, 1] - median_gbps) / np.maximum(median_gbps, 1e-9)
+            is_spike = (rows["max_age_s"] > 0) & (change > MAX_STEP_DIFFERENCE) & (change <= 1)
+            error_s = np.where(is_spike & rows["has_new_sample"], change * self._read_interval_s, 0)
+            errors_s = np.column_stack([AGE_DECAY * rows["time_errors_s"], error_s])
+            rows["time_errors_s"] = np.sort(errors_s, axis=1)[:, 1:]
+        time_error_s: FloatArray = rows["time_errors_s"][:, 0].copy()
+        return time_error_s
 
     def _find_unchanged_counters(self) -> BoolArray:
         """Return those that have never changed, although a detected cache has been refreshed."""
@@ -207,6 +228,7 @@ def _build_dtype(cache_s: float, read_interval_s: float) -> np.dtype[np.void]:
             *((name, float, shape) for name in _SAMPLE_FIELDS),  # oldest first
             *((name, bool) for name in ("has_new_sample", "is_idle")),
             *((name, float) for name in ("max_age_s", "changed_at_s")),
+            ("time_errors_s", float, (2,)),  # the largest recent ones, ascending
             *((name, float) for name in ("total_bytes", "total_time_s")),  # in scenario time
         ]
     )
