@@ -65,7 +65,7 @@ def measure_variant(variant: str, workload: str, pattern: str, arguments) -> str
             topology,
             share * capacity_gbps,
             demands.select_pairs(network.site_slice[demands.source] == index),
-            max_hops=network.max_segment_depth,
+            constraints=network.build_path_constraints(),
         ).throughput_gbps
         for index, share in enumerate(shares[1])
     )

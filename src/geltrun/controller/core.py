@@ -16,6 +16,8 @@ from dataclasses import replace
 
 import numpy as np
 
+from geltrun.model.link_state import LinkState
+from geltrun.model.ingress import find_routers_in_service
 from geltrun.controller.election import Election, ElectionState
 from geltrun.controller.estimator import Estimator
 from geltrun.controller.last_routings import LastRoutings
@@ -336,11 +338,24 @@ class Controller:
     def _apply_link_state(self, now_s: float) -> None:
         database, self._has_new_link_state = self._link_state.database, False
         self._scheduler.set_unconfirmed_links(self._link_state.find_unconfirmed_links())
+        self._move_ingress_traffic(database.link_state, now_s)
         self._scheduler.set_link_state(database.link_state, now_s)
         silent_sites = self._link_state.find_silent_sites()
         self._monitor.set_down_links(database.link_state.down_links, now_s, silent_sites)
         self.is_frozen = self.config.slice_index in database.intent.frozen_slices
         self._timer_at_s = now_s
+
+    def _move_ingress_traffic(self, link_state: LinkState, now_s: float) -> None:
+        topology, cycle = self.config.network.topology, self._estimated_cycle
+        if not topology.has_routers:
+            return
+        unusable_links = link_state.down_links | link_state.drained_links
+        is_in_service = find_routers_in_service(
+            topology, unusable_links, link_state.withdrawn_routers
+        )
+        time_s = self._settings.to_scenario_seconds(now_s)
+        if self._estimator.set_routers_in_service(is_in_service, time_s) and cycle >= 0:
+            self._scheduler.set_moved_estimate(self._estimator.compute_estimate(cycle))
 
     def _close_request(self, session: RouterSession, reply: RouterReply, now_s: float) -> None:
         site, request = reply.status.site, session.request

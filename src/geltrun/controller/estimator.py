@@ -18,6 +18,9 @@ uncertainty is the root of S, the pair's long-run mean of squared innovations.
 
 Steps. A router's report of a step replaces the level. An increment that began before that step is
 no measurement.
+
+Siblings. When a router leaves or enters service, each total of its site is divided anew at once.
+The counters would show that move 10 to 20 s late, so it counts as a step.
 """
 
 import math
@@ -25,6 +28,7 @@ from typing import Any
 
 import numpy as np
 
+from geltrun.model.ingress import MOVE_DELAY_S, redivide_demands
 from geltrun.controller.trend import TrendTracker
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
@@ -63,6 +67,7 @@ _MIN_ELAPSED_CYCLES = 0.01  # a read sooner than this after the last one is a du
 _MAX_WRAP_GROWTH = 4.0  # a decrease is a wrap only if its rate is below this multiple of the level
 _MAX_OVERSUBSCRIPTION = 1000.0  # a rate above this multiple of the router's capacity is corrupt
 _MAX_OMISSION_COUNT = 6  # a pair is idle once its router has omitted it this often in a row
+_MAX_MOVE_DURATION_S = 2 + MOVE_DELAY_S  # a router enters service only once it has a plan
 
 _READ = np.dtype([("byte_count", np.uint64), ("time_s", np.float64)])
 _NO_READ = np.array((0, np.nan), _READ)
@@ -98,6 +103,7 @@ class Estimator:
             topology.compute_arc_capacity() * (topology.arc_tail != topology.arc_head),
             topology.router_count,
         )
+        self._is_in_service: BoolArray = np.ones(topology.router_count, bool)
         self._view: DemandView | None = None
         self._trend = TrendTracker(topology.router_count)
         # By source: the time of its last step report, the pairs' keys and their earlier filters.
@@ -148,6 +154,27 @@ class Estimator:
         self._trend.reset_groups(self._key[pairs])
         return len(pairs) > 0
 
+    def set_routers_in_service(self, is_in_service: BoolArray, time_s: float) -> bool:
+        """Return whether the estimate has changed. ``time_s`` is the scenario time."""
+        topology, state = self._topology, self._filter
+        has_changed = topology.find_sites_with(is_in_service != self._is_in_service)
+        is_affected = (has_changed & (topology.site_router_count > 1))[topology.router_site]
+        self._is_in_service = is_in_service
+        if not is_affected.any():
+            return False
+        pairs = np.flatnonzero(is_affected[self._key >> 32])
+        source, target, pair_class = split_pair_keys(self._key[pairs])
+        is_active = state["omission_count"][pairs] < _MAX_OMISSION_COUNT
+        levels = Demands(source, target, state["level_gbps"][pairs] * is_active, pair_class)
+        state["level_gbps"][pairs] = redivide_demands(levels, topology, is_in_service).rate_gbps
+        state["omission_count"][pairs], self._earlier_read[pairs] = 0, _NO_READ
+        # A starting controller has yet to receive its reads of the past.
+        pairs = pairs[state["measurement_count"][pairs] > 0]
+        state["step_time_s"][pairs] = time_s + _MAX_MOVE_DURATION_S
+        self._trend.reset_groups(self._key[pairs])
+        self._last_steps = {s: each for s, each in self._last_steps.items() if not is_affected[s]}
+        return True
+
     def _withdraw_steps(self, source: int, time_s: float) -> bool:
         if (last := self._last_steps.pop(source, None)) is None:
             return False
@@ -161,6 +188,8 @@ class Estimator:
     def compute_estimate(self, cycle: int) -> DemandEstimate:
         if self._view is not None:
             demands = self._view.demands
+            if self._topology.has_routers:
+                demands = redivide_demands(demands, self._topology, self._is_in_service)
             return DemandEstimate(cycle, demands, np.full(len(demands.source), _VIEW_LOG_DEVIATION))
         source, target, pair_class = split_pair_keys(self._key)
         rate_gbps, log_deviation = np.empty((2, len(self._key)))

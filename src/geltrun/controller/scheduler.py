@@ -16,6 +16,7 @@ from typing import NamedTuple, get_args
 
 import numpy as np
 
+from geltrun.model.ingress import MOVE_DELAY_S
 from geltrun.controller.plan_budget import MAX_REPAIR_LOSS, PlanBudget
 from geltrun.controller.planning_job import (
     PlanningInputs,
@@ -90,6 +91,7 @@ class PlanningScheduler:
         self._change: Trigger | None = None  # the last of demand or shares since that job started
         self._replan_at_s = math.inf  # from when the changes justify a plan
         self._transfer_ends_at_s = self._idle_until_s = -math.inf
+        self._moved_at_s = -math.inf  # until then, a withdrawn router needs its allowance
         self._steps_collected_at_s: float | None = None  # None without a step since the last job
         self._has_discarded_result = self._has_reservation_change = False
         self._installing_since_s: float | None = None
@@ -113,6 +115,10 @@ class PlanningScheduler:
         if self._steps_collected_at_s is None or now_s > self._steps_collected_at_s:
             self._steps_collected_at_s = now_s + STEP_COLLECTION_S * self._settings.reaction_scale
 
+    def set_moved_estimate(self, estimate: DemandEstimate) -> None:
+        """Replace the estimate for the next ``set_link_state``, which moves ingress traffic."""
+        self._estimate = estimate
+
     def set_link_state(self, link_state: LinkState, now_s: float) -> None:
         if link_state == self._inputs.link_state:
             return
@@ -121,6 +127,8 @@ class PlanningScheduler:
         is_first_failure = was_stable and not link_state.down_links <= previous.down_links
         is_paced = not (is_first_failure or _has_other_drains(link_state, previous))
         self._policy.link_state_at_s = self._shares.follow_until_s = now_s
+        if (link_state.withdrawn_routers - previous.withdrawn_routers).intersection(self._sites):
+            self._moved_at_s = now_s + MOVE_DELAY_S * scale
         self._update_healing_sites(link_state.down_links)
         self._is_reachable = self._find_reachable_pairs(link_state)
         self._inputs = replace(self._inputs, link_state=link_state)
@@ -177,7 +185,7 @@ class PlanningScheduler:
         next_cycle_s = self._settings.get_cycle_start(self._inputs.cycle + 1)
         if now_s >= next_cycle_s and "telemetry" not in self._requests:
             earliest_s = next_cycle_s + min(TELEMETRY_WAIT_S, self._settings.cycle_s / 2)
-        start_s = max(earliest_s, self._get_due_time(is_budgeted=True))
+        start_s = max(earliest_s, self._moved_at_s, self._get_due_time(is_budgeted=True))
         collected_at_s = self._get_collection_end()  # The gain is estimated only then.
         return min(start_s, collected_at_s) if now_s < collected_at_s else start_s
 

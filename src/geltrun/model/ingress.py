@@ -12,7 +12,7 @@ from enum import StrEnum
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
-from geltrun.model.classes import ClassArray, select_classes
+from geltrun.model.classes import CLASS_COUNT, ClassArray, select_classes
 from geltrun.model.settings import TIME_TOLERANCE_S
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, Pairs, TrafficSeries
@@ -90,6 +90,18 @@ def split_series(series: TrafficSeries, topology: Topology) -> TrafficSeries:
     pairs = IngressPairs.from_site_pairs(series, topology)
     rate_gbps = pairs.split_rates(series.rate_gbps, compute_ingress_fractions(topology))
     return pairs.build_series(rate_gbps, series.start_time_s, series.interval_s)
+
+
+def redivide_demands(demands: Demands, topology: Topology, is_in_service: BoolArray) -> Demands:
+    """Divide each site pair's total evenly among its ``demands`` whose router is in service.
+
+    A site pair without such a demand keeps its rates.
+    """
+    site_pair = topology.router_site[demands.source] * topology.site_count + demands.target
+    group, weight = site_pair * CLASS_COUNT + demands.pair_class, is_in_service[demands.source]
+    total_gbps, count = (np.bincount(group, each)[group] for each in (demands.rate_gbps, weight))
+    rate_gbps = weight * total_gbps / np.maximum(count, 1)
+    return demands.build_demands(np.where(count > 0, rate_gbps, demands.rate_gbps))
 
 
 def find_local_pairs(pairs: Pairs, topology: Topology) -> BoolArray:

@@ -5,6 +5,7 @@ from itertools import pairwise
 
 import numpy as np
 
+from geltrun.te.sibling_reserve import compute_sibling_reserve
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.packing import (
     EPSILON_GBPS,
@@ -90,7 +91,7 @@ def _divide_budget(
     selection: PolicyPaths,
     settings: PlannerSettings,
 ) -> FloatArray:
-    """Return each entry's Gbps: its load, parts for backups, noise and bursts, and the rest.
+    """Return each entry's Gbps: its load, parts for siblings, backups, noise and bursts, and the rest.
 
     The backups' parts can exceed the budget of a full arc. The caller then scales that arc.
     """
@@ -103,7 +104,8 @@ def _divide_budget(
         return claim * (arc_gbps / (sum_by_arc(claim) + EPSILON_GBPS))[entry_arc]
 
     flow_gbps, repair_gbps = selection.class_flow_gbps.sum(axis=0), selection.repair_gbps
-    entry_gbps = entry_paths.compute_arc_load(flow_gbps, len(entry_arc))
+    reserved_gbps = flow_gbps + compute_sibling_reserve(selection, settings)
+    entry_gbps = entry_paths.compute_arc_load(reserved_gbps, len(entry_arc))
     spare_gbps = np.maximum(budget_gbps - sum_by_arc(entry_gbps), 0.0)
     variance, deviation = _compute_variance(traffic, entry_paths, flow_gbps, spare_gbps[entry_arc])
     # An allowance scales with the slice's share, so a backup needs a part of the arc beforehand.

@@ -255,4 +255,5 @@ def _build_traffic(demands: Demands) -> SliceTraffic:
     merged = demands.merge_classes()
     class_gbps = demands.split_by_class(merged) if demands.has_classes else merged.rate_gbps[None]
     rate_gbps = merged.rate_gbps
-    return SliceTraffic(merged, class_gbps, np.zeros(len(rate_gbps)), rate_gbps, rate_gbps)
+    zeros = np.zeros(len(rate_gbps))
+    return SliceTraffic(merged, class_gbps, zeros, rate_gbps, rate_gbps, zeros)

@@ -47,13 +47,13 @@ def compute_safe_routings(
     dynamic_share = compute_settled_shares(network, share, demands, capacity_gbps)
     expected_share = share + DYNAMIC_WEIGHT * (dynamic_share - share)
     results = workers.map_tasks(
-        partial(_route_forecast, network, model), range(len(share)), share, expected_share
+        partial(route_forecast, network, model), range(len(share)), share, expected_share
     )
     routings = list(workers.track_progress(results, "Computing safe plans", len(share)))
     return tuple(routings[index][router] for router, index in enumerate(network.router_slice))
 
 
-def _route_forecast(
+def route_forecast(
     network: Network,
     model: PlanningModel,
     slice_index: int,

@@ -1,0 +1,37 @@
+"""Reserve spare budget for the traffic that a router takes over when a sibling leaves service.
+
+Every router needs its reserve beforehand, since no controller may be there to move allowance. The
+reserve is a second flow problem, on the policies' paths and inside the budget that the planned
+flows leave. So it displaces no traffic. See journal/room-for-siblings.md.
+"""
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray
+from geltrun.model.packing import EPSILON_GBPS, compute_spare
+from geltrun.solver.flows import solve_flows
+from geltrun.solver.problem import FlowProblem, SolverSettings
+from geltrun.te.planner_settings import PlannerSettings
+from geltrun.te.policy_paths import PolicyPaths
+
+# Eight sweeps come within 1% of the most that any paths could reserve.
+_SOLVER_SETTINGS = SolverSettings(gap_tolerance=1e-2, max_iterations=8)
+_SPREAD_PRICE = 0.03  # of an arc whose spare budget is all reserved
+
+
+def compute_sibling_reserve(selection: PolicyPaths, settings: PlannerSettings) -> FloatArray:
+    """Return ``reserve_gbps[path]``. Together with the planned flows it fits the budget."""
+    paths, allocation = selection.paths, selection.allocation
+    request_gbps = settings.sibling_reserve_factor * allocation.traffic.sibling_gbps
+    if not request_gbps.any():
+        return np.zeros(paths.path_count)
+    spare_gbps = compute_spare(paths, selection.class_flow_gbps.sum(axis=0), allocation.budget_gbps)
+    problem = FlowProblem(
+        paths,
+        paths.sum_along_paths(selection.arc_cost),
+        request_gbps[:, None],
+        np.ones(1),
+        spare_gbps,
+        _SPREAD_PRICE / (spare_gbps + EPSILON_GBPS) * (spare_gbps > 0),
+    )
+    return solve_flows(problem, None, _SOLVER_SETTINGS).flow_gbps
