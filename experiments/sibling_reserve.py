@@ -1,10 +1,9 @@
 """Measure what installed plans lose when a router's traffic moves and no controller replans.
 
-    python -m experiments.sibling_reserve fleet default sibling_reserve_factor=0 safe --cache fleet.pickle
+    python -m experiments.sibling_reserve fleet default sibling_reserve_factor=0 --cache CASE
 
-The shares stay as they were. Only the headends of two slices count, and their losses are relative to
-the traffic that has to move. See
-journal/room-for-siblings.md.
+The shares stay as they were. Only the headends of two slices count, and their losses are relative
+to the traffic that has to move. See journal/room-for-siblings.md.
 """
 
 import argparse
@@ -22,12 +21,10 @@ from geltrun.model.ingress import IngressPairs, split_demands
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import DemandEstimate
 from geltrun.router.headend import fit_policies
-from geltrun.solver.throughput import maximize_throughput
 from geltrun.te.parallel import create_parallel
 from geltrun.te.planner import Planner
 from geltrun.te.planner_settings import PlannerSettings
 from geltrun.te.provision import safe_plans
-from geltrun.te.provision.workers import Workers
 from geltrun.te.shares.settled import compute_settled_shares
 
 READING_ERROR = 0.04
@@ -69,12 +66,18 @@ def plan_network(scenario, deployment, share, settings):
 
 def measure_variant(case, variant):
     scenario, deployment, share = case[:3]
-    topology, network, demands = scenario.topology, deployment.network, scenario.traffic.get_demands(2)
+    topology, network, demands = (
+        scenario.topology,
+        deployment.network,
+        scenario.traffic.get_demands(2),
+    )
     changes = {k: float(v) for k, v in (e.split("=") for e in variant.split(",") if "=" in e)}
     if variant.startswith("safe"):
         routings, step_s, model = {}, 0.0, deployment.planning_model
         expected = deployment.share + safe_plans.DYNAMIC_WEIGHT * (share - deployment.share)
-        with patch.object(safe_plans, "SAFE_SETTINGS", replace(safe_plans.SAFE_SETTINGS, **changes)):
+        with patch.object(
+            safe_plans, "SAFE_SETTINGS", replace(safe_plans.SAFE_SETTINGS, **changes)
+        ):
             for index in SLICES:
                 shares = deployment.share[index], expected[index]
                 routings |= safe_plans.route_forecast(network, model, index, *shares)
@@ -137,7 +140,11 @@ def format_losses(rows):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("preset")
-    parser.add_argument("variants", nargs="+", help="a comma-separated list of safe, inherit and settings as NAME=VALUE")
+    parser.add_argument(
+        "variants",
+        nargs="+",
+        help="a comma-separated list of safe, inherit and settings as NAME=VALUE",
+    )
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--routers", type=int)
     parser.add_argument("--load", type=float, default=1.0)

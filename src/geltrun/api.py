@@ -8,9 +8,11 @@ from typing import TypedDict, TypeVar, Unpack
 import numpy as np
 
 from geltrun.model.alignment import Alignment
+from geltrun.model.arrays import BoolArray
 from geltrun.model.classes import CLASS_NAMES, LatencyBound
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
+from geltrun.model.ingress import find_routers_in_service, split_demands
 from geltrun.model.limits import MAX_RATE_GBPS, check_load
 from geltrun.model.shares import ClassPriority, ShareMode
 from geltrun.model.topology import Topology
@@ -91,10 +93,19 @@ def build_demands(
 
 
 def find_links(topology: Topology, site: str, neighbour: str | None = None) -> list[int]:
-    """Return the IDs of the links at ``site``, or only of those that join it to ``neighbour``."""
+    """Return the IDs of the links at ``site``, or only of those that join it to ``neighbour``.
+
+    Each name may be that of a router instead.
+    """
+    ends = topology.link_source, topology.link_target
+    is_first = _select_routers(topology, site)
     if neighbour is None:
-        return topology.find_site_links(topology.get_site_index(site))
-    return topology.find_bundle_links(topology.find_arc(site, neighbour) // 2)
+        return np.flatnonzero(is_first[ends[0]] | is_first[ends[1]]).tolist()
+    is_second = _select_routers(topology, neighbour)
+    is_selected = is_first[ends[0]] & is_second[ends[1]] | is_second[ends[0]] & is_first[ends[1]]
+    if not is_selected.any():
+        raise InputError(f"no link joins {site!r} and {neighbour!r}")
+    return np.flatnonzero(is_selected).tolist()
 
 
 class WhatIfOptions(TypedDict, total=False):
@@ -135,7 +146,7 @@ def sweep_failures(
     show_progress: bool = False,
     **options: Unpack[PlanOptions],
 ) -> list[FailureImpact]:
-    """Fail each bundle, site and shared-risk group in turn. Return the worst impact first."""
+    """Fail each bundle, router, site and shared-risk group in turn. Return the worst first."""
     kinds = _list_items(kinds)
     if unknown_kinds := set(kinds) - set(FailureKind):
         raise InputError(f"kinds has {min(unknown_kinds)!r}; expected {', '.join(FailureKind)}")
@@ -173,7 +184,17 @@ def find_lowest_peak_utilization(
     topology: Topology, demands: Demands, **options: Unpack[WhatIfOptions]
 ) -> float:
     """Return the least peak utilization that carries all reachable traffic. It may exceed 1."""
-    return compute_least_peak_utilization(*_apply_what_if(topology, demands, options))
+    damaged, demands = _apply_what_if(topology, demands, options)
+    demands = split_demands(demands, damaged, find_routers_in_service(damaged, ()))
+    return compute_least_peak_utilization(damaged, demands)
+
+
+def _select_routers(topology: Topology, name: str) -> BoolArray:
+    """Select the routers of the site ``name``, or else the router ``name``."""
+    is_router = name in topology.router_names and name not in topology.site_names
+    if is_router:
+        return np.asarray(np.arange(topology.router_count) == topology.get_router_index(name))
+    return np.asarray(topology.router_site == topology.get_site_index(name))
 
 
 def _list_items(items: Collection[Item]) -> Collection[Item | str]:
@@ -235,12 +256,12 @@ def _build_predictor(
         damaged = topology.fail_links(alignment.link_index[down_links].tolist())
     bound = options.get("latency_bound")
     predictor = Predictor(
-        demands,
+        split_demands(demands, topology),
         deployment,
         max_utilization,
         ShareMode(share_mode),
         bound,
-        earlier_demands=earlier,
+        earlier_demands=[split_demands(matrix, topology) for matrix in earlier],
         class_priority=ClassPriority(priority),
     )
     return predictor, topology, damaged

@@ -44,7 +44,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = Options(parser.add_argument_group("what-if options; --fail options may be repeated")).add
     add("--fail-link ID", str, "a circuit ID, or an index among the imported links", **REPEATABLE)
     add("--fail-group SRLG", str, "a shared-risk group", **REPEATABLE)
-    add("--fail-bundle SITE", str, "shared links", nargs=2, **REPEATABLE)
+    add("--fail-bundle SITE", str, "the links between two sites or routers", nargs=2, **REPEATABLE)
+    add("--fail-router ROUTER", str, "all its links", **REPEATABLE)
     add("--fail-site SITE", str, "all its links", nargs=1, **REPEATABLE)
     add("--load FACTOR", parse_positive_number, "1.2 adds 20%%", default=1.0)
     add = Options(parser.add_argument_group("analyses; they start from the what-if")).add
@@ -73,6 +74,8 @@ def run_command(arguments: argparse.Namespace) -> None:
     down_links = list(arguments.fail_link)
     for sites in arguments.fail_bundle + arguments.fail_site:
         down_links += api.find_links(topology, *sites)
+    for name in arguments.fail_router:
+        down_links += topology.find_router_links(topology.get_router_index(name))
     deployment = arguments.deployment and api.read_deployment(arguments.deployment)
     what_if = api.WhatIfOptions(
         down_links=down_links, down_groups=arguments.fail_group, load=arguments.load
@@ -99,16 +102,21 @@ def run_command(arguments: argparse.Namespace) -> None:
         results["lowest_peak_utilization"] = peak_utilization
     execution = {"worker_count": arguments.workers, "show_progress": True}
     if arguments.sweep is not None:
-        kinds = arguments.sweep or list(FailureKind)
+        kinds = [each for each in FailureKind if topology.has_routers or each != FailureKind.ROUTER]
+        kinds = arguments.sweep = arguments.sweep or kinds
         results["failures"] = api.sweep_failures(topology, demands, kinds, **execution, **options)
     if "upgrades" in arguments:
         failures = results.get("failures", ())
         upgrades = api.rank_upgrades(
             topology, demands, arguments.upgrades, failures=failures, **execution, **options
         )
-        failed_sites = {name for [name] in arguments.fail_site}
+        failed_routers = set(arguments.fail_router) | {
+            name
+            for name, site in zip(topology.router_names, topology.router_site, strict=True)
+            if [topology.site_names[site]] in arguments.fail_site
+        }
         results["upgrades"] = [
-            each for each in upgrades if failed_sites.isdisjoint((each.source, each.target))
+            each for each in upgrades if failed_routers.isdisjoint((each.source, each.target))
         ]
     if arguments.json:
         results |= {"classes": plan.classes, "links": plan.links, "demands": plan.demands}
@@ -131,7 +139,7 @@ def _format_sections(
     if arguments.lowest_peak:
         yield f"Lowest possible peak utilization: {results['lowest_peak_utilization']:.1%}"
     if "failures" in results:
-        for kind in arguments.sweep or FailureKind:
+        for kind in arguments.sweep:
             yield plan_text.format_failures(results["failures"], kind, arguments.top)
     if "upgrades" in results:
         yield plan_text.format_upgrades(results["upgrades"], arguments.top)

@@ -16,8 +16,6 @@ from dataclasses import replace
 
 import numpy as np
 
-from geltrun.model.link_state import LinkState
-from geltrun.model.ingress import find_routers_in_service
 from geltrun.controller.election import Election, ElectionState
 from geltrun.controller.estimator import Estimator
 from geltrun.controller.last_routings import LastRoutings
@@ -38,8 +36,9 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import ControllerConfig
+from geltrun.model.ingress import find_routers_in_service
 from geltrun.model.intent import IntentRecord
-from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import Refusal, RouterReply, RouterRequest, RouterStatus, StepReport
 from geltrun.model.node import Instance
 from geltrun.model.plan import ForwardingKind, Plan, Routing

@@ -28,11 +28,11 @@ from typing import Any
 
 import numpy as np
 
-from geltrun.model.ingress import MOVE_DELAY_S, redivide_demands
 from geltrun.controller.trend import TrendTracker
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.deployment import ControllerConfig
+from geltrun.model.ingress import MOVE_DELAY_S, redivide_demands
 from geltrun.model.messages import StepReport
 from geltrun.model.traffic import (
     BYTES_PER_GIGABIT,

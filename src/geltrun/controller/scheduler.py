@@ -16,7 +16,6 @@ from typing import NamedTuple, get_args
 
 import numpy as np
 
-from geltrun.model.ingress import MOVE_DELAY_S
 from geltrun.controller.plan_budget import MAX_REPAIR_LOSS, PlanBudget
 from geltrun.controller.planning_job import (
     PlanningInputs,
@@ -29,6 +28,7 @@ from geltrun.controller.reported_shares import ReportedShares
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.events import Trigger
+from geltrun.model.ingress import MOVE_DELAY_S
 from geltrun.model.link_state import LinkState
 from geltrun.model.plan import Routing
 from geltrun.model.settings import ClusterSettings, Mode

@@ -5,7 +5,6 @@ from itertools import pairwise
 
 import numpy as np
 
-from geltrun.te.sibling_reserve import compute_sibling_reserve
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.packing import (
     EPSILON_GBPS,
@@ -22,6 +21,7 @@ from geltrun.te.planner_settings import PlannerSettings
 from geltrun.te.policies import build_policy_tables
 from geltrun.te.policy_paths import PolicyPaths
 from geltrun.te.sampled_program import Division
+from geltrun.te.sibling_reserve import compute_sibling_reserve
 
 _MIN_WIDTH = 1e-6  # of the rate; paths without spare budget divide a burst evenly
 _GROWTH_ROUNDS = 2
@@ -91,7 +91,7 @@ def _divide_budget(
     selection: PolicyPaths,
     settings: PlannerSettings,
 ) -> FloatArray:
-    """Return each entry's Gbps: its load, parts for siblings, backups, noise and bursts, and the rest.
+    """Return each entry's Gbps: its load, and parts for siblings, backups, noise and bursts.
 
     The backups' parts can exceed the budget of a full arc. The caller then scales that arc.
     """

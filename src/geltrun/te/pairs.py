@@ -5,12 +5,12 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from geltrun.model.topology import Topology
 from geltrun.model.arrays import FloatArray, sum_by_index
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import Network
 from geltrun.model.ingress import find_local_pairs
 from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.topology import Topology
 from geltrun.model.traffic import DemandEstimate, Demands
 
 # An idle or unobserved pair is planned at this fraction of the mean rate of a pair.
@@ -29,7 +29,9 @@ class SliceTraffic:
     log_deviation: FloatArray  # [pair]
     active_gbps: FloatArray  # [pair], its rate; for an idle pair, the rate at which it may resume
     peak_gbps: FloatArray  # [pair], the decaying maximum of its rate
-    sibling_gbps: FloatArray  # [pair], its increase if a router of its site leaves or enters service
+    sibling_gbps: (
+        FloatArray  # [pair], its increase if a router of its site leaves or enters service
+    )
 
     @property
     def has_classes(self) -> bool:
@@ -96,4 +98,6 @@ def _compute_sibling_rates(
     is_in_service = router_gbps >= _IDLE_FRACTION * mean_gbps[site]
     sibling_count = sum_by_index(site, 1.0 * is_in_service, 0)[site] - 1
     growth = np.divide(1, sibling_count, np.zeros(len(site)), where=sibling_count > 0)
-    return np.where(is_in_service.take(source), growth.take(source) * demands.rate_gbps, active_gbps)
+    return np.where(
+        is_in_service.take(source), growth.take(source) * demands.rate_gbps, active_gbps
+    )

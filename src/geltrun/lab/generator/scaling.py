@@ -5,6 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from geltrun.model.errors import InputError
+from geltrun.model.ingress import split_demands
 from geltrun.model.limits import check_load
 from geltrun.model.scenario import Scenario
 from geltrun.model.topology import Topology
@@ -36,6 +37,11 @@ def _find_median_utilization(topology: Topology, traffic: TrafficSeries) -> floa
     rows = np.argsort(traffic.rate_gbps.sum(axis=1, dtype=float), kind="stable")[ranks]
     return float(
         np.median(
-            [compute_least_peak_utilization(topology, traffic.get_demands(row)) for row in rows]
+            [
+                compute_least_peak_utilization(
+                    topology, split_demands(traffic.get_demands(row), topology)
+                )
+                for row in rows
+            ]
         )
     )

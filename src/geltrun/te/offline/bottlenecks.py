@@ -33,7 +33,7 @@ def find_demands_over_cuts(
     for is_own, budget_gbps, is_full in _list_slice_loads(routing):
         ends = source[is_own & is_limited], target[is_own & is_limited]
         for is_inside in _list_cuts(topology, (budget_gbps > 0) & ~is_full, *ends):
-            is_crossing = is_own & is_inside[source] & ~is_inside[target]
+            is_crossing = is_own & is_inside[source] & ~topology.find_sites_with(is_inside)[target]
             is_cut_arc = is_inside[topology.arc_tail] & ~is_inside[topology.arc_head]
             excess_gbps = rate_gbps[is_crossing].sum() - budget_gbps[is_cut_arc].sum()
             if excess_gbps > MIN_SHORTFALL_GBPS and (is_cut_arc & is_selected_arc).any():
@@ -62,7 +62,7 @@ def find_narrow_arcs(routing: NetworkRouting) -> IntArray:
     """Return the arcs whose width caps the priority of a limited demand, full or not."""
     demands, paths = routing.demands, routing.paths
     demand = np.repeat(paths.path_demand, np.diff(paths.path_offset))  # [hop]
-    hop_slice = routing.allocations[0].finder.network.site_slice[demands.source[demand]]
+    hop_slice = routing.allocations[0].finder.network.router_slice[demands.source[demand]]
     width_gbps = np.array([each.budget_gbps for each in routing.allocations])[hop_slice, paths.arc]
     rate_gbps = demands.rate_gbps[demand]
     compute_priority = compute_floor if demands.has_classes else compute_protected_rate
@@ -94,7 +94,7 @@ def list_series_bottlenecks(routing: NetworkRouting) -> list[tuple[int, ...]]:
 def _list_slice_loads(routing: NetworkRouting) -> Iterator[tuple[BoolArray, FloatArray, BoolArray]]:
     """Yield each slice's mask of demands, its budget by arc, and its mask of full arcs."""
     for index, allocation in enumerate(routing.allocations):
-        is_own = allocation.finder.network.site_slice[routing.demands.source] == index
+        is_own = allocation.finder.network.router_slice[routing.demands.source] == index
         flow_gbps = routing.flow_gbps * is_own[routing.paths.path_demand]
         load_gbps = routing.paths.compute_arc_load(flow_gbps, routing.topology.arc_count)
         utilization = compute_utilization(load_gbps, allocation.budget_gbps)
@@ -104,10 +104,12 @@ def _list_slice_loads(routing: NetworkRouting) -> Iterator[tuple[BoolArray, Floa
 def _list_cuts(
     topology: Topology, has_spare: BoolArray, source: IntArray, target: IntArray
 ) -> Iterator[BoolArray]:
-    """Yield the sites that a source reaches over spare arcs, and those that miss a target."""
+    """Yield the routers that a source reaches over spare arcs, and those that miss a target."""
     ends = topology.arc_tail[has_spare], topology.arc_head[has_spare]
     graph = csr_array((np.ones(len(ends[0])), ends), (topology.router_count,) * 2)
     component = connected_components(graph, connection="strong")[1]
     representative = np.unique(component, return_index=True)[1][component]
     yield from np.isfinite(dijkstra(graph, indices=np.unique(representative[source])))
-    yield from np.isinf(dijkstra(graph.T, indices=np.unique(representative[target])))
+    ends_by_site = (representative[topology.router_site == site] for site in np.unique(target))
+    for routers in {tuple(np.unique(each)) for each in ends_by_site}:
+        yield np.isinf(dijkstra(graph.T, indices=routers, min_only=True))

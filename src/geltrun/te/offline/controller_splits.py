@@ -61,7 +61,7 @@ def replay_controller(
         )
     assert result.selection is not None
     paths, traffic = result.selection.paths, result.selection.allocation.traffic
-    demands = demands.select_pairs(network.site_slice[demands.source] == slice_index)
+    demands = demands.select_pairs(network.router_slice[demands.source] == slice_index)
     pair = match_pairs(demands.source, demands.target, traffic.demands)
     path_index, paths = select_rows(paths.demand_offset, pair)[1], paths.select_demands(pair)
     row = (demands.pair_class * traffic.has_classes)[paths.path_demand]

@@ -14,6 +14,7 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets
 from geltrun.model.classes import LatencyBound
 from geltrun.model.deployment import Deployment, Network
+from geltrun.model.ingress import find_routers_in_service, redivide_demands
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.paths import PathSet
 from geltrun.model.shares import ClassPriority, ShareMode
@@ -60,12 +61,13 @@ class NetworkRouting:
 
 @dataclass(frozen=True, eq=False)
 class Predictor:
-    demands: Demands  # only those that find_routed_demands selects
+    demands: Demands  # by ingress router; only those that find_routed_demands selects
     deployment: Deployment | None = None
     max_utilization: float = 1.0
     share_mode: ShareMode = ShareMode.DYNAMIC
     latency_bound: LatencyBound | None = None  # replaces the deployment's
     drained_sites: frozenset[int] = frozenset()
+    withdrawn_routers: frozenset[int] = frozenset()  # their siblings take their traffic
     held_share: FloatArray | None = None  # [slice, arc], the dynamic shares that frozen slices keep
     earlier_demands: Sequence[Demands] = ()  # for which the controllers have planned, oldest first
     class_priority: ClassPriority = ClassPriority.NETWORK  # of the dynamic shares
@@ -74,19 +76,23 @@ class Predictor:
         self, topology: Topology, previous: NetworkRouting | None = None
     ) -> NetworkRouting:
         """Solve twice, so that a warm start from the result gains nothing by itself."""
-        share, finders = self._build_finders(topology)
+        demands = self._move_demands(self.demands, topology)
+        share, finders = self._build_finders(topology, demands)
         allocations = [
             route_demands(finder, start, WARM_START_SETTINGS)
             for finder, start in zip(finders, _list_starts(previous, len(share)), strict=True)
         ]
-        return self._route_slices(share, finders, allocations, is_refined=True)
+        return self._route_slices(demands, share, finders, allocations, is_refined=True)
 
     def predict_routing(
         self, topology: Topology, previous: NetworkRouting | None = None, is_refined: bool = True
     ) -> NetworkRouting:
         """``topology`` has the live capacity. ``previous``, any earlier result, is a warm start."""
-        share, finders = self._build_finders(topology)
-        return self._route_slices(share, finders, _list_starts(previous, len(share)), is_refined)
+        demands = self._move_demands(self.demands, topology)
+        share, finders = self._build_finders(topology, demands)
+        return self._route_slices(
+            demands, share, finders, _list_starts(previous, len(share)), is_refined
+        )
 
     def predict_splits(self, routing: NetworkRouting, intact: Topology) -> NetworkRouting:
         """Return ``routing`` on the paths that the controllers choose, with equal carried rates.
@@ -96,7 +102,7 @@ class Predictor:
         if (deployment := self.deployment) is None:
             return routing
         steps = self._list_planning_steps(deployment, routing, intact)
-        demand_slice, results = deployment.network.site_slice[self.demands.source], []
+        demand_slice, results = deployment.network.router_slice[self.demands.source], []
         for index, allocation in enumerate(routing.allocations):
             is_own = demand_slice == index
             paths = routing.paths.select_demands(np.flatnonzero(is_own))
@@ -117,22 +123,31 @@ class Predictor:
             states.append((intact, self.demands))
         shares = [self._settle_shares(demands, capacity_gbps) for _, demands in states]
         share_pairs = pairwise([deployment.share, *shares, routing.share])
-        states.append((routing.topology, self.demands))
+        states.append((routing.topology, routing.demands))
         return [
             PlanningStep(self._build_network(topology), demands, self.max_utilization * share)
             for (topology, demands), (old, new) in zip(states, share_pairs, strict=True)
             for share in ([old] if np.array_equal(old, new) else [old, new])
         ]
 
-    def _build_finders(self, topology: Topology) -> tuple[FloatArray, list[PathFinder]]:
+    def _move_demands(self, demands: Demands, topology: Topology) -> Demands:
+        """Return the same pairs, with the traffic at the routers that are in service."""
+        if not topology.has_routers:
+            return demands
+        is_in_service = find_routers_in_service(topology, (), self.withdrawn_routers)
+        return redivide_demands(demands, topology, is_in_service)
+
+    def _build_finders(
+        self, topology: Topology, demands: Demands
+    ) -> tuple[FloatArray, list[PathFinder]]:
         """Return ``share[slice, arc]``, and each slice's demands and limits."""
         capacity_gbps, network = topology.compute_arc_capacity(), self._build_network(topology)
-        share = self._settle_shares(self.demands, capacity_gbps)
-        demand_slice = network.site_slice[self.demands.source]
+        share = self._settle_shares(demands, capacity_gbps)
+        demand_slice = network.router_slice[self.demands.source]
         return share, [
             PathFinder(
                 network,
-                self.demands.select_pairs(demand_slice == index),
+                demands.select_pairs(demand_slice == index),
                 self.max_utilization * slice_share * capacity_gbps,
                 network.build_path_constraints(self.drained_sites),
             )
@@ -141,6 +156,7 @@ class Predictor:
 
     def _route_slices(
         self,
+        demands: Demands,
         share: FloatArray,
         finders: Sequence[PathFinder],
         starts: Sequence[Allocation | None],
@@ -148,7 +164,7 @@ class Predictor:
     ) -> NetworkRouting:
         network, allocations, results = finders[0].network, [], []
         prices: list[FloatArray] = []
-        demand_slice = network.site_slice[self.demands.source]
+        demand_slice = network.router_slice[self.demands.source]
         is_optimal, unrefined_gbps = is_refined, np.zeros(len(demand_slice))
         for index, (finder, start) in enumerate(zip(finders, starts, strict=True)):
             allocations.append(route_demands(finder, start))
@@ -167,7 +183,7 @@ class Predictor:
             results.append(select_used_paths(paths, flow_gbps))
         return NetworkRouting(
             network.topology,
-            self.demands,
+            demands,
             *_join_slices(results, demand_slice),
             allocations,
             share,
@@ -177,8 +193,8 @@ class Predictor:
         )
 
     def _build_network(self, topology: Topology) -> Network:
-        site_count = topology.router_count
-        network = Network(topology, 1, np.zeros(site_count, np.int32), site_count, site_count)
+        count = topology.router_count
+        network = Network(topology, 1, np.zeros(count, np.int32), count, topology.site_count)
         if self.deployment is not None:
             network = replace(self.deployment.network, topology=topology)
         if self.latency_bound and self.demands.has_classes:
@@ -204,7 +220,7 @@ class Predictor:
 
 
 def find_routed_demands(demands: Demands) -> BoolArray:
-    """Return which demands use a link."""
+    """Return which demands between sites use a link."""
     is_routed: BoolArray = (demands.rate_gbps > 0) & (demands.source != demands.target)
     return is_routed
 

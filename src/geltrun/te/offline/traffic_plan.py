@@ -1,4 +1,4 @@
-"""The result of planning one matrix, with sites by name."""
+"""The result of planning one matrix, with routers and sites by name."""
 
 from dataclasses import dataclass, field
 from functools import cached_property
@@ -19,15 +19,15 @@ BOUND_TOLERANCE = 1e-4
 
 @dataclass(frozen=True, slots=True)
 class PathSplit:
-    sites: tuple[str, ...]  # from the source to the target
+    sites: tuple[str, ...]  # the routers, from the ingress to one of the target site
     fraction: float  # of the demand's carried traffic
     latency_ms: float
 
 
 @dataclass(frozen=True, slots=True)
 class DemandPlan:
-    source: str
-    target: str
+    source: str  # the ingress router
+    target: str  # a site
     offered_gbps: float
     carried_gbps: float
     paths: tuple[PathSplit, ...]  # empty if nothing is carried
@@ -74,20 +74,19 @@ class TrafficPlan:
     @cached_property
     def demands(self) -> tuple[DemandPlan, ...]:
         """Built on first use, which takes seconds for 250,000 demands."""
-        return _build_demand_plans(self._routing, np.arange(self._routing.paths.demand_count))
+        return _build_demand_plans(self._routing, np.flatnonzero(self._routing.demands.rate_gbps))
 
     def find_limited_demands(self, count: int) -> tuple[DemandPlan, ...]:
         """Return ``count`` demands: those that lose the most traffic, and then the largest."""
         rate_gbps = self._routing.demands.rate_gbps
         order = np.lexsort((-rate_gbps, -(rate_gbps - self._routing.carried_gbps).round(6)))
-        return _build_demand_plans(self._routing, order[:count])
+        return _build_demand_plans(self._routing, order[rate_gbps[order] > 0][:count])
 
 
 def build_traffic_plan(predictor: Predictor, intact: Topology, topology: Topology) -> TrafficPlan:
     """``topology`` is ``intact`` after the failures."""
-    demands = predictor.demands
     routing = predictor.predict_splits(predictor.predict_baseline(topology), intact)
-    capacity_gbps = topology.compute_arc_capacity()
+    demands, capacity_gbps = routing.demands, topology.compute_arc_capacity()
     links = _build_link_loads(routing)
     distance_ms = compute_lowest_latency(topology, demands)
     intact_distance_ms = np.nan_to_num(compute_lowest_latency(intact, demands), posinf=0)
@@ -155,7 +154,8 @@ def _build_demand_plans(routing: NetworkRouting, rows: IntArray) -> tuple[Demand
             strict=True,
         )
     )
-    columns = names[demands.source], names[demands.target], demands.rate_gbps, carried_gbps
+    target_names = np.array(topology.site_names, object)[demands.target]
+    columns = names[demands.source], target_names, demands.rate_gbps, carried_gbps
     class_names = np.array(CLASS_NAMES, object)[demands.pair_class]
     demand_splits = (splits[start:end] for start, end in pairwise(paths.demand_offset.tolist()))
     return tuple(

@@ -11,6 +11,7 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.errors import InputError
+from geltrun.model.ingress import redivide_demands
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology, compute_utilization
@@ -43,6 +44,7 @@ ROUNDING_ERROR = 1e-8  # of the carried traffic, between two exact routings
 
 class FailureKind(StrEnum):
     BUNDLE = "bundle"
+    ROUTER = "router"
     SITE = "site"
     GROUP = "group"
 
@@ -78,13 +80,20 @@ class Upgrade:
 
 
 def list_failures(topology: Topology, kinds: Collection[FailureKind]) -> list[Failure]:
-    """Return the failures of ``kinds`` that remove any capacity."""
+    """Return the failures of ``kinds`` that remove any capacity.
+
+    Without ``topology.routers`` a router's failure is its site's.
+    """
     failures = []
     for bundle in range(topology.arc_count // 2):
-        sites, links = topology.get_arc_routers(2 * bundle), topology.find_bundle_links(bundle)
-        failures.append(Failure(FailureKind.BUNDLE, " - ".join(sites), tuple(links)))
+        ends, links = topology.get_arc_routers(2 * bundle), topology.find_bundle_links(bundle)
+        failures.append(Failure(FailureKind.BUNDLE, " - ".join(ends), tuple(links)))
+    for router, name in enumerate(topology.router_names if topology.has_routers else ()):
+        failures.append(
+            Failure(FailureKind.ROUTER, name, tuple(topology.find_router_links(router)))
+        )
     for site, name in enumerate(topology.site_names):
-        failures.append(Failure(FailureKind.SITE, name, tuple(topology.find_router_links(site))))
+        failures.append(Failure(FailureKind.SITE, name, tuple(topology.find_site_links(site))))
     failures += [Failure(FailureKind.GROUP, *group) for group in topology.group_links.items()]
     is_loop = topology.link_source == topology.link_target
     is_live = topology.compute_link_capacity().any(axis=1) & ~is_loop
@@ -185,14 +194,16 @@ class WhatIfAnalysis:
             compute_lowest_latency(each, baseline.demands) for each in (topology, damaged)
         )
         is_reachable = np.isfinite(new_ms)
-        unreachable_gbps = float(baseline.carried_gbps[~is_reachable].sum())
+        unreachable_gbps = float(_move_rates(baseline.carried_gbps, routing)[~is_reachable].sum())
 
         remaining = compute_utilization(
             damaged.compute_arc_capacity(), topology.compute_arc_capacity()
         )
         path_gbps = flow_gbps * (1 - paths.compute_path_minimum(remaining))
-        displaced_gbps = paths.sum_by_demand(path_gbps) * is_reachable
+        displaced_gbps = _move_rates(paths.sum_by_demand(path_gbps), routing) * is_reachable
         weight = displaced_gbps * (routing.carried_gbps > 0)
+        # A sibling's own earlier latency stands for that of the traffic that it takes over.
+        weight *= baseline.demands.rate_gbps > 0
         pair_class = baseline.demands.pair_class
         congestion_gbps = sum(  # One class's gain does not offset another's loss.
             _compute_congestion_loss(baseline, routing, is_reachable, pair_class == each)
@@ -270,6 +281,15 @@ class WhatIfAnalysis:
         return topology.replace_capacity(capacity_gbps), total_gbps
 
 
+def _move_rates(rate_gbps: FloatArray, routing: NetworkRouting) -> FloatArray:
+    """Return ``rate_gbps[demand]`` at the routers that have the traffic in ``routing``."""
+    topology, demands = routing.topology, routing.demands
+    if not topology.has_routers:
+        return rate_gbps
+    has_traffic = np.bincount(demands.source, demands.rate_gbps, topology.router_count) > 0
+    return redivide_demands(demands.build_demands(rate_gbps), topology, has_traffic).rate_gbps
+
+
 def _compute_rank(upgrade: Upgrade) -> tuple[bool, float, int]:
     gain = upgrade.gained_gbps / upgrade.added_gbps
     return bool(upgrade.failures), -round(gain, RANK_DIGIT_COUNT), -len(upgrade.failures)
@@ -329,6 +349,8 @@ def _compare_routings(
     """Return the Gbps that each carries by demand, from the same solver, and its tolerance."""
     total_gbps = float(baseline.flow_gbps.sum())
     if baseline.is_optimal and routing.is_optimal:
-        return baseline.carried_gbps, routing.carried_gbps, ROUNDING_ERROR * total_gbps
-    tolerance_gbps = SOLVER_SETTINGS.gap_tolerance * total_gbps
-    return baseline.unrefined_gbps, routing.unrefined_gbps, tolerance_gbps
+        rates_gbps, tolerance = (baseline.carried_gbps, routing.carried_gbps), ROUNDING_ERROR
+    else:
+        rates_gbps = baseline.unrefined_gbps, routing.unrefined_gbps
+        tolerance = SOLVER_SETTINGS.gap_tolerance
+    return _move_rates(rates_gbps[0], routing), rates_gbps[1], tolerance * total_gbps
