@@ -2,8 +2,8 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
-from functools import cached_property
-from typing import Any
+from enum import IntEnum
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -22,8 +22,7 @@ FLOW_HEADER = np.dtype(
 MAX_GENERATION = 2**62
 
 
-@dataclass(frozen=True, eq=False)
-class Flows:
+class Flows(NamedTuple):
     """The traffic that enters a router by one arc. A flow is one segment list of one policy."""
 
     header: np.ndarray[Any, Any]  # [flow], FLOW_HEADER
@@ -39,7 +38,7 @@ class Flows:
             np.concatenate([part.segment for part in parts]),
         )
 
-    @cached_property
+    @property
     def segment_offset(self) -> IntArray:
         return build_offsets(self.header["segment_count"])
 
@@ -47,12 +46,28 @@ class Flows:
 NO_FLOWS = Flows(np.zeros(0, FLOW_HEADER), np.zeros(0), np.zeros(0, np.int32))
 
 
-@dataclass(frozen=True, eq=False)
-class FlowUpdate:
+class LeaseKind(IntEnum):
+    """See ``lab.dataplane.renewals``."""
+
+    REPORT = 0  # to the parent in the tree, or in answer to a request
+    ANNOUNCEMENT = 1  # from the root
+    REQUEST = 2
+
+
+class FlowLeases(NamedTuple):
+    """For each headend, the latest renewal of its flows' lease."""
+
+    generation: IntArray  # [router], int64; of the renewed flows, or 0
+    expires_at_s: FloatArray  # [router]
+    kind: LeaseKind
+
+
+class FlowUpdate(NamedTuple):
     """Replaces all flows from one neighbour."""
 
     flows: Flows
-    min_generation: IntArray  # [site], int64; that headend has replaced all lower generations
+    min_generation: IntArray  # [router], int64; that headend has replaced all lower generations
+    leases: FlowLeases | None = None
 
 
 @dataclass(frozen=True, eq=False)

@@ -20,12 +20,12 @@ class ByteCounters:
     def renew_rates(self, expires_at_s: float, now_s: float) -> None:
         """Nothing is counted from ``expires_at_s`` until the next call."""
         if now_s > self._expires_at_s:
-            self.read_counts(now_s)
+            self._count_bytes(now_s)
         self._expires_at_s = expires_at_s
 
     def set_rates(self, rate_gbps: FloatArray, now_s: float) -> None:
         """Rates of another shape, as when traffic starts to have classes, reset the counters."""
-        self.read_counts(now_s)
+        self._count_bytes(now_s)
         if rate_gbps.shape != self.rate_gbps.shape:
             self._byte_count = np.zeros(rate_gbps.shape, np.uint64)
         self.rate_gbps = rate_gbps
@@ -35,9 +35,13 @@ class ByteCounters:
         self._byte_count = resize_with_zeros(self._byte_count, length)
 
     def read_counts(self, now_s: float) -> IntArray:
+        self._count_bytes(now_s)
+        return np.array(self._byte_count)
+
+    def _count_bytes(self, now_s: float) -> None:
         # A clock that steps back must not make a counter decrease.
         elapsed_s = max(min(now_s, self._expires_at_s) - self._counted_until_s, 0.0)
-        increment = np.rint(self.rate_gbps * (elapsed_s * BYTES_PER_GIGABIT)) % 2.0**64
-        self._byte_count += increment.astype(np.uint64)
         self._counted_until_s = now_s
-        return np.array(self._byte_count)
+        if elapsed_s and np.count_nonzero(self.rate_gbps):
+            increment = np.rint(self.rate_gbps * (elapsed_s * BYTES_PER_GIGABIT)) % 2.0**64
+            self._byte_count += increment.astype(np.uint64)

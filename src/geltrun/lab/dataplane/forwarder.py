@@ -12,7 +12,7 @@ together. It therefore counts no flow that its headend is known to have replaced
 2. the generation is below ``min_generation``, the vector clock of the acknowledgments that
    preceded a plan or a migration step. It travels with those, and from there with every flow
    update. A headend that is cut off can acknowledge nothing, so the cut ends its generation; or
-3. the lease of the flow has expired.
+3. the lease of the flow has expired. Its renewals travel apart from it (see ``renewals``).
 
 What remains is a subset of a causally consistent state of the headends, whatever the delays. The
 rules read neither capacity nor shares, so an overload that the headends do cause is measured in
@@ -22,7 +22,6 @@ time, where delays cancel, so they apply no rule. A paused headend cannot withdr
 flows, so its neighbours do. See journal/data-plane.md.
 """
 
-import itertools
 import math
 from collections.abc import Collection, Iterator
 from dataclasses import replace
@@ -31,6 +30,8 @@ import msgspec
 import numpy as np
 
 from geltrun.lab.dataplane.counters import ByteCounters
+from geltrun.lab.dataplane.flow_arrays import have_changed, pop_segments
+from geltrun.lab.dataplane.headend_flows import HeadendFlows
 from geltrun.lab.dataplane.links import (
     compute_pass_fraction,
     limit_by_priority,
@@ -38,29 +39,26 @@ from geltrun.lab.dataplane.links import (
     schedule_by_priority,
 )
 from geltrun.lab.dataplane.pacing import URGENT_STEP_INTERVAL_S, StepPacer
+from geltrun.lab.dataplane.renewals import REQUEST_INTERVAL_S, REQUEST_MARGIN_S, RenewalTree
 from geltrun.model.arrays import (
     BoolArray,
     FloatArray,
     IntArray,
-    build_offsets,
-    compute_row_lengths,
     resize_with_zeros,
     sum_by_index,
 )
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.events import EventSink, LinkLoadChanged
-from geltrun.model.flows import FLOW_HEADER, MAX_GENERATION, NO_FLOWS, Flows, FlowUpdate
+from geltrun.model.flows import MAX_GENERATION, NO_FLOWS, Flows, FlowUpdate
 from geltrun.model.limits import MAX_TIME_S
-from geltrun.model.plan import NO_POLICIES, PolicyTable
+from geltrun.model.plan import PolicyTable
 from geltrun.model.policer import police_load
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.topology import Topology
 
 # For this long after a link fails, changes to the flows that cross it are urgent.
 URGENT_DURATION_S = 2.0
-# A smaller relative change of rate is not sent. This ends the iteration between arcs that drop.
-RATE_TOLERANCE = 1e-4
 SAMPLES_PER_CYCLE = 60  # logged readings, while replaced flows are in transit
 
 
@@ -77,22 +75,23 @@ class Forwarder:
         self._settings = settings
         self._log = log
         self._down_links: Collection[int] = ()
-        self._disconnected_sites: IntArray = np.zeros(0, np.int64)
+        self._disconnected_sites: frozenset[int] = frozenset()
         self._load_ports(config)
         topology, port_count = self._topology, self._port_count
 
-        # Starting from the clock keeps generations increasing across restarts and lost disks.
-        self.generation = max(int(now_s * 1e6), 0)
         self._min_generation = np.zeros(topology.router_count, np.int64)
-        self._policies, self._path_flow_gbps = NO_POLICIES, NO_FLOWS.rate_gbps
-        self._ingress_at_s = math.inf  # from then on, a step rebuilds this headend's flows
-        self._expires_at_s = self._sent_expires_at_s = math.inf
         self._received = {config.site: NO_FLOWS}  # by sending site
         self._sent = [NO_FLOWS] * port_count
 
         self._pacer = StepPacer(settings, config.network.max_segment_depth)
+        self._renewals = RenewalTree(topology, config.site)
+        self._ingress = HeadendFlows(config.site, self._pacer, self._renewals, now_s)
         self._urgent_until_s = np.full(topology.arc_count, -math.inf)
         self._max_urgent_until_s = -math.inf
+        # Of the flows at the last step:
+        self._header, self._sender = NO_FLOWS.header, np.zeros(0, np.int32)
+        self._has_expired_flows = False
+        self._lease_check_at_s, self._request_at_s = math.inf, -math.inf
 
         self.offered = ByteCounters(topology.site_count)
         self.admitted = ByteCounters(topology.site_count)
@@ -103,35 +102,32 @@ class Forwarder:
         self._logged_reading = self.reading
         log(self.reading)
 
+    @property
+    def generation(self) -> int:
+        return self._ingress.generation
+
     def set_ingress(
         self, policies: PolicyTable, offered_gbps: FloatArray, expires_at_s: float, now_s: float
     ) -> None:
-        """Start a new generation of this headend's flows, unless they only expire later."""
+        """Start a new generation if this headend's flows change, or expire earlier than sent."""
+        ingress = self._ingress
         # min_generation is ahead after a restart with a clock that stepped back.
-        min_generation = int(self._min_generation[self._config.site])
-        if (
-            policies is not self._policies
-            or offered_gbps is not self.offered.rate_gbps
-            or expires_at_s < self._expires_at_s
-            or self.generation < min_generation
-        ):
-            self._policies, self.generation = policies, max(self.generation, min_generation) + 1
-            self._path_flow_gbps = policies.compute_path_flow(offered_gbps)
-            admitted_gbps = policies.paths.sum_by_demand(self._path_flow_gbps)
-            self.offered.set_rates(offered_gbps, now_s)
+        is_changed = ingress.generation < (
+            min_generation := self._min_generation.item(ingress.router)
+        )
+        if policies is not ingress.policies or offered_gbps is not self.offered.rate_gbps:
+            flow_gbps = policies.compute_path_flow(offered_gbps)
+            is_changed |= ingress.set_flows(policies, flow_gbps)
+            admitted_gbps = policies.paths.sum_by_demand(flow_gbps)
+            if offered_gbps is not self.offered.rate_gbps:
+                self.offered.set_rates(offered_gbps, now_s)
             self.admitted.set_rates(
                 policies.scatter_rates(admitted_gbps, offered_gbps.shape), now_s
             )
-            self._ingress_at_s = -math.inf
-            self._request_step(self._config.site, now_s)
-        elif expires_at_s > self._expires_at_s:
-            # A renewal costs an update on every arc of its flows, so it waits for another change.
-            renew_at_s = self._sent_expires_at_s - self._pacer.renewal_margin_s
-            self._ingress_at_s = min(self._ingress_at_s, renew_at_s)
-        else:
-            return
-        self._expires_at_s = expires_at_s
-        self._schedule_ingress(now_s)
+        if is_changed or expires_at_s < ingress.promised_until_s:
+            self._request_step(ingress.router, now_s)
+            ingress.start_generation(min_generation, now_s)
+        ingress.set_expiry(expires_at_s, now_s)
 
     def set_config(self, config: RouterConfig, now_s: float) -> None:
         """Keep the flows and the counters. A migration adds or removes only the last ports."""
@@ -139,6 +135,8 @@ class Forwarder:
         self._load_ports(config)
         topology, port_count = self._topology, self._port_count
         self._min_generation = resize_with_zeros(self._min_generation, topology.router_count)
+        self._renewals.set_topology(topology)
+        self._header, self._sender = self._header[:0], self._sender[:0]
         self._urgent_until_s = resize_with_zeros(self._urgent_until_s, topology.arc_count)
 
         def discard_if_invalid(flows: Flows) -> Flows:
@@ -181,10 +179,12 @@ class Forwarder:
         """
         topology, previous_sites = self._topology, self._disconnected_sites
         down_links = [link for link in down_links if 0 <= link < topology.link_count]
-        reverse_gbps = topology.compute_arc_capacity(down_links)[np.arange(topology.arc_count) ^ 1]
-        is_connected = topology.find_reachable_routers([self._config.site], reverse_gbps > 0)
-        self._disconnected_sites = np.flatnonzero(~is_connected)
-        if len(new_sites := np.setdiff1d(self._disconnected_sites, previous_sites)):
+        is_live = topology.compute_arc_capacity(down_links) > 0
+        self._renewals.set_live_arcs(is_live)
+        is_reverse_live = is_live.reshape(-1, 2)[:, ::-1].ravel()
+        is_connected = topology.find_reachable_routers([self._config.site], is_reverse_live)
+        self._disconnected_sites = frozenset(np.flatnonzero(~is_connected).tolist())
+        if new_sites := list(self._disconnected_sites - previous_sites):
             header = Flows.from_parts([*self._received.values(), *self._sent]).header
             header = header[np.isin(header["headend"], new_sites)]
             next_generation = np.zeros_like(self._min_generation)
@@ -209,12 +209,19 @@ class Forwarder:
 
     def merge_vector_clock(self, generation: IntArray) -> None:
         """Merge another router's ``generation[site]``. Entries out of range are ignored."""
-        generation = resize_with_zeros(generation, len(self._min_generation))
-        valid_generation = generation * (generation < MAX_GENERATION)
-        self._min_generation = np.maximum(self._min_generation, valid_generation)
+        if len(generation) != len(self._min_generation):
+            generation = resize_with_zeros(generation, len(self._min_generation))
+        if generation.item(generation.argmax()) >= MAX_GENERATION:
+            generation = generation * (generation < MAX_GENERATION)
+        self._min_generation = np.maximum(self._min_generation, generation)
 
     def receive_update(self, neighbour: int, update: FlowUpdate, now_s: float) -> None:
         self._min_generation = np.maximum(self._min_generation, update.min_generation)
+        if update.leases:
+            self._renewals.receive_leases(neighbour, update.leases, now_s)
+            is_same = not have_changed(self._received.get(neighbour, NO_FLOWS), update.flows, 0.0)
+            if is_same and not self._has_expired_flows:
+                return
         self._request_step(neighbour, now_s)
         self._received[neighbour] = update.flows
 
@@ -222,21 +229,36 @@ class Forwarder:
         self.receive_update(neighbour, FlowUpdate(NO_FLOWS, self._min_generation), now_s)
 
     def get_next_deadline(self) -> float:
-        return self._pacer.get_next_deadline()
+        return min(
+            self._pacer.get_next_deadline(),
+            self._renewals.get_next_deadline(),
+            self._ingress.renew_at_s,
+            self._lease_check_at_s,
+        )
 
     def advance(self, now_s: float) -> dict[int, FlowUpdate]:
         """Run a step if one is due, and return the updates to send, by neighbour."""
         if now_s < self.get_next_deadline():
             return {}
+        if now_s >= self._ingress.renew_at_s:
+            self._ingress.renew_lease(self._topology.router_count, self._settings.cycle_s, now_s)
+        updates = self._run_step(now_s) if now_s >= self._pacer.get_next_deadline() else {}
+        leases = self._renewals.advance(now_s)
+        if now_s >= self._lease_check_at_s and not leases:
+            leases = dict.fromkeys(self._check_leases(now_s), self._renewals.build_request())
+        for neighbour, neighbour_leases in leases.items():
+            flows = self._sent[self.neighbours.index(neighbour)]
+            updates[neighbour] = FlowUpdate(flows, self._min_generation, neighbour_leases)
+        return updates
+
+    def _run_step(self, now_s: float) -> dict[int, FlowUpdate]:
         is_full_step = self._pacer.start_step(now_s)
-        if now_s >= self._ingress_at_s:
-            self._received[self._config.site] = self._build_ingress()
-            self._ingress_at_s, self._sent_expires_at_s = math.inf, self._expires_at_s
-        self._schedule_ingress(now_s)
+        if (flows := self._ingress.take_flows()) is not None:
+            self._received[self._config.site] = flows
         updates = {}
         for port, flows in enumerate(self._forward_flows(now_s)):
             sent = self._sent[port]
-            if (is_full_step or self._is_urgent(sent, now_s)) and _have_changed(sent, flows):
+            if (is_full_step or self._is_urgent(sent, now_s)) and have_changed(sent, flows):
                 self._sent[port] = flows
                 updates[self.neighbours[port]] = FlowUpdate(flows, self._min_generation)
         return updates
@@ -259,20 +281,6 @@ class Forwarder:
         cut_sites = self._topology.arc_head[arcs[capacity_gbps[arcs ^ 1] == 0]]
         return capacity_gbps[arcs], cut_sites.tolist()
 
-    def _schedule_ingress(self, now_s: float) -> None:
-        if self._ingress_at_s < MAX_TIME_S:
-            self._pacer.limit_backoff(self._sent_expires_at_s, max(self._ingress_at_s, now_s))
-
-    def _build_ingress(self) -> Flows:
-        path_flow_gbps = self._path_flow_gbps
-        paths = self._policies.paths.select_paths(path_flow_gbps > 0)
-        header = np.zeros(paths.path_count, FLOW_HEADER)
-        header[:] = self.generation, self._expires_at_s, self._config.site, 0, 0
-        header["segment_count"] = compute_row_lengths(paths.path_offset)
-        path_class = self._policies.policy_class[paths.path_demand]
-        header["class_offset"] = path_class - TrafficClass.DEFAULT
-        return Flows(header, path_flow_gbps[path_flow_gbps > 0], paths.arc)
-
     def _request_step(self, sender: int, now_s: float) -> None:
         """Call this before the flows from ``sender`` are replaced."""
         self._pacer.request_step(
@@ -286,56 +294,90 @@ class Forwarder:
 
     def _forward_flows(self, now_s: float) -> Iterator[Flows]:
         """Update the reading, and return the flows that leave by each port."""
-        flows = self._collect_flows(now_s)
-        is_delivered = flows.header["segment_count"] == 0
+        flows, is_unexpired = self._collect_flows(now_s)
+        segment_count = flows.header["segment_count"].astype(np.intp)
+        first_hop = segment_count.cumsum() - segment_count
+        is_delivered = segment_count == 0
         port = np.full(len(is_delivered), -1, np.int16)
-        port[~is_delivered] = self._arc_port[
-            flows.segment[flows.segment_offset[:-1][~is_delivered]]
-        ]
-        is_unexpired = flows.header["expires_at_s"] > now_s
+        if len(flows.segment):
+            port = self._arc_port.take(flows.segment.take(first_hop, mode="clip"))
+            port[is_delivered] = -1
         is_current = is_unexpired & self._find_current_flows(flows, port)
 
-        transit = np.argsort(port, kind="stable")[np.count_nonzero(port < 0) :]
-        port, rate_gbps = port[transit], flows.rate_gbps[transit]
-        class_offset = flows.header["class_offset"][transit].astype(np.int32)
-        class_count = CLASS_COUNT if class_offset.any() else 1
-        flow_class = class_offset + TrafficClass.DEFAULT if class_count > 1 else 0
-        flow_slice = self._config.network.site_slice[flows.header["headend"][transit]]
-        shape = (class_count, *self._config.policer_share.shape)
-        queue = (flow_class * shape[1] + flow_slice) * self._port_count + port
-        load_gbps = sum_by_index(queue, rate_gbps * is_current[transit], math.prod(shape))
+        transit = port.argsort(kind="stable")[np.count_nonzero(port < 0) :]
+        header, port = flows.header.take(transit), port.take(transit)
+        rate_gbps, is_current = flows.rate_gbps.take(transit), is_current.take(transit)
+        shape = (1, *self._config.policer_share.shape)
+        queue = self._config.network.site_slice.take(header["headend"]) * self._port_count + port
+        if np.count_nonzero(header["class_offset"]):
+            shape = (CLASS_COUNT, *shape[1:])
+            flow_class = header["class_offset"].astype(np.int32) + TrafficClass.DEFAULT
+            queue += flow_class * (shape[1] * self._port_count)
+        current_gbps = rate_gbps * is_current
+        load_gbps = sum_by_index(queue, current_gbps, math.prod(shape)).reshape(shape)
+        replaced_gbps = sum_by_index(queue, rate_gbps - current_gbps, math.prod(shape))
         delivered_gbps = float(flows.rate_gbps[is_delivered].sum())
-        is_replaced = ~is_current[transit]
-        replaced_gbps = sum_by_index(queue, rate_gbps * is_replaced, math.prod(shape))
         pass_fraction = self._apply_links(
-            load_gbps.reshape(shape),
-            replaced_gbps.reshape(shape).sum(axis=0),
-            delivered_gbps,
-            now_s,
+            load_gbps, replaced_gbps.reshape(shape).sum(axis=0), delivered_gbps, now_s
         )
 
         # A replaced flow is forwarded as before: each arc decides for itself what to count.
-        rate_gbps *= pass_fraction.ravel()[queue]
+        rate_gbps *= pass_fraction.take(queue)
         sent_gbps = sum_by_index(port, rate_gbps, self._port_count)
         self.transmitted.set_rates(np.minimum(sent_gbps, self._capacity_gbps), now_s)
-        has_passed = rate_gbps > 0
-        port_offset = np.searchsorted(port[has_passed], np.arange(self._port_count + 1))
-        return _pop_segments(flows, transit[has_passed], rate_gbps[has_passed], port_offset)
+        if len(passed := rate_gbps.nonzero()[0]) < len(port):
+            header, rate_gbps = header.take(passed), rate_gbps.take(passed)
+            port, transit = port.take(passed), transit.take(passed)
+        port_offset = port.searchsorted(np.arange(self._port_count + 1))
+        return pop_segments(header, rate_gbps, flows.segment, first_hop.take(transit), port_offset)
 
-    def _collect_flows(self, now_s: float) -> Flows:
-        """Return the flows that arrive. Those of an adjacent headend stop when they expire."""
+    def _collect_flows(self, now_s: float) -> tuple[Flows, BoolArray]:
+        """Return the flows that arrive, and whether each is unexpired.
+
+        Those of an adjacent headend stop when they expire.
+        """
         # A cut-off neighbour's stream, and so its last update, outlives its links.
         parts = {site: part for site, part in self._received.items() if site not in self._cut_sites}
         flows = Flows.from_parts(list(parts.values()))
-        sender = np.repeat(list(parts), [len(part.header) for part in parts.values()])
-        ends_at_s = np.where(
-            sender == flows.header["headend"], flows.header["expires_at_s"], np.inf
+        self._header = flows.header
+        self._sender = np.array(list(parts), np.int32).repeat(
+            [len(each.header) for each in parts.values()]
         )
-        ends_at_s += 2 * self._pacer.backoff_s  # The step that sends a renewal is postponed too.
-        flows.rate_gbps[ends_at_s <= now_s] = 0.0
-        if (next_end_s := ends_at_s[ends_at_s > now_s].min(initial=math.inf)) < MAX_TIME_S:
-            self._pacer.request_step(next_end_s, is_urgent=False)
-        return flows
+        expires_at_s = self._renewals.compute_expiry(flows.header)
+        first_expiry_s = float(expires_at_s.min(initial=math.inf))
+        self._has_expired_flows = first_expiry_s <= now_s
+        if self._has_expired_flows:
+            flows.rate_gbps[self._compute_stop_times(expires_at_s) <= now_s] = 0.0
+        self._schedule_lease_check(expires_at_s, first_expiry_s, now_s)
+        return flows, expires_at_s > now_s
+
+    def _compute_stop_times(self, expires_at_s: FloatArray) -> FloatArray:
+        """Only an adjacent headend's flows stop. The step that resends them is postponed too."""
+        is_adjacent = self._sender == self._header["headend"]
+        return np.where(is_adjacent, expires_at_s + 2 * self._pacer.backoff_s, np.inf)
+
+    def _schedule_lease_check(
+        self, expires_at_s: FloatArray, first_expiry_s: float, now_s: float
+    ) -> None:
+        # The minimum bounds the wait after a backward step of the clock.
+        self._request_at_s = min(self._request_at_s, now_s + REQUEST_INTERVAL_S)
+        check_at_s = max(first_expiry_s - REQUEST_MARGIN_S, self._request_at_s)
+        if first_expiry_s < check_at_s:
+            stops_at_s = self._compute_stop_times(expires_at_s)
+            check_at_s = float(stops_at_s[stops_at_s > now_s].min(initial=check_at_s))
+        self._lease_check_at_s = check_at_s if check_at_s < MAX_TIME_S else math.inf
+
+    def _check_leases(self, now_s: float) -> set[int]:
+        """Return the neighbours from which to request renewals."""
+        expires_at_s, senders = self._renewals.compute_expiry(self._header), set()
+        is_expiring = expires_at_s - REQUEST_MARGIN_S <= now_s
+        if now_s >= self._request_at_s and is_expiring.any():
+            self._request_at_s = now_s + REQUEST_INTERVAL_S
+            senders = set(self._sender[is_expiring].tolist()) - {self._config.site}
+        if (self._compute_stop_times(expires_at_s) <= now_s).any():
+            self._pacer.request_step(now_s, is_urgent=False)
+        self._schedule_lease_check(expires_at_s, float(expires_at_s.min(initial=math.inf)), now_s)
+        return senders
 
     def _find_current_flows(self, flows: Flows, port: IntArray) -> BoolArray:
         """Apply rules 1 and 2 of the module docstring. Port -1 is local delivery."""
@@ -362,13 +404,16 @@ class Forwarder:
         self.dropped.set_rates((load_gbps - passed_gbps).sum(axis=(0, 1)), now_s)
         # Loss on a bundle without a live member does not count as a policer drop.
         policer_drop_gbps = (slice_load_gbps - policed_gbps) * (capacity_gbps > 0)
-        replaced_gbps = limit_replaced_load(replaced_gbps, slice_load_gbps, share, capacity_gbps)
-        slice_load_gbps = slice_load_gbps + replaced_gbps
+        if np.count_nonzero(replaced_gbps):
+            replaced_gbps = limit_replaced_load(
+                replaced_gbps, slice_load_gbps, share, capacity_gbps
+            )
+            slice_load_gbps = slice_load_gbps + replaced_gbps
         if not (
             capacity_gbps is self.reading.capacity_gbps
             and delivered_gbps == self.reading.delivered_gbps
-            and np.array_equal(slice_load_gbps, self.reading.slice_load_gbps)
-            and np.array_equal(policer_drop_gbps, self.reading.policer_drop_gbps)
+            and slice_load_gbps.tobytes() == self.reading.slice_load_gbps.tobytes()
+            and policer_drop_gbps.tobytes() == self.reading.policer_drop_gbps.tobytes()
             and replaced_gbps.any() == self.reading.replaced_gbps.any()
         ):
             arrays = capacity_gbps, slice_load_gbps, policer_drop_gbps
@@ -382,36 +427,17 @@ class Forwarder:
         """Sample the readings during a change. Log those that are settled or next to a fault."""
         reading, logged = self.reading, self._logged_reading
         is_due = reading.time_s >= logged.time_s + self._settings.cycle_s / SAMPLES_PER_CYCLE
-        has_fault = reading.capacity_gbps is not logged.capacity_gbps or any(
-            each.policer_drop_gbps.any()
-            or (each.slice_load_gbps.sum(axis=0) > each.capacity_gbps).any()
-            for each in (reading, logged)
-        )
-        if is_due or has_fault or not reading.replaced_gbps.any():
+        if (
+            is_due
+            or not reading.replaced_gbps.any()
+            or reading.capacity_gbps is not logged.capacity_gbps
+            or _has_drops(reading)
+            or _has_drops(logged)
+        ):
             self._logged_reading = reading
             self._log(reading)
 
 
-def _pop_segments(
-    flows: Flows, selected: IntArray, rate_gbps: FloatArray, port_offset: IntArray
-) -> Iterator[Flows]:
-    """Yield each port's part of ``selected`` at ``rate_gbps``, without the first segments."""
-    segment_count = flows.header["segment_count"][selected] - 1
-    offset = build_offsets(segment_count)
-    shift = flows.segment_offset[selected] + 1 - offset[:-1]
-    for start, end in itertools.pairwise(port_offset.tolist()):
-        header = flows.header.take(selected[start:end])
-        header["segment_count"] = segment_count[start:end]
-        hop = shift[start:end].repeat(segment_count[start:end])
-        hop += np.arange(offset[start], offset[end], dtype=np.int32)
-        # A view of rate_gbps would keep all ports' rates in memory.
-        yield Flows(header, rate_gbps[start:end].copy(), flows.segment[hop])
-
-
-def _have_changed(old: Flows, new: Flows) -> bool:
-    if (
-        old.header.tobytes() != new.header.tobytes()
-        or old.segment.tobytes() != new.segment.tobytes()
-    ):
-        return True
-    return bool((np.abs(new.rate_gbps - old.rate_gbps) > RATE_TOLERANCE * old.rate_gbps).any())
+def _has_drops(reading: LinkLoadChanged) -> bool:
+    is_overloaded = reading.slice_load_gbps.sum(axis=0) > reading.capacity_gbps
+    return bool(reading.policer_drop_gbps.any() or is_overloaded.any())

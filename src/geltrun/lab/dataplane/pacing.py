@@ -26,22 +26,22 @@ class StepPacer:
     def __init__(self, settings: ClusterSettings, max_segment_depth: int) -> None:
         self._epoch_s = settings.epoch_s
         hop_s = PROPAGATION_CYCLES * settings.cycle_s / max_segment_depth
-        self._interval_s = min(hop_s, MAX_STEP_INTERVAL_S)
+        self.interval_s = min(hop_s, MAX_STEP_INTERVAL_S)
         # Flows are renewed this long before they expire, so that none expires in transit.
-        self.renewal_margin_s = (max_segment_depth + MAX_BACKOFF_STEPS) * self._interval_s
+        self.renewal_margin_s = (max_segment_depth + MAX_BACKOFF_STEPS) * self.interval_s
         self.backoff_s, self._was_late = 0.0, False
         self._full_step_at_s = self._urgent_step_at_s = math.inf
 
     def request_step(self, now_s: float, is_urgent: bool) -> None:
         earliest_s = now_s + self.backoff_s
-        index = math.floor((earliest_s - self._epoch_s) / self._interval_s) + 1
-        self._full_step_at_s = min(self._full_step_at_s, self._epoch_s + index * self._interval_s)
+        index = math.floor((earliest_s - self._epoch_s) / self.interval_s) + 1
+        self._full_step_at_s = min(self._full_step_at_s, self._epoch_s + index * self.interval_s)
         if is_urgent:
             self._urgent_step_at_s = min(self._urgent_step_at_s, now_s + URGENT_STEP_INTERVAL_S)
 
     def limit_backoff(self, expires_at_s: float, now_s: float) -> None:
         """Request a step whose updates arrive before the sent flows expire."""
-        remaining_s = max(expires_at_s - 2 * self._interval_s - now_s, 0.0)
+        remaining_s = max(expires_at_s - 2 * self.interval_s - now_s, 0.0)
         self.request_step(now_s - max(self.backoff_s - remaining_s, 0.0), is_urgent=False)
 
     def get_next_deadline(self) -> float:
@@ -56,6 +56,6 @@ class StepPacer:
             self._was_late = lateness_s > TOLERATED_LATENESS_S
             excess_s = 0.0 if is_pause else max(lateness_s - TOLERATED_LATENESS_S, 0.0)
             step_count = min(BACKOFF_STEPS_PER_S * excess_s, MAX_BACKOFF_STEPS)
-            self.backoff_s = step_count * self._interval_s
+            self.backoff_s = step_count * self.interval_s
             self._full_step_at_s = math.inf
         return lateness_s >= 0

@@ -15,8 +15,10 @@ from geltrun.model.errors import InputError
 from geltrun.model.flows import (
     FLOW_HEADER,
     MAX_GENERATION,
+    FlowLeases,
     Flows,
     FlowUpdate,
+    LeaseKind,
     SiteConditions,
     TrafficReading,
 )
@@ -47,28 +49,44 @@ _get_scalars = attrgetter(*_SCALAR_NAMES)
 
 
 def encode_flow_update(update: FlowUpdate) -> forwarding_pb2.FlowUpdate:
-    return forwarding_pb2.FlowUpdate(
+    message = forwarding_pb2.FlowUpdate(
         header=update.flows.header.tobytes(),
         rate_gbps=pack_array(update.flows.rate_gbps, FLOAT64),
         segment=pack_array(update.flows.segment, INT32),
         min_generation=pack_array(update.min_generation, INT64),
         site_count=len(update.min_generation),
     )
+    if leases := update.leases:
+        message.lease_generation = pack_array(leases.generation, INT64)
+        message.lease_expires_at_s = pack_array(leases.expires_at_s, FLOAT64)
+        message.lease_kind = leases.kind
+    return message
 
 
 def decode_flow_update(message: forwarding_pb2.FlowUpdate, topology: Topology) -> FlowUpdate:
     """The segments need not form a path. A router drops a flow whose next one is not its own."""
-    header = unpack_array(message, "header", FLOW_HEADER)
-    check_range(header["headend"], "headend", topology.router_count)
-    segment = unpack_array(message, "segment", INT32, int(header["segment_count"].sum()))
+
+    def unpack_by_router(name: str, dtype: np.dtype[Any]) -> np.ndarray[Any, Any]:
+        array = unpack_array(message, name, dtype, message.site_count or router_count)
+        return array if len(array) == router_count else resize_with_zeros(array, router_count)
+
+    header, router_count = unpack_array(message, "header", FLOW_HEADER), topology.router_count
+    check_range(header["headend"], "headend", router_count)
+    segment = unpack_array(message, "segment", INT32, int(np.add.reduce(header["segment_count"])))
     check_range(segment, "segment", topology.arc_count)
     flows = Flows(header, unpack_rates(message, "rate_gbps", len(header)), segment)
-    min_generation = resize_with_zeros(
-        unpack_array(message, "min_generation", INT64, message.site_count or topology.router_count),
-        topology.router_count,
-    )
+    min_generation = unpack_by_router("min_generation", INT64)
     check_range(min_generation, "min_generation", MAX_GENERATION)
-    return FlowUpdate(flows, min_generation)
+    if not (message.lease_generation or message.lease_expires_at_s):
+        return FlowUpdate(flows, min_generation)
+    generation = unpack_by_router("lease_generation", INT64)
+    check_range(generation, "lease_generation", MAX_GENERATION)
+    if np.isnan(expires_at_s := unpack_by_router("lease_expires_at_s", FLOAT64)).any():
+        raise InputError("field lease_expires_at_s holds nan")
+    if message.lease_kind >= len(LeaseKind):
+        raise InputError(f"lease_kind is {message.lease_kind}; expected below {len(LeaseKind)}")
+    leases = FlowLeases(generation, expires_at_s, LeaseKind(message.lease_kind))
+    return FlowUpdate(flows, min_generation, leases)
 
 
 def encode_link_state(update: LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate:

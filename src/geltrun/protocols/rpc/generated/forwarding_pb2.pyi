@@ -17,18 +17,24 @@ class IngressAnnouncement(_message.Message):
     def __init__(self, state: _Optional[str] = ...) -> None: ...
 
 class FlowUpdate(_message.Message):
-    __slots__ = ("header", "rate_gbps", "segment", "min_generation", "site_count")
+    __slots__ = ("header", "rate_gbps", "segment", "min_generation", "site_count", "lease_generation", "lease_expires_at_s", "lease_kind")
     HEADER_FIELD_NUMBER: _ClassVar[int]
     RATE_GBPS_FIELD_NUMBER: _ClassVar[int]
     SEGMENT_FIELD_NUMBER: _ClassVar[int]
     MIN_GENERATION_FIELD_NUMBER: _ClassVar[int]
     SITE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    LEASE_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    LEASE_EXPIRES_AT_S_FIELD_NUMBER: _ClassVar[int]
+    LEASE_KIND_FIELD_NUMBER: _ClassVar[int]
     header: bytes
     rate_gbps: bytes
     segment: bytes
     min_generation: bytes
     site_count: int
-    def __init__(self, header: _Optional[bytes] = ..., rate_gbps: _Optional[bytes] = ..., segment: _Optional[bytes] = ..., min_generation: _Optional[bytes] = ..., site_count: _Optional[int] = ...) -> None: ...
+    lease_generation: bytes
+    lease_expires_at_s: bytes
+    lease_kind: int
+    def __init__(self, header: _Optional[bytes] = ..., rate_gbps: _Optional[bytes] = ..., segment: _Optional[bytes] = ..., min_generation: _Optional[bytes] = ..., site_count: _Optional[int] = ..., lease_generation: _Optional[bytes] = ..., lease_expires_at_s: _Optional[bytes] = ..., lease_kind: _Optional[int] = ...) -> None: ...
 
 class LinkStateUpdate(_message.Message):
     __slots__ = ("advertisements", "record_sequence", "witnessed_sequence", "needs_confirmation", "intent", "clock_s", "generations", "loan_revocations", "grant_resets", "frozen_shares", "share_records", "is_clock_provisional", "is_overloaded", "clock_vote_s", "clock_voters", "is_signal_unknown", "settle_duration_s", "clock_vote_offsets_s", "lost_sequence", "request_id", "response_id", "responds_in_stream")

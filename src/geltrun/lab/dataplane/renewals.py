@@ -1,0 +1,148 @@
+"""Tells all routers of the headends' renewed leases, without resending their flows. No I/O.
+
+Renewals ascend a spanning tree of the link state, and its root announces them to all routers. A
+round costs a few messages per router, where resending costs one per arc and hop. If flows near
+their expiry all the same, each router on their path requests the renewals from the one before it.
+
+Only a headend extends its own lease, so a lost message can make flows expire early, never late.
+"""
+
+import math
+from typing import Any
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
+from geltrun.model.flows import FlowLeases, LeaseKind
+from geltrun.model.topology import Topology
+
+ROUND_INTERVAL_S = 2.0  # all headends start their renewals at multiples of this
+HOP_DELAY_S = 0.05  # a router collects its children's renewals for this long
+ROOT_DELAY_S = 0.5  # and the root for this long
+REQUEST_MARGIN_S = 6.0  # requests start this long before an expiry, and each lasts as long
+REQUEST_INTERVAL_S = REQUEST_MARGIN_S / 2
+
+
+class RenewalTree:
+    def __init__(self, topology: Topology, router: int) -> None:
+        self._router = router
+        no_generation, no_expiry_s = np.zeros(0, np.int64), np.zeros(0)
+        self._known = FlowLeases(no_generation, no_expiry_s, LeaseKind.REPORT)
+        self._announced = FlowLeases(no_generation, no_expiry_s, LeaseKind.ANNOUNCEMENT)
+        self._ascend_at_s = self._descend_at_s = self._answer_at_s = math.inf
+        self._requested_at_s: dict[int, float] = {}  # by neighbour: of its last request
+        self.set_topology(topology)
+
+    def set_topology(self, topology: Topology) -> None:
+        self._topology, self._requested_at_s = topology, {}
+        self._known = _resize_leases(self._known, topology.router_count)
+        self._announced = _resize_leases(self._announced, topology.router_count)
+        self.set_live_arcs(topology.compute_arc_capacity() > 0)
+
+    def set_live_arcs(self, is_live: BoolArray) -> None:
+        self._is_live = is_live
+        self._parent: IntArray | None = None  # [router], computed when it is needed
+
+    def renew_lease(self, generation: int, expires_at_s: float, now_s: float) -> None:
+        """Extend the lease of this headend's flows of ``generation``."""
+        self._known.generation[self._router] = generation
+        self._known.expires_at_s[self._router] = expires_at_s
+        round_at_s = (now_s // ROUND_INTERVAL_S + 1) * ROUND_INTERVAL_S
+        self._schedule_reports(round_at_s, now_s)
+
+    def receive_leases(self, neighbour: int, leases: FlowLeases, now_s: float) -> None:
+        is_announcement = leases.kind is LeaseKind.ANNOUNCEMENT
+        if _merge_leases(self._known, leases):
+            self._schedule_reports(math.inf if is_announcement else now_s + HOP_DELAY_S, now_s)
+        if is_announcement and _merge_leases(self._announced, leases):
+            self._descend_at_s = now_s
+        if leases.kind is LeaseKind.REQUEST:
+            self._requested_at_s[neighbour] = now_s
+            if _find_later_leases(leases, self._known).any():
+                self._answer_at_s = min(self._answer_at_s, now_s + HOP_DELAY_S)
+
+    def build_request(self) -> FlowLeases:
+        return _copy_leases(self._known)._replace(kind=LeaseKind.REQUEST)
+
+    def compute_expiry(self, header: np.ndarray[Any, Any]) -> FloatArray:
+        """Return the end of each flow's lease, with its renewals."""
+        headend, known = header["headend"], self._known
+        is_renewed = known.generation.take(headend) == header["generation"]
+        renewed_s = np.where(is_renewed, known.expires_at_s.take(headend), -np.inf)
+        expires_at_s: FloatArray = np.maximum(header["expires_at_s"], renewed_s)
+        return expires_at_s
+
+    def get_next_deadline(self) -> float:
+        return min(self._ascend_at_s, self._descend_at_s, self._answer_at_s)
+
+    def advance(self, now_s: float) -> dict[int, FlowLeases]:
+        """Return the leases to send, by neighbour."""
+        if now_s < self.get_next_deadline():
+            return {}
+        if self._parent is None:
+            self._parent = _build_tree(self._topology, self._is_live, self._router)
+        parent, messages = int(self._parent[self._router]), {}
+        if now_s >= self._descend_at_s:
+            self._descend_at_s = math.inf
+            if parent < 0:
+                _merge_leases(self._announced, self._known)
+            children = np.flatnonzero(self._parent == self._router).tolist()
+            messages = dict.fromkeys(children, _copy_leases(self._announced))
+        if now_s >= self._ascend_at_s:
+            self._ascend_at_s = math.inf
+            if parent < 0:
+                self._descend_at_s = min(self._descend_at_s, now_s + ROOT_DELAY_S)
+            else:
+                messages[parent] = _copy_leases(self._known)
+        if now_s >= self._answer_at_s:
+            # A neighbour gets one message at a time, so its answer can wait for the next.
+            requesters = self._list_requesters(now_s)
+            self._answer_at_s = now_s + HOP_DELAY_S if messages.keys() & requesters else math.inf
+            messages = dict.fromkeys(requesters, _copy_leases(self._known)) | messages
+        return messages
+
+    def _schedule_reports(self, ascend_at_s: float, now_s: float) -> None:
+        self._ascend_at_s = min(self._ascend_at_s, ascend_at_s)
+        if self._list_requesters(now_s):
+            self._answer_at_s = min(self._answer_at_s, now_s + HOP_DELAY_S)
+
+    def _list_requesters(self, now_s: float) -> list[int]:
+        requests = self._requested_at_s.items()
+        return [router for router, time_s in requests if 0 <= now_s - time_s < REQUEST_MARGIN_S]
+
+
+def _build_tree(topology: Topology, is_live: BoolArray, router: int) -> IntArray:
+    """Return each router's parent, or -1. The root is the first router that ``router`` reaches."""
+    is_live = is_live.reshape(-1, 2).any(axis=1).repeat(2)
+    tail, head = topology.arc_tail[is_live], topology.arc_head[is_live]
+    is_reached = np.zeros(topology.router_count, bool)
+    is_reached[topology.find_reachable_routers([router], is_live).argmax()] = True
+    parent = np.full(topology.router_count, -1)
+    while (is_leaving := is_reached[tail] & ~is_reached[head]).any():
+        np.maximum.at(parent, head[is_leaving], tail[is_leaving])
+        is_reached[head[is_leaving]] = True
+    return parent
+
+
+def _find_later_leases(leases: FlowLeases, other: FlowLeases) -> BoolArray:
+    """Return whether ``other`` is later, by router."""
+    is_later = (other.generation == leases.generation) & (other.expires_at_s > leases.expires_at_s)
+    return np.asarray(is_later | (other.generation > leases.generation))
+
+
+def _merge_leases(leases: FlowLeases, other: FlowLeases) -> bool:
+    """Update ``leases`` in place, and return whether it has changed."""
+    is_later = _find_later_leases(leases, other)
+    np.copyto(leases.generation, other.generation, where=is_later)
+    np.copyto(leases.expires_at_s, other.expires_at_s, where=is_later)
+    return bool(is_later.any())
+
+
+def _copy_leases(leases: FlowLeases) -> FlowLeases:
+    return _resize_leases(leases, len(leases.generation))
+
+
+def _resize_leases(leases: FlowLeases, router_count: int) -> FlowLeases:
+    generation = resize_with_zeros(leases.generation, router_count)
+    expires_at_s = resize_with_zeros(leases.expires_at_s, router_count)
+    return FlowLeases(generation, expires_at_s, leases.kind)
