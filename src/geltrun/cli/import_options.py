@@ -25,6 +25,8 @@ def add_file_options(parser: argparse.ArgumentParser) -> None:
     add = Options(parser.add_argument_group("input files")).add
     add("--traffic FILE", Path, "CSV, text matrices, REPETITA, SNDlib or .npz")
     add("--sites FILE", Path, "CSV with site,latitude,longitude")
+    add("--routers FILE", Path, "CSV with router,site, for a topology whose links join routers")
+    add("--one-router-per-site", bool, "ignore the topology's device columns")
     add("--traffic-unit UNIT", str, _UNIT_HELP, choices=TRAFFIC_UNITS)
     add(
         "--traffic-interval S",
@@ -93,6 +95,8 @@ def build_topology_options(arguments: argparse.Namespace) -> TopologyOptions:
         arguments.directed,
         build_mapping(arguments.column),
         arguments.active_status,
+        arguments.routers,
+        arguments.one_router_per_site,
     )
 
 

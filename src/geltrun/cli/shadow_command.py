@@ -66,7 +66,9 @@ def run_command(arguments: argparse.Namespace) -> None:
         raise InputError(f"{directory.root} is neither empty nor a shadow cluster; choose another")
     if arguments.gobgp_port and not arguments.identifiers:
         raise InputError("--gobgp-port requires --identifiers, the network's addresses and SIDs")
+    arguments.one_router_per_site = True
     topology = import_topology(arguments.topology, build_topology_options(arguments))
+    topology.check_one_router_per_site("geltrun shadow")
     topology = _align_topology(topology, directory, arguments.deployment)
     identifiers = arguments.identifiers and import_identifiers(arguments.identifiers, topology)
     with hold_lock(directory.root / LOCK_NAME):

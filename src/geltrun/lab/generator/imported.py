@@ -24,7 +24,9 @@ def synthesize_traffic(
     if mean is None:
         arc_weight = np.where(topology.compute_arc_capacity() > 0, topology.arc_latency_ms, np.inf)
         source, target = np.indices((topology.site_count,) * 2)
-        latency_ms = compute_distances(topology, arc_weight, source.ravel(), target.ravel())
+        first_router = np.unique(topology.router_site, return_index=True)[1]
+        source_router = first_router[source.ravel()]
+        latency_ms = compute_distances(topology, arc_weight, source_router, target.ravel())
         mean = generate_gravity_matrix(
             rng, latency_ms.reshape(source.shape), MAX_GRAVITY_PAIR_COUNT
         )

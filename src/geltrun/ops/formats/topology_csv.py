@@ -90,16 +90,24 @@ def _read_site_rows(path: Path) -> list[Row]:
     return list(limit_rows(read_table(path, ["site"], Schema(SITE_FIELDS)), limits.MAX_SITE_COUNT))
 
 
-def read_routers(path: Path, site_rows: Sequence[Row]) -> Routers:
-    """``site_rows`` are the rows of ``sites.csv``."""
-    site_index = index_names(row.get_text("site") for row in site_rows)
-    router_site: dict[str, int] = {}
+def read_router_rows(path: Path) -> dict[str, Row]:
+    """Return the rows of a table of routers and their sites, by router name."""
+    router_rows: dict[str, Row] = {}
     rows = read_table(path, ["router", "site"], Schema(ROUTER_FIELDS))
     for row in limit_rows(rows, limits.MAX_SITE_COUNT):
         name = parse_name(row, "router", row.get_text("router"))
-        if name in router_site:
+        if router_rows.setdefault(name, row) is not row:
             raise row.build_error("router", "a name that no earlier row has")
-        router_site[name] = row.parse_site("site", site_index, "a site of sites.csv")
+    return router_rows
+
+
+def read_routers(path: Path, site_rows: Sequence[Row]) -> Routers:
+    """``site_rows`` are the rows of ``sites.csv``."""
+    site_index = index_names(row.get_text("site") for row in site_rows)
+    router_site = {
+        name: row.parse_site("site", site_index, "a site of sites.csv")
+        for name, row in read_router_rows(path).items()
+    }
     if empty_sites := set(site_index.values()).difference(router_site.values()):
         raise site_rows[min(empty_sites)].build_error("site", f"a site with a row in {path.name}")
     return Routers(tuple(router_site), np.array(list(router_site.values()), np.int32))

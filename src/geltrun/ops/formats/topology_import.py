@@ -15,6 +15,7 @@ from geltrun.model.geography import FIBER_KM_PER_MS, estimate_latency_ms
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.columns import format_names, log_count, normalize_header
 from geltrun.ops.formats.graph_files import MAX_EDGE_COUNT, GraphFile, read_graph_file
+from geltrun.ops.formats.router_import import connect_devices, group_routers
 from geltrun.ops.formats.table import MISSING_VALUES, Row, fold_spelling, strip_zero_fraction
 from geltrun.ops.formats.topology_csv import (
     Link,
@@ -22,7 +23,9 @@ from geltrun.ops.formats.topology_csv import (
     build_topology,
     index_names,
     parse_link_names,
+    parse_name,
     parse_sites,
+    read_router_rows,
     read_sites,
 )
 from geltrun.ops.formats.units import GBPS_PER_UNIT, KM_PER_UNIT, MS_PER_UNIT, Quantity
@@ -55,6 +58,8 @@ class TopologyOptions:
     is_directed: bool | None = None  # each row is one direction of a link; None follows the file
     columns: Mapping[str, str] = field(default_factory=dict)  # column to the file's header
     active_statuses: Collection[str] = ()  # if given, every other status is out of service
+    routers_path: Path | None = None  # a table of routers and their sites; the links join routers
+    ignores_devices: bool = False  # each site is one router, whatever the device columns say
 
 
 def import_topology(path: Path | str, options: TopologyOptions | None = None) -> Topology:
@@ -71,7 +76,15 @@ def import_topology(path: Path | str, options: TopologyOptions | None = None) ->
         edges = _select_two_ended_edges(edges, listed_names)
     edges = _qualify_circuit_ids(path, edges)
     limits.check_count(path, "edges", len(edges), 1, MAX_EDGE_COUNT)
-    sites, node_index = _convert_nodes(graph.nodes or _collect_nodes(edges), listed_sites)
+    nodes, router_sites = graph.nodes or _collect_nodes(edges), dict[str, str]()
+    if options.routers_path:
+        rows = read_router_rows(options.routers_path).items()
+        router_sites = {name: parse_name(row, "site", row.get_text("site")) for name, row in rows}
+    elif graph.nodes is None and not options.ignores_devices:
+        edges, router_sites = connect_devices(path, edges)
+        nodes = _collect_nodes(edges)
+    has_routers = bool(router_sites or options.routers_path)
+    sites, node_index = _convert_nodes(nodes, None if has_routers else listed_sites)
     if graph.has_indexed_nodes and list(node_index.values()) != list(range(len(node_index))):
         logger.warning("%s: the sites keep this file's order, to which its demands refer", path)
         order = dict.fromkeys([*node_index.values(), *range(len(sites))])
@@ -82,7 +95,10 @@ def import_topology(path: Path | str, options: TopologyOptions | None = None) ->
         is_directed = graph.is_directed or _infer_directed(path, graph, edges, links)
     if is_directed:
         links = _merge_directions(path, links)
-    return _fill_latency(path, build_topology(path, sites, links), options.default_latency_ms)
+    topology = build_topology(path, sites, links)
+    if has_routers:
+        topology = group_routers(options.routers_path or path, topology, router_sites, listed_sites)
+    return _fill_latency(path, topology, options.default_latency_ms)
 
 
 def _remove_comments(path: Path, edges: list[Row], listed_names: set[str]) -> list[Row]:
@@ -356,7 +372,7 @@ def _join_arcs(forward: Link, reverse: Link) -> Link:
 
 
 def _fill_latency(path: Path, topology: Topology, default_latency_ms: float) -> Topology:
-    source, target = topology.link_source, topology.link_target
+    source, target = topology.router_site[[topology.link_source, topology.link_target]]
     latitude, longitude = topology.latitude, topology.longitude
     ends = latitude[source], longitude[source], latitude[target], longitude[target]
     estimate_ms = estimate_latency_ms(*ends).round(3)
