@@ -19,7 +19,14 @@ from msgspec import structs
 from checking.relay_bugs import RELAY_BUGS, RelayBug
 from geltrun.model.deployment import Network
 from geltrun.model.link_state import LinkState
-from geltrun.model.shares import SHARE_UNIT_COUNT, GrantRequest, MemberReport, Records, RelayUpdate
+from geltrun.model.shares import (
+    SHARE_UNIT_COUNT,
+    GrantRequest,
+    MemberReport,
+    PackedArray,
+    Records,
+    RelayUpdate,
+)
 from geltrun.model.topology import Topology
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.owner import ShareOwner
@@ -136,12 +143,12 @@ def _relay_records(state: State, grants: Records, site: int, bug: RelayBug) -> R
     relays = {site: RelayTables(CONFIGS[site]) for site in VIEW.relays.values()}
     no_grants = structs.replace(grants, time_s=np.full_like(grants.time_s, -math.inf))
     for sender, acknowledged_s in enumerate(state.acknowledged_s):
-        fields = no_grants if sender else grants, acknowledged_s, False
+        fields = no_grants if sender else grants, PackedArray.from_array(acknowledged_s), False
         report = MemberReport(sender, state.now_s, None, *fields)
         relays[VIEW.relays[SITE_SLICE[sender]]].merge_member_report(report, math.inf)
     for sender, relay in relays.items():
         challenge_s = state.headends[sender].get_challenges(VIEW.is_reachable)
-        reports = relay.build_reports(VIEW, 0 * _SHARE[0], False, state.now_s, challenge_s)
+        reports = relay.build_reports(VIEW, 0 * _SHARE[0], state.now_s, challenge_s)
         for receiver, report in reports if sender else bug(reports):
             relays[receiver].merge_relay_report(SITE_SLICE[sender], report, math.inf)
     relay = relays[VIEW.relays[SITE_SLICE[site]]]
@@ -173,7 +180,7 @@ def _change_headend(state: State, site: int) -> tuple[State, HeldGrants, float]:
 def _deliver_grant(state: State, grants: Records, site: int, bug: RelayBug) -> State:
     state, headend, clock_s = _change_headend(state, site)
     grants = _relay_records(state, grants, site, bug).grants
-    headend.merge_grants(grants, [0], VIEW.is_reachable, site in VIEW.relays.values(), clock_s)
+    headend.merge_grants(grants, grants.share_units, [0], VIEW.is_reachable, clock_s)
     return state
 
 

@@ -1,11 +1,13 @@
 """The values with which slices lend each other their shares. See ``router.shares``.
 
 Every message carries state and not a delta, so it may be lost, repeated, reordered or superseded.
+It omits only what the receiver has confirmed.
 """
 
 import math
 from dataclasses import dataclass
 from enum import StrEnum
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -15,6 +17,7 @@ from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_ze
 # A granted share is rounded down to a multiple of its inverse.
 SHARE_UNIT_COUNT = 2**16 - 1
 RECORD_TIME_COUNT = 4
+GRANT_TIME_STEP_S = 0.25  # see ``SliceGrants``
 
 
 class ShareMode(StrEnum):
@@ -74,6 +77,35 @@ class Records(msgspec.Struct, frozen=True):
     checksum: IntArray  # [slice, owner], uint64
 
 
+class PackedArray(msgspec.Struct, frozen=True, array_like=True):
+    """An array with few distinct values."""
+
+    values: np.ndarray[Any, Any]
+    index: IntArray  # into ``values``, with the array's shape; uint8 or uint16
+
+    @classmethod
+    def from_array(cls, array: np.ndarray[Any, Any]) -> "PackedArray":
+        values = np.unique(array)
+        return cls(values, values.searchsorted(array).astype("u1" if len(values) <= 256 else "<u2"))
+
+    def to_array(self) -> np.ndarray[Any, Any]:
+        return self.values.take(self.index)
+
+
+class SliceGrants(msgspec.Struct, frozen=True):
+    """All owners' grants to one slice, as its relay gives them to the members.
+
+    The times are rounded down, but no issue time to before the grant's last reduction. So they
+    still order an owner's reductions, and grants with equal issue times only grow.
+    """
+
+    time_s: PackedArray  # [2, owner]: the issue, and the loan's end
+    digest: PackedArray  # [owner], uint64, by the checksum; arbitrary for an altered grant
+    units_at_s: float  # when the relay's ``share_units`` last changed
+    share_units: IntArray | None  # [arc], uint16; None if the receiver has reported ``units_at_s``
+    echo_s: FloatArray | None = None  # [owner], the last challenge heard; only for the relay itself
+
+
 class Cut(msgspec.Struct, frozen=True, order=True, array_like=True):
     """The sites that one router has reached. See ``router.shares.cuts``."""
 
@@ -117,13 +149,17 @@ class Message(msgspec.Struct, frozen=True, tag=True):
 class MemberReport(Message, frozen=True):
     """From a router to its slice's relay."""
 
-    rate_gbps: FloatArray | None  # [class, site], smoothed readings; None without a recent one
+    # [class, site], smoothed readings; None without a recent one, or if the relay has them.
+    rate_gbps: FloatArray | None
     grants: Records  # the sender's, to all slices
-    acknowledged_s: FloatArray  # [2, site], the sender's part of an acknowledgment's time_s[1:]
-    is_urgent: bool  # False for a renewal
+    acknowledged_s: PackedArray  # [2, site], the sender's part of an acknowledgment's time_s[1:]
+    is_urgent: bool  # it starts a round
     started_at_s: float = -math.inf  # the time of the sender's reset
     request: GrantRequest | None = None
     cut_id: int = 0  # of the cut that the sender confirms
+    is_renewal: bool = True  # False if it is only a reply
+    answered_at_s: float = -math.inf  # the ``sent_at_s`` of the relay's last update
+    units_at_s: float = -math.inf  # of the relay's ``share_units`` that the sender has
 
 
 class RelayReport(Message, frozen=True):
@@ -131,7 +167,10 @@ class RelayReport(Message, frozen=True):
 
     grants: Records  # of the sender's members, to the receiver's slice
     acknowledgments: Records  # of the sender's slice, to the receiver's members
-    is_urgent: bool
+    round_number: int = 0  # see ``router.shares.rounds``
+    is_urgent: bool = False  # it has more than renewals
+    is_renewal: bool = False  # it has renewals
+    has_new_bids: bool = False  # the owners get them in this round
     cut_id: int = 0  # of the cut that all of the slice's routers at its boundary confirm
 
 
@@ -148,12 +187,14 @@ class SliceClaims(Message, frozen=True):
 class RelayUpdate(Message, frozen=True):
     """From a relay to each of its members."""
 
-    grants: Records  # of all owners, to the receiver's slice
+    grants: SliceGrants
     acknowledgments: Records  # of all slices, to the receiver
     claim: FloatArray | None  # [class, slice, outgoing arc], fractions of usable capacity
     cut_id: int = 0  # of the cut that all routers at its boundary have confirmed
     copy: GrantCopy | None = None  # while the receiver requests it
     held_fraction: tuple[float, ...] = ()  # by slice; see ``SliceClaims``
+    needs_reply: bool = False
+    rates_at_s: float = -math.inf  # the ``sent_at_s`` of the receiver's last report with rates
 
 
 ShareMessage = MemberReport | RelayReport | SliceClaims | RelayUpdate

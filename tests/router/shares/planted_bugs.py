@@ -6,11 +6,12 @@ from dataclasses import replace
 import numpy as np
 from msgspec import structs
 
+from geltrun.model.shares import PackedArray
 from geltrun.router.shares import floor, owner, view
 from geltrun.router.shares.cuts import CutHistory
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.hold_down import HoldDown
-from geltrun.router.shares.records import RecordChecksum
+from geltrun.router.shares.records import RecordChecksum, compute_grant_digest
 from geltrun.router.shares.relay_tables import RelayTables
 from geltrun.router.shares.reservations import ShareReservations
 from geltrun.router.shares.resets import ResetHistory
@@ -83,6 +84,13 @@ def use_loans_beyond_the_margin(monkeypatch):
 
 
 def omit_checksums(monkeypatch):
+    def merge_all_grants(held, grants, share_units, digests, *arguments):
+        digest = compute_grant_digest(held._config.deployment_hash, digests[-1])
+        grants = structs.replace(grants, digest=PackedArray.from_array(digest))
+        merge_grants(held, grants, share_units, digests, *arguments)
+
+    merge_grants = HeldGrants.merge_grants
+    monkeypatch.setattr(HeldGrants, "merge_grants", merge_all_grants)
     monkeypatch.setattr(
         RecordChecksum, "find_intact", lambda _, each, *digests: each.time_s[0] > -math.inf
     )
@@ -90,8 +98,9 @@ def omit_checksums(monkeypatch):
 
 def acknowledge_for_any_member(monkeypatch):
     def merge_for_all(tables, *arguments):
-        merge_member_report(tables, *arguments)
+        has_news = merge_member_report(tables, *arguments)
         tables._acknowledged_s[:] = tables._acknowledged_s.max(axis=0)
+        return has_news
 
     merge_member_report = RelayTables.merge_member_report
     monkeypatch.setattr(RelayTables, "merge_member_report", merge_for_all)

@@ -3,9 +3,6 @@
 import numpy as np
 import pytest
 
-from geltrun.model.settings import ClusterSettings
-from geltrun.router.shares.batching import BatchTimer
-from geltrun.router.shares.timing import ShareTiming
 from tests.router.shares.test_reactions import (
     LOAN_AT_S,
     provision_ring,
@@ -13,8 +10,6 @@ from tests.router.shares.test_reactions import (
     start_loan,
 )
 from tests.router.test_overload import set_overloaded
-
-TIMING = ShareTiming.from_settings(ClusterSettings())
 
 
 @pytest.mark.parametrize(
@@ -61,12 +56,3 @@ def test_a_restart_among_overloaded_routers_revokes_nothing():
     set_overloaded(ring, True)
     ring.run_until(LOAN_AT_S + 10)
     assert not ring.cluster.routers[1].synchronizer.database.revocations
-
-
-@pytest.mark.parametrize("arc_count", [12, 100, 4800])
-def test_a_repair_causes_at_most_17_updates_per_second(arc_count):
-    timer, update_count = BatchTimer(TIMING, arc_count, 0.0), 0
-    for time_s in np.arange(0, 1, 0.001):
-        timer.schedule_updates(True, time_s)
-        update_count += timer.take_updates(time_s)
-    assert update_count <= 17

@@ -17,6 +17,8 @@ from geltrun.model.scenario import Scenario, TelemetrySettings
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import (
     MemberReport,
+    PackedArray,
+    RelayReport,
     RelayUpdate,
     ShareMode,
     SliceClaims,
@@ -347,7 +349,8 @@ def test_every_message_survives_the_wire_and_a_damaged_one_is_refused():
         (MemberReport, "rate_gbps", np.full((1, 6), np.nan)),
         (SliceClaims, "bid_root", np.zeros((2, 2))),
         (SliceClaims, "rate_root", np.full((1, 3, 6), np.inf, np.float16)),
-        (RelayUpdate, "acknowledgments", ring.messages[RelayUpdate][1].grants),
+        (RelayUpdate, "acknowledgments", ring.messages[RelayReport][1].grants),
+        (MemberReport, "acknowledged_s", PackedArray(np.zeros(1), np.ones((2, 6), np.uint8))),
     ]:
         with pytest.raises(InputError, match=name):
             decode_message(*ring.messages[message_type], **{name: value})

@@ -10,9 +10,10 @@ from geltrun.model.events import ClockStepped
 from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, IntentWrite, Version
 from geltrun.model.messages import LoanRevocation
 from geltrun.model.node import NodeId, Role
-from geltrun.model.shares import RelayUpdate
+from geltrun.model.shares import PackedArray, RelayUpdate, SliceGrants
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.owner import ShareOwner
+from geltrun.router.shares.records import compute_grant_digest
 from geltrun.router.shares.reservations import ShareReservations
 from geltrun.router.shares.timing import FLOODING_BOUND_S
 from tests.controller.scripted_cluster import write_intent
@@ -137,7 +138,7 @@ def test_a_clock_step_changes_no_share_while_another_router_is_unreachable(step_
 def test_an_owner_replaces_a_recall_whose_shares_are_already_its_target():
     def receive_acknowledgments(issued_at_s, now_s):
         time_s = np.array([now_s, issued_at_s, now_s + 40, -np.inf]).repeat(2).reshape(4, 2, 1)
-        records = owner._acknowledgment_checksum.build_records(time_s, np.zeros((2, 1), "<u2"))
+        records = owner._checksum.build_records(time_s, np.zeros((2, 1), "<u2"))
         records.checksum[:, 0] += np.array([VIEW.relays[0], VIEW.relays[1]], np.uint64)
         owner.receive_update(RelayUpdate(0, now_s, records, records, None), VIEW, now_s)
 
@@ -183,7 +184,7 @@ def test_traffic_crosses_an_owner_that_grants_nothing():
 def test_no_headend_acknowledges_a_grant_from_a_clock_that_is_far_ahead(issued_at_s, expected_s):
     """After the owner's correction, that would pass for an acknowledgment of its new grants."""
     held = HeldGrants(CONFIGS[1], TIMING, 0.0)
-    time_s = np.full((4, 1, 3), issued_at_s)
-    grants = held._checksum.build_records(time_s, held.provisioned_units[None])
-    held.merge_grants(grants, [0], VIEW.is_reachable, False, 70.0)
+    arrays = np.full((2, 3), issued_at_s), compute_grant_digest(CONFIGS[1].deployment_hash, 0)
+    grants = SliceGrants(*map(PackedArray.from_array, arrays), 0.0, None)
+    held.merge_grants(grants, held.provisioned_units, [0], VIEW.is_reachable, 70.0)
     assert held.renew_leases(70.0)[0, 0] == expected_s

@@ -13,10 +13,13 @@ from geltrun.model.limits import MAX_TIME_S
 from geltrun.model.shares import (
     RECORD_TIME_COUNT,
     MemberReport,
+    PackedArray,
     Records,
+    RelayReport,
     RelayUpdate,
     ShareMessage,
     SliceClaims,
+    SliceGrants,
 )
 
 Shape = tuple[int | None, ...]  # None for any length
@@ -41,15 +44,18 @@ def decode_share_message(content: bytes, network: Network, sender: int, site: in
         return message
     if isinstance(message, MemberReport):
         _check_records("grants", message.grants, network.slice_count)
-        _check_array("acknowledged_s", message.acknowledged_s, "f8", (2, None), -np.inf)
+        _check_packed_array("acknowledged_s", message.acknowledged_s, "f8", (2, None))
         _check_array("started_at_s", np.array(message.started_at_s), "f", (), -np.inf)
         if message.rate_gbps is not None:
             _check_class_array("rate_gbps", message.rate_gbps, (None,))
         return message
-    _check_records("grants", message.grants, 1)
-    slice_count = network.slice_count if isinstance(message, RelayUpdate) else 1
-    _check_records("acknowledgments", message.acknowledgments, slice_count)
-    if isinstance(message, RelayUpdate) and message.claim is not None:
+    if isinstance(message, RelayReport):
+        _check_records("grants", message.grants, 1)
+        _check_records("acknowledgments", message.acknowledgments, 1)
+        return message
+    _check_slice_grants(message.grants)
+    _check_records("acknowledgments", message.acknowledgments, network.slice_count)
+    if message.claim is not None:
         _check_class_array("claim", message.claim, (network.slice_count, None))
     return message
 
@@ -58,6 +64,22 @@ def _check_claims(claims: SliceClaims) -> None:
     _check_array("rate_root", claims.rate_root, "f2", (None, None, None))
     _check_array("bid_root", claims.bid_root, "f2", (None, None))
     _check_array("requested_at_s", np.array(claims.requested_at_s), "f", (), -MAX_TIME_S)
+
+
+def _check_slice_grants(grants: SliceGrants) -> None:
+    _check_packed_array("grants.digest", grants.digest, "u8", (None,))
+    _check_packed_array("grants.time_s", grants.time_s, "f8", (2, len(grants.digest.index)))
+    if grants.share_units is not None:
+        _check_array("grants.share_units", grants.share_units, "u2", (None,))
+    if grants.echo_s is not None:
+        raise InputError("grants.echo_s is set; expected None from another router")
+
+
+def _check_packed_array(name: str, array: PackedArray, kind: str, shape: Shape) -> None:
+    _check_array(f"{name}.values", array.values, kind, (None,), -np.inf)
+    _check_array(f"{name}.index", array.index, "u", shape)
+    if array.index.max(initial=0) >= len(array.values):
+        raise InputError(f"{name}.index exceeds the {len(array.values)} values")
 
 
 def _check_records(name: str, records: Records, slice_count: int) -> None:
@@ -78,7 +100,7 @@ def _check_array(
     is_shaped = array.ndim == len(shape) and all(
         expected in (None, length) for expected, length in zip(shape, array.shape, strict=True)
     )
-    if not array.dtype.str.startswith(f"<{kind}") or not is_shaped:
+    if not array.dtype.str.startswith((f"<{kind}", f"|{kind}")) or not is_shaped:
         raise InputError(
             f"{name} is {array.dtype}{array.shape}; expected kind {kind!r} and {shape}"
         )

@@ -29,10 +29,12 @@ from geltrun.model.messages import Advertisement, FrozenShares, GrantReset, Loan
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import (
+    GRANT_TIME_STEP_S,
     Envelope,
     GrantCopy,
     GrantRequest,
     MemberReport,
+    PackedArray,
     RelayUpdate,
     RouterShares,
     ShareMessage,
@@ -48,7 +50,7 @@ from geltrun.router.shares.relay import Relay
 from geltrun.router.shares.reporting import ReportSchedule
 from geltrun.router.shares.resets import ResetHistory, find_new_sites
 from geltrun.router.shares.revocation import RevocationState
-from geltrun.router.shares.timing import MIN_BATCH_DELAY_S, ShareTiming
+from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import ShareConfig, build_view, sort_relay_candidates
 from geltrun.te.shares.jobs import BidJob, BidResult
 
@@ -182,7 +184,7 @@ class ShareAgent:
 
     def take_bid_job(self) -> BidJob | None:
         """Call it after ``run_protocol``. Each job needs one ``receive_bid``, None if it failed."""
-        return self._relay.lending.take_job() if self._relay else None
+        return self._relay.take_job(self._ran_at_s) if self._relay else None
 
     def receive_bid(self, result: BidResult | None, now_s: float) -> None:
         if self._relay:
@@ -212,10 +214,12 @@ class ShareAgent:
         if update.copy:
             self._merge_copy(update.copy)
             self._fallback.record_relay_copy(now_s)
-        is_relay, digests = self._relay_site == self._config.site, self._resets.accepted_digests
-        self._reports.is_urgent |= held.merge_grants(
-            update.grants, digests, view.is_reachable, is_relay, now_s
-        )
+        share_units = update.grants.share_units
+        if update.sender == self._relay_site:
+            share_units = self._reports.record_update(update)
+        if share_units is not None:
+            digests = self._resets.accepted_digests
+            held.merge_grants(update.grants, share_units, digests, view.is_reachable, now_s)
         if (was_on_floor > held.is_on_floor).any():
             self._membership.repeat_answers()
         self._owner.receive_update(update, view, now_s)
@@ -257,7 +261,7 @@ class ShareAgent:
         # What other routers flood needs a report only if it changes a grant.
         flooded = {name: getattr(inputs, name) for name in _FLOODED_INPUTS}
         if is_changed := inputs != previous._replace(**flooded):
-            self._reports.is_urgent = True
+            self._reports.forget_relay()
             self._resets.set_intent(inputs.intent_records)
             if self._relay and _is_frozen(inputs) != _is_frozen(previous):
                 self._relay.lending.set_frozen(_is_frozen(inputs))
@@ -271,7 +275,8 @@ class ShareAgent:
             self._owner.request_division(now_s)
         if previous_relay == self._config.site != self._relay_site:
             self._relay = None
-        self._reports.is_urgent |= previous_relay != self._relay_site
+        if previous_relay != self._relay_site:
+            self._reports.forget_relay()
         if inputs.mode_record != previous.mode_record:
             self._apply_mode_record(previous, now_s)
         for copy in self._fallback.take_copies(now_s):
@@ -284,7 +289,7 @@ class ShareAgent:
         resets = self._inputs.resets
         times_s = {site: reset.time_s for site, reset in previous.items()}
         origins = [site for site, e in resets.items() if e.time_s > times_s.get(site, -math.inf)]
-        self._held.end_loans(np.isin(range(len(self._view.is_reachable)), origins))
+        self._held.void_loans(np.isin(range(len(self._view.is_reachable)), origins))
         self._revocation.discard_static_releases([e for e in origins if resets[e].is_dynamic])
         self._resets.set_resets(resets)
         if self._resets.is_superseded:
@@ -319,7 +324,7 @@ class ShareAgent:
         revocation.merge_advertisements(inputs.revocations, self._view.is_reachable, now_s, resets)
         # Loans resume with the first leases that outlast the revocation.
         self._reports.is_urgent |= now_s >= self._resume_loans_at_s
-        resume_at_s = revocation.revoked_until_s - self._timing.lease_s + MIN_BATCH_DELAY_S
+        resume_at_s = revocation.revoked_until_s - self._timing.lease_s + 2 * GRANT_TIME_STEP_S
         self._resume_loans_at_s = resume_at_s if resume_at_s > now_s else math.inf
         site, self.advertisements = self._config.site, [*self._flooded.unflooded.values()]
         if self._resets.is_unflooded:
@@ -466,7 +471,7 @@ class ShareAgent:
     def get_protocol_deadline(self) -> float:
         if not self._is_active:
             return math.inf
-        if self._reports.is_urgent:
+        if self._reports.is_urgent or self._reports.needs_reply:
             return -math.inf
         relay = self._get_active_relay()
         relay_at_s = relay.get_next_deadline() if relay else math.inf
@@ -488,20 +493,23 @@ class ShareAgent:
         envelopes: list[Envelope] = []
         if relay := self._get_active_relay():
             envelopes = relay.advance(self.shares.granted_units, now_s)
-        if is_renewal or reports.is_urgent:
-            self._shares_change_at_s = now_s
-            rate_gbps, is_urgent = reports.start_report(self._owner.reservations.grant, now_s)
-            fields = self._owner.build_grants(self._resets.digest), self._held.renew_leases(now_s)
+        if is_renewal or reports.is_urgent or reports.needs_reply:
+            self._shares_change_at_s, grant = now_s, self._owner.reservations.grant
+            rate_gbps, is_urgent, is_renewal = reports.start_report(grant, now_s)
             is_requesting = (self._held.is_on_floor & self._view.is_reachable).any()
             report = MemberReport(
                 self._config.site,
                 now_s,
                 rate_gbps,
-                *fields,
+                self._owner.build_grants(self._resets.digest),
+                PackedArray.from_array(self._held.renew_leases(now_s)),
                 is_urgent,
                 started_at_s=self._resets.own_reset.time_s,
                 request=self._request if is_requesting else None,
                 cut_id=self._confirmed_cut_id,
+                is_renewal=is_renewal,
+                answered_at_s=reports.answered_at_s,
+                units_at_s=reports.units_at_s,
             )
             envelopes.append((self._relay_site, report))
         return envelopes

@@ -25,15 +25,15 @@ from collections.abc import Sequence
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
-from geltrun.model.shares import GrantCopy, GrantRequest, Records, quantize_shares
-from geltrun.router.shares.records import OwnerSet, RecordChecksum
+from geltrun.model.shares import GrantCopy, GrantRequest, SliceGrants, quantize_shares
+from geltrun.router.shares.records import compute_grant_digest
 from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
 from geltrun.router.shares.view import ShareConfig
 
 # On the floor, a grant that is issued from _FRESH on is later than the floor's start. That time is
 # also the challenge. Off the floor, it and _FLOOR_END are -inf.
-_ISSUED, _REVISED, _LOAN_END, _LEASE_END, _FRESH, _FLOOR_END = range(6)
-_ECHO = 3  # of a grant's ``time_s``
+# A grant that is issued until _VOID precedes its owner's restart.
+_ISSUED, _VOID, _LOAN_END, _LEASE_END, _FRESH, _FLOOR_END = range(6)
 
 
 class HeldGrants:
@@ -47,7 +47,8 @@ class HeldGrants:
         self.expiry_batch_s = 0.0
         self.heard_at_s = start_at_s  # when another router's share message last arrived
         self._time_s = np.full((6, config.network.topology.router_count), -math.inf)  # [6, owner]
-        self._time_s[:_FRESH] = start_at_s + timing.lease_s * np.array([[0.0], [0.0], [1.0], [1.0]])
+        self._time_s[_ISSUED] = start_at_s
+        self._time_s[_LOAN_END:_FRESH] = start_at_s + timing.lease_s
 
     @property
     def is_on_floor(self) -> BoolArray:
@@ -67,11 +68,12 @@ class HeldGrants:
             previous.deployment_hash, site_count
         )
         is_changed &= not (previous.keeps_shares or config.keeps_shares)
-        self.end_loans(is_changed)
+        self._time_s[_LOAN_END, is_changed] = -math.inf
         return bool(is_changed.any())
 
-    def end_loans(self, is_ended: BoolArray) -> None:
-        self._time_s[_LOAN_END, is_ended] = -math.inf
+    def void_loans(self, is_restarted: BoolArray) -> None:
+        self._time_s[_LOAN_END, is_restarted] = -math.inf
+        self._time_s[_VOID, is_restarted] = self._time_s[_ISSUED, is_restarted]
 
     def start_floor(self, is_started: BoolArray, now_s: float) -> float:
         """Return when the others have heard of this router's return, on any of their clocks."""
@@ -113,41 +115,47 @@ class HeldGrants:
         self._end_floor(is_copied, lease_end_s)
         self._replace_shares(is_copied, np.minimum(copy.share_units, self._share_units))
         is_copied &= issued_at_s >= held_s[_ISSUED]
-        held_s[_REVISED:_LEASE_END, is_copied] = -math.inf
+        held_s[_LOAN_END, is_copied] = -math.inf
         # The copied grant itself is then still new.
         np.copyto(held_s[_ISSUED], np.nextafter(issued_at_s, -math.inf), where=is_copied)
         self._replace_shares(is_copied, copy.share_units)
 
     def merge_grants(
         self,
-        grants: Records,
+        grants: SliceGrants,
+        share_units: IntArray,
         digests: Sequence[int],
         is_reachable: BoolArray,
-        is_relay: bool,
         now_s: float,
-    ) -> bool:
-        """Return whether an owner waits for the acknowledgment."""
-        is_accepted = self._checksum.find_intact(grants, digests)[0]
-        if not is_accepted.any():
-            return False
-        held_s, time_s, timing = self._time_s, grants.time_s[:, 0], self._timing
-        is_accepted &= held_s[_ISSUED] < time_s[_ISSUED]
-        is_accepted &= time_s[_ISSUED] <= now_s + timing.clock_margin_s
-        is_recall = time_s[_LOAN_END] == -math.inf  # It only ends the loan.
+    ) -> None:
+        """Take the grants that have one of the operator records' ``digests``."""
+        held_s, timing, digest = self._time_s, self._timing, grants.digest.to_array()
+        if (len(digest), len(share_units)) != (held_s.shape[1], len(self._arc_owner)):
+            return  # The sender is at another step of a migration.
+        expected = compute_grant_digest(self._config.deployment_hash, np.array(digests)[:, None])
+        issued_at_s, loan_end_s = grants.time_s.to_array()
+        is_accepted = (expected == digest).any(axis=0) & (held_s[_ISSUED] <= issued_at_s)
+        is_accepted &= (held_s[_VOID] < issued_at_s) & (
+            issued_at_s <= now_s + timing.clock_margin_s
+        )
+        is_recall = loan_end_s == -math.inf  # It only ends the loan.
         if (is_ending := is_accepted & self.is_on_floor & ~is_recall).any():
-            is_fresh = time_s[_ISSUED] >= held_s[_FRESH]
-            is_fresh |= is_relay & (time_s[_ECHO] == held_s[_FRESH])
+            is_fresh = issued_at_s >= held_s[_FRESH]
+            if grants.echo_s is not None:
+                is_fresh |= grants.echo_s == held_s[_FRESH]
             is_accepted &= ~is_ending | (is_fresh & is_reachable)
             # No router renews a lease for longer on this grant, or on an earlier one.
-            max_lease_end_s = time_s[_ISSUED] + timing.peer_timeout_s + timing.lease_s
+            max_lease_end_s = issued_at_s + timing.peer_timeout_s + timing.lease_s
             self._end_floor(is_accepted & is_ending, max_lease_end_s)
-            held_s[_REVISED, is_accepted & is_ending] = -math.inf
-        is_awaited = is_accepted & (time_s[_REVISED] != held_s[_REVISED])
-        np.copyto(held_s[:_LEASE_END], time_s[:_ECHO], where=is_accepted)
+        is_later = is_accepted & (held_s[_ISSUED] < issued_at_s)
+        is_longer = is_later | (is_accepted & (held_s[_LOAN_END] < loan_end_s))
+        np.copyto(held_s[_ISSUED], issued_at_s, where=is_later)
+        np.copyto(held_s[_LOAN_END], loan_end_s, where=is_longer)
         is_accepted &= ~is_recall
-        self._extend_leases(is_accepted, time_s[_ISSUED])
-        self._replace_shares(is_accepted, grants.share_units[0])
-        return bool(is_awaited.any())
+        self._extend_leases(is_accepted, issued_at_s)
+        if share_units.tobytes() != self._share_units.tobytes():
+            self._replace_shares(is_accepted, np.maximum(share_units, self._share_units))
+            self._replace_shares(is_accepted & is_later, share_units)
 
     def renew_leases(self, now_s: float) -> FloatArray:
         """Extend the leases of recent grants, and return ``MemberReport.acknowledged_s``."""
@@ -209,9 +217,6 @@ class HeldGrants:
         self._share_units = np.where(is_replaced, share_units, self._share_units)
 
     def _load_config(self, config: ShareConfig) -> None:
-        topology, slices = config.network.topology, np.array([config.slice_index])
-        owners = OwnerSet.from_sites(topology, np.arange(topology.router_count))
-        self._arc_owner = owners.arc_owner
+        self._arc_owner = config.network.topology.arc_tail.astype(np.intp)
         self._config: ShareConfig = config
-        self._checksum = RecordChecksum(owners, slices, config.deployment_hash)
         self.provisioned_units: IntArray = quantize_shares(config.own_share)

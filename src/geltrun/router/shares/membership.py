@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
-from geltrun.model.shares import Envelope, GrantRequest, MemberReport, RelayReport
+from geltrun.model.shares import Envelope, GrantRequest, MemberReport, RelayReport, RelayUpdate
 from geltrun.router.shares.cuts import CutHistory
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.timing import DETECTION_BOUND_S
@@ -45,12 +45,17 @@ class Membership:
     def list_unanswered_sites(self, view: NetworkView) -> list[int]:
         return [site for site in self._unanswered if self.can_answer(self._requests[site], view)]
 
-    def attach_copies(self, updates: list[Envelope], view: NetworkView, now_s: float) -> None:
-        for index, (site, update) in enumerate(updates):
+    def attach_copies(
+        self, updates: list[tuple[int, RelayUpdate]], view: NetworkView, now_s: float
+    ) -> list[Envelope]:
+        envelopes: list[Envelope] = []
+        for site, update in updates:
+            copy = None
             if (request := self._requests.get(site)) and self.can_answer(request, view):
                 copy = self._held.build_copy((request,), view.is_reachable, now_s)
-                updates[index] = site, replace(update, copy=copy)
                 self._unanswered.discard(site)
+            envelopes.append((site, replace(update, copy=copy) if copy else update))
+        return envelopes
 
     def get_challenges(self, view: NetworkView) -> FloatArray:
         return self._held.get_challenges(view.is_reachable)

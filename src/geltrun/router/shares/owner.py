@@ -20,7 +20,12 @@ from geltrun.model.shares import (
     decode_granted_share,
     quantize_shares,
 )
-from geltrun.router.shares.records import OwnerSet, RecordChecksum, compute_relay_digest
+from geltrun.router.shares.records import (
+    OwnerSet,
+    RecordChecksum,
+    compute_grant_digest,
+    compute_relay_digest,
+)
 from geltrun.router.shares.reservations import SUM_TOLERANCE, ShareReservations
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig
@@ -109,7 +114,7 @@ class ShareOwner:
         relays = [view.relays.get(index, -1) for index in range(len(self._challenge_s))]
         cut_ids = 0, view.cut.cut_id if view.cut else 0
         digests = [[compute_relay_digest(site, cut_id) for site in relays] for cut_id in cut_ids]
-        is_intact = self._acknowledgment_checksum.find_intact(records, digests)[:, 0]
+        is_intact = self._checksum.find_intact(records, digests)[:, 0]
         if is_intact.any():
             issued_at_s, *_, challenge_s = time_s = records.time_s[:, :, 0]
             self.reservations.record_acknowledgments(time_s[1:3], is_intact)
@@ -148,11 +153,12 @@ class ShareOwner:
             quantize_shares(grant.share), quantize_shares(previous.share)
         )
 
-    def build_grants(self, digest: int) -> Records:
+    def build_grants(self, intent_digest: int) -> Records:
         grant = self.reservations.grant
         times_s = grant.issued_at_s, grant.revised_at_s, grant.loan_end_s, self._challenge_s
         time_s = np.array(np.broadcast_arrays(*times_s))[:, :, None]
-        return self._grant_checksum.build_records(time_s, quantize_shares(grant.share), digest)
+        digest = int(compute_grant_digest(self._deployment_hash, intent_digest)[0])
+        return self._checksum.build_records(time_s, quantize_shares(grant.share), digest)
 
     def compute_policer_share(self, time_s: float) -> tuple[FloatArray, bool]:
         """Return the reservations at ``time_s``, and whether they are unknown."""
@@ -174,8 +180,8 @@ class ShareOwner:
         self._min_share: FloatArray = config.min_share.take(owners.arcs, axis=1)
         self._max_share: FloatArray = config.max_share.take(owners.arcs, axis=1)
         self._policer_share = self._deployment_share[0]
-        self._grant_checksum = RecordChecksum(owners, slices, config.deployment_hash[owners.sites])
-        self._acknowledgment_checksum = RecordChecksum(owners, slices)
+        self._deployment_hash = config.deployment_hash[owners.sites]
+        self._checksum = RecordChecksum(owners, slices)
 
     def _acknowledge_isolated_slices(self, view: NetworkView, now_s: float) -> None:
         """Such a slice has no relay to do this."""

@@ -48,15 +48,18 @@ class OwnerSet:
 
 
 class RecordChecksum:
-    def __init__(self, owners: OwnerSet, slices: IntArray, salt: IntArray | int = 0) -> None:
-        """``salt[owner]`` is not sent, so the sender and the receiver must agree on it."""
+    """A record's *digest* is added to its checksum. The receiver must know which to expect."""
+
+    def __init__(self, owners: OwnerSet, slices: IntArray) -> None:
         self._owners = owners
         row_offset = len(owners.sites) * np.arange(len(slices))[:, None]
         self._arc_record = (row_offset + owners.arc_owner).ravel()
-        self._seed = _hash_indexes((slices[:, None] << 15) + owners.sites + (salt << 30))
+        self._seed = _hash_indexes((slices[:, None] << 15) + owners.sites)
 
     def build_records(self, time_s: FloatArray, share_units: IntArray, digest: int = 0) -> Records:
-        checksum = self._seed + digest + (time_s.view(np.uint64) * _TIME_MULTIPLIER).sum(axis=0)
+        checksum = (
+            self._seed + np.uint64(digest) + (time_s.view(np.uint64) * _TIME_MULTIPLIER).sum(axis=0)
+        )
         terms = share_units * self._owners.arc_multiplier
         np.add.at(checksum.reshape(-1), self._arc_record, terms.ravel())
         return Records(time_s, share_units, checksum)
@@ -65,19 +68,18 @@ class RecordChecksum:
         """Return ``digest[slice, owner]``, which is arbitrary for an altered record."""
         return records.checksum - self.build_records(records.time_s, records.share_units).checksum
 
-    def find_intact(self, records: Records, digests: Sequence[object] = (0,)) -> BoolArray:
-        """Return ``is_intact[slice, owner]``, for records built with any of ``digests``.
-
-        Each of those is an integer, or a list with one for each slice.
-        """
+    def find_intact(self, records: Records, digests: Sequence[Sequence[int]]) -> BoolArray:
+        """Return ``is_intact[slice, owner]``. Each of ``digests`` has one value for each slice."""
         if not self._owners.has_shape(records):
             return np.zeros(self._seed.shape, bool)
-        digest = self.compute_digests(records)
-        candidates = np.array(digests, np.uint64).reshape(
-            len(digests), -1 if len(digests) else 1, 1
-        )
-        is_intact: BoolArray = (candidates == digest).any(axis=0)
+        candidates = np.array(digests, np.uint64)[:, :, None]
+        is_intact: BoolArray = (candidates == self.compute_digests(records)).any(axis=0)
         return is_intact
+
+
+def compute_grant_digest(deployment_hash: IntArray, intent_digest: IntArray | int) -> IntArray:
+    """A grant names the deployments and the operator records that its owner has; both 32 bits."""
+    return deployment_hash.astype(np.uint64) << 32 ^ np.array(intent_digest, np.uint64)
 
 
 def compute_relay_digest(relay_site: int, cut_id: int) -> int:

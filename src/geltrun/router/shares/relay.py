@@ -9,24 +9,24 @@ from collections.abc import Mapping
 
 import numpy as np
 
+from geltrun.model.arrays import FloatArray
 from geltrun.model.messages import GrantReset
 from geltrun.model.migration import get_topology_size
 from geltrun.model.shares import (
     Envelope,
     MemberReport,
     RelayReport,
-    RelayUpdate,
-    ShareMessage,
     SliceClaims,
     decode_granted_share,
 )
-from geltrun.router.shares.batching import BatchTimer
 from geltrun.router.shares.lending import SliceLending
 from geltrun.router.shares.membership import Membership
 from geltrun.router.shares.relay_tables import RelayTables
+from geltrun.router.shares.rounds import MAX_REPLY_TIMEOUT_S, RoundTimer
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig
-from geltrun.te.shares.jobs import BidResult
+from geltrun.te.latency import compute_sample_latency
+from geltrun.te.shares.jobs import BidJob, BidResult
 
 
 class Relay:
@@ -41,19 +41,33 @@ class Relay:
         self._membership = membership
         self._view, self._timing = view, timing
         self._tables = RelayTables(config)
-        self._batches = BatchTimer(timing, len(view.capacity_gbps), now_s)
+        self._rounds = RoundTimer(timing)
+        self._rounds.record_news(now_s)
         self.lending = SliceLending(config, view, timing, now_s)
         self._heard_at_s = np.full(config.network.slice_count, now_s)  # from each slice's relay
         self._started_at_s = now_s
-        self._summaries: dict[int, object] = {}  # by member, of its last update
+        latency_ms = compute_sample_latency(config.network.topology)
+        self._peer_delay_s = float(latency_ms[latency_ms < np.inf].max()) / 1e3
+        self._job_started_at_s, self._job_duration_s = now_s, 0.0
+        # The owners get new bids together, since each change of a claim starts a transfer.
+        self._bidders: set[int] = set()  # the slices with a bid that the owners lack
+        self._publish_at_s = math.inf
+        self._claim: FloatArray | None = None
+        self._retained_share: FloatArray | None = None
 
     def set_view(self, config: ShareConfig, view: NetworkView, now_s: float) -> None:
-        self._view, self._summaries = view, {}
-        previous = self._tables.config
+        previous_view, self._view, previous = self._view, view, self._tables.config
         size, previous_size = (get_topology_size(c.network.topology) for c in (config, previous))
         if size != previous_size or not np.array_equal(config.min_share, previous.min_share):
             self._tables, self._started_at_s = RelayTables(config), now_s
-        self._batches.record_link_state_change(now_s)
+            self._claim = self._retained_share = None
+        elif (view.cut, view.relays) != (previous_view.cut, previous_view.relays):
+            self._tables.forget_updates()
+        else:
+            self._tables.forget_updates(np.flatnonzero(~previous_view.is_reachable).tolist())
+        for barrier in self._rounds.members, self._rounds.peers:
+            barrier.limit_senders(np.flatnonzero(view.is_reachable).tolist(), now_s)
+        self._rounds.record_news(now_s)
         self.lending.set_view(config, view, now_s)
 
     def record_resets(self, resets: Mapping[int, GrantReset]) -> None:
@@ -62,72 +76,103 @@ class Relay:
     def receive_message(
         self, message: MemberReport | RelayReport | SliceClaims, now_s: float
     ) -> None:
-        tables, max_time_s = self._tables, now_s + self._timing.clock_margin_s
-        if message.sender >= tables.config.network.topology.router_count:
+        tables, rounds, sender = self._tables, self._rounds, message.sender
+        if sender >= tables.config.network.topology.router_count:
             return  # A migration has removed its site since it was queued.
-        slice_index = int(tables.config.network.site_slice[message.sender])
-        if message.sender != tables.config.site:
-            self._batches.record_delay(message.sender, now_s - message.sent_at_s, now_s)
+        slice_index = int(tables.config.network.site_slice[sender])
         if isinstance(message, SliceClaims):
             if self.lending.receive_claims(slice_index, message, now_s):
-                self._batches.schedule_updates(True, now_s)
+                self._record_bid(slice_index, now_s)
             return
         self._membership.record_report(message)
+        max_time_s = now_s + self._timing.clock_margin_s
         if isinstance(message, RelayReport):
             tables.merge_relay_report(slice_index, message, max_time_s)
             self._heard_at_s[slice_index] = now_s
-            self._batches.schedule_updates(message.is_urgent, now_s)
+            flags = message.is_urgent, message.is_renewal
+            rounds.record_peer_report(sender, message.round_number, *flags, now_s)
+            if message.has_new_bids and self._bidders:
+                self._publish_at_s = -math.inf
             return
-        tables.merge_member_report(message, max_time_s)
-        self._batches.schedule_reports(message.is_urgent, now_s)
+        if tables.merge_member_report(message, max_time_s) or message.is_urgent:
+            rounds.record_news(now_s)
+        if message.is_renewal:
+            rounds.record_member_renewal(now_s)
+        is_reply = message.answered_at_s >= rounds.members.started_at_s
+        rounds.members.record_message(sender, is_reply, now_s)
         if message.rate_gbps is not None:
-            self.lending.record_rates(message.sender, message.rate_gbps, now_s)
+            self.lending.record_rates(sender, message.rate_gbps, now_s)
+
+    def take_job(self, now_s: float) -> BidJob | None:
+        if job := self.lending.take_job():
+            self._job_started_at_s = now_s
+        return job
 
     def receive_bid(self, result: BidResult | None, now_s: float) -> None:
+        self._job_duration_s = now_s - self._job_started_at_s
         if self.lending.receive_result(result, now_s):
-            self._batches.record_publication(now_s)
+            self._record_bid(self._tables.config.slice_index, now_s)
 
     def advance(self, granted_units: bytes, now_s: float) -> list[Envelope]:
         """``granted_units`` are the slice's shares, as the relay's own headend holds them."""
-        if now_s < self.get_next_deadline():
-            return []
-        tables, batches, view = self._tables, self._batches, self._view
-        share = decode_granted_share(granted_units, len(view.capacity_gbps))
+        rounds, view = self._rounds, self._view
         envelopes: list[Envelope] = []
-        if claims := self.lending.advance(self._find_lenders(now_s), share, now_s):
-            envelopes += [(site, claims) for site in view.relays.values() if site != claims.sender]
-        if (is_urgent := batches.take_reports(now_s)) is not None:
-            retained_share = self.lending.get_retained_share(share, now_s)
-            cut_id = self._membership.get_slice_cut_id(tables.config.network, view)
-            fields = retained_share, is_urgent, now_s, self._membership.get_challenges(view), cut_id
-            envelopes += tables.build_reports(view, *fields)
-        sites = self._membership.list_unanswered_sites(view)  # They wait for no batch.
-        if (is_due := batches.take_updates(now_s)) or sites:
-            updates = tables.build_updates(
+        if now_s >= min(self.lending.get_next_deadline(), self._get_report_time()):
+            share = decode_granted_share(granted_units, len(view.capacity_gbps))
+            if claims := self.lending.advance(self._find_lenders(now_s), share, now_s):
+                sites = [site for site in view.relays.values() if site != claims.sender]
+                envelopes += [(site, claims) for site in sites]
+            if now_s >= self._get_report_time():
+                envelopes += self._build_reports(share, now_s)
+        sites = self._membership.list_unanswered_sites(view)  # They wait for no round.
+        if (is_due := now_s >= rounds.get_update_time()) or sites:
+            self._tables.forget_updates(sites)
+            if not self._bidders:
+                self._claim = self.lending.get_claims()
+            updates = self._tables.build_updates(
                 view,
-                self.lending.get_claims(),
+                self._claim,
                 now_s,
                 None if is_due else sites,
                 self.lending.get_held_fractions(),
+                is_due and rounds.start_updates(now_s),
             )
-            if now_s >= batches.renew_at_s and is_due:
-                batches.renew_at_s, self._summaries = math.inf, {}
-            updates = [each for each in updates if self._has_news(*each) or each[0] in sites]
-            self._membership.attach_copies(updates, view, now_s)
-            envelopes += updates
+            if is_due:
+                rounds.members.start_wait([site for site, e in updates if e.needs_reply], now_s)
+            envelopes += self._membership.attach_copies(updates, view, now_s)
         return envelopes
 
     def get_next_deadline(self) -> float:
         if self._membership.list_unanswered_sites(self._view):
             return -math.inf
-        return min(self.lending.get_next_deadline(), self._batches.get_next_deadline())
+        lending_at_s = self.lending.get_next_deadline()
+        return min(lending_at_s, self._get_report_time(), self._rounds.get_update_time())
 
-    def _has_news(self, site: int, update: ShareMessage) -> bool:
-        """An update that only renews grants and acknowledgments waits for ``renew_at_s``."""
-        assert isinstance(update, RelayUpdate)
-        previous = self._summaries.get(site)
-        self._summaries[site] = summary = self._tables.summarize_update(site, update)
-        return summary != previous
+    def _record_bid(self, slice_index: int, now_s: float) -> None:
+        """The others' bids for the same change, or in answer to this one, take about as long."""
+        self._bidders.add(slice_index)
+        delay_s = min(2 * self._peer_delay_s + self._job_duration_s, MAX_REPLY_TIMEOUT_S)
+        delay_s *= not self._bidders.issuperset(self._view.relays)
+        self._publish_at_s = min(self._publish_at_s, now_s + delay_s)
+
+    def _get_report_time(self) -> float:
+        rounds = self._rounds
+        publish_at_s = max(self._publish_at_s, rounds.get_ready_time())
+        return min(rounds.get_report_time(), publish_at_s if rounds.can_publish else math.inf)
+
+    def _build_reports(self, granted_share: FloatArray, now_s: float) -> list[Envelope]:
+        rounds, view, tables = self._rounds, self._view, self._tables
+        is_ready = rounds.can_publish or self._publish_at_s == -math.inf
+        if has_new_bids := is_ready and now_s >= max(self._publish_at_s, rounds.get_ready_time()):
+            self._bidders, self._publish_at_s = set(), math.inf
+            self._claim = self.lending.get_claims()
+            rounds.record_publication(now_s)
+        if not self._bidders or self._retained_share is None:
+            self._retained_share = self.lending.get_retained_share(granted_share, now_s)
+        cut_id = self._membership.get_slice_cut_id(tables.config.network, view)
+        fields = *rounds.start_reports(view.relays.values(), now_s), has_new_bids, cut_id
+        challenge_s = self._membership.get_challenges(view)
+        return tables.build_reports(view, self._retained_share, now_s, challenge_s, fields)
 
     def _find_lenders(self, now_s: float) -> list[int]:
         """Return the slices whose relay is heard, and whose routers all acknowledge."""

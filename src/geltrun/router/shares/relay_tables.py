@@ -3,18 +3,19 @@
 from collections.abc import Collection, Mapping
 
 import numpy as np
-from msgspec import structs
+from msgspec.structs import replace
 
-from geltrun.model.arrays import FloatArray
-from geltrun.model.codec import encode_value
+from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.messages import GrantReset
 from geltrun.model.shares import (
+    GRANT_TIME_STEP_S,
     RECORD_TIME_COUNT,
     Envelope,
     MemberReport,
-    Records,
+    PackedArray,
     RelayReport,
     RelayUpdate,
+    SliceGrants,
     quantize_shares,
 )
 from geltrun.router.shares.records import (
@@ -46,8 +47,12 @@ class RelayTables:
         self._acknowledgments = RecordTable(network.slice_count, topology)
         all_owners = OwnerSet.from_sites(topology, np.arange(topology.router_count))
         self._grant_checksum = RecordChecksum(all_owners, own_slice)
-        self._summarized_grants: Records | None = None
+        self._share_units: IntArray = np.zeros(0, np.uint16)  # of the last updates
+        self._units_at_s = -np.inf
         self._grant_summary = b""
+        self._reports: dict[int, MemberReport] = {}  # by member, its last one
+        self._rates_at_s: dict[int, float] = {}  # by member, of its last report with rates
+        self._summaries: dict[int, tuple[bytes, object]] = {}  # by member, of its last update
         self._acknowledged_s = np.full((len(self._members), 2, topology.router_count), -np.inf)
         self._started_at_s = dict.fromkeys(self._members, -np.inf)  # each one's last known reset
 
@@ -55,14 +60,22 @@ class RelayTables:
         for site in self._members.keys() & resets.keys():
             self._record_start(site, resets[site].time_s)
 
-    def merge_member_report(self, report: MemberReport, max_time_s: float) -> None:
-        owners = self._members[report.sender]
-        self._grants.merge_records(ALL_SLICES, owners, report.grants, max_time_s)
-        self._record_start(report.sender, report.started_at_s)
-        is_current = report.started_at_s == self._started_at_s[report.sender]
-        known_s = self._acknowledged_s[self.member_sites.searchsorted(report.sender)]
-        if is_current and known_s.shape == report.acknowledged_s.shape:
-            np.maximum(known_s, report.acknowledged_s, out=known_s)
+    def merge_member_report(self, report: MemberReport, max_time_s: float) -> bool:
+        """Return whether it is the member's first to acknowledge some reduction."""
+        site = report.sender
+        self._grants.merge_records(ALL_SLICES, self._members[site], report.grants, max_time_s)
+        self._record_start(site, report.started_at_s)
+        self._reports[site] = report
+        if report.rate_gbps is not None:
+            self._rates_at_s[site] = report.sent_at_s
+        known_s = self._acknowledged_s[self.member_sites.searchsorted(site)]
+        is_current = report.started_at_s == self._started_at_s[site]
+        if not is_current or known_s.shape != report.acknowledged_s.index.shape:
+            return False
+        revised_at_s = self._grants.time_s[1, self.config.slice_index]
+        awaited_count = np.count_nonzero(known_s[0] < revised_at_s)
+        np.maximum(known_s, report.acknowledged_s.to_array(), out=known_s)
+        return bool(np.count_nonzero(known_s[0] < revised_at_s) < awaited_count)
 
     def merge_relay_report(self, slice_index: int, report: RelayReport, max_time_s: float) -> None:
         own_index, owners = self.config.slice_index, self._slice_owners
@@ -80,12 +93,14 @@ class RelayTables:
         self,
         view: NetworkView,
         retained_share: FloatArray,
-        is_urgent: bool,
         now_s: float,
         challenge_s: FloatArray | float = -np.inf,
-        cut_id: int = 0,
+        fields: tuple[int, bool, bool, bool, int] = (0, False, False, False, 0),
     ) -> list[Envelope]:
-        """An isolated member is not awaited. Its floor will make the acknowledgment true."""
+        """``fields`` are the last ones of each report.
+
+        An isolated member is not awaited. Its floor will make the acknowledgment true.
+        """
         is_isolated = view.is_isolated[self.member_sites]
         relied_id = view.cut.cut_id if view.cut and is_isolated.any() else 0
         digest = compute_relay_digest(self.config.site, relied_id)
@@ -102,9 +117,14 @@ class RelayTables:
             acknowledgments = self._checksums[index].build_records(
                 time_s.take(owners.sites, axis=2), units.take(owners.arcs)[None], digest
             )
-            fields = grants, acknowledgments, is_urgent, cut_id
-            envelopes.append((site, RelayReport(self.config.site, now_s, *fields)))
+            report = RelayReport(self.config.site, now_s, grants, acknowledgments, *fields)
+            envelopes.append((site, report))
         return envelopes
+
+    def forget_updates(self, sites: Collection[int] | None = None) -> None:
+        """The next updates omit none of ``sites``, which are all members by default."""
+        for site in self._members if sites is None else sites:
+            self._summaries.pop(site, None)
 
     def build_updates(
         self,
@@ -113,37 +133,66 @@ class RelayTables:
         now_s: float,
         sites: Collection[int] | None = None,
         held_fraction: tuple[float, ...] = (),
-    ) -> list[Envelope]:
-        """Return the updates to ``sites``, which are all reachable members by default."""
-        cut_id = view.cut.cut_id if view.cut and view.is_isolated.any() else 0
-        grants = self._grants.copy_slice_records(self.config.slice_index)
-        envelopes: list[Envelope] = []
-        for site, owner in self._members.items():
-            if view.is_reachable[site] and (sites is None or site in sites):
-                acknowledgments = self._acknowledgments.select_records(ALL_SLICES, owner)
-                own_claim = None if claim is None else claim.take(owner.arcs, axis=2)
-                fields = grants, acknowledgments, own_claim, cut_id, None, held_fraction
-                envelopes.append((site, RelayUpdate(self.config.site, now_s, *fields)))
-        return envelopes
+        is_renewal: bool = False,
+    ) -> list[tuple[int, RelayUpdate]]:
+        """Return the updates to ``sites``, which are all reachable members by default.
 
-    def summarize_update(self, site: int, update: RelayUpdate) -> object:
-        """Return what ``update`` says apart from the times that every renewal advances."""
-        grants, acknowledgments = update.grants, update.acknowledgments
-        if grants is not self._summarized_grants:
-            digest = self._grant_checksum.compute_digests(grants)
-            parts = grants.time_s[[1, 3]], grants.time_s[2] > -np.inf, grants.share_units, digest
-            self._summarized_grants = grants
-            self._grant_summary = b"".join(part.tobytes() for part in parts)
-        # The owner awaits only the acknowledgment of its last reduction.
-        acknowledged_s = np.minimum(
-            acknowledgments.time_s[1, :, 0], self._grants.time_s[1, :, site]
-        )
-        own_parts = acknowledged_s, acknowledgments.time_s[3], acknowledgments.share_units
-        others = structs.replace(update, sent_at_s=0.0, grants=None, acknowledgments=None)
-        return self._grant_summary, encode_value((own_parts, others))
+        Unless ``is_renewal``, omit those that only advance the times of the last ones.
+        """
+        cut_id = view.cut.cut_id if view.cut and view.is_isolated.any() else 0
+        grants, grant_s = self._build_grants(now_s), self._grants.time_s
+        is_awaited = (self._acknowledged_s[:, 0] < grant_s[1, self.config.slice_index]).any(axis=1)
+        # An owner awaits only the acknowledgment of its last reduction.
+        acknowledged_s = np.minimum(self._acknowledgments.time_s[1], grant_s[1])
+        updates = []
+        for row, (site, owner) in enumerate(self._members.items()):
+            if not view.is_reachable[site] or (sites is not None and site not in sites):
+                continue
+            records = self._acknowledgments.select_records(ALL_SLICES, owner)
+            own_claim = None if claim is None else claim.take(owner.arcs, axis=2)
+            arrays = acknowledged_s[:, site], records.time_s[3], records.share_units, own_claim
+            summary = [None if a is None else a.tobytes() for a in arrays], cut_id, held_fraction
+            previous_grants, previous = self._summaries.get(site, (None, None))
+            self._summaries[site] = self._grant_summary, summary
+            if is_renewal or summary != previous or self._grant_summary != previous_grants:
+                update = RelayUpdate(
+                    self.config.site,
+                    now_s,
+                    self._select_grants(grants, site),
+                    records,
+                    own_claim,
+                    cut_id,
+                    held_fraction=held_fraction,
+                    needs_reply=summary != previous or bool(is_awaited[row]),
+                    rates_at_s=self._rates_at_s.get(site, -np.inf),
+                )
+                updates.append((site, update))
+        return updates
+
+    def _build_grants(self, now_s: float) -> SliceGrants:
+        records = self._grants.copy_slice_records(self.config.slice_index)
+        digest, units = self._grant_checksum.compute_digests(records)[0], records.share_units[0]
+        _, revised_at_s, loan_end_s, echo_s = records.time_s[:, 0]
+        time_s = np.floor(records.time_s[[0, 2], 0] / GRANT_TIME_STEP_S) * GRANT_TIME_STEP_S
+        np.maximum(time_s[0], revised_at_s, out=time_s[0])
+        if not np.array_equal(units, self._share_units):
+            self._share_units = units
+            self._units_at_s = max(now_s, float(np.nextafter(self._units_at_s, np.inf)))
+        parts = revised_at_s, echo_s, loan_end_s > -np.inf, units, digest
+        self._grant_summary = b"".join(part.tobytes() for part in parts)
+        packed = PackedArray.from_array(time_s), PackedArray.from_array(digest)
+        return SliceGrants(*packed, self._units_at_s, self._share_units, echo_s)
+
+    def _select_grants(self, grants: SliceGrants, site: int) -> SliceGrants:
+        if site == self.config.site:
+            return grants
+        has_units = site in self._reports and self._reports[site].units_at_s == grants.units_at_s
+        return replace(grants, share_units=None if has_units else grants.share_units, echo_s=None)
 
     def _record_start(self, site: int, started_at_s: float) -> None:
         """A restarted member may hold older grants than its previous run has acknowledged."""
         if started_at_s > self._started_at_s[site]:
             self._started_at_s[site] = started_at_s
+            self._reports.pop(site, None)
+            self.forget_updates([site])
             self._acknowledged_s[self.member_sites.searchsorted(site)] = -np.inf

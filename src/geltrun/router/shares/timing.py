@@ -57,7 +57,7 @@ class ShareTiming:
 
     @property
     def batch_delay_s(self) -> float:
-        """How long a relay collects changes before it forwards them."""
+        """How often a new relay checks whether it has all of its members' rates."""
         return max(self.reading_interval_s / 300, MIN_BATCH_DELAY_S)
 
     @property
