@@ -10,7 +10,6 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import RelayUpdate
 from geltrun.router.overload import MAX_OVERLOAD_RATIO, OverloadDetector
 from geltrun.router.pauses import PauseDetector
-from geltrun.router.sequencer import OVERLOADED_INTERVAL_S, OVERLOADED_SHARE_INTERVAL_S
 from geltrun.router.shares.grants import _LEASE_END, _LOAN_END, HeldGrants
 from tests.router.shares.test_reactions import LOAN_AT_S, start_loan
 
@@ -97,12 +96,6 @@ def test_share_work_is_deferred_and_handles_only_the_newest_message(monkeypatch)
     sequencer.advance(LOAN_AT_S)
     assert received == [99]
 
-    sequencer.is_overloaded = True
-    sequencer.receive_share_message(update)
-    sequencer.advance(LOAN_AT_S + OVERLOADED_SHARE_INTERVAL_S / 2)
-    assert received == [99]
-    assert sequencer.get_share_deadline() == LOAN_AT_S + OVERLOADED_SHARE_INTERVAL_S
-
 
 def test_a_loan_ends_on_time_although_share_work_is_deferred():
     router = (ring := start_loan()).cluster.routers[2]
@@ -162,16 +155,6 @@ def test_routers_at_the_highest_overload_ratio_keep_their_loans():
     for time_s in range(int(LOAN_AT_S) + 1, 190):
         ring.run_until(time_s)
         assert ring.get_admitted_gbps(2) >= 0.95 * 150, time_s
-
-
-def test_share_work_is_rarer_at_a_higher_overload_ratio():
-    ring = start_loan()
-    receiver, update = ring.messages[RelayUpdate]
-    set_max_overload(router := ring.cluster.routers[receiver])
-    for now_s in LOAN_AT_S + 2, LOAN_AT_S + 2.5:
-        router.sequencer.receive_share_message(update)
-        router.sequencer.advance(now_s)
-    assert router.sequencer.get_share_deadline() == LOAN_AT_S + 2 + OVERLOADED_INTERVAL_S
 
 
 @pytest.mark.parametrize(("expiry_batch_s", "expected_count"), [(0.0, 6), (2.0, 2)])

@@ -45,9 +45,9 @@ class OverloadDetector:
             self._overloaded_until_s = monotonic_s + HOLD_DOWN_S
         is_overloaded = monotonic_s < self._overloaded_until_s
         if is_overloaded and not self.is_overloaded:
-            logger.warning("short of CPU time; shedding share work")
+            logger.warning("short of CPU time; batching link state")
         elif self.is_overloaded and not is_overloaded:
-            logger.info("resuming share work")
+            logger.info("no longer short of CPU time")
         self.is_overloaded = is_overloaded
         ratio = min(max(delay_s / MAX_MEAN_DELAY_S, 0.0), MAX_OVERLOAD_RATIO)
         self._mean_ratio += RATIO_SMOOTHING_GAIN * (ratio - self._mean_ratio)

@@ -8,7 +8,7 @@ The adapter takes each ``now_s`` from ``observe_clock``. It calls ``advance`` af
 the sequencer or its router, and at ``get_next_deadline()``, and acts on the ``Output``.
 
 Share work has the lowest priority. A share message waits in an inbox, where a newer one replaces
-it. An overloaded router empties the inbox less often.
+it.
 """
 
 import math
@@ -41,9 +41,8 @@ MAX_QUEUED_REQUESTS = 16
 # An overloaded router waits this long for its witnesses before it asks all neighbours, which
 # multiplies the messages per plan.
 OVERLOADED_INTERVAL_S = 2.0
-# By its overload ratio, it runs the share protocol between this interval and that one. A transfer
-# takes about ten runs. The relays also send less while messages queue (see ``shares.batching``).
-OVERLOADED_SHARE_INTERVAL_S = 0.1
+# Loans that expire within this time share a refit. It grows with the overload ratio.
+OVERLOADED_EXPIRY_BATCH_S = 0.1
 
 SendReply = Callable[[RouterReply], None]
 
@@ -78,7 +77,6 @@ class Sequencer:
         self._reading_gbps: FloatArray | None = None
         self.steps = StepDetector(router.settings)
         self._share_inbox: dict[object, ShareMessage] = {}
-        self._shares_ran_at_s = -math.inf
         self.is_overloaded = False  # set by the adapter
         self._advance_shares(clock.read_time())
 
@@ -89,7 +87,6 @@ class Sequencer:
         if step_s := synchronizer.clocks.correction_s:
             clock.correct_offset(step_s)
             self._router.record_clock_step(step_s, clock.read_time())
-            self._shares_ran_at_s = -math.inf
         now_s = clock.read_time()
         is_pause = self._pause_detector.detect_pause(clock.read_boot_clock(), cpu_s)
         if is_pause and now_s > self._router.settings.epoch_s:
@@ -157,7 +154,7 @@ class Sequencer:
         if (agent := self.share_agent) and not defers_shares and now_s >= self.get_share_deadline():
             for message in self._share_inbox.values():
                 agent.receive_message(message, now_s)
-            self._share_inbox, self._shares_ran_at_s = {}, now_s
+            self._share_inbox = {}
             agent.is_overloaded = self.is_overloaded
             envelopes = agent.run_protocol(now_s)
             self._router.set_shares(agent.shares, now_s)
@@ -184,12 +181,11 @@ class Sequencer:
         """Return when the work that ``defers_shares`` omits is next due."""
         if not self.share_agent:
             return math.inf
-        due_at_s = -math.inf if self._share_inbox else self.share_agent.get_protocol_deadline()
-        return max(due_at_s, self._shares_ran_at_s + self._compute_share_interval())
+        return -math.inf if self._share_inbox else self.share_agent.get_protocol_deadline()
 
-    def _compute_share_interval(self) -> float:
+    def _compute_expiry_batch(self) -> float:
         """It must grow faster than the delay of the router's timers, or it batches nothing."""
-        interval_s = OVERLOADED_SHARE_INTERVAL_S * self._synchronizer.flooder.overload_ratio**2
+        interval_s = OVERLOADED_EXPIRY_BATCH_S * self._synchronizer.flooder.overload_ratio**2
         return min(interval_s, OVERLOADED_INTERVAL_S) * self.is_overloaded
 
     def _start_share_agent(self, now_s: float) -> None:
@@ -208,7 +204,7 @@ class Sequencer:
         if agent := self.share_agent:
             if agent.advertisements:
                 self._router.receive_advertisements(agent.advertisements, now_s)
-            agent.set_expiry_batch(self._compute_share_interval())
+            agent.set_expiry_batch(self._compute_expiry_batch())
             agent.update_inputs(self._router.get_share_inputs(), now_s)
             self._router.set_shares(agent.shares, now_s)
 

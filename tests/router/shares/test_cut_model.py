@@ -7,7 +7,7 @@ import pytest
 from checking.share_exploration import CONFIGS, TIMING, VIEW
 from experiments.shares.cut_model import Model, find_violating_seeds
 from geltrun.model.messages import GrantReset
-from geltrun.model.shares import Cut, MemberReport
+from geltrun.model.shares import Cut, MemberReport, PackedArray
 from geltrun.router.shares.owner import ShareOwner
 from geltrun.router.shares.relay_tables import RelayTables
 
@@ -42,14 +42,14 @@ MEMBER_SITE = 3 - RELAY_SITE
 
 def report_acknowledgment(tables, site, issued_at_s, started_at_s=-math.inf):
     grants = ShareOwner(CONFIGS[site], TIMING, 0.0, is_first_start=True).build_grants(0)
-    acknowledged_s = np.full((2, 3), issued_at_s)
+    acknowledged_s = PackedArray.from_array(np.full((2, 3), issued_at_s))
     report = MemberReport(site, 9.0, None, grants, acknowledged_s, False, started_at_s=started_at_s)
     tables.merge_member_report(report, math.inf)
 
 
 def find_acknowledged_time(tables, relay_view=VIEW, owner_view=VIEW):
     owner, owner_tables = ShareOwner(CONFIGS[0], TIMING, 0.0, True), RelayTables(CONFIGS[0])
-    report = dict(tables.build_reports(relay_view, np.zeros(4), False, 9.0))[0]
+    report = dict(tables.build_reports(relay_view, np.zeros(4), 9.0))[0]
     owner_tables.merge_relay_report(1, report, math.inf)
     owner.receive_update(dict(owner_tables.build_updates(VIEW, None, 9.0))[0], owner_view, 9.0)
     return owner.reservations.acknowledged_s[1]

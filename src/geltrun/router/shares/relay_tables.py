@@ -50,6 +50,8 @@ class RelayTables:
         self._share_units: IntArray = np.zeros(0, np.uint16)  # of the last updates
         self._units_at_s = -np.inf
         self._grant_summary = b""
+        # [slice], the latest that it has acknowledged to any member. A new relay reports less.
+        self.lease_end_s = np.full(network.slice_count, -np.inf)
         self._reports: dict[int, MemberReport] = {}  # by member, its last one
         self._rates_at_s: dict[int, float] = {}  # by member, of its last report with rates
         self._summaries: dict[int, tuple[bytes, object]] = {}  # by member, of its last update
@@ -83,11 +85,8 @@ class RelayTables:
         self._grants.merge_records(own_row, owners[slice_index], report.grants, max_time_s)
         acknowledgments = report.acknowledgments
         self._acknowledgments.merge_records(row, owners[own_index], acknowledgments, max_time_s)
-
-    def find_lease_ends(self) -> FloatArray:
-        """Return the latest lease that each slice has acknowledged to any member."""
-        lease_end_s: FloatArray = self._acknowledgments.time_s[2].max(axis=1)
-        return lease_end_s
+        lease_end_s = self._acknowledgments.time_s[2, slice_index].max()
+        self.lease_end_s[slice_index] = max(self.lease_end_s[slice_index], lease_end_s)
 
     def build_reports(
         self,
