@@ -79,7 +79,8 @@ class RecordChecksum:
 
 def compute_grant_digest(deployment_hash: IntArray, intent_digest: IntArray | int) -> IntArray:
     """A grant names the deployments and the operator records that its owner has; both 32 bits."""
-    return deployment_hash.astype(np.uint64) << 32 ^ np.array(intent_digest, np.uint64)
+    digest: IntArray = deployment_hash.astype(np.uint64) << 32 ^ np.array(intent_digest, np.uint64)
+    return digest
 
 
 def compute_relay_digest(relay_site: int, cut_id: int) -> int:

@@ -177,9 +177,7 @@ class Relay:
     def _find_lenders(self, now_s: float) -> list[int]:
         """Return the slices whose relay is heard, and whose routers all acknowledge."""
         timing = self._timing
-        lease_end_s = self._tables.lease_end_s.clip(
-            min=self._started_at_s + timing.lease_s / 2
-        )
+        lease_end_s = self._tables.lease_end_s.clip(min=self._started_at_s + timing.lease_s / 2)
         is_lender = self._heard_at_s > now_s - timing.peer_timeout_s
         is_lender &= lease_end_s > now_s + timing.min_lease_s
         return [index for index in self._view.relays if is_lender[index]]
