@@ -35,7 +35,7 @@ from geltrun.lab.verification.traffic import CycleSummary, compute_ratio
 from geltrun.model.deployment import Deployment
 from geltrun.storage.deployment import read_network
 
-OPTIONAL_WORKLOADS = "growth", "kdl"
+OPTIONAL_WORKLOADS = "growth", "fleet", "kdl"
 PROMISED_FRACTION = 0.95
 MIN_WINDOW_CYCLES = 12
 MAX_WINDOW_COUNT = 24

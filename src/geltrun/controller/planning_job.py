@@ -141,7 +141,7 @@ class PlanningJob:
         """Return the lost fraction of the slice's traffic; 1 if any policy is underserved."""
         installed = InstalledRoutings(routings, len(self.capacity_gbps))
         rate_gbps = installed.select_rates(self.matrix_gbps)
-        loss_gbps = installed.predict_loss(rate_gbps, self.capacity_gbps)
+        loss_gbps = installed.predict_loss(rate_gbps, installed.compute_budget(self.capacity_gbps))
         if np.any(rate_gbps - loss_gbps < MIN_SERVED_FRACTION * rate_gbps):
             return 1.0
         return float(loss_gbps.sum() / (rate_gbps.sum() + EPSILON_GBPS))

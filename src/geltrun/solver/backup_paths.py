@@ -67,14 +67,10 @@ def find_backup_paths(
     source = topology.arc_tail.take(primaries.arc.take(primaries.path_offset[:-1]))
     sources, source_row = compact_indexes(source)
     unlimited = replace(constraints, max_hops=None)
-    distance, hop_distance = (
-        compute_router_distances(topology, weight, sources, unlimited)
-        for weight in (arc_weight, np.where(np.isfinite(arc_weight), 1.0, np.inf))
+    distance = compute_router_distances(topology, arc_weight, sources, unlimited)
+    hop_distance = _count_hops(
+        topology, np.isfinite(arc_weight).tobytes(), tuple(sources.tolist()), unlimited
     )
-    # The search enters no router that is too many hops from the source.
-    if constraints.drained_routers:
-        group = constraints.compute_drain_groups(topology)
-        hop_distance[(group != NOT_DRAINED) & (group != group[sources, None])] = np.inf
     reachable = distance[np.isfinite(distance)]
     unit = reachable.sum() / max(len(reachable), 1) or 1.0
     demand_offset = build_offsets(path_count * compute_row_lengths(primaries.demand_offset))
@@ -86,6 +82,18 @@ def find_backup_paths(
         min(constraints.get_max_hops(topology), router_count),
     )  # fmt: skip
     return CompiledPathSet(demand_offset, path_offset, arc)
+
+
+@lru_cache(maxsize=8)
+def _count_hops(
+    topology: Topology, is_usable: bytes, sources: tuple[int, ...], constraints: PathConstraints
+) -> FloatArray:
+    """Return ``hop_count[index in sources, router]``; inf where the search must not enter."""
+    weight, index = np.where(np.frombuffer(is_usable, bool), 1.0, np.inf), np.array(sources, int)
+    hop_count = compute_router_distances(topology, weight, index, constraints)
+    group = constraints.compute_drain_groups(topology)
+    hop_count[(group != NOT_DRAINED) & (group != group[index, None])] = np.inf
+    return hop_count
 
 
 @compile_inline

@@ -13,7 +13,6 @@ from geltrun.solver.compilation import compile_in_place, compile_kernel
 
 # A row is written in runs of this many elements, so that its length rarely decides a branch.
 _COPY_LENGTH = 8
-_PADDING = np.zeros(_COPY_LENGTH, np.int32)
 
 
 @dataclass(frozen=True, eq=False)
@@ -39,7 +38,7 @@ class CompiledPathSet(PathSet):
 
     def sum_by_demand(self, path_value: FloatArray) -> FloatArray:
         total = np.zeros(self.demand_count)
-        _add_by_index(total, self.path_demand, _require_floats(path_value, self.path_count))
+        add_by_index(total, self.path_demand, _require_floats(path_value, self.path_count))
         return total
 
     def sum_along_paths(self, arc_value: FloatArray) -> FloatArray:
@@ -64,8 +63,7 @@ class CompiledPathSet(PathSet):
 
     def gather_paths(self, demand_offset: IntArray, path_index: IntArray) -> "CompiledPathSet":
         """Return the paths of ``path_index``, grouped by ``demand_offset``."""
-        padded_arc = np.concatenate([self.arc, _PADDING])
-        rows = _gather_rows(self.path_offset, padded_arc, path_index.astype(np.uint32))
+        rows = _gather_rows(self.path_offset, self.arc, path_index.astype(np.uint32))
         return CompiledPathSet(demand_offset, *rows)
 
     @cached_property
@@ -85,30 +83,44 @@ def compile_paths(paths: PathSet) -> CompiledPathSet:
     return CompiledPathSet(*(np.require(array, np.int32, ["C", "W"]) for array in arrays))
 
 
-def merge_paths(
-    *path_sets: PathSet, are_disjoint: bool = False, max_count: int = 2**31
-) -> MergedPaths:
+def merge_paths(*path_sets: PathSet, max_count: int = 2**31) -> MergedPaths:
     """Return each demand's distinct paths, in the order of ``path_sets``.
 
-    ``are_disjoint`` states that no path is repeated, which saves the search for repeats.
     The last set adds no path to a demand that has ``max_count``; such a path has no valid index.
     """
     sets = [compile_paths(paths) for paths in path_sets]
     path_demand = np.concatenate([paths.path_demand for paths in sets])
-    first: IntArray = np.arange(len(path_demand))
-    if not are_disjoint:
-        first = _find_first_occurrences(_concatenate_keys(*sets) + path_demand)
+    first = _find_first_occurrences(_concatenate_keys(*sets) + path_demand)
     demand_offset = np.zeros(max(paths.demand_count for paths in sets) + 2, np.int32)
     order = _sort_distinct_paths(
         path_demand, first, demand_offset, len(first) - sets[-1].path_count, max_count
     )
     hop_start = list(accumulate((len(paths.arc) for paths in sets), initial=0))
     hop_end = [paths.path_offset[1:] + hop_start[row] for row, paths in enumerate(sets)]
-    arc = np.concatenate([*(paths.arc for paths in sets), _PADDING])
-    rows = _gather_rows(np.concatenate([_PADDING[:1], *hop_end]), arc, order)
+    arc = np.concatenate([paths.arc for paths in sets])
+    rows = _gather_rows(np.concatenate([np.zeros(1, np.int32), *hop_end]), arc, order)
     bounds = pairwise(accumulate((paths.path_count for paths in sets), initial=0))
     merged = CompiledPathSet(demand_offset[:-1], *rows)
     return MergedPaths(merged, [first[start:end] for start, end in bounds])
+
+
+def append_paths(paths: PathSet, added: PathSet) -> MergedPaths:
+    """Like ``merge_paths`` for two sets of the same demands that have no path in common."""
+    paths, added = compile_paths(paths), compile_paths(added)
+    if paths.demand_count != added.demand_count:
+        raise ValueError(f"added has {added.demand_count} demands; expected {paths.demand_count}")
+    path_count = paths.path_count + added.path_count
+    merged = CompiledPathSet(
+        paths.demand_offset + added.demand_offset,
+        np.empty(path_count + 1, np.int32),
+        np.empty(len(paths.arc) + len(added.arc), np.int32),
+    )
+    indexes: list[IntArray] = [np.empty(each.path_count, np.intp) for each in (paths, added)]
+    _insert_paths(
+        paths.demand_offset, paths.path_offset, paths.arc, added.path_demand, added.path_offset,
+        added.arc, merged.path_offset, merged.arc, *indexes,
+    )  # fmt: skip
+    return MergedPaths(merged, indexes)
 
 
 def merge_flows(*flows: tuple[PathSet, FloatArray]) -> tuple[PathSet, list[FloatArray]]:
@@ -182,7 +194,8 @@ def _add_indexed(total: FloatArray, target: IntArray, value: FloatArray, source:
 
 
 @compile_in_place
-def _add_by_index(total: FloatArray, target: IntArray, value: FloatArray) -> None:
+def add_by_index(total: FloatArray, target: IntArray, value: FloatArray) -> None:
+    """Like ``np.add.at``, but ``target`` is not checked."""
     for index in range(len(target)):
         total[np.uint32(target[index])] += value[index]
 
@@ -263,9 +276,39 @@ def _sort_distinct_paths(
     return order[1:]
 
 
+@compile_in_place
+def _insert_paths(
+    demand_offset: IntArray,
+    old_offset: IntArray,
+    old_arc: IntArray,
+    added_demand: IntArray,
+    added_offset: IntArray,
+    added_arc: IntArray,
+    offset: IntArray,
+    arc: IntArray,
+    old_index: IntArray,
+    added_index: IntArray,
+) -> None:
+    """Fill the last four arrays. The old paths between two added ones are copied as one run."""
+    offset[0] = start = 0
+    for added in range(len(added_demand) + 1):
+        end = demand_offset[added_demand[added] + 1 if added < len(added_demand) else -1]
+        shift = added_offset[added]
+        for path in range(start, end):
+            old_index[np.uint64(path)] = path + added
+            offset[np.uint64(path + added + 1)] = old_offset[np.uint64(path + 1)] + shift
+        for hop in range(old_offset[start], old_offset[end]):
+            arc[np.uint64(hop + shift)] = old_arc[np.uint64(hop)]
+        if added < len(added_demand):
+            added_index[added], start = end + added, end
+            offset[end + added + 1] = old_offset[end] + added_offset[added + 1]
+            for hop in range(shift, added_offset[added + 1]):
+                arc[np.uint64(old_offset[end] + hop)] = added_arc[np.uint64(hop)]
+
+
 @compile_kernel
 def _gather_rows(offset: IntArray, source: IntArray, rows: IntArray) -> tuple[IntArray, IntArray]:
-    """Return the offsets and the elements of ``rows``. ``source`` ends with ``_PADDING``."""
+    """Return the offsets and the elements of ``rows``."""
     target_offset = np.empty(len(rows) + 1, np.int32)
     target_offset[0] = length = 0
     for row in range(len(rows)):
@@ -275,6 +318,10 @@ def _gather_rows(offset: IntArray, source: IntArray, rows: IntArray) -> tuple[In
     target = np.empty(length + _COPY_LENGTH, np.int32)
     for row in range(len(rows)):
         read, write = np.uint64(offset[rows[row]]), np.uint64(target_offset[row])
+        if offset[rows[row] + 1] + _COPY_LENGTH > len(source):  # A run would read past the end.
+            for index in range(target_offset[row + 1] - target_offset[row]):
+                target[write + np.uint64(index)] = source[read + np.uint64(index)]
+            continue
         while write < np.uint64(target_offset[row + 1]):
             for index in range(_COPY_LENGTH):
                 target[write + np.uint64(index)] = source[read + np.uint64(index)]

@@ -27,7 +27,7 @@ from geltrun.model.arrays import FloatArray, take_matches
 from geltrun.model.paths import PathSet
 from geltrun.solver import sweeps
 from geltrun.solver.blocks import MIN_DIVISOR, PADDING_ARC_COUNT, PROHIBITIVE_COST, build_blocks
-from geltrun.solver.compiled_paths import match_paths, merge_paths
+from geltrun.solver.compiled_paths import append_paths, match_paths
 from geltrun.solver.problem import (
     FlowProblem,
     FlowSolution,
@@ -196,7 +196,7 @@ class Iterate:
     def add_paths(self, new: NewPaths) -> None:
         """The new paths start without flow, so the loads and prices stay valid."""
         problem, flow_gbps = self.problem, self._blocks.flow.take(self._path_slot)
-        paths, (old_index, new_index) = merge_paths(problem.paths, new.paths, are_disjoint=True)
+        paths, (old_index, new_index) = append_paths(problem.paths, new.paths)
         cost, anchor_gbps = np.zeros((2, paths.path_count))
         cost[old_index], cost[new_index] = problem.path_cost, new.cost
         anchor_gbps[old_index] = flow_gbps.clip(0) if new.moves_anchor else problem.anchor_gbps

@@ -110,6 +110,21 @@ def _label_routers(
     return distance, label, history
 
 
+@compile_kernel
+def search_distances(
+    graph: Graph, drain_group: IntArray, max_hops: int, sources: IntArray
+) -> FloatArray:
+    """Return ``distance[index in sources, router]``."""
+    table = np.empty((len(sources), len(drain_group)))
+    for start in range(0, len(sources), ROOT_COUNT):
+        roots = sources[start : start + ROOT_COUNT]
+        distance = _label_routers(graph, roots, drain_group, max_hops)[0]
+        for root in range(len(roots)):
+            for router in range(len(drain_group)):
+                table[start + root, router] = distance[router, root]
+    return table
+
+
 @compile_inline
 def _select_egress(
     targets: Targets, target: int, root: int, distance: FloatArray, label: IntArray

@@ -18,10 +18,16 @@ from geltrun.model.topology import Topology
 from geltrun.solver.compiled_paths import (
     CompiledPathSet,
     MergedPaths,
+    append_paths,
     compute_demand_minimum,
-    merge_paths,
 )
-from geltrun.solver.path_search import Graph, Targets, search_detours, search_shortest_paths
+from geltrun.solver.path_search import (
+    Graph,
+    Targets,
+    search_detours,
+    search_distances,
+    search_shortest_paths,
+)
 
 # A detour search overstates the remaining distance by this factor, which halves its time.
 HEURISTIC_FACTOR = 1.1
@@ -45,12 +51,9 @@ def compute_router_distances(
     constraints: PathConstraints = NO_CONSTRAINTS,
 ) -> FloatArray:
     """Return ``distance[index in sources, router]``."""
-    count = topology.router_count
-    pairs = sources.repeat(count), np.tile(np.arange(count), len(sources))
-    targets = _build_router_targets(count)
-    return _search_targets(topology, arc_weight, *pairs, targets, 0.0, constraints)[1].reshape(
-        -1, count
-    )
+    _check_sources(topology, sources.astype(np.uint32))
+    options = constraints.compute_drain_groups(topology), constraints.get_max_hops(topology)
+    return search_distances(build_graph(topology, arc_weight), *options, sources.astype(np.int32))
 
 
 def compute_distances_to_sites(
@@ -131,7 +134,7 @@ def find_diverse_paths(
         constraints.get_max_hops(topology),
     )
     detours = PathSet(build_offsets(detour_count), build_offsets(hop_count), arc)
-    return merge_paths(shortest, detours.select_demands(np.argsort(order)), are_disjoint=True).paths
+    return append_paths(shortest, detours.select_demands(np.argsort(order))).paths
 
 
 def add_priced_paths(
@@ -149,7 +152,7 @@ def add_priced_paths(
     """
     threshold = compute_demand_minimum(paths, paths.sum_along_paths(arc_weight)) - min_gain
     added = search_paths(topology, arc_weight, source, target, threshold, constraints)[0]
-    return merge_paths(paths, added, are_disjoint=True)
+    return append_paths(paths, added)
 
 
 def build_graph(topology: Topology, arc_weight: FloatArray) -> Graph:
@@ -186,6 +189,12 @@ def _build_router_targets(router_count: int) -> Targets:
     return Targets(offset, offset[:-1], is_fallback, offset[:-1].view(np.int32))
 
 
+def _check_sources(topology: Topology, source: IntArray) -> None:
+    """``source`` is unsigned."""
+    if source.max(initial=0) >= topology.router_count:
+        raise ValueError(f"source has a router outside 0 to {topology.router_count - 1}")
+
+
 def _search_targets(
     topology: Topology,
     arc_weight: FloatArray,
@@ -197,8 +206,7 @@ def _search_targets(
     last_arc: IntArray | int = -1,
 ) -> tuple[CompiledPathSet, FloatArray]:
     source, target = source.astype(np.uint32), target.astype(np.uint32)
-    if source.max(initial=0) >= topology.router_count:
-        raise ValueError(f"source has a router outside 0 to {topology.router_count - 1}")
+    _check_sources(topology, source)
     if target.max(initial=0) >= len(targets.offset) - 1:
         raise ValueError(f"target has a site outside 0 to {len(targets.offset) - 2}")
     distance, demand_offset, path_offset, arc = search_shortest_paths(

@@ -23,7 +23,7 @@ from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, match_pairs
-from geltrun.solver.compiled_paths import compute_demand_minimum, merge_paths
+from geltrun.solver.compiled_paths import append_paths, compute_demand_minimum
 from geltrun.solver.flows import solve_flows
 from geltrun.solver.paths import search_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings, compute_relative_gap
@@ -126,7 +126,7 @@ def maximize_throughput(
         weight = np.where(capacity_gbps > 0, price, np.inf)
         added, distance = search_paths(topology, weight, *pairs, max_price, constraints)
         profit_gbps = tiers.compute_profit(np.where(is_local, np.inf, distance))
-        return merge_paths(paths, added, are_disjoint=True).paths, profit_gbps
+        return append_paths(paths, added).paths, profit_gbps
 
     def exchange_paths(flows: FlowSolution, min_gain: float) -> tuple[PathSet, float, float]:
         """Add the paths that are cheaper by ``min_gain``, and remove expensive idle ones.

@@ -52,7 +52,8 @@ def predict_anchor(
     matrix_gbps[row, :, traffic.demands.target] = traffic.class_gbps.T
     rows = matrix_gbps if traffic.has_classes else matrix_gbps[:, 0]
     rate_gbps = installed.select_rates(dict(zip(routings, rows, strict=True)))
-    paths, flow_gbps = installed.paths, installed.predict_flows(rate_gbps, capacity_gbps)
+    flow_gbps = installed.predict_flows(rate_gbps, installed.compute_budget(capacity_gbps))
+    paths, flow_gbps = installed.paths.select_paths(flow_gbps > 0), flow_gbps[flow_gbps > 0]
     served_gbps = paths.sum_by_demand(flow_gbps)
     flow_gbps *= flow_gbps > _MIN_SPLIT * served_gbps.take(paths.path_demand)
     factor = served_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS)

@@ -87,7 +87,7 @@ class PathFinder:
             self.constraints.compute_drain_groups(topology)[topology.arc_tail] == NOT_DRAINED
         )
         is_allowed &= self.constraints.find_egress_routers(topology)[topology.arc_head]
-        is_allowed &= topology.is_long_haul | (topology.arc_tail == topology.arc_head)
+        is_allowed &= topology.is_long_haul
         arcs = np.flatnonzero(np.isfinite(weight) & is_allowed)
         arcs = arcs[np.lexsort((-budget_gbps[arcs], topology.arc_head_site[arcs]))]
         in_degree = np.bincount(topology.arc_head_site[arcs], minlength=topology.site_count)

@@ -63,16 +63,16 @@ class NoiseMeter:
 class GainEstimator:
     def __init__(self, planned: Mapping[int, PlannedRouting]) -> None:
         self._routers = list(planned)
-        self._capacity_gbps = np.array([each.capacity_gbps for each in planned.values()])
+        capacity_gbps = np.array([each.capacity_gbps for each in planned.values()])
         self._installed = installed = InstalledRoutings(
-            {router: each.routing for router, each in planned.items()}, self._capacity_gbps.shape[1]
+            {router: each.routing for router, each in planned.items()}, capacity_gbps.shape[1]
         )
+        self._budget_gbps = installed.compute_budget(capacity_gbps)
         self._rate_gbps = installed.select_rates({s: each.rate_gbps for s, each in planned.items()})
-        self._loss_gbps = installed.predict_loss(self._rate_gbps, self._capacity_gbps)
-        self._spare_gbps = installed.predict_spare(self._rate_gbps, self._capacity_gbps)
+        self._loss_gbps = installed.predict_loss(self._rate_gbps, self._budget_gbps)
+        self._spare_gbps = installed.predict_spare(self._rate_gbps, self._budget_gbps)
         self._recoverable_gbps = self._compute_recoverable_loss(self._loss_gbps, self._spare_gbps)
-        budget_gbps = (installed.fraction * self._capacity_gbps).sum(axis=0)
-        self._is_full = self._spare_gbps < _MAX_FULL_SPARE * budget_gbps
+        self._is_full = self._spare_gbps < _MAX_FULL_SPARE * installed.sum_by_arc(self._budget_gbps)
 
     def estimate_gain(
         self, matrix_gbps: FloatArray, capacity_gbps: FloatArray, noise_fraction: float
@@ -87,11 +87,12 @@ class GainEstimator:
         is_steady = np.abs(rate_gbps - self._rate_gbps) <= noise_fraction * self._rate_gbps
         trend = (rate_gbps @ is_steady) / (self._rate_gbps @ is_steady + EPSILON_GBPS)
         rate_gbps = np.where(is_steady, trend * self._rate_gbps, rate_gbps)
-        loss_gbps = installed.predict_loss(rate_gbps, capacity_gbps)
-        added_gbps = np.vdot(installed.fraction, np.maximum(capacity_gbps - self._capacity_gbps, 0))
+        budget_gbps = installed.compute_budget(capacity_gbps)
+        loss_gbps = installed.predict_loss(rate_gbps, budget_gbps)
+        added_gbps = np.maximum(budget_gbps - self._budget_gbps, 0.0).sum()
         change_gbps = np.abs(loss_gbps - self._loss_gbps).sum() + _BUDGET_VALUE * added_gbps
         if change_gbps < loss_gbps.sum():
-            change_gbps += self._estimate_release_gain(rate_gbps, capacity_gbps, loss_gbps)
+            change_gbps += self._estimate_release_gain(rate_gbps, budget_gbps, loss_gbps)
         gain = float(min(loss_gbps.sum(), change_gbps) / total_gbps)
         planned_loss = float(self._loss_gbps.sum() / (self._rate_gbps.sum() + EPSILON_GBPS))
 
@@ -106,18 +107,19 @@ class GainEstimator:
         return ReplanGain(gain, planned_loss, ranked_sites, float(loss_gbps.sum() / total_gbps))
 
     def _estimate_release_gain(
-        self, rate_gbps: FloatArray, capacity_gbps: FloatArray, loss_gbps: FloatArray
+        self, rate_gbps: FloatArray, budget_gbps: FloatArray, loss_gbps: FloatArray
     ) -> float:
         """Return the Gbps that other headends could send on allowance that has become unused.
 
         The installed paths give a lower bound. Other paths may use any arc that is no longer full.
         """
-        spare_gbps = self._installed.predict_spare(rate_gbps, capacity_gbps)
+        spare_gbps = self._installed.predict_spare(rate_gbps, budget_gbps)
         direct_gbps = self._compute_recoverable_loss(loss_gbps, spare_gbps) - self._recoverable_gbps
         released_gbps = np.maximum(spare_gbps - self._spare_gbps, 0.0) @ self._is_full
         return max(direct_gbps, _BUDGET_VALUE * float(released_gbps))
 
     def _compute_recoverable_loss(self, loss_gbps: FloatArray, spare_gbps: FloatArray) -> float:
-        paths = self._installed.paths
+        pairs = np.flatnonzero(loss_gbps > 0)
+        paths, loss_gbps = self._installed.paths.select_demands(pairs), loss_gbps[pairs]
         no_flow_gbps = np.zeros(paths.path_count)
         return float(fill_flows(paths, no_flow_gbps, loss_gbps, spare_gbps, _FILL_ROUNDS).sum())

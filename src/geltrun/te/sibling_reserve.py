@@ -15,7 +15,7 @@ from geltrun.te.planner_settings import PlannerSettings
 from geltrun.te.policy_paths import PolicyPaths
 
 # Eight sweeps come within 1% of the most that any paths could reserve.
-_SOLVER_SETTINGS = SolverSettings(gap_tolerance=1e-2, max_iterations=8)
+_SOLVER_SETTINGS = SolverSettings(gap_tolerance=0.1, max_iterations=8)
 _SPREAD_PRICE = 0.03  # of an arc whose spare budget is all reserved
 
 
