@@ -25,6 +25,7 @@ from geltrun.lab.supervisor.roles import RoleLoader
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import Role
 from geltrun.model.scenario import Fault, FaultKind
+from geltrun.node.child_processes import start_parent_thread
 from geltrun.node.entry import NodeCrashError, NodeOptions, is_before_first_cycle, run_node
 from geltrun.storage.background_log import CompletionFlag
 
@@ -91,12 +92,12 @@ def _run_child(group_id: int, connection_descriptor: int, flag_descriptor: int) 
     return 0
 
 
-def _lower_priority() -> None:
+def _lower_priority(parent_thread_id: int) -> None:
     """On Linux each thread has its own niceness."""
     niceness = os.nice(ROUTER_NICENESS - START_NICENESS)
-    for thread in psutil.Process().threads():
+    for thread_id in {each.id for each in psutil.Process().threads()} - {parent_thread_id}:
         with suppress(OSError):  # It may have ended.
-            os.setpriority(os.PRIO_PROCESS, thread.id, niceness)
+            os.setpriority(os.PRIO_PROCESS, thread_id, niceness)
 
 
 def _run_job(job: NodeJob, connection: Connection, completion_flag: CompletionFlag) -> None:
@@ -104,6 +105,7 @@ def _run_job(job: NodeJob, connection: Connection, completion_flag: CompletionFl
     is_router = options.node.role is Role.ROUTER
     has_start_priority = is_router and not is_before_first_cycle(options.directory)
     if is_router:
+        parent_thread_id = start_parent_thread()
         os.nice(START_NICENESS if has_start_priority else ROUTER_NICENESS)
     if any(fault.kind in (FaultKind.CLOCK_STEP, FaultKind.ROUTER_POWER_LOSS) for fault in faults):
         HostFaults(options).intercept_system_calls()
@@ -111,7 +113,7 @@ def _run_job(job: NodeJob, connection: Connection, completion_flag: CompletionFl
 
     def wait_for_start() -> None:
         if has_start_priority:
-            timer = threading.Timer(START_DURATION_S, _lower_priority)
+            timer = threading.Timer(START_DURATION_S, _lower_priority, [parent_thread_id])
             timer.daemon = True
             timer.start()
         with suppress(OSError):  # The node does not depend on its supervisor.

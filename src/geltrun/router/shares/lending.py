@@ -21,8 +21,7 @@ from geltrun.te.shares.jobs import BidderConfig, BidJob, BidResult, select_class
 START_TIMEOUT_S = (
     0.5  # a new relay waits this long for its members' rates, and again for its peers'
 )
-# The pause after a job, as a multiple of its duration. It limits a solver to a third of one core.
-PAUSE_FACTOR = 2.0
+MAX_SOLVER_LOAD = 1 / 3  # of one core; a job that waits for a CPU needs no pause after it
 MAX_ROOT = 6e4  # the largest float16
 
 
@@ -122,7 +121,8 @@ class SliceLending:
     def receive_result(self, result: BidResult | None, now_s: float) -> bool:
         """Return whether the slice has a new bid. After a failure, None, it lends nothing."""
         duration_s = now_s - (now_s if self._running_since_s is None else self._running_since_s)
-        pause_s = min(PAUSE_FACTOR * duration_s, self._timing.renewal_interval_s)
+        interval_s = result.cpu_s / MAX_SOLVER_LOAD if result else 0.0
+        pause_s = min(interval_s - duration_s, self._timing.renewal_interval_s)
         self._running_since_s, self._resume_at_s = None, now_s + pause_s
         if result is None:
             self._load_config(self._config, now_s)

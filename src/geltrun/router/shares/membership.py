@@ -26,10 +26,12 @@ class Membership:
             self._relay_cut_ids[sender] = report.cut_id
             return
         self._member_cut_ids[sender] = report.cut_id
-        self._requests.pop(sender, None)
-        self._unanswered.discard(sender)
-        if report.request and sender != self._site:
-            self._requests[sender] = report.request
+        previous = self._requests.pop(sender, None)
+        if not report.request or sender == self._site:
+            self._unanswered.discard(sender)
+            return
+        self._requests[sender] = report.request
+        if report.request != previous or report.is_renewal:  # A reply follows the answer.
             self._unanswered.add(sender)
 
     def repeat_answers(self) -> None:

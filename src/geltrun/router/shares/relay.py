@@ -51,7 +51,8 @@ class Relay:
         self._job_started_at_s, self._job_duration_s = now_s, 0.0
         # The owners get new bids together, since each change of a claim starts a transfer.
         self._bidders: set[int] = set()  # the slices with a bid that the owners lack
-        self._publish_at_s = math.inf
+        self._publish_at_s = self._publish_by_s = math.inf  # the latter while it is solving
+        self._is_solving = False
         self._claim: FloatArray | None = None
         self._retained_share: FloatArray | None = None
 
@@ -92,7 +93,7 @@ class Relay:
             flags = message.is_urgent, message.is_renewal
             rounds.record_peer_report(sender, message.round_number, *flags, now_s)
             if message.has_new_bids and self._bidders:
-                self._publish_at_s = -math.inf
+                self._publish_at_s = self._publish_by_s = -math.inf
             return
         if tables.merge_member_report(message, max_time_s) or message.is_urgent:
             rounds.record_news(now_s)
@@ -105,11 +106,11 @@ class Relay:
 
     def take_job(self, now_s: float) -> BidJob | None:
         if job := self.lending.take_job():
-            self._job_started_at_s = now_s
+            self._job_started_at_s, self._is_solving = now_s, True
         return job
 
     def receive_bid(self, result: BidResult | None, now_s: float) -> None:
-        self._job_duration_s = now_s - self._job_started_at_s
+        self._job_duration_s, self._is_solving = now_s - self._job_started_at_s, False
         if self.lending.receive_result(result, now_s):
             self._record_bid(self._tables.config.slice_index, now_s)
 
@@ -154,17 +155,20 @@ class Relay:
         delay_s = min(2 * self._peer_delay_s + self._job_duration_s, MAX_REPLY_TIMEOUT_S)
         delay_s *= not self._bidders.issuperset(self._view.relays)
         self._publish_at_s = min(self._publish_at_s, now_s + delay_s)
+        self._publish_by_s = min(self._publish_by_s, now_s + MAX_REPLY_TIMEOUT_S)
+
+    def _get_publication_time(self) -> float:
+        publish_at_s = self._publish_by_s if self._is_solving else self._publish_at_s
+        is_ready = self._rounds.can_publish or publish_at_s == -math.inf
+        return max(publish_at_s, self._rounds.get_ready_time()) if is_ready else math.inf
 
     def _get_report_time(self) -> float:
-        rounds = self._rounds
-        publish_at_s = max(self._publish_at_s, rounds.get_ready_time())
-        return min(rounds.get_report_time(), publish_at_s if rounds.can_publish else math.inf)
+        return min(self._rounds.get_report_time(), self._get_publication_time())
 
     def _build_reports(self, granted_share: FloatArray, now_s: float) -> list[Envelope]:
         rounds, view, tables = self._rounds, self._view, self._tables
-        is_ready = rounds.can_publish or self._publish_at_s == -math.inf
-        if has_new_bids := is_ready and now_s >= max(self._publish_at_s, rounds.get_ready_time()):
-            self._bidders, self._publish_at_s = set(), math.inf
+        if has_new_bids := now_s >= self._get_publication_time():
+            self._bidders, self._publish_at_s, self._publish_by_s = set(), math.inf, math.inf
             self._claim = self.lending.get_claims()
             rounds.record_publication(now_s)
         if not self._bidders or self._retained_share is None:

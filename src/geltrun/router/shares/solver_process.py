@@ -4,12 +4,14 @@ import asyncio
 import logging
 import pickle
 import sys
-from asyncio.subprocess import PIPE, Process
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
+from subprocess import PIPE, Popen
 
 from geltrun.model.shares import ClassPriority
-from geltrun.te.shares.jobs import RESULT_HEADER, BidJob, BidResult
+from geltrun.node.child_processes import run_in_parent_thread
+from geltrun.te.shares.jobs import BidJob, BidResult
 
 logger = logging.getLogger(__name__)
 
@@ -32,7 +34,7 @@ class SolverProcess:
         self._priority, self._get_relay_rank = priority, get_relay_rank
         self._receive_result = receive_result
         self._jobs: asyncio.Queue[BidJob] = asyncio.Queue(1)
-        self._process: Process | None = None
+        self._process: Popen[bytes] | None = None
 
     def submit_job(self, job: BidJob) -> None:
         """Replace any job that has not started."""
@@ -59,7 +61,7 @@ class SolverProcess:
     async def _follow_role(self, idle_s: float) -> None:
         rank = self._get_relay_rank()
         if rank is None or rank >= len(START_DELAYS_S):
-            if idle_s >= IDLE_TIMEOUT_S:
+            if self._process and idle_s >= IDLE_TIMEOUT_S:
                 await self._stop_process()
         elif idle_s >= START_DELAYS_S[rank]:
             with suppress(OSError):  # A job reports it.
@@ -69,27 +71,36 @@ class SolverProcess:
         try:
             async with asyncio.timeout(JOB_TIMEOUT_S):
                 process = await self._start_process()
-                assert process.stdin, "it is a pipe"
-                assert process.stdout, "it is a pipe"
-                process.stdin.write(pickle.dumps(job))
-                (size,) = RESULT_HEADER.unpack(await process.stdout.readexactly(RESULT_HEADER.size))
-                result: BidResult | None = pickle.loads(await process.stdout.readexactly(size))
-                return result
-        except (OSError, EOFError) as error:
+                return await run_in_parent_thread(partial(_exchange_job, process, job))
+        except (OSError, EOFError, pickle.UnpicklingError) as error:
             logger.error("the solver process failed, so the slice lends nothing: %r", error)
             await self._stop_process()
             return None
 
-    async def _start_process(self) -> Process:
-        command = sys.executable, "-P", "-m", "geltrun.te.shares.worker", self._priority
-        self._process = self._process or await asyncio.create_subprocess_exec(
-            *command, stdin=PIPE, stdout=PIPE
-        )
-        return self._process
+    async def _start_process(self) -> Popen[bytes]:
+        def start_process() -> Popen[bytes]:
+            command = sys.executable, "-P", "-m", "geltrun.te.shares.worker", self._priority
+            self._process = Popen(command, stdin=PIPE, stdout=PIPE)
+            return self._process
+
+        return self._process or await run_in_parent_thread(start_process)
 
     async def _stop_process(self) -> None:
-        process, self._process = self._process, None
-        if process:
-            with suppress(ProcessLookupError):
-                process.kill()
-            await process.wait()
+        def stop_process() -> None:
+            process, self._process = self._process, None
+            if process:
+                with suppress(BrokenPipeError), process:
+                    process.kill()
+
+        if self._process:
+            self._process.kill()  # It ends the job for which the thread may be waiting.
+        await run_in_parent_thread(stop_process)
+
+
+def _exchange_job(process: Popen[bytes], job: BidJob) -> BidResult | None:
+    assert process.stdin, "it is a pipe"
+    assert process.stdout, "it is a pipe"
+    process.stdin.write(pickle.dumps(job))
+    process.stdin.flush()
+    result: BidResult | None = pickle.load(process.stdout)
+    return result

@@ -1,6 +1,5 @@
 """What a relay asks of its solver, and the result. Routers import it, so it loads no solver."""
 
-import struct
 from typing import NamedTuple
 
 import numpy as np
@@ -8,8 +7,6 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import TrafficClass
 from geltrun.model.deployment import Network
-
-RESULT_HEADER = struct.Struct("<Q")  # the length of a pickled result
 
 
 class BidderConfig(NamedTuple):
@@ -36,6 +33,7 @@ class BidResult(NamedTuple):
     bidder_id: float
     bid: FloatArray | None  # [row, arc]: the claims by class, then the retained share; None if same
     is_request: bool = False  # the other slices must publish their bids too
+    cpu_s: float = 0.0  # of the solver's process
 
 
 def select_class_rows(rate_gbps: FloatArray, network: Network) -> FloatArray:

@@ -1,12 +1,13 @@
 """The process that solves a relay's jobs: ``python -m geltrun.te.shares.worker PRIORITY``.
 
-It reads pickled jobs from its standard input, and writes each result after its length. It exits at
-the end of the input, so it never outlives its router by more than one job.
+It reads pickled jobs from its standard input, and writes pickled results. It exits at the end of
+the input, so it never outlives its router by more than one job.
 """
 
 import pickle
 import signal
 import sys
+import time
 from contextlib import suppress
 
 import numpy as np
@@ -16,7 +17,7 @@ from geltrun.model.deployment import Network
 from geltrun.model.shares import ClassPriority
 from geltrun.model.topology import Topology
 from geltrun.te.shares.bidder import BidSolver
-from geltrun.te.shares.jobs import RESULT_HEADER, BidderConfig, BidJob
+from geltrun.te.shares.jobs import BidderConfig, BidJob
 
 
 def load_kernels() -> None:
@@ -34,8 +35,11 @@ def serve_jobs(priority: ClassPriority) -> None:
     load_kernels()
     with suppress(EOFError, pickle.UnpicklingError, BrokenPipeError):  # The router has exited.
         while True:
-            content = pickle.dumps(solver.run_job(pickle.load(sys.stdin.buffer)))
-            output.write(RESULT_HEADER.pack(len(content)) + content)
+            job, start_s = pickle.load(sys.stdin.buffer), time.process_time()
+            result = solver.run_job(job)
+            output.write(
+                pickle.dumps(result and result._replace(cpu_s=time.process_time() - start_s))
+            )
             output.flush()
 
 
