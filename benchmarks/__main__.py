@@ -53,6 +53,7 @@ BENCHMARKS = {
     "random_networks": Arguments("--jobs 16", "--first-seed 6 --networks 1"),
     "regularization": Arguments("", "demo --cycles 10"),
     "roofline": Arguments("", "--workload demo --repeats 1"),
+    "router_maintenance": Arguments("", "--preset demo --routers 20 --count 1"),
     "router_memory": Arguments("{deployment}", "{deployment} --relay --flows 1000"),
     "router_steps": Arguments("{scenario} {deployment}", "{scenario} {deployment} --cycles 1"),
     "scaling": Arguments("", "--sizes demo --cycles 2"),

@@ -164,7 +164,7 @@ def _measure_event(
     optimum_gbps = timeline.delivered_gbps + loss_gbps
     lost_gigabits = float(np.maximum(loss_gbps, 0.0) @ duration_s)
     level_gbps = max(_compute_quantile(loss_gbps, before_s), 0.0)
-    if all(change.split()[1] in ("link", "site") for change in changes):
+    if all(change.split()[1] in ("link", "site", "router") for change in changes):
         loss_gbps = _exclude_traffic_changes(context, timeline, level_gbps, time_s, end_s)
     avoidable_gbps = np.maximum(loss_gbps - level_gbps, 0.0)
     peak_gbps = float(avoidable_gbps[duration_s > 0].max())

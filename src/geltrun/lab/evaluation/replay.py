@@ -95,12 +95,14 @@ class CycleReplay:
         self._change_times_s = set(context.list_change_times(start_s, end_s))
         change_times_s = {*self._change_times_s, *context.list_unknown_boundaries(start_s, end_s)}
         rows = dict(zip(traffic.boundary_s, traffic.rows, strict=False))
+        # A move between a site's routers is part of the event that caused it.
+        move_times_s = context.ingress.list_move_times(start_s, end_s) if context.ingress else ()
         self.traffic_change_s = [
             time_s
             for (time_s, row), previous in zip(
                 rows.items(), [traffic.previous_row, *traffic.rows], strict=False
             )
-            if not np.array_equal(row.rate_gbps, previous.rate_gbps)
+            if time_s not in move_times_s and not np.array_equal(row.rate_gbps, previous.rate_gbps)
         ]
         for time_s in sorted({*change_times_s, *traffic.boundary_s})[1:]:
             for change in take_changes(time_s):
