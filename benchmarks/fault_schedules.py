@@ -24,6 +24,7 @@ from checking.invariants import InvariantError
 from checking.loan_schedules import LoanSchedule
 from checking.machine_faults import MachineSchedule
 from checking.operator import MigrationSchedule, OperatorSchedule
+from checking.siblings import SiblingSchedule
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.deployment import Deployment
 from geltrun.model.scenario import Scenario
@@ -102,7 +103,8 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--machines", action="store_true", help="only faults with deadlines")
     parser.add_argument("--shares", action="store_true", help="with dynamic shares and an operator")
     parser.add_argument("--loans", action="store_true", help="only shares, on sparse networks")
-    parser.add_argument("--mixed", action="store_true", help="the five kinds in turn, by seed")
+    parser.add_argument("--siblings", action="store_true", help="with several routers per site")
+    parser.add_argument("--mixed", action="store_true", help="the six kinds in turn, by seed")
     parser.add_argument("--faults", nargs="+", default=(), metavar="KIND", help="draw only these")
     parser.add_argument("--exhaustive", type=int, nargs=3, metavar=("ROUTERS", "CYCLES", "FAULTS"))
     parser.add_argument(
@@ -123,11 +125,13 @@ def main(argv: Sequence[str] | None = None) -> None:
         jobs = [joblib.delayed(check_loan_schedule)(seed, arguments.faults) for seed in seeds]
     else:
         types = [FaultSchedule, OperatorSchedule, DynamicShareSchedule]
-        types += [MigrationSchedule, MachineSchedule]
+        types += [MigrationSchedule, MachineSchedule, SiblingSchedule]
         if arguments.migrations:
             types = [MigrationSchedule]
         elif arguments.machines:
             types = [MachineSchedule]
+        elif arguments.siblings:
+            types = [SiblingSchedule]
         elif not arguments.mixed:
             types = [types[2 if arguments.shares else arguments.operator]]
         network = build_demo_network() if arguments.real_planner else None

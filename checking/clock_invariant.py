@@ -59,7 +59,7 @@ class ClockChecker:
     def has_time_sources(self) -> bool:
         """Return whether most routers run with the time of a majority."""
         speakers = self._time_sources.intersection(self._cluster.link_layer.speakers.values())
-        return 2 * len(speakers) > self._cluster.scenario.topology.site_count
+        return 2 * len(speakers) > self._cluster.scenario.topology.router_count
 
     def check_state(self) -> None:
         cluster, now_s = self._cluster, self._cluster.scheduler.now_s
@@ -87,7 +87,7 @@ class ClockChecker:
             for each in sites:
                 sites.extend(neighbours.get(each, set()) - set(sites))
             right_count = len(set(sites) - faulty_sites - self._stopped_sites)
-            has_majority = 2 * right_count > self._cluster.scenario.topology.site_count
+            has_majority = 2 * right_count > self._cluster.scenario.topology.router_count
             has_source = has_majority or not self._time_sources.isdisjoint(map(speakers.get, sites))
             has_fault = right_count < len(sites) or math.inf in map(self._deadlines_s.get, sites)
             if (has_fault and not has_source) or site in self._stopped_sites & faulty_sites:

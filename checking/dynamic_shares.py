@@ -140,18 +140,18 @@ class DynamicShareSchedule(OperatorSchedule):
         }
 
     def _choose_site(self) -> int:
-        return self._generator.randrange(self.cluster.scenario.topology.site_count)
+        return self._generator.randrange(self.cluster.scenario.topology.router_count)
 
     def _block_share_channels(self, channels: set[tuple[int, int]]) -> Action:
         self.environment.blocked_share_channels |= channels
         return partial(self.environment.blocked_share_channels.difference_update, channels)
 
     def _block_random_channels(self) -> Action:
-        pairs = product(range(self.cluster.scenario.topology.site_count), repeat=2)
+        pairs = product(range(self.cluster.scenario.topology.router_count), repeat=2)
         return self._block_share_channels({p for p in pairs if self._generator.random() < 0.3})
 
     def _isolate_router(self, site: int) -> Action:
-        senders = range(self.cluster.scenario.topology.site_count)
+        senders = range(self.cluster.scenario.topology.router_count)
         return self._block_share_channels({(sender, site) for sender in senders})
 
     def _plant_relay_bug(self) -> Action:

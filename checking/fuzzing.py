@@ -245,7 +245,9 @@ class FaultSchedule:
         machine = self._generator.choice(self._list_router_machines(self._choose_slice()))
         site, image, marked_record = machine.node.index, machine.record, machine.marked_record
         speakers = {other: each for other, each in link_layer.speakers.items() if other != site}
-        return restore_router if len(speakers) == cluster.scenario.topology.site_count - 1 else None
+        return (
+            restore_router if len(speakers) == cluster.scenario.topology.router_count - 1 else None
+        )
 
     def _pause_router(self, max_hold_time_s: float = PAUSE_DETECTION_DELAY_S) -> Action | None:
         """Its timers are late, by a fraction of a second or by more than a lease."""

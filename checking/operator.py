@@ -130,7 +130,7 @@ class OperatedCluster(CheckedCluster):
         for key in freezes:
             version = Version(int(self.scheduler.now_s * 1000))
             self.start_command(
-                set_flag(self._topology.site_count, key, False, version), {key: False}
+                set_flag(self._topology.router_count, key, False, version), {key: False}
             )
         self.finish_commands()
         return super().run_until_recovered(max_cycle_count)
@@ -178,7 +178,7 @@ class OperatedCluster(CheckedCluster):
 
     def _has_last_copy(self, site: int) -> bool:
         records = self._read_disk(site)
-        other_sites = set(range(self._topology.site_count)) - {site}
+        other_sites = set(range(self._topology.router_count)) - {site}
         others = select_latest(record for each in other_sites for record in self._read_disk(each))
         for record in records:
             self._copy_holders[record].add(site)
@@ -206,6 +206,9 @@ class OperatedCluster(CheckedCluster):
             case IntentKind.SITE_DRAIN:
                 databases = (router.synchronizer.database for router in self.routers.values())
                 return {key.target in each.link_state.drained_sites for each in databases}
+            case IntentKind.ROUTER_DRAIN:
+                databases = (router.synchronizer.database for router in self.routers.values())
+                return {key.target in each.link_state.withdrawn_routers for each in databases}
             case IntentKind.FREEZE:
                 return {process.core.is_frozen for process in self.controllers[key.target]}
             case IntentKind.DEPLOYMENT:
@@ -316,7 +319,7 @@ class OperatorSchedule(FaultSchedule):
 
     def _start_flag_command(self, version: Version) -> None:
         generator, network = self._generator, self.cluster.deployment.network
-        site_count = network.topology.site_count
+        site_count = network.topology.router_count
         kind, count = generator.choice(
             [
                 (IntentKind.LINK_DRAIN, DRAINED_LINK_COUNT),
@@ -340,7 +343,7 @@ class OperatorSchedule(FaultSchedule):
 
     def _start_mode_change(self, version: Version) -> None:
         mode = self._generator.choice([ShareMode.STATIC, ShareMode.DYNAMIC])
-        sites = range(self.cluster.scenario.topology.site_count)
+        sites = range(self.cluster.scenario.topology.router_count)
         command = commands.change_share_mode(sites, mode, version)
         self.cluster.start_command(command, {SHARE_MODE_KEY: mode})
 
