@@ -1,9 +1,13 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.lab.emulator.readings import RouterReadings
+from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.codec import encode_value
+from geltrun.model.ingress import IngressTimeline
 from geltrun.model.scenario import Fault, FaultKind, Scenario, TelemetryModel, TelemetrySettings
 from geltrun.model.traffic import TrafficSeries
 from tests.topologies import build_topology
@@ -182,3 +186,38 @@ def test_the_change_to_steady_counters_is_no_plausible_increment():
     )
     assert [before.mean(), after.mean()] == pytest.approx([2, 2], rel=0.01)
     assert across.min() > 1e8
+
+
+def build_sibling_scenario():
+    """Return a scenario without lost reads, and a timeline in which router 0 leaves at 400 s."""
+    scenario = generate_scenario("demo", cycle_count=3, router_count=28)
+    scenario = replace(scenario, faults=(), telemetry=TelemetrySettings(peak_read_loss=0.0))
+    timeline = IngressTimeline(scenario.topology)
+    timeline.record_move(400.0, [0], np.array([False]))
+    return scenario, timeline
+
+
+@pytest.mark.parametrize("steady_count", [0, 1])
+def test_siblings_count_their_parts_with_the_same_errors(steady_count):
+    scenario, timeline = build_sibling_scenario()
+    feed = TelemetryFeed(scenario, np.zeros(28, int), 0, timeline=timeline)
+    if cycle := steady_count * feed.steady_cycle:
+        timeline.record_move(900.0, [0], np.array([True]))
+        timeline.record_move(cycle * 300 + 400.0, [0], np.array([False]))
+    reads = feed.read(cycle, cycle + 3)
+    counts = np.diff([each.byte_count for each in reads], axis=0).astype(float)
+    leaving, staying = (counts[:, reads[0].source == router] for router in (0, 1))
+    np.testing.assert_allclose(leaving[0], staying[0], rtol=1e-5)
+    np.testing.assert_allclose(leaving[1] / (leaving[1] + staying[1]), 1 / 6, rtol=1e-5)
+    assert not leaving[2].any()
+    true_gbps = scenario.get_offered_rates(0, cycle + 2).sum()
+    assert staying[2].sum() / 300 / 1.25e8 == pytest.approx(true_gbps, rel=0.1)
+
+
+def test_siblings_read_their_parts_with_the_same_errors():
+    readings = RouterReadings(*build_sibling_scenario())
+    np.testing.assert_array_equal(readings.read_site(0, 40), readings.read_site(1, 40))
+    assert not readings.read_site(0, 41).any()
+    assert readings.read_site(1, 41).sum() / readings.read_site(1, 40).sum() == pytest.approx(
+        2, 0.1
+    )

@@ -1,0 +1,199 @@
+"""Several routers per site, judged as an outside tool would: from the scenario and the trace."""
+
+import itertools
+from collections import Counter
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from scipy.optimize import linprog
+
+from checking.siblings import SiblingSchedule
+from geltrun.lab.generator.network import NetworkShape
+from geltrun.lab.generator.presets import Preset, generate_scenario
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.ops.formats.scenario import write_scenario
+from geltrun.storage.deployment import write_deployment
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from tests.commands import read_checked_report, run_command
+from tests.lab.evaluation.test_trace_recomputation import list_changes
+
+CYCLE_S = 60.0
+PRESET = Preset(NetworkShape(5, 7, 24, 0.6), 20, 4000.0, slice_count=2, router_count=12)
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    scenario = generate_scenario(PRESET, seed=3, cycle_count=1, hold_peak=True)
+    directory = tmp_path_factory.mktemp("deployment")
+    settings = ProvisionSettings(scenario.slice_count, worker_count=1)
+    write_deployment(provision_deployment(scenario.topology, scenario.history, settings), directory)
+    return scenario, directory
+
+
+def build_fault(kind, router, start_s, end_s):
+    """The times count from the start of cycle 1."""
+    return Fault(kind, router, 1, 1, offset_s=start_s, end_offset_s=end_s)
+
+
+def run_scenario(network, root, faults, load=0.5, command=("simulate",)):
+    """Return the scenario, which has two cycles, and its report."""
+    scenario, deployment_directory = network
+    rate_gbps = load * scenario.traffic.rate_gbps.repeat(2, axis=0)
+    traffic = replace(scenario.traffic, rate_gbps=rate_gbps, interval_s=CYCLE_S)
+    scenario = replace(scenario, traffic=traffic, faults=tuple(faults))
+    write_scenario(scenario, root / "scenario")
+    options = "--deployment", deployment_directory, "--output", root / "output", "--trace"
+    exit_status = run_command(*command, root / "scenario", *options)
+    excused_promises = ("throughput",) if "run" in command else ()
+    return scenario, read_checked_report(root / "output", exit_status, excused_promises)
+
+
+def read_moves(root):
+    """Return the times in cycle 1 at which the set of routers without traffic changes."""
+    trace = np.load(root / "output" / "trace" / "cycle-00001.npz")
+    states = zip(trace["ingress_time_s"].tolist(), trace["ingress_fraction"], strict=True)
+    return [(time_s, np.flatnonzero(fraction == 0).tolist()) for time_s, fraction in states][1:]
+
+
+def find_busy_routers(scenario):
+    """Return the routers of the site that has the most."""
+    return scenario.topology.find_site_routers(scenario.topology.site_router_count.argmax())
+
+
+def compute_lost_seconds(scenario, router, report, reference):
+    """Return the loss of cycle 1 beyond that of ``reference``, in the router's ingress traffic."""
+    topology, demands = scenario.topology, scenario.traffic.get_demands(0)
+    site = topology.router_site[router]
+    router_gbps = demands.rate_gbps[demands.source == site].sum() / topology.site_router_count[site]
+    delivered_gbps = [each["cycles"][1]["delivered_gbps"] for each in (reference, report)]
+    return (delivered_gbps[0] - delivered_gbps[1]) * CYCLE_S / router_gbps
+
+
+def test_trace_and_drains_reproduce_the_report(tmp_path, network):
+    """One router is drained from 10 s to 40 s, and from 20 s to 25 s all of its site are."""
+    first, *siblings = routers = find_busy_routers(network[0])
+    faults = [build_fault(FaultKind.ROUTER_DRAIN, first, 10.0, 40.0)]
+    faults += [build_fault(FaultKind.ROUTER_DRAIN, each, 20.0, 25.0) for each in siblings]
+    scenario, report = run_scenario(network, tmp_path, faults, load=1.0)
+    moves = {11.0: [first], 21.0: routers, 26.0: [first], 41.0: []}
+    assert read_moves(tmp_path) == [(pytest.approx(time_s), each) for time_s, each in moves.items()]
+
+    topology, demands = scenario.topology, scenario.traffic.get_demands(0)
+    site_gbps, router_site = demands.to_dense(topology.site_count), topology.router_site
+    arcs = zip(topology.arc_tail, topology.arc_head, strict=True)
+    capacity_gbps = dict(zip(arcs, topology.compute_arc_capacity(), strict=True))
+    tables, withdrawn, gigabits, max_utilization = {}, [], 0.0, 0.0
+    for cycle in range(2):
+        changes = list(list_changes(tmp_path / "output" / "trace" / f"cycle-{cycle:05d}.npz"))
+        changes += [(time_s, None, each) for time_s, each in moves.items() if cycle]
+        changes = sorted([(0.0, None, withdrawn), *changes], key=lambda change: change[0])
+        for (time_s, router, value), (next_s, *_) in itertools.pairwise([*changes, (CYCLE_S,)]):
+            if router is None:
+                withdrawn = value
+            else:
+                tables[router] = value
+            load_gbps = Counter()
+            for source in tables.keys() - withdrawn if next_s > time_s else ():
+                site = router_site[source]
+                part_count = len(set(topology.find_site_routers(site)).difference(withdrawn))
+                for target, limit_gbps, split, path in tables[source]:
+                    assert router_site[path].tolist().index(target) == len(path) - 1
+                    rate_gbps = min(site_gbps[site, target] / part_count, limit_gbps) * split
+                    load_gbps.update(dict.fromkeys(itertools.pairwise(path), rate_gbps))
+                    gigabits += rate_gbps * (next_s - time_s)
+            utilizations = (load / capacity_gbps[arc] for arc, load in load_gbps.items())
+            max_utilization = max([max_utilization, *utilizations])
+    assert report["max_utilization"] == pytest.approx(max_utilization)
+    assert report["delivered_gbps"] == pytest.approx(gigabits / (2 * CYCLE_S))
+    assert report["offered_gbps"] == pytest.approx(site_gbps.sum())
+
+
+def solve_optimum(scenario, down_router):
+    """Maximize the flow on arcs, with one commodity for each target site."""
+    topology, demands = scenario.topology, scenario.traffic.get_demands(0)
+    tail, head, router_site = topology.arc_tail, topology.arc_head, topology.router_site
+    routers = np.setdiff1d(np.arange(topology.router_count), [down_router])
+    offered_gbps = demands.to_dense(topology.site_count)[router_site[routers]]
+    offered_gbps /= np.bincount(router_site[routers])[router_site[routers], None]
+    incidence = (tail == routers[:, None]) * 1.0 - (head == routers[:, None])
+    sites = np.arange(topology.site_count)
+    is_source = (router_site[routers] != sites[:, None]).ravel()
+    net_outflow = np.kron(np.eye(len(sites)), incidence)[is_source]
+    capacity_gbps = topology.compute_arc_capacity() * (tail != down_router) * (head != down_router)
+    result = linprog(
+        -net_outflow.sum(axis=0),
+        np.vstack([net_outflow, -net_outflow, np.tile(np.eye(len(tail)), len(sites))]),
+        np.concatenate(
+            [offered_gbps.T.ravel()[is_source], np.zeros(is_source.sum()), capacity_gbps]
+        ),
+        method="highs",
+    )
+    return -result.fun
+
+
+def test_optimum_matches_highs_before_and_after_a_router_fails(tmp_path, network):
+    router = find_busy_routers(network[0])[0]
+    fault = Fault(FaultKind.ROUTER_RESTART, router, 0, 2, offset_s=50.0)
+    scenario, report = run_scenario(network, tmp_path, [fault], load=1.8)
+    first, second = (cycle["optimum_gbps"] for cycle in report["cycles"])
+    intact_gbps, degraded_gbps = solve_optimum(scenario, -1), solve_optimum(scenario, router)
+    assert degraded_gbps < 0.99 * intact_gbps < 0.98 * report["offered_gbps"]
+    assert degraded_gbps * (1 - 1e-6) <= second <= degraded_gbps * (1 + 3e-4)
+    assert first == pytest.approx((5 * intact_gbps + degraded_gbps) / 6, rel=2e-3)
+
+
+def test_reboot_of_a_drained_router_loses_under_a_tenth_of_a_second(tmp_path, network):
+    router = find_busy_routers(network[0])[0]
+    drain = build_fault(FaultKind.ROUTER_DRAIN, router, 10.0, 50.0)
+    reboot = build_fault(FaultKind.ROUTER_POWER_LOSS, router, 20.0, 30.0)
+    _, reference = run_scenario(network, tmp_path / "drain", [drain])
+    scenario, report = run_scenario(network, tmp_path, [drain, reboot])
+    assert read_moves(tmp_path) == [(pytest.approx(11), [router]), (pytest.approx(51), [])]
+    assert compute_lost_seconds(scenario, router, report, reference) < 0.1
+
+
+@pytest.mark.parametrize("kind", [FaultKind.ROUTER_POWER_LOSS, FaultKind.ROUTER_DISK_LOSS])
+def test_unplanned_loss_costs_one_to_three_seconds(tmp_path, network, kind):
+    router = find_busy_routers(network[0])[0]
+    _, reference = run_scenario(network, tmp_path / "intact", [])
+    scenario, report = run_scenario(network, tmp_path, [build_fault(kind, router, 20.0, 30.0)])
+    (left_at_s, routers), (returned_at_s, _) = read_moves(tmp_path)
+    assert (left_at_s, routers) == (pytest.approx(21), [router])
+    assert 31 <= returned_at_s < 36
+    assert 0.95 < compute_lost_seconds(scenario, router, report, reference) < 3
+
+
+def test_router_without_a_plan_leaves_its_traffic_to_its_siblings(tmp_path, network):
+    router = find_busy_routers(network[0])[0]
+    faults = [build_fault(FaultKind.CONTROLLER_KILL, index, 5.0, 59.0) for index in range(2)]
+    faults.append(build_fault(FaultKind.ROUTER_DISK_LOSS, router, 20.0, 22.0))
+    run_scenario(network, tmp_path, faults)
+    assert read_moves(tmp_path) == [(pytest.approx(21), [router])]
+
+
+def test_router_without_a_path_to_another_site_is_out_of_service(tmp_path, network):
+    router = find_busy_routers(network[0])[0]
+    links = network[0].topology.find_router_links(router)
+    run_scenario(
+        network, tmp_path, [build_fault(FaultKind.LINK_DOWN, k, 20.0, 30.0) for k in links]
+    )
+    (left_at_s, routers), (returned_at_s, _) = read_moves(tmp_path)
+    assert (left_at_s, routers) == (pytest.approx(21), [router])
+    assert returned_at_s >= 31
+
+
+def test_processes_move_traffic_for_a_drain_and_for_a_crash(tmp_path, network):
+    drained, crashed, *_ = find_busy_routers(network[0])
+    faults = [
+        Fault(FaultKind.ROUTER_DRAIN, drained, 1, offset_s=5.0),
+        Fault(FaultKind.ROUTER_RESTART, crashed, 1, 2, offset_s=30.0),
+    ]
+    _, report = run_scenario(network, tmp_path, faults, command=("run", "--cycle-seconds", 10))
+    assert read_moves(tmp_path)[-1][1] == [drained, crashed]
+    assert report["measured"]["delivered_vs_replay"] > 0.9
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_random_fault_schedules_keep_every_invariant(seed):
+    SiblingSchedule(seed).run()
