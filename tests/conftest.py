@@ -21,6 +21,15 @@ def redirect_state_directory(tmp_path_factory):
     os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
 
 
+@pytest.fixture(scope="session", autouse=True)
+def load_router_kernels():
+    """No result may depend on whether an earlier test has loaded them."""
+    from geltrun.router.native.loader import build_kernels, load_kernels
+
+    build_kernels()
+    load_kernels()
+
+
 @pytest.fixture(scope="session")
 def public_data_directory():
     directory = Path(__file__).parents[2] / "shared" / "data"

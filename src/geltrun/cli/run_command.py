@@ -19,6 +19,7 @@ from geltrun.cli.run_options import (
 from geltrun.lab.evaluation.report import evaluate_run
 from geltrun.lab.supervisor.local_run import run_local_cluster
 from geltrun.model.scenario import Scenario
+from geltrun.router.native.loader import build_kernels
 
 # CPU time that all nodes together may spend per pair and cycle, with slack.
 CPU_S_PER_PAIR = 0.0105
@@ -39,6 +40,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     run = prepare_run(arguments)
     directory, network = run.run_directory, run.deployment.network
     cycle_s = arguments.cycle_seconds or choose_cycle_seconds(run.scenario)
+    build_kernels()
     run.write_cluster_files(cycle_s)
     instance_count = run.scenario.controllers_per_slice
     print(

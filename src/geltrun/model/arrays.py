@@ -41,6 +41,11 @@ def sum_by_index(index: IntArray, value: FloatArray, length: int) -> FloatArray:
     return np.bincount(index, value, length).astype(np.float64, copy=False)
 
 
+def replace_values(value: FloatArray, is_replaced: BoolArray, replacement: float) -> FloatArray:
+    """Unlike ``np.where``, it needs no broadcasting in compiled code."""
+    return np.where(is_replaced, replacement, value)
+
+
 def compact_indexes(index: IntArray) -> tuple[IntArray, IntArray]:
     """Return ``np.unique(index, return_inverse=True)`` for small indexes, without a sort."""
     rank = np.bincount(index)

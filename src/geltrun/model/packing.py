@@ -1,8 +1,11 @@
-"""Operations that keep path flows inside per-arc budgets, shared by planners and headends."""
+"""Operations that keep path flows inside per-arc budgets, shared by planners and headends.
+
+A headend runs them as machine code (see ``router.native``), so they use only what numba supports.
+"""
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray, replace_values
 from geltrun.model.paths import PathSet
 
 # Far below one bit per second. It replaces a zero divisor.
@@ -19,9 +22,7 @@ _FLOOR_FILL_ROUNDS = 3
 
 def compute_width(paths: PathSet, budget_gbps: FloatArray) -> FloatArray:
     """Return the most that any one path of each demand can carry."""
-    width_gbps = np.zeros(paths.demand_count)
-    np.maximum.at(width_gbps, paths.path_demand, paths.compute_path_minimum(budget_gbps))
-    return width_gbps
+    return np.maximum(-paths.compute_demand_minimum(-paths.compute_path_minimum(budget_gbps)), 0.0)
 
 
 def compute_floor(rate_gbps: FloatArray, width_gbps: FloatArray) -> FloatArray:
@@ -33,7 +34,7 @@ def compute_floor(rate_gbps: FloatArray, width_gbps: FloatArray) -> FloatArray:
 
 def compute_protected_rate(rate_gbps: FloatArray, width_gbps: FloatArray) -> FloatArray:
     protected_gbps: FloatArray = PROTECTED_FRACTION * np.minimum(rate_gbps, width_gbps)
-    return np.maximum(protected_gbps, compute_floor(rate_gbps, width_gbps), out=protected_gbps)
+    return np.maximum(protected_gbps, compute_floor(rate_gbps, width_gbps))
 
 
 def limit_flows(paths: PathSet, flow_gbps: FloatArray, limit_gbps: FloatArray) -> FloatArray:
@@ -41,7 +42,7 @@ def limit_flows(paths: PathSet, flow_gbps: FloatArray, limit_gbps: FloatArray) -
     factor: FloatArray = np.minimum(
         limit_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS), 1.0
     )
-    return flow_gbps * factor.take(paths.path_demand)
+    return flow_gbps * paths.repeat_by_path(factor)
 
 
 def shrink_flows(paths: PathSet, flow_gbps: FloatArray, budget_gbps: FloatArray) -> FloatArray:
@@ -64,7 +65,7 @@ def fill_flows(
     demand_gbps: FloatArray,
     budget_gbps: FloatArray,
     round_count: int,
-    is_allowed: BoolArray | bool = True,
+    is_allowed: BoolArray | FloatArray | bool = True,
 ) -> FloatArray:
     """Add each demand's unserved part to its allowed paths, in proportion to spare budget."""
     for _ in range(round_count):
@@ -74,7 +75,7 @@ def fill_flows(
         spare_gbps = compute_spare(paths, flow_gbps, budget_gbps)
         path_spare_gbps = paths.compute_path_minimum(spare_gbps) * is_allowed
         fraction = unserved_gbps / (paths.sum_by_demand(path_spare_gbps) + EPSILON_GBPS)
-        request_gbps = path_spare_gbps * np.minimum(fraction, 1.0).take(paths.path_demand)
+        request_gbps = path_spare_gbps * paths.repeat_by_path(np.minimum(fraction, 1.0))
         flow_gbps = flow_gbps + shrink_flows(paths, request_gbps, spare_gbps)
     return flow_gbps
 
@@ -97,10 +98,9 @@ def serve_floors(
 def compute_growth(paths: PathSet, flow_gbps: FloatArray, spare_gbps: FloatArray) -> FloatArray:
     """Return, by demand, a multiple of its flows. Together these multiples fit ``spare_gbps``."""
     arc_growth = spare_gbps / (paths.compute_arc_load(flow_gbps, len(spare_gbps)) + EPSILON_GBPS)
-    path_growth = np.where(flow_gbps > 0, paths.compute_path_minimum(arc_growth), np.inf)
-    growth = np.full(paths.demand_count, np.inf)
-    np.minimum.at(growth, paths.path_demand, path_growth)
-    return np.where(np.isinf(growth), 0.0, growth)
+    path_growth = replace_values(paths.compute_path_minimum(arc_growth), flow_gbps <= 0, np.inf)
+    growth = paths.compute_demand_minimum(path_growth)
+    return replace_values(growth, np.isinf(growth), 0.0)
 
 
 def grow_flows(
@@ -109,7 +109,8 @@ def grow_flows(
     """Scale each demand's flows up into the spare budget, without changing its split."""
     growing_gbps = flow_gbps
     for _ in range(round_count):
-        growth = compute_growth(paths, growing_gbps, compute_spare(paths, flow_gbps, budget_gbps))
-        flow_gbps = flow_gbps + growing_gbps * growth.take(paths.path_demand)
-        growing_gbps = growing_gbps * (growth > 1e-6).take(paths.path_demand)
+        spare_gbps = compute_spare(paths, flow_gbps, budget_gbps)
+        growth = paths.repeat_by_path(compute_growth(paths, growing_gbps, spare_gbps))
+        flow_gbps = flow_gbps + growing_gbps * growth
+        growing_gbps = growing_gbps * (growth > 1e-6)
     return flow_gbps

@@ -66,6 +66,15 @@ class PathSet:
         np.minimum.at(minimum, self.hop_path, hop_value)
         return minimum
 
+    def compute_demand_minimum(self, path_value: FloatArray) -> FloatArray:
+        """Return the least value among each demand's paths, or ``inf`` if it has none."""
+        minimum = np.full(self.demand_count, np.inf)
+        np.minimum.at(minimum, self.path_demand, path_value)
+        return minimum
+
+    def repeat_by_path(self, demand_value: FloatArray) -> FloatArray:
+        return demand_value.take(self.path_demand)
+
     def rank_paths(self, sort_key: FloatArray) -> IntArray:
         """Return each path's index among its demand's paths, stably sorted by ``sort_key``."""
         # Complex numbers sort lexicographically. Unlike lexsort, this exploits the sorted demands.

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, replace_values, sum_by_index
 from geltrun.model.classes import (
     NO_CLASSES,
     ClassArray,
@@ -34,6 +34,15 @@ def round_down(rate_gbps: FloatArray, bit_count: int = LIMIT_BIT_COUNT) -> Float
     return (rate_gbps.view(np.int64) & -(1 << (53 - bit_count))).view(np.float64)
 
 
+def round_flows(paths: PathSet, flow_gbps: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the weight of each path and the rate limit of each policy."""
+    unit_gbps = paths.sum_by_demand(flow_gbps) / WEIGHT_TOTAL
+    weight = np.floor(
+        flow_gbps / paths.repeat_by_path(replace_values(unit_gbps, unit_gbps <= 0, 1.0))
+    )
+    return weight, round_down(unit_gbps * paths.sum_by_demand(weight), LIMIT_BIT_COUNT)
+
+
 @dataclass(frozen=True, eq=False)
 class PolicyTable:
     """All policies of one headend, sorted by (endpoint, class).
@@ -56,9 +65,7 @@ class PolicyTable:
         traffic_class: ClassArray = NO_CLASSES,
     ) -> "PolicyTable":
         """Round weights and limits down, so that no path can exceed its ``flow_gbps``."""
-        unit_gbps = paths.sum_by_demand(flow_gbps) / WEIGHT_TOTAL
-        weight = np.floor(flow_gbps / np.where(unit_gbps > 0, unit_gbps, 1.0)[paths.path_demand])
-        limit_gbps = round_down(unit_gbps * paths.sum_by_demand(weight))
+        weight, limit_gbps = round_flows(paths, flow_gbps)
         return cls(endpoint, limit_gbps, paths, weight.astype(np.uint32), traffic_class)
 
     @property
@@ -118,7 +125,8 @@ def select_live_weights(paths: PathSet, weight: FloatArray, budget_gbps: FloatAr
     """Return ``weight`` on each policy's live paths, or 1 on its live backups if that is all 0."""
     is_live = paths.compute_path_minimum(budget_gbps) > 0
     weight = weight * is_live
-    return np.where(paths.sum_by_demand(weight)[paths.path_demand] > 0, weight, is_live)
+    has_no_weight: BoolArray = paths.repeat_by_path(paths.sum_by_demand(weight)) == 0
+    return weight + (is_live & has_no_weight)
 
 
 def avoid_dead_arcs(policies: PolicyTable, budget_gbps: FloatArray) -> PolicyTable:

@@ -4,8 +4,8 @@ One function covers a smaller allowance, the bridge, local repair and bursts. It
 rate limits only; the paths are always the controller's.
 """
 
-from dataclasses import dataclass, replace
-from functools import cached_property, partial
+from dataclasses import replace
+from functools import partial
 
 import numpy as np
 
@@ -24,48 +24,34 @@ from geltrun.model.packing import (
     USABLE_FRACTION,
     compute_floor,
     compute_growth,
-    compute_protected_rate,
     compute_spare,
     compute_width,
-    fill_flows,
-    grow_flows,
     limit_flows,
     serve_floors,
     shrink_flows,
 )
-from geltrun.model.paths import PathSet
 from geltrun.model.plan import (
-    LIMIT_BIT_COUNT,
     WEIGHT_TOTAL,
     PolicyTable,
     avoid_dead_arcs,
     round_down,
-    select_live_weights,
 )
+from geltrun.router.fitting import (
+    HEADROOM_BIT_COUNT,
+    add_flows,
+    compute_limit_load,
+    compute_limits,
+    route_traffic,
+    serve_traffic_floors,
+)
+from geltrun.router.native.kernel import LocalPaths, Traffic
 
-MAX_LIMIT_GBPS = 1e30  # exceeds every budget, and stands in for an infinite limit
-MAX_SCALING_ROUNDS = 22
-SCALING_TOLERANCE = 2e-3  # of the demand, on the loads' distance from their budgets
-SCALING_MOMENTUM = 0.8
-MAX_MOMENTUM_STEP = 0.7
-MAX_ARC_PRICE = 70.0
-FILL_ROUNDS = 3
-GROWTH_ROUNDS = 2
-# A limit above its traffic needs a precision of only 0.2%. More bits would be noise in the log.
-HEADROOM_BIT_COUNT = 10
 MIN_LIMIT_GROWTH = 0.01  # of the sum of a plan's limits; less does not justify a change
 # A headend meters its traffic one second late, and drops what exceeds a rate limit until then. So
 # interactive limits exceed the traffic by a margin that bulk pays for (journal/traffic-classes.md).
 INTERACTIVE_MARGIN = 0.1
 MAX_MARGIN_COST = 0.02  # of all admitted traffic; it keeps promise 5 if most of it is interactive
 SPARE_MARGIN = 0.5  # a further margin, only from unused budget
-# Preferences of a policy's traffic for its backup paths and for being dropped. The preferences
-# for its planned paths sum to 1.
-BACKUP_PREFERENCE = 0.03
-DROP_PREFERENCE = 0.001
-LATENCY_EXPONENT = 4.0  # a backup's preference falls with this power of its latency
-MIN_LATENCY_MS = 1.0
-IDLE_FRACTION = (1 - USABLE_FRACTION) / 10  # of a full budget; it gives idle policies their weights
 LOSS_TOLERANCE = 1e-6  # a smaller part of a class's traffic does not justify a change
 # A refit that returns interactive traffic to its bound must move this part of what is outside it,
 # and may lose this part of what it moves.
@@ -107,18 +93,19 @@ class PolicyFitter:
     def __init__(self, policies: PolicyTable, network: Network | None) -> None:
         self.policies, self._network = policies, network
         self.arcs, local_arc = compact_indexes(policies.paths.arc)
-        paths = _LocalPaths(policies.paths.demand_offset, policies.paths.path_offset, local_arc)
+        paths = LocalPaths(policies.paths.demand_offset, policies.paths.path_offset, local_arc)
         self._paths = paths
         self._split = replace(policies, paths=paths).compute_splits()
+        no_traffic = np.zeros(len(self.arcs)), np.zeros(paths.demand_count)
+        self._traffic = Traffic(paths, self._split, *no_traffic)
         self._limit_load_gbps = self.compute_limit_load(policies)
 
     def set_offered(self, offered_gbps: FloatArray) -> None:
-        paths = self._paths
-        self.demand_gbps = demand_gbps = self.policies.select_rates(offered_gbps)
+        self.demand_gbps = self.policies.select_rates(offered_gbps)
         # Rounding the weights down costs a policy less than one unit per path.
-        path_count = compute_row_lengths(paths.demand_offset)
-        self._routed_gbps = demand_gbps * (1 + path_count / WEIGHT_TOTAL)
-        self._is_idle = demand_gbps == 0
+        path_count = compute_row_lengths(self._paths.demand_offset)
+        routed_gbps = self.demand_gbps * (1 + path_count / WEIGHT_TOTAL)
+        self._traffic = Traffic(self._paths, self._split, self._traffic.arc_latency_ms, routed_gbps)
 
     def compute_latency(self, unusable_links: frozenset[int]) -> FloatArray:
         """Return the latency of each arc in ms. Only with classes does it follow failures."""
@@ -134,11 +121,7 @@ class PolicyFitter:
 
     def compute_limit_load(self, policies: PolicyTable) -> FloatArray:
         """Return each arc's load at the rate limits of ``policies``, which has the same paths."""
-        paths = self._paths
-        weight = policies.weight.astype(np.float64)
-        limit_gbps = np.minimum(policies.rate_limit_gbps, MAX_LIMIT_GBPS)
-        split = weight / np.maximum(paths.sum_by_demand(weight), 1.0).take(paths.path_demand)
-        return paths.compute_arc_load(limit_gbps.take(paths.path_demand) * split, len(self.arcs))
+        return compute_limit_load(self._traffic, policies.weight, policies.rate_limit_gbps)
 
     def fit_budget(self, budget_gbps: FloatArray, arc_latency_ms: FloatArray) -> PolicyTable:
         """Return the result of ``fit_policies`` for a finite ``budget_gbps``."""
@@ -147,11 +130,12 @@ class PolicyFitter:
             return policies
         is_within_budget = bool((self._limit_load_gbps <= budget_gbps).all())
         limit_gbps = np.minimum(policies.rate_limit_gbps, budget_gbps.sum() + 1.0)
-        traffic = _Traffic(paths, self._split, arc_latency_ms, self._routed_gbps)
+        if arc_latency_ms is not (traffic := self._traffic).arc_latency_ms:
+            self._traffic = traffic = replace(traffic, arc_latency_ms=arc_latency_ms)
         is_unbounded, unbounded_gbps = np.zeros(paths.path_count, bool), 0.0
         if policies.has_classes:
             is_unbounded = (policies.policy_class == TrafficClass.INTERACTIVE)[paths.path_demand]
-            is_unbounded &= ~traffic.find_bounded_paths(budget_gbps, self._network)
+            is_unbounded &= ~_find_bounded_paths(traffic, budget_gbps, self._network)
             unbounded_gbps = float((demand_gbps[paths.path_demand] * self._split) @ is_unbounded)
         if is_within_budget and (demand_gbps <= limit_gbps).all() and not unbounded_gbps:
             return policies
@@ -161,19 +145,18 @@ class PolicyFitter:
         if policies.has_classes:
             flow_gbps = self._route_by_class(traffic, budget_gbps, admitted_gbps, unbounded_gbps)
         else:
-            flow_gbps = self._route_traffic(traffic, budget_gbps, admitted_gbps)
+            flow_gbps = route_traffic(traffic, demand_gbps, admitted_gbps, budget_gbps)
         if is_within_budget and not self._is_improvement(
             flow_gbps, budget_gbps, admitted_gbps, is_unbounded, unbounded_gbps
         ):
             return policies
-        # Idle policies keep a limit too, because their traffic can return before the next fit.
-        if (idle_gbps := limit_gbps * self._is_idle).any():
-            flow_gbps = flow_gbps + traffic.reserve_idle_flows(idle_gbps, flow_gbps, budget_gbps)
-        flow_gbps = grow_flows(paths, flow_gbps, budget_gbps, GROWTH_ROUNDS)
-        fitted = PolicyTable.from_flows(policies.endpoint, paths, flow_gbps)
-        limit_gbps = _round_headroom(fitted.rate_limit_gbps, demand_gbps)
+        result = compute_limits(traffic, flow_gbps, demand_gbps, limit_gbps, budget_gbps)
+        weight, limit_gbps = (
+            result[: paths.path_count].astype(np.uint32),
+            result[paths.path_count :],
+        )
         return PolicyTable(
-            policies.endpoint, limit_gbps, policies.paths, fitted.weight, policies.traffic_class
+            policies.endpoint, limit_gbps.copy(), policies.paths, weight, policies.traffic_class
         )
 
     def avoid_dead_arcs(self, capacity_gbps: FloatArray) -> PolicyTable:
@@ -198,19 +181,9 @@ class PolicyFitter:
         raised_gbps = round_down((1 + growth) * limit_gbps, HEADROOM_BIT_COUNT)
         return replace(policies, rate_limit_gbps=np.maximum(limit_gbps, raised_gbps))
 
-    def _route_traffic(
-        self, traffic: "_Traffic", budget_gbps: FloatArray, admitted_gbps: FloatArray
-    ) -> FloatArray:
-        paths, demand_gbps = self._paths, self.demand_gbps
-        width_gbps = compute_width(paths, budget_gbps)
-        protected_gbps = np.minimum(admitted_gbps, compute_protected_rate(demand_gbps, width_gbps))
-        min_gbps = np.maximum(protected_gbps, compute_floor(demand_gbps, width_gbps))
-        flow_gbps = traffic.add_flows(np.zeros(paths.path_count), budget_gbps)
-        return serve_floors(paths, flow_gbps, min_gbps, budget_gbps)
-
     def _route_by_class(
         self,
-        traffic: "_Traffic",
+        traffic: Traffic,
         budget_gbps: FloatArray,
         admitted_gbps: FloatArray,
         unbounded_gbps: float,
@@ -222,9 +195,12 @@ class PolicyFitter:
         route = partial(_route_classes, traffic, policy_class, budget_gbps, self._network, margin)
         flow_gbps = route(keeps_detours=False)
         min_gain_gbps = MIN_DETOUR_GAIN * unbounded_gbps
-        if unbounded_gbps and traffic.compute_loss(flow_gbps) > min_gain_gbps:
+        if unbounded_gbps and _compute_loss(traffic, flow_gbps) > min_gain_gbps:
             planned_gbps = route(keeps_detours=True)
-            if traffic.compute_loss(flow_gbps) - traffic.compute_loss(planned_gbps) > min_gain_gbps:
+            if (
+                _compute_loss(traffic, flow_gbps) - _compute_loss(traffic, planned_gbps)
+                > min_gain_gbps
+            ):
                 return planned_gbps
         return flow_gbps
 
@@ -252,107 +228,32 @@ class PolicyFitter:
         )
 
 
-def _round_headroom(limit_gbps: FloatArray, demand_gbps: FloatArray) -> FloatArray:
-    """Return limits that are no higher, and that admit as much of ``demand_gbps``."""
-    ceiling_gbps = round_down(demand_gbps * np.float64(1 + 2.0 ** (2 - LIMIT_BIT_COUNT)))
-    return ceiling_gbps.clip(round_down(limit_gbps, HEADROOM_BIT_COUNT), limit_gbps)
+def _select_policies(traffic: Traffic, is_selected: BoolArray) -> Traffic:
+    split = traffic.split[is_selected[traffic.paths.path_demand]]
+    paths = traffic.paths.select_demands(np.flatnonzero(is_selected))
+    return Traffic(paths, split, traffic.arc_latency_ms, traffic.demand_gbps[is_selected])
 
 
-class _LocalPaths(PathSet):
-    """Its indexes have the native size, which saves numpy a conversion in every operation."""
-
-    @cached_property
-    def path_demand(self) -> IntArray:
-        return np.arange(self.demand_count).repeat(compute_row_lengths(self.demand_offset))
-
-    @cached_property
-    def hop_path(self) -> IntArray:
-        return np.arange(self.path_count).repeat(compute_row_lengths(self.path_offset))
-
-    def select_demands(self, demands: IntArray) -> "_LocalPaths":
-        paths = super().select_demands(demands)
-        return _LocalPaths(paths.demand_offset, paths.path_offset, paths.arc)
+def _find_bounded_paths(
+    traffic: Traffic, budget_gbps: FloatArray, network: Network | None
+) -> BoolArray:
+    """Return the live paths that are within the latency bound of interactive traffic."""
+    # A policy has its pair's lowest-latency path. After a failure its best live path stands in.
+    paths, is_live = traffic.paths, traffic.paths.compute_path_minimum(budget_gbps) > 0
+    latency_ms = paths.sum_along_paths(traffic.arc_latency_ms)
+    lowest_ms = paths.compute_demand_minimum(np.where(is_live, latency_ms, np.inf))
+    bound_ms = network.compute_latency_bound(lowest_ms) if network else lowest_ms
+    return is_live & (latency_ms <= paths.repeat_by_path(bound_ms))
 
 
-@dataclass(frozen=True, eq=False)
-class _Traffic:
-    paths: PathSet
-    split: FloatArray  # [path], as planned
-    arc_latency_ms: FloatArray
-    demand_gbps: FloatArray  # [policy]
-
-    @cached_property
-    def latency_ms(self) -> FloatArray:
-        """[path]"""
-        return self.paths.sum_along_paths(self.arc_latency_ms)
-
-    def select_policies(self, is_selected: BoolArray) -> "_Traffic":
-        index = np.flatnonzero(is_selected[self.paths.path_demand])
-        paths = self.paths.select_demands(np.flatnonzero(is_selected))
-        return _Traffic(
-            paths, self.split[index], self.arc_latency_ms, self.demand_gbps[is_selected]
-        )
-
-    def find_bounded_paths(self, budget_gbps: FloatArray, network: Network | None) -> BoolArray:
-        """Return the live paths that are within the latency bound of interactive traffic."""
-        # A policy has its pair's lowest-latency path. After a failure its best live path stands in.
-        paths, is_live = self.paths, self.paths.compute_path_minimum(budget_gbps) > 0
-        lowest_ms = np.full(paths.demand_count, np.inf)
-        np.minimum.at(lowest_ms, paths.path_demand[is_live], self.latency_ms[is_live])
-        bound_ms = network.compute_latency_bound(lowest_ms) if network else lowest_ms
-        return is_live & (self.latency_ms <= bound_ms[paths.path_demand])
-
-    def compute_loss(self, flow_gbps: FloatArray) -> float:
-        return float(np.maximum(self.demand_gbps - self.paths.sum_by_demand(flow_gbps), 0.0).sum())
-
-    def reserve_flows(self, rate_gbps: FloatArray, budget_gbps: FloatArray) -> FloatArray:
-        """Return the part of ``rate_gbps[policy]`` that fits the budget on the planned paths."""
-        return shrink_flows(self.paths, rate_gbps[self.paths.path_demand] * self.split, budget_gbps)
-
-    def reserve_idle_flows(
-        self, idle_gbps: FloatArray, flow_gbps: FloatArray, budget_gbps: FloatArray
-    ) -> FloatArray:
-        """Return the part of ``idle_gbps[policy]`` that fits beside ``flow_gbps``.
-
-        Each policy keeps its split over the live paths, even where the budget is full.
-        """
-        paths = self.paths
-        weight = select_live_weights(paths, self.split, budget_gbps)
-        request_gbps = idle_gbps[paths.path_demand] * _normalize_weights(paths, weight)
-        spare_gbps = compute_spare(paths, flow_gbps, budget_gbps) + IDLE_FRACTION * budget_gbps
-        growth = np.minimum(compute_growth(paths, request_gbps, spare_gbps), 1.0)
-        return request_gbps * growth.take(paths.path_demand)
-
-    def serve_floors(self, flow_gbps: FloatArray, budget_gbps: FloatArray) -> FloatArray:
-        floor_gbps = compute_floor(self.demand_gbps, compute_width(self.paths, budget_gbps))
-        return serve_floors(self.paths, flow_gbps, floor_gbps, budget_gbps)
-
-    def add_flows(
-        self, flow_gbps: FloatArray, budget_gbps: FloatArray, is_allowed: BoolArray | bool = True
-    ) -> FloatArray:
-        """Return ``flow_gbps`` plus nearly the most that fits, on the allowed paths."""
-        paths, spare_gbps = self.paths, compute_spare(self.paths, flow_gbps, budget_gbps)
-        unserved_gbps = np.maximum(self.demand_gbps - paths.sum_by_demand(flow_gbps), 0.0)
-        added_gbps: FloatArray = unserved_gbps[paths.path_demand] * self.split * is_allowed
-        if added_gbps.sum() >= USABLE_FRACTION * unserved_gbps.sum() and np.all(
-            paths.compute_arc_load(added_gbps, len(spare_gbps)) <= spare_gbps
-        ):
-            return flow_gbps + added_gbps
-        width_gbps = paths.compute_path_minimum(spare_gbps) * is_allowed
-        # Traffic that the paths cannot carry must not strengthen a policy against the others.
-        unserved_gbps = np.minimum(unserved_gbps, paths.sum_by_demand(width_gbps))
-        split = self.split * (width_gbps > 0)
-        backup = width_gbps * (self.latency_ms + MIN_LATENCY_MS) ** -LATENCY_EXPONENT
-        preference = _normalize_weights(
-            paths, np.maximum(split, BACKUP_PREFERENCE * _normalize_weights(paths, backup))
-        )
-        added_gbps = _scale_flows(paths, split, preference, unserved_gbps, spare_gbps)
-        flow_gbps = flow_gbps + shrink_flows(paths, added_gbps, spare_gbps)
-        return fill_flows(paths, flow_gbps, self.demand_gbps, budget_gbps, FILL_ROUNDS, is_allowed)
+def _compute_loss(traffic: Traffic, flow_gbps: FloatArray) -> float:
+    return float(
+        np.maximum(traffic.demand_gbps - traffic.paths.sum_by_demand(flow_gbps), 0.0).sum()
+    )
 
 
 def _route_classes(
-    traffic: _Traffic,
+    traffic: Traffic,
     policy_class: IntArray,
     budget_gbps: FloatArray,
     network: Network | None,
@@ -361,25 +262,27 @@ def _route_classes(
 ) -> FloatArray:
     """Serve interactive traffic, bulk's floors, default, interactive's margin, and then bulk."""
     interactive, default, bulk = (
-        traffic.select_policies(policy_class == each) for each in TrafficClass
+        _select_policies(traffic, policy_class == each) for each in TrafficClass
     )
-    is_bounded = interactive.find_bounded_paths(budget_gbps, network)
+    is_bounded = _find_bounded_paths(interactive, budget_gbps, network)
     is_allowed = is_bounded | (keeps_detours & (interactive.split > 0))
     interactive_gbps = _route_interactive(interactive, budget_gbps, is_allowed)
     budget_gbps = compute_spare(interactive.paths, interactive_gbps, budget_gbps)
 
     floor_gbps = compute_floor(bulk.demand_gbps, compute_width(bulk.paths, budget_gbps))
     floor_budget_gbps = MAX_FLOOR_WIDTH * budget_gbps
-    bulk_gbps = bulk.reserve_flows(floor_gbps, floor_budget_gbps)
+    bulk_gbps = shrink_flows(
+        bulk.paths, bulk.paths.repeat_by_path(floor_gbps) * bulk.split, floor_budget_gbps
+    )
     bulk_gbps = serve_floors(bulk.paths, bulk_gbps, floor_gbps, floor_budget_gbps)
     spare_gbps = compute_spare(bulk.paths, bulk_gbps, budget_gbps)
-    default_gbps = default.add_flows(0 * default.split, spare_gbps)
-    default_gbps = default.serve_floors(default_gbps, spare_gbps)
+    default_gbps = add_flows(default, 0 * default.split, spare_gbps, np.ones_like(default.split))
+    default_gbps = serve_traffic_floors(default, default_gbps, spare_gbps)
     spare_gbps = compute_spare(default.paths, default_gbps, spare_gbps)
     margin_gbps = shrink_flows(interactive.paths, margin * interactive_gbps, spare_gbps)
     budget_gbps = compute_spare(default.paths, default_gbps, budget_gbps)
     budget_gbps = compute_spare(interactive.paths, margin_gbps, budget_gbps)
-    bulk_gbps = bulk.add_flows(bulk_gbps, budget_gbps)
+    bulk_gbps = add_flows(bulk, bulk_gbps, budget_gbps, np.ones_like(bulk.split))
     # Unused budget raises the interactive limits first. A margin also raises its path's weight.
     spare_gbps = compute_spare(bulk.paths, bulk_gbps, budget_gbps)
     extra_gbps = SPARE_MARGIN * interactive_gbps * is_bounded
@@ -392,58 +295,18 @@ def _route_classes(
 
 
 def _route_interactive(
-    traffic: _Traffic, budget_gbps: FloatArray, is_bounded: BoolArray
+    traffic: Traffic, budget_gbps: FloatArray, is_bounded: BoolArray
 ) -> FloatArray:
     """Use a path above the latency bound only for traffic that would otherwise be dropped."""
     paths, no_flow_gbps = traffic.paths, 0 * traffic.split
     total_gbps = traffic.demand_gbps[paths.sum_by_demand(1.0 * is_bounded) > 0].sum()
-    tolerance_gbps = LOSS_TOLERANCE * total_gbps
-    flow_gbps = traffic.add_flows(no_flow_gbps, budget_gbps, is_bounded)
+    tolerance_gbps, all_paths = LOSS_TOLERANCE * total_gbps, np.ones_like(traffic.split)
+    flow_gbps = add_flows(traffic, no_flow_gbps, budget_gbps, is_bounded)
     if flow_gbps.sum() < total_gbps - tolerance_gbps:
-        flow_gbps = traffic.add_flows(flow_gbps, budget_gbps)
+        flow_gbps = add_flows(traffic, flow_gbps, budget_gbps, all_paths)
     if flow_gbps.sum() < total_gbps - tolerance_gbps:
         # Other policies may have to leave their bounds for one that has no alternative.
-        unbounded_gbps = traffic.add_flows(no_flow_gbps, budget_gbps)
+        unbounded_gbps = add_flows(traffic, no_flow_gbps, budget_gbps, all_paths)
         if unbounded_gbps.sum() > flow_gbps.sum() + tolerance_gbps:
             flow_gbps = unbounded_gbps
-    return traffic.serve_floors(flow_gbps, budget_gbps)
-
-
-def _normalize_weights(paths: PathSet, weight: FloatArray) -> FloatArray:
-    total = paths.sum_by_demand(weight)
-    return weight / np.where(total > 0, total, 1.0)[paths.path_demand]
-
-
-def _scale_flows(
-    paths: PathSet,
-    split: FloatArray,
-    preference: FloatArray,
-    demand_gbps: FloatArray,
-    budget_gbps: FloatArray,
-) -> FloatArray:
-    """Return nearly the largest flows, close to ``split``. They may exceed the budget slightly.
-
-    This is iterative scaling for maximum flow with a relative-entropy penalty. A demand divides in
-    proportion to each path's preference times exp(-price), and an arc's price rises until its load
-    fits. So one policy's burst moves others to their backups.
-    """
-
-    def divide_demands(weight: FloatArray) -> FloatArray:
-        total_weight = np.maximum(paths.sum_by_demand(weight), DROP_PREFERENCE)
-        return weight * (demand_gbps / total_weight)[paths.path_demand]
-
-    weight = np.where((paths.sum_by_demand(split) > 0)[paths.path_demand], split, preference)
-    price = last_step = np.zeros(len(budget_gbps))
-    tolerance_gbps, divisor_gbps = SCALING_TOLERANCE * demand_gbps.sum(), budget_gbps + EPSILON_GBPS
-    for _ in range(MAX_SCALING_ROUNDS):
-        load_gbps = paths.compute_arc_load(divide_demands(weight), len(budget_gbps))
-        excess_gbps = load_gbps - budget_gbps
-        if np.abs(excess_gbps) @ ((excess_gbps > 0) | (price > 0)) <= tolerance_gbps:
-            break
-        step = SCALING_MOMENTUM * last_step + np.log((load_gbps + EPSILON_GBPS) / divisor_gbps)
-        new_price = np.minimum(np.maximum(price + step, 0.0), MAX_ARC_PRICE)
-        last_step = np.minimum(np.maximum(new_price - price, -MAX_MOMENTUM_STEP), MAX_MOMENTUM_STEP)
-        price, weight = new_price, preference * np.exp(paths.sum_along_paths(-new_price))
-    # A backup stays idle unless congestion has raised its part above its preference.
-    is_minor = weight <= BACKUP_PREFERENCE * paths.sum_by_demand(weight)[paths.path_demand]
-    return divide_demands(np.where(is_minor & (split == 0), 0.0, weight))
+    return serve_traffic_floors(traffic, flow_gbps, budget_gbps)

@@ -13,6 +13,7 @@ from geltrun.node.inventory import get_node_slice
 from geltrun.protocols.rpc.deployment_files import fetch_active_id, fetch_deployment
 from geltrun.protocols.rpc.deployment_repair import repair_first_deployment
 from geltrun.router.core import build_initial_record
+from geltrun.router.native.loader import load_kernels
 from geltrun.router.service import RouterService, read_usable_config
 from geltrun.storage.deployment import read_network
 from geltrun.storage.selection import DeploymentCatalog, list_mirrors
@@ -35,6 +36,7 @@ def load_router(
             config = catalog.read_start_config(node, read_config)
             initialize_store(options, build_initial_record(config))
     locked_at_monotonic_s = time.monotonic()
+    load_kernels()
     return serve_router
 
 

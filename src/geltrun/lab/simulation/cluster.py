@@ -37,6 +37,7 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.router import core as router_core
 from geltrun.router.intent import refuse_migration
+from geltrun.router.native.loader import load_kernels
 from geltrun.router.synchronization import Synchronizer
 
 # Control traffic follows the lowest-latency route of the intact topology, within these bounds.
@@ -57,6 +58,7 @@ class SimulatedCluster:
         has_share_agents: bool = False,
     ) -> None:
         """``open_log`` is called once per writer name. No node runs before ``start_nodes``."""
+        load_kernels()
         self.scenario = scenario
         self.deployment = deployment
         self.settings = settings

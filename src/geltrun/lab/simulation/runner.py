@@ -21,6 +21,7 @@ from geltrun.model.node import Role
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
+from geltrun.router.native.loader import build_kernels
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory, RunManifest
 from geltrun.te.parallel import create_parallel
@@ -55,6 +56,7 @@ def simulate_scenario(
     ``run_directory.reference``, for the check of isolation. If it has share faults or a
     flood, it is also simulated with static shares.
     """
+    build_kernels()
     runs = [(scenario, settings, run_directory)]
     other_faults = tuple(f for f in scenario.faults if f.kind.role is not Role.CONTROLLER)
     if with_reference and other_faults != scenario.faults:

@@ -11,6 +11,9 @@ import geltrun.cli.main
 import geltrun.lab.dataplane.service
 import geltrun.lab.supervisor.fork_server
 import geltrun.router.role
+from geltrun.router.native.loader import load_kernels
+
+load_kernels()
 
 # A collection in a child would otherwise write to every inherited object and copy its page.
 gc.freeze()
