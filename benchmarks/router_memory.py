@@ -15,8 +15,8 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import AsyncIterator, Sequence
-from contextlib import AsyncExitStack
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import AsyncExitStack, nullcontext
 from pathlib import Path
 
 import grpc
@@ -32,7 +32,7 @@ from geltrun.model.arrays import select_rows
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.flows import FLOW_HEADER, NO_FLOWS, Flows, FlowUpdate
-from geltrun.model.messages import Fence, LinkStateUpdate
+from geltrun.model.messages import INITIAL_SEQUENCE, Fence, LinkStateUpdate
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
@@ -44,7 +44,7 @@ from geltrun.node.transport import Connector
 from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.protocols.rpc.forwarding_messages import encode_flow_update, encode_link_state
 from geltrun.protocols.rpc.generated import forwarding_pb2, forwarding_pb2_grpc
-from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY
+from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY, StreamReceiver
 from geltrun.storage.deployment import read_deployment
 from geltrun.storage.run_directory import RunDirectory, RunManifest, write_json
 
@@ -55,20 +55,32 @@ RELAY_TIMEOUT_S = 120.0
 
 
 class Neighbour(forwarding_pb2_grpc.ForwardingServicer):
-    def __init__(self, has_update: asyncio.Event) -> None:
-        self._has_update = has_update
+    """Witnesses each write, and synchronizes as version 0.5.0 does, with an empty database."""
+
+    def __init__(self, context: NodeContext, router: NodeId, has_update: asyncio.Event) -> None:
+        def build_receiver(message_type: type, handle_message: Callable) -> StreamReceiver:
+            return StreamReceiver(
+                context, message_type, lambda: [router], lambda _: nullcontext(handle_message)
+            )
+
         self.confirmations: asyncio.Queue[forwarding_pb2.LinkStateUpdate] = asyncio.Queue()
+        self.StreamFlows = build_receiver(forwarding_pb2.FlowUpdate, lambda _: has_update.set())
+        self.StreamLinkState = build_receiver(
+            forwarding_pb2.LinkStateUpdate,
+            lambda message: self.confirmations.put_nowait(build_confirmation(message)),
+        )
 
-    async def StreamFlows(self, messages: AsyncIterator, _: Call) -> object:  # noqa: N802 (gRPC)
-        async for _message in messages:
-            self._has_update.set()
-        return forwarding_pb2.StreamSummary()
+    async def ExchangeLinkState(self, message: object, _: Call) -> object:  # noqa: N802 (gRPC)
+        return build_confirmation(message)
 
-    async def StreamLinkState(self, messages: AsyncIterator, _: Call) -> object:  # noqa: N802 (gRPC)
-        async for message in messages:
-            update = LinkStateUpdate(witnessed_sequence=message.record_sequence)
-            self.confirmations.put_nowait(encode_link_state(update))
-        return forwarding_pb2.StreamSummary()
+
+def build_confirmation(message: forwarding_pb2.LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate:
+    update = LinkStateUpdate(
+        record_sequence=INITIAL_SEQUENCE + 1,
+        witnessed_sequence=message.record_sequence,
+        clock_s=time.time(),
+    )
+    return encode_link_state(update)
 
 
 def collect_flows(deployment: Deployment, arc: int) -> Flows:
@@ -107,7 +119,7 @@ async def start_neighbour(
     stack: AsyncExitStack,
     options: NodeOptions,
     site: int,
-    service: Neighbour,
+    has_update: asyncio.Event,
     peer: RelayPeer | None,
 ) -> object:
     """Return the neighbour's open ``StreamFlows`` call."""
@@ -118,6 +130,7 @@ async def start_neighbour(
             peer.service.add_to_server(server)
 
     context = build_context(options, site)
+    service = Neighbour(context, options.node, has_update)
     await stack.enter_async_context(context.serve(add_services))
     channel = await stack.enter_async_context(context.connector.open_channel(options.node))
     stub = forwarding_pb2_grpc.ForwardingStub(channel)
@@ -154,7 +167,7 @@ async def measure_router(
                 context = build_context(options, site)
                 await stack.enter_async_context(context.serve(peer.service.add_to_server))
         calls = [
-            await start_neighbour(stack, options, site, Neighbour(has_update), peers.get(site))
+            await start_neighbour(stack, options, site, has_update, peers.get(site))
             for site in sites
         ]
         connector = Connector.from_directory(options.directory, f"controller-{config.slice_index}")

@@ -96,6 +96,12 @@ def has_settled_plan(state):
     return len(state.policies.weight) and down_links == {1, 3}
 
 
+def describe_plan(state):
+    status = state.status
+    lease = status.kind, status.election_id, status.version, status.bridge_at_s, status.safe_at_s
+    return *lease, compute_digest(state.allowance), compute_digest(state.policies)
+
+
 async def send_bytes(channel, caller, method, content):
     """Return the status code, and the response or the error's text."""
     metadata = [(SENDER_METADATA_KEY, caller)]
@@ -124,7 +130,7 @@ async def test_malformed_calls_get_short_refusals_and_leave_the_plan_in_force(tm
         code, reply = await send_bytes(channel, "x" * 7000, "Forwarding/ExchangeLinkState", b"")
         assert code is grpc.StatusCode.PERMISSION_DENIED and len(reply) < MAX_REFUSAL_BYTES
         after = await cluster.wait_for_state("router-0", lambda state: True)
-        assert compute_digest(after.policies) == compute_digest(before.policies)
+        assert describe_plan(after) == describe_plan(before)
         assert (await cluster.install_plan(version=2)).refusal is None
 
 

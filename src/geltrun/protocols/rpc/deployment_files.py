@@ -170,7 +170,7 @@ async def send_deployment(
     """Send ``added_routers``, and what the node lacks of ``known_routers`` and ``directory``."""
     stub = operations_pb2_grpc.DeploymentFilesStub(channel)
     request = operations_pb2.DeploymentFile(deployment_id=deployment_id)
-    if added_routers:  # A node of release 0.4.0 ignores a file that it did not request.
+    if added_routers:  # These replace the node's entries.
         request.name, request.content = INVENTORY_NAME, msgspec.json.encode(added_routers)
         await stub.StoreFile(request, timeout=timeout_s)
     request.name, request.content = "", msgspec.json.encode(known_routers) if known_routers else b""
