@@ -26,6 +26,7 @@ from geltrun.node.monitoring.certificate_expiry import compute_expiry, has_name_
 from geltrun.node.monitoring.endpoint import build_tls_context, collect_node_samples, serve_metrics
 from geltrun.node.monitoring.event_metrics import MonitoredEventLog
 from geltrun.node.monitoring.logs import configure_logging, log_in_background
+from geltrun.node.timer import NodeEventLoop
 from geltrun.node.transport import Connector, read_credentials
 from geltrun.storage.background_log import CompletionFlag
 from geltrun.storage.files import hold_lock
@@ -147,9 +148,10 @@ def run_node(
             sync_input_files(options.directory, options.node)
         gc.freeze()
         wait_for_start()
-        with _log_crash(), log_in_background():
+        runner = asyncio.Runner(loop_factory=NodeEventLoop)
+        with _log_crash(), log_in_background(), runner:
             service = _serve_node(serve, options, connector, message_counts, completion_flag)
-            asyncio.run(run_until_terminated(service))
+            runner.run(run_until_terminated(service))
 
 
 def _check_certificate(options: NodeOptions, authority: bytes) -> None:

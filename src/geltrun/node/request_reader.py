@@ -4,6 +4,7 @@ gRPC copies and parses each request on the event loop, which also sends a router
 """
 
 import asyncio
+import time
 from collections import Counter, defaultdict
 from typing import Any
 
@@ -20,6 +21,7 @@ class RequestReader:
     def __init__(self) -> None:
         self._locks = defaultdict[str, asyncio.Lock](asyncio.Lock)
         self._unread_counts = Counter[str]()
+        self._resume_at_s = defaultdict[str, float](float)  # on the monotonic clock
 
     async def read_request(self, call: Any, caller: str, max_call_count: int) -> Any:
         """Return the bytes of the only request of ``call``, or ``grpc.aio.EOF``."""
@@ -28,14 +30,13 @@ class RequestReader:
             await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)
         self._unread_counts[caller] += 1
         try:
-            return await self._read_with_lock(call, self._locks[caller])
+            return await self._read_with_lock(call, caller)
         finally:
             self._unread_counts[caller] -= 1
 
-    async def _read_with_lock(self, call: Any, lock: asyncio.Lock) -> Any:
-        loop = asyncio.get_running_loop()
-        await lock.acquire()
-        is_released = False
+    async def _read_with_lock(self, call: Any, caller: str) -> Any:
+        await (lock := self._locks[caller]).acquire()
+        is_released, timer = False, None
 
         def release_lock() -> None:
             nonlocal is_released
@@ -43,10 +44,14 @@ class RequestReader:
                 is_released = True
                 lock.release()
 
-        content, timer = grpc.aio.EOF, loop.call_later(TRANSFER_TIMEOUT_S, release_lock)
         try:
-            return (content := await call.read())
+            if (delay_s := self._resume_at_s[caller] - time.monotonic()) > 0:
+                await asyncio.sleep(delay_s)
+            timer = asyncio.get_running_loop().call_later(TRANSFER_TIMEOUT_S, release_lock)
+            if isinstance(content := await call.read(), bytes):
+                self._resume_at_s[caller] = time.monotonic() + len(content) / MAX_BYTES_PER_S
+            return content
         finally:
-            timer.cancel()
-            delay_s = len(content) / MAX_BYTES_PER_S if isinstance(content, bytes) else 0.0
-            loop.call_later(delay_s, release_lock)
+            if timer:
+                timer.cancel()
+            release_lock()

@@ -1,9 +1,26 @@
-"""Waiting for a time on the node clock."""
+"""A node's event loop, and waiting for a time on the node clock."""
 
 import asyncio
 import math
+from collections.abc import Callable
+from typing import Any
+
+import uvloop
 
 from geltrun.clock import node_clock
+
+# libuv truncates its clock to milliseconds, and uvloop rounds each delay to them.
+TIMER_SLACK_S = 0.0015
+
+
+class NodeEventLoop(uvloop.Loop):
+    """No timer runs early. Its task would find nothing due, and poll until the deadline."""
+
+    def call_later(
+        self, delay: float, callback: Callable[..., Any], *arguments: Any, context: Any = None
+    ) -> asyncio.TimerHandle:
+        delay += TIMER_SLACK_S * (delay > 0)
+        return super().call_later(delay, callback, *arguments, context=context)
 
 
 async def sleep_until(time_s: float) -> None:
