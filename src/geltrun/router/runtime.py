@@ -93,6 +93,7 @@ class RouterRuntime:
         self._send_share_message = send_share_message
         self._synchronizer = self._core.synchronizer
         self.is_synchronized = asyncio.Event()
+        self.is_isolated = asyncio.Event()  # it is starting, or has no live link with a signal
         self.data_plane = data_plane
         self.adjacencies: dict[int, Adjacency] = {}  # by neighbour
         self.adjacencies_changed = asyncio.Event()
@@ -283,8 +284,9 @@ class RouterRuntime:
             if not 0 < poll_at_s - now_s <= MAX_READING_INTERVAL_S:
                 poll_at_s = now_s + min(self._poll_neighbours(now_s), probe_delay_s)
             self._update_own_links(now_s)
-            now_s = self._merge_link_state(now_s)
-            if now_s >= self._sequencer.get_share_deadline():
+            if self._sequencer.get_share_deadline() <= now_s < self._get_merge_deadline():
+                self._publish_changes(now_s, defers_shares=False)
+            elif (now_s := self._merge_link_state(now_s)) >= self._sequencer.get_share_deadline():
                 await asyncio.sleep(0)  # Hellos, link state and replies are sent first.
                 self._publish_changes(now_s := self._read_clock(), defers_shares=False)
             wake_at_s = min(self._get_next_deadline(), poll_at_s)
@@ -342,9 +344,11 @@ class RouterRuntime:
         return self._sequencer.observe_clock(time.thread_time())
 
     def _get_next_deadline(self) -> float:
-        if self._request_ids or self._responses:
-            return -math.inf
-        return min(self._sequencer.get_next_deadline(), self._flooder.get_merge_deadline())
+        return min(self._sequencer.get_next_deadline(), self._get_merge_deadline())
+
+    def _get_merge_deadline(self) -> float:
+        is_awaited = self._request_ids or self._responses
+        return -math.inf if is_awaited else self._flooder.get_merge_deadline()
 
     def _poll_neighbours(self, now_s: float) -> float:
         """Return the time until the next poll."""
@@ -378,6 +382,9 @@ class RouterRuntime:
         if down_links != self._own_down_links:
             self._own_down_links = down_links
             self._core.set_down_links(down_links, now_s)
+        has_link = any(not each.links <= down_links for each in self.adjacencies.values())
+        is_isolated = not (has_link and self.is_synchronized.is_set())
+        (self.is_isolated.set if is_isolated else self.is_isolated.clear)()
 
     def _receive_response(
         self, neighbour: int, response: LinkStateUpdate, sent_at_s: float

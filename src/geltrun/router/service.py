@@ -78,6 +78,7 @@ class RouterService:
         self._incomplete_selections: asyncio.Queue[LoadedDeployments] = asyncio.Queue(1)
         self._selection_changed = asyncio.Event()
         self._request_state = ServerState()
+        self._config_changed = asyncio.Event()
         self._stream_opened = defaultdict[int, asyncio.Event](asyncio.Event)  # by neighbour
         context.event_log.state.record_config(build_forwarding_config(config))
         self._data_plane = build_data_plane(context, build_forwarding_config(config))
@@ -112,8 +113,7 @@ class RouterService:
         ):
             tasks.create_task(runtime.run_forever())
             tasks.create_task(self._fetch_deployments())
-            tasks.create_task(self._fetch_addresses())
-            tasks.create_task(self._correct_addresses())
+            tasks.create_task(self._follow_addresses())
             tasks.create_task(self._fetch_steps())
             tasks.create_task(self._cache_selections())
             tasks.create_task(context.event_log.log_heartbeats(context.settings))
@@ -123,6 +123,7 @@ class RouterService:
             running: dict[tuple[Adjacency, str], asyncio.Task[None]] = {}  # with the address
             while await runtime.adjacencies_changed.wait():
                 runtime.adjacencies_changed.clear()
+                self._config_changed.set()
                 self._context = self._context.reload_inventory()
                 get_entry = self._context.connector.inventory.get_entry
                 expected = {
@@ -294,11 +295,9 @@ class RouterService:
     async def _fetch_steps(self) -> None:
         """A router without live links may have missed the migration that replaced its bundles."""
         for attempt in itertools.count():
+            await self._runtime.is_isolated.wait()
             await asyncio.sleep(FETCH_INTERVAL_S)
-            if self._runtime.is_synchronized.is_set() and any(
-                each.liveness.is_alive and each.has_signal.is_set()
-                for each in self._runtime.adjacencies.values()
-            ):
+            if not self._runtime.is_isolated.is_set():
                 continue
             mirrors = list_mirrors(self._data_plane.config.network)
             if record := await fetch_step(self._context, mirrors[attempt % len(mirrors)]):
@@ -306,12 +305,23 @@ class RouterService:
                 for each in IntentRecord(BALLOT_KEY, record.version._replace(step=0)), record:
                     self._runtime.receive_intent(IntentWrite((each,), nonce))
 
+    async def _follow_addresses(self) -> None:
+        """Only the addresses of the routers that a migration has added can be missing or wrong."""
+        while not self._catalog.is_added_router(self._get_last_router()):
+            await self._config_changed.wait()
+            self._config_changed.clear()
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._fetch_addresses())
+            tasks.create_task(self._correct_addresses())
+
+    def _get_last_router(self) -> NodeId:
+        return NodeId(Role.ROUTER, self._runtime.topology.router_count - 1)
+
     async def _fetch_addresses(self) -> None:
         """Only share messages need the address of a router that is no neighbour."""
         while True:
             await asyncio.sleep(FETCH_INTERVAL_S)
-            last_router = NodeId(Role.ROUTER, self._runtime.topology.router_count - 1)
-            if str(last_router) not in self._context.connector.inventory.entries:
+            if str(self._get_last_router()) not in self._context.connector.inventory.entries:
                 await fetch_deployment(self._context, self._data_plane.config.deployment_id)
                 self._context = self._context.reload_inventory()
 
