@@ -97,13 +97,13 @@ def check_replaceable(directory: Path) -> None:
 
 def read_manifest(directory: Path) -> Manifest:
     path = directory / MANIFEST_NAME
-    format_version = read_json(path, ManifestHeader).format_version
+    format_version = read_json(path, ManifestHeader, is_shared=True).format_version
     if not 1 <= format_version <= FORMAT_VERSION:
         raise InputError(
             f"{path} has format_version {format_version}, expected 1 to {FORMAT_VERSION}; "
             "provision into a new directory"
         )
-    return read_json(path, Manifest)
+    return read_json(path, Manifest, is_shared=True)
 
 
 def read_network(directory: Path) -> Network:

@@ -18,7 +18,10 @@ def read_file(path: Path, max_bytes: int | None = None) -> bytes:
     max_bytes = max_bytes or limits.MAX_FILE_BYTES
     try:
         with path.open("rb") as file:
-            content = file.read(max_bytes + 1)
+            # ``read`` allocates as much as it is asked for.
+            size = min(os.fstat(file.fileno()).st_size, max_bytes)
+            if len(content := file.read(size + 1)) > size:
+                content += file.read(max_bytes - size)
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror}") from error
     if len(content) > max_bytes:

@@ -1,8 +1,9 @@
 """The layout of a run's output directory, which is all that evaluation reads."""
 
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar, cast
 
 import msgspec
 
@@ -139,8 +140,16 @@ def write_volatile_json(value: object, path: Path) -> None:
     temporary_path.replace(path)
 
 
-def read_json(path: Path, value_type: type[Value]) -> Value:
+@lru_cache(maxsize=8)
+def _decode_shared_json(content: bytes, value_type: type[Value]) -> Value:
+    return msgspec.json.decode(content, type=value_type)
+
+
+def read_json(path: Path, value_type: type[Value], is_shared: bool = False) -> Value:
+    """With ``is_shared``, files of equal content give one object, which no caller may change."""
     try:
+        if is_shared:
+            return cast(Value, _decode_shared_json(read_file(path), cast(Any, value_type)))
         return msgspec.json.decode(read_file(path), type=value_type)
     except (InputError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"{path.parent} has no valid {path.name}: {error}") from error

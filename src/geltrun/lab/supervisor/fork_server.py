@@ -3,11 +3,12 @@
 ``multiprocessing``'s fork server needs a temporary directory, a working directory and writable
 standard streams for each start, and reports its own exit as that of every child.
 
-A request is a process group ID and two descriptors: the child's connection to the supervisor, and
-its ``CompletionFlag``. On that connection the child sends its process ID, receives a ``NodeJob``,
-sends None once it has loaded, and sends the error's text if it fails.
+A request is a process group ID, a role and two descriptors: the child's connection to the
+supervisor, and its ``CompletionFlag``. On that connection the child sends its process ID, receives
+a ``NodeJob``, sends None once it has loaded, and sends the error's text if it fails.
 """
 
+import gc
 import logging
 import os
 import signal
@@ -16,12 +17,13 @@ import threading
 from collections.abc import Sequence
 from contextlib import suppress
 from dataclasses import dataclass
+from functools import cache
 from multiprocessing.connection import Connection
 
 import psutil
 
 from geltrun.lab.supervisor.host_faults import HostFaults
-from geltrun.lab.supervisor.roles import RoleLoader
+from geltrun.lab.supervisor.roles import RoleLoader, preload_role
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import Role
 from geltrun.model.scenario import Fault, FaultKind
@@ -59,9 +61,11 @@ def serve_fork_requests(descriptor: int) -> None:
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
     with socket.socket(fileno=descriptor) as requests:
         while True:
-            group_id, descriptors, _, _ = socket.recv_fds(requests, MAX_REQUEST_BYTES, 2)
-            if not group_id:
+            request, descriptors, _, _ = socket.recv_fds(requests, MAX_REQUEST_BYTES, 2)
+            if not request:
                 return
+            group_id, role = request.decode().split()
+            _preload_once(Role(role))
             if os.fork() == 0:
                 try:
                     requests.close()
@@ -70,6 +74,13 @@ def serve_fork_requests(descriptor: int) -> None:
                     os._exit(1)
             for each in descriptors:
                 os.close(each)
+
+
+@cache
+def _preload_once(role: Role) -> None:
+    with suppress(Exception):  # The child loads it again, and reports the error.
+        preload_role(role)
+    gc.freeze()  # A collection in a child would write to every inherited object and copy its page.
 
 
 def _run_child(group_id: int, connection_descriptor: int, flag_descriptor: int) -> int:

@@ -5,7 +5,7 @@ import os
 import socket
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from dataclasses import dataclass, replace
 
 import psutil
@@ -23,6 +23,9 @@ from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory, wri
 MIN_CONNECT_TIME_S = 1.5
 # CPU time of all nodes to start serving, connect, fence the routers and propagate the first flows.
 CONNECT_CPU_S_PER_ARC = 0.05
+# Memory is sampled this long before each cycle's end. It locks the nodes' page tables, which would
+# delay the next rollout.
+QUIET_CYCLES = 0.25
 
 
 @dataclass
@@ -57,10 +60,13 @@ async def run_local_cluster(
             settings = directory.read_manifest().settings
             reporter = asyncio.create_task(_report_cycles(directory, on_cycle_end))
             while (cycle := settings.get_cycle(node_clock.read_time())) < manifest.cycle_count:
+                end_s = settings.get_cycle_start(max(cycle, 0) + 1)
                 await asyncio.sleep(
-                    settings.get_cycle_start(max(cycle, 0) + 1) - node_clock.read_time()
+                    end_s - QUIET_CYCLES * settings.cycle_s - node_clock.read_time()
                 )
-                await asyncio.to_thread(_sample_usage, supervisor.get_process_ids(), usage)
+                await asyncio.to_thread(_sample_memory, supervisor.get_process_ids(), usage)
+                await asyncio.sleep(end_s - node_clock.read_time())
+            _sample_cpu_time(supervisor.get_process_ids(), usage)
     await reporter
     write_json(usage, directory.resource_usage_path)
 
@@ -110,17 +116,17 @@ def reserve_loopback_ports(nodes: Sequence[NodeId]) -> Iterator[Inventory]:
         yield Inventory(entries)
 
 
-def _sample_usage(process_ids: Mapping[NodeId, int], usage: dict[Role, ResourceUsage]) -> None:
-    total_mib, cpu_s = dict.fromkeys(Role, 0.0), dict.fromkeys(Role, 0.0)
+def _sample_memory(process_ids: Mapping[NodeId, int], usage: dict[Role, ResourceUsage]) -> None:
+    total_mib = dict.fromkeys(Role, 0.0)
     for node, process_id in process_ids.items():
-        try:
-            process = psutil.Process(process_id)
-            memory, cpu_times = process.memory_full_info(), process.cpu_times()
-        except psutil.Error:
-            continue
-        total_mib[node.role] += memory.pss / 2**20
-        cpu_s[node.role] += cpu_times.user + cpu_times.system
-        role_usage = usage[node.role]
-        role_usage.max_resident_mib = max(role_usage.max_resident_mib, memory.rss / 2**20)
-        role_usage.max_total_mib = max(role_usage.max_total_mib, total_mib[node.role])
-        role_usage.cpu_s = cpu_s[node.role]
+        with suppress(psutil.Error):
+            memory, role_usage = psutil.Process(process_id).memory_full_info(), usage[node.role]
+            total_mib[node.role] += memory.pss / 2**20
+            role_usage.max_resident_mib = max(role_usage.max_resident_mib, memory.rss / 2**20)
+            role_usage.max_total_mib = max(role_usage.max_total_mib, total_mib[node.role])
+
+
+def _sample_cpu_time(process_ids: Mapping[NodeId, int], usage: dict[Role, ResourceUsage]) -> None:
+    for node, process_id in process_ids.items():
+        with suppress(psutil.Error):
+            usage[node.role].cpu_s += sum(psutil.Process(process_id).cpu_times()[:2])

@@ -158,9 +158,9 @@ class Supervisor:
             for child in self._children:
                 if child.faults:
                     tasks.create_task(self._inject_faults(child))
-                if child.options.node.role in PAUSE_FAULTS:
-                    tasks.create_task(self._report_external_pauses(child))
             tasks.create_task(self._inject_drains())
+            for role in PAUSE_FAULTS:
+                tasks.create_task(self._report_external_pauses(role))
             self.is_started.set()
 
     def get_process_ids(self) -> dict[NodeId, int]:
@@ -368,14 +368,21 @@ class Supervisor:
         elif kind in KILLING_FAULTS:
             child.is_restartable.set()
 
-    async def _report_external_pauses(self, child: _Child) -> None:
-        node, was_paused = child.options.node, False
-        while True:
-            await asyncio.sleep(PAUSE_POLL_INTERVAL_S[node.role])
-            is_paused = bool(child.process and not child.is_paused and child.process.is_paused)
-            if is_paused != was_paused:
-                self._log_fault(PAUSE_FAULTS[node.role], node, is_paused, is_external=True)
-            was_paused = is_paused
+    async def _report_external_pauses(self, role: Role) -> None:
+        children = [child for child in self._children if child.options.node.role is role]
+        paused_nodes: set[NodeId] = set()
+        while children:
+            await asyncio.sleep(PAUSE_POLL_INTERVAL_S[role])
+            previous_nodes, paused_nodes = (
+                paused_nodes,
+                {
+                    child.options.node
+                    for child in children
+                    if child.process and child.process.is_paused and not child.is_paused
+                },
+            )
+            for node in sorted(paused_nodes ^ previous_nodes):
+                self._log_fault(PAUSE_FAULTS[role], node, node in paused_nodes, is_external=True)
 
     async def _update_process_list(self) -> None:
         while await self._is_list_outdated.wait():

@@ -19,14 +19,17 @@ from geltrun.lab.supervisor.fork_server import NODE_LOG_NAME as NODE_LOG_NAME
 from geltrun.lab.supervisor.fork_server import NodeJob
 from geltrun.lab.supervisor.roles import RoleLoader, load_emulated_role
 from geltrun.model.errors import RunError
+from geltrun.model.node import Role
 from geltrun.model.scenario import Fault
 from geltrun.node.entry import NodeOptions
+from geltrun.node.peer_process import PeerProcess
 from geltrun.storage.background_log import CompletionFlag
 from geltrun.storage.run_directory import NODE_LOCK_NAME
 
 # In each node's data directory. It stays locked while the node restarts.
 SUPERVISOR_LOCK_NAME = "supervisor.lock"
-# Its arguments are a descriptor and the module search path. Every node has this command line too.
+# Its arguments are a descriptor and the module search path. Every node has this command line too,
+# by which a supervisor of any version recognizes it.
 FORK_SERVER_CODE = (
     "import sys; sys.path[:] = sys.argv[2:]; import geltrun.lab.supervisor.preload;"
     " geltrun.lab.supervisor.fork_server.serve_fork_requests(int(sys.argv[1]))"
@@ -34,6 +37,7 @@ FORK_SERVER_CODE = (
 # It kills its process group at the end of its input, which also follows a supervisor's SIGKILL.
 WATCHDOG_SCRIPT = "trap '' HUP; read line; kill -KILL 0"
 FORK_TIMEOUT_S = 120.0  # includes the fork server's imports
+MAX_PENDING_FORKS = 8  # of one server, so that a request never blocks on its socket
 EXIT_POLL_INTERVAL_S = 0.005
 ADOPTED_POLL_INTERVAL_S = 0.1
 
@@ -50,12 +54,14 @@ class NodeProcess:
         self.pid: int = process.pid
         self.error: str | None = None  # with which the node failed
         self._process = process
+        self._peer = PeerProcess()
+        self._peer.set_process_id(self.pid)
         self._connection = connection
         self._completion_flag = completion_flag
 
     @property
     def is_paused(self) -> bool:
-        return self._read_status() == psutil.STATUS_STOPPED
+        return self._peer.read_stop() is not None
 
     @property
     def is_running(self) -> bool:
@@ -102,6 +108,7 @@ class NodeProcess:
             )
 
     def close(self) -> None:
+        self._peer.set_process_id(0)
         for resource_to_close in (self._connection, self._completion_flag):
             if resource_to_close:
                 resource_to_close.close()
@@ -120,8 +127,9 @@ class ProcessGroup:
         self, load_role: RoleLoader = load_emulated_role, has_watchdog: bool = True
     ) -> None:
         self._load_role = load_role
-        self._server: _ForkServer | None = None
-        self._fork_lock = asyncio.Lock()
+        # By whether it forks routers, which must not have the solver in their memory.
+        self._servers: dict[bool, _ForkServer] = {}
+        self._fork_limits = {each: asyncio.Semaphore(MAX_PENDING_FORKS) for each in (False, True)}
         self._watchdog = None
         if has_watchdog:
             command = ["/bin/sh", "-c", WATCHDOG_SCRIPT]
@@ -132,43 +140,44 @@ class ProcessGroup:
         self, options: NodeOptions, faults: Sequence[Fault] = (), waits_for_start: bool = False
     ) -> NodeProcess:
         """If this fails or is cancelled, the child exits without running the node."""
-        async with self._fork_lock:
+        is_router, server = options.node.role is Role.ROUTER, None
+        async with self._fork_limits[is_router]:
             with ExitStack() as stack:
                 connection, child_connection = multiprocessing.Pipe()
                 stack.enter_context(connection)
                 stack.enter_context(child_connection)
                 stack.callback((flag := CompletionFlag()).close)
                 try:
-                    self._request_fork([child_connection.fileno(), flag.descriptor])
+                    server = self._ensure_server(is_router)
+                    request = f"{self._group_id} {options.node.role}".encode()
+                    descriptors = [child_connection.fileno(), flag.descriptor]
+                    socket.send_fds(server.requests, [request], descriptors)
                     child_connection.close()
                     async with asyncio.timeout(FORK_TIMEOUT_S):
                         await wait_until_readable(connection.fileno())
                     process = psutil.Process(connection.recv())
                     connection.send(NodeJob(options, self._load_role, faults, waits_for_start))
                 except (EOFError, OSError, psutil.Error) as error:
-                    self._stop_server()
+                    if server:
+                        server.stop()
                     raise RunError(f"the fork server failed: {error!r}") from error
                 stack.pop_all()
         return NodeProcess(process, connection, flag)
 
     def close(self) -> None:
         """A watchdog kills every process of the group."""
-        self._stop_server()
+        for server in self._servers.values():
+            server.stop()
         if self._watchdog:
             self._watchdog.communicate()
 
-    def _request_fork(self, descriptors: list[int]) -> None:
-        if self._server is None or self._server.process.poll() is not None:
-            self._stop_server()
-            self._server = _ForkServer()
-        socket.send_fds(self._server.requests, [b"%d" % self._group_id], descriptors)
-
-    def _stop_server(self) -> None:
-        if server := self._server:
-            self._server = None
-            server.requests.close()
-            server.process.kill()
-            server.process.wait()
+    def _ensure_server(self, is_router: bool) -> "_ForkServer":
+        if (server := self._servers.get(is_router)) and server.process.poll() is None:
+            return server
+        if server:
+            server.stop()
+        server = self._servers[is_router] = _ForkServer()
+        return server
 
 
 class _ForkServer:
@@ -180,6 +189,11 @@ class _ForkServer:
             self.process = subprocess.Popen(
                 command, stdin=subprocess.DEVNULL, pass_fds=[descriptor]
             )
+
+    def stop(self) -> None:
+        self.requests.close()
+        self.process.kill()
+        self.process.wait()
 
 
 def find_orphaned_node(lock_path: Path) -> NodeProcess | None:
@@ -209,7 +223,7 @@ def list_open_paths(process_id: int) -> list[Path]:
 
 
 def raise_descriptor_limit() -> None:
-    """A supervisor holds five file descriptors per node, and the usual soft limit is 1,024."""
+    """A supervisor holds six file descriptors per node, and the usual soft limit is 1,024."""
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Sequence
 from functools import partial
+from importlib import import_module
 
 from geltrun.lab.dataplane.causal_context import add_context_interceptor
 from geltrun.model.node import Role
@@ -11,6 +12,20 @@ from geltrun.protocols.rpc.deployment_repair import repair_first_deployment
 
 # Called in the node's process with its options and its controller_rogue faults.
 RoleLoader = Callable[[NodeOptions, Sequence[Fault]], Serve]
+
+
+def preload_role(role: Role) -> None:
+    """Load in a fork server what all nodes of ``role`` need."""
+    match role:
+        case Role.ROUTER:
+            import_module("geltrun.lab.dataplane.service")
+            import_module("geltrun.router.role")
+            import_module("geltrun.router.native.loader").load_kernels()
+        case Role.CONTROLLER:
+            import_module("geltrun.controller.role")
+        case Role.REPLAYER:
+            import_module("geltrun.lab.emulator.replayer")
+            import_module("geltrun.ops.formats.scenario")
 
 
 def load_emulated_role(options: NodeOptions, rogue_faults: Sequence[Fault] = ()) -> Serve:
