@@ -16,7 +16,7 @@ TIMER_SLACK_S = 0.0015
 class NodeEventLoop(uvloop.Loop):
     """No timer runs early. Its task would find nothing due, and poll until the deadline."""
 
-    def call_later(
+    def call_later(  # type: ignore[override]  # uvloop's own signature differs too
         self, delay: float, callback: Callable[..., Any], *arguments: Any, context: Any = None
     ) -> asyncio.TimerHandle:
         delay += TIMER_SLACK_S * (delay > 0)

@@ -38,6 +38,7 @@ FORK_SERVER_CODE = (
 WATCHDOG_SCRIPT = "trap '' HUP; read line; kill -KILL 0"
 FORK_TIMEOUT_S = 120.0  # includes the fork server's imports
 MAX_PENDING_FORKS = 8  # of one server, so that a request never blocks on its socket
+MAX_BATCH_WAIT_S = 5.0
 EXIT_POLL_INTERVAL_S = 0.005
 ADOPTED_POLL_INTERVAL_S = 0.1
 
@@ -127,41 +128,26 @@ class ProcessGroup:
         self, load_role: RoleLoader = load_emulated_role, has_watchdog: bool = True
     ) -> None:
         self._load_role = load_role
-        # By whether it forks routers, which must not have the solver in their memory.
-        self._servers: dict[bool, _ForkServer] = {}
-        self._fork_limits = {each: asyncio.Semaphore(MAX_PENDING_FORKS) for each in (False, True)}
         self._watchdog = None
         if has_watchdog:
             command = ["/bin/sh", "-c", WATCHDOG_SCRIPT]
             self._watchdog = subprocess.Popen(command, stdin=subprocess.PIPE, process_group=0)
-        self._group_id = self._watchdog.pid if self._watchdog else os.getpgrp()
+        group_id = self._watchdog.pid if self._watchdog else os.getpgrp()
+        # By whether it forks routers, which must not have the solver in their memory.
+        self._servers = {is_router: _ForkServer(group_id) for is_router in (False, True)}
 
     async def start_node(
         self, options: NodeOptions, faults: Sequence[Fault] = (), waits_for_start: bool = False
     ) -> NodeProcess:
         """If this fails or is cancelled, the child exits without running the node."""
-        is_router, server = options.node.role is Role.ROUTER, None
-        async with self._fork_limits[is_router]:
-            with ExitStack() as stack:
-                connection, child_connection = multiprocessing.Pipe()
-                stack.enter_context(connection)
-                stack.enter_context(child_connection)
-                stack.callback((flag := CompletionFlag()).close)
-                try:
-                    server = self._ensure_server(is_router)
-                    request = f"{self._group_id} {options.node.role}".encode()
-                    descriptors = [child_connection.fileno(), flag.descriptor]
-                    socket.send_fds(server.requests, [request], descriptors)
-                    child_connection.close()
-                    async with asyncio.timeout(FORK_TIMEOUT_S):
-                        await wait_until_readable(connection.fileno())
-                    process = psutil.Process(connection.recv())
-                    connection.send(NodeJob(options, self._load_role, faults, waits_for_start))
-                except (EOFError, OSError, psutil.Error) as error:
-                    if server:
-                        server.stop()
-                    raise RunError(f"the fork server failed: {error!r}") from error
-                stack.pop_all()
+        server = self._servers[options.node.role is Role.ROUTER]
+        with ExitStack() as stack:
+            try:
+                process, connection, flag = await server.fork_child(options.node.role, stack)
+                connection.send(NodeJob(options, self._load_role, faults, waits_for_start))
+            except (EOFError, OSError, psutil.Error) as error:
+                raise RunError(f"the fork server failed: {error!r}") from error
+            stack.pop_all()
         return NodeProcess(process, connection, flag)
 
     def close(self) -> None:
@@ -171,29 +157,71 @@ class ProcessGroup:
         if self._watchdog:
             self._watchdog.communicate()
 
-    def _ensure_server(self, is_router: bool) -> "_ForkServer":
-        if (server := self._servers.get(is_router)) and server.process.poll() is None:
-            return server
-        if server:
-            server.stop()
-        server = self._servers[is_router] = _ForkServer()
-        return server
-
 
 class _ForkServer:
-    def __init__(self) -> None:
-        self.requests, server_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
-        with server_socket:
-            descriptor = server_socket.fileno()
-            command = [sys.executable, "-c", FORK_SERVER_CODE, str(descriptor), *sys.path]
-            self.process = subprocess.Popen(
-                command, stdin=subprocess.DEVNULL, pass_fds=[descriptor]
-            )
+    """Its process starts with the first request, and again after a failure."""
+
+    def __init__(self, group_id: int) -> None:
+        self._group_id = group_id
+        self._running: tuple[subprocess.Popen[bytes], socket.socket] | None = None
+        self._request_limit = asyncio.Semaphore(MAX_PENDING_FORKS)
+        self._request_count = 0
+        self._is_idle = asyncio.Event()
+
+    async def fork_child(
+        self, role: Role, stack: ExitStack
+    ) -> tuple[psutil.Process, Connection, CompletionFlag]:
+        """Return once no other fork is due: nodes that run would starve the server of CPU time."""
+        self._request_count += 1
+        self._is_idle.clear()
+        try:
+            async with self._request_limit:
+                child = await self._request_fork(role, stack)
+        finally:
+            self._request_count -= 1
+            if not self._request_count:
+                self._is_idle.set()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(MAX_BATCH_WAIT_S):
+                await self._is_idle.wait()
+        return child
 
     def stop(self) -> None:
-        self.requests.close()
-        self.process.kill()
-        self.process.wait()
+        if self._running:
+            (process, requests), self._running = self._running, None
+            requests.close()
+            process.kill()
+            process.wait()
+
+    async def _request_fork(
+        self, role: Role, stack: ExitStack
+    ) -> tuple[psutil.Process, Connection, CompletionFlag]:
+        connection, child_connection = multiprocessing.Pipe()
+        stack.enter_context(connection)
+        stack.enter_context(child_connection)
+        stack.callback((flag := CompletionFlag()).close)
+        if self._running is None or self._running[0].poll() is not None:
+            self.stop()
+            self._running = _start_fork_server()
+        running, request = self._running, f"{self._group_id} {role}".encode()
+        try:
+            socket.send_fds(running[1], [request], [child_connection.fileno(), flag.descriptor])
+            child_connection.close()
+            async with asyncio.timeout(FORK_TIMEOUT_S):
+                await wait_until_readable(connection.fileno())
+            return psutil.Process(connection.recv()), connection, flag
+        except (EOFError, OSError):
+            if self._running is running:
+                self.stop()
+            raise
+
+
+def _start_fork_server() -> tuple[subprocess.Popen[bytes], socket.socket]:
+    requests, server_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
+    with server_socket:
+        descriptor = server_socket.fileno()
+        command = [sys.executable, "-c", FORK_SERVER_CODE, str(descriptor), *sys.path]
+        return subprocess.Popen(command, stdin=subprocess.DEVNULL, pass_fds=[descriptor]), requests
 
 
 def find_orphaned_node(lock_path: Path) -> NodeProcess | None:
