@@ -3,6 +3,7 @@
 import ipaddress
 from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
 
 from geltrun.model.deployment import Network
@@ -73,6 +74,7 @@ class Inventory:
         ]
 
 
+@lru_cache(maxsize=4096)
 def is_loopback_host(host: str) -> bool:
     try:
         return ipaddress.ip_address(host).is_loopback

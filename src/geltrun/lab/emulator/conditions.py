@@ -2,6 +2,7 @@
 
 import itertools
 from dataclasses import replace
+from functools import lru_cache
 
 import numpy as np
 
@@ -11,6 +12,8 @@ from geltrun.model.ingress import IngressTimeline
 from geltrun.model.scenario import ROUTER_CRASHES, SHARE_FAULTS, Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import SHORT_READING_S
+
+CACHED_CYCLE_COUNT = 3
 
 
 class ConditionSchedule:
@@ -29,24 +32,12 @@ class ConditionSchedule:
         self._sites, self._slice_index = sites, slice_index
         self._timeline = timeline or IngressTimeline(scenario.topology)
         self._readings = RouterReadings(scenario, self._timeline)
-        self._cycle: int | None = None
-        self._conditions: list[dict[int, SiteConditions]] = []  # each change's, by router
+        # A stream that starts needs the current cycle while the others are at the next ones.
+        self._list_changes = lru_cache(CACHED_CYCLE_COUNT)(self._build_changes)
 
     def list_conditions(self, site: int, cycle: int) -> list[SiteConditions]:
         """Return the conditions from each row, move, and start or end of a fault in ``cycle``."""
-        if cycle != self._cycle:
-            scenario = self._scenario
-            offsets_s = {*scenario.list_row_offsets(), scenario.cycle_s}
-            offsets_s.update(
-                offset_s
-                for fault in scenario.faults
-                for change_cycle, offset_s in ((fault.start_cycle, fault.offset_s), fault.end)
-                if change_cycle == cycle
-            )
-            intervals = itertools.pairwise(sorted(offsets_s))
-            self._conditions = [self._build_conditions(cycle, *each) for each in intervals]
-            self._cycle = cycle
-        whole = [by_router[site] for by_router in self._conditions]
+        whole = [by_router[site] for by_router in self._list_changes(cycle)]
         if not self._scenario.has_ingress_moves:
             return whole
         ends_s = [
@@ -58,6 +49,19 @@ class ConditionSchedule:
             for conditions, end_s in zip(whole, ends_s, strict=True)
             for part in self._apply_moves(site, conditions, end_s)
         ]
+
+    def _build_changes(self, cycle: int) -> list[dict[int, SiteConditions]]:
+        """Return each change's conditions, by router."""
+        scenario = self._scenario
+        offsets_s = {*scenario.list_row_offsets(), scenario.cycle_s}
+        offsets_s.update(
+            offset_s
+            for fault in scenario.faults
+            for change_cycle, offset_s in ((fault.start_cycle, fault.offset_s), fault.end)
+            if change_cycle == cycle
+        )
+        intervals = itertools.pairwise(sorted(offsets_s))
+        return [self._build_conditions(cycle, *each) for each in intervals]
 
     def _apply_moves(
         self, router: int, whole: SiteConditions, end_s: float
