@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from collections.abc import Callable
 from typing import Any
 
@@ -11,6 +12,7 @@ from geltrun.clock import node_clock
 
 # libuv truncates its clock to milliseconds, and uvloop rounds each delay to them.
 TIMER_SLACK_S = 0.0015
+MAX_DRIFT_S = 0.0002  # between two conversions of one deadline to the monotonic clock
 
 
 class NodeEventLoop(uvloop.Loop):
@@ -34,23 +36,35 @@ class DeadlineTimer:
 
     def __init__(self) -> None:
         self.deadline_s = -math.inf
-        self._has_expired = asyncio.Event()
+        self._expiry: asyncio.Future[None] | None = None
+        # It stays set while a task is woken early, since that task often waits for it again.
         self._handle: asyncio.TimerHandle | None = None
+        self._handle_due_s = math.inf  # on the monotonic clock
 
     async def wait_until(self, deadline_s: float) -> None:
         """Other tasks run first, even if ``deadline_s`` has passed."""
+        self._expiry = expiry = asyncio.get_running_loop().create_future()
         self.set_deadline(deadline_s)
-        self._has_expired.clear()
-        await self._has_expired.wait()
+        await (asyncio.sleep(0) if expiry.done() else expiry)
 
     def limit_deadline(self, deadline_s: float) -> None:
         if deadline_s < self.deadline_s:
             self.set_deadline(deadline_s)
 
     def set_deadline(self, deadline_s: float) -> None:
-        if self._handle:
-            self._handle.cancel()
-        self.deadline_s, delay_s = deadline_s, max(deadline_s - node_clock.read_time(), 0.0)
-        self._handle = asyncio.get_running_loop().call_later(delay_s, self._has_expired.set)
-        if not delay_s:  # Otherwise frequent calls could cancel every handle before it runs.
-            self._has_expired.set()
+        self.deadline_s = deadline_s
+        if deadline_s == -math.inf or (delay_s := deadline_s - node_clock.read_time()) <= 0:
+            self._wake_task()
+        elif not abs((due_s := time.monotonic() + delay_s) - self._handle_due_s) < MAX_DRIFT_S:
+            if self._handle:
+                self._handle.cancel()
+            self._handle = asyncio.get_running_loop().call_later(delay_s, self._expire_handle)
+            self._handle_due_s = due_s
+
+    def _expire_handle(self) -> None:
+        self._handle, self._handle_due_s = None, math.inf
+        self._wake_task()
+
+    def _wake_task(self) -> None:
+        if self._expiry and not self._expiry.done():
+            self._expiry.set_result(None)

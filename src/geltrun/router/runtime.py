@@ -42,6 +42,7 @@ from geltrun.router.sequencer import Sequencer
 from geltrun.router.shares.solver_process import SolverProcess
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.store import SqliteStore, StoreError
+from geltrun.storage.worker_thread import WorkerThread
 from geltrun.te.shares.jobs import BidResult
 
 logger = logging.getLogger(__name__)
@@ -259,17 +260,18 @@ class RouterRuntime:
             self._publish_changes(now_s)
 
     async def _save_records(self) -> None:
+        worker = WorkerThread("store")
         while True:
             record, is_durable = await self._unsaved_records.get(), True
             try:
-                await asyncio.to_thread(self._store.save, record)
+                await worker.run(partial(self._store.save, record))
             except StoreError as error:
                 logger.error("%s", error)
                 is_durable = False
             self._is_log_synced.clear()
             self._sequencer.finish_write(is_durable, self._read_clock())
             self._publish_changes(self._read_clock())
-            await asyncio.to_thread(self._log.sync)
+            await worker.run(self._log.sync)
             self._is_log_synced.set()
 
     async def _run_timers(self) -> None:
