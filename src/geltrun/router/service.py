@@ -203,6 +203,9 @@ class RouterService:
     StreamFlows: Any = _refuse_stream
     StreamConditions: Any = _refuse_stream
 
+    async def WatchIngress(self, request: Any, call: Call) -> AsyncIterator[Any]:
+        yield await self._refuse_stream(request, call)
+
     def _add_to_server(self, server: grpc.aio.Server) -> None:
         control_pb2_grpc.add_RouterServicer_to_server(self, server)
         forwarding_pb2_grpc.add_ForwardingServicer_to_server(self, server)
