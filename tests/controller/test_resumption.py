@@ -71,15 +71,16 @@ def test_router_of_a_frozen_slice_resumes():
     assert list_kinds(cluster, [2, 3, 4]) == ["plan"] * 3
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="frozen plans make no room for the stored plan of a revoked router that cannot write",
-)
-def test_router_resumes_in_a_slice_that_was_frozen_during_its_outage():
+@pytest.mark.parametrize(("outage_s", "kind"), [(5, "plan"), (400, "plan"), (1500, "safe")])
+def test_router_resumes_in_a_slice_that_was_frozen_during_its_outage(outage_s, kind):
     cluster = start_cluster()
     cluster.scheduler.call_later(4, lambda: write_intent(cluster, IntentKind.FREEZE, 0))
-    revoke_last_router(cluster)
+    revoke_last_router(cluster, outage_s)
+    run_seconds(cluster, 10)
+    assert list_kinds(cluster, [2, 3, 4]) == ["plan", "plan", kind]
+    require_admission(cluster, [2, 3, 4])
+    run_cycles(cluster, LEASE_CYCLES + 1)
+    fill_disks(cluster, [])
     run_seconds(cluster, 10)
     assert list_kinds(cluster, [2, 3, 4]) == ["plan"] * 3
 

@@ -221,6 +221,7 @@ class Controller:
     def finish_planning(self, result: PlanningResult, now_s: float) -> None:
         """Roll ``result`` out. After a failure the last plans stay, and their leases run down."""
         self._scheduler.record_solve_end(now_s)
+        self._scheduler.set_installing(True, now_s)  # No estimate of a gain delays the plans.
         if not self._scheduler.finish_job(result):
             return
         rollout = self._build_rollout(result, now_s)
@@ -392,6 +393,8 @@ class Controller:
         needs_interim = ForwardingKind.EMPTY in kinds and now_s > self._result_expires_at_s
         if self.is_frozen or needs_interim:
             last_routings.prepare_routings(link_state)
+        if self.is_frozen and self._reservation_table.resumptions:
+            last_routings.release_share(self._reservation_table.compute_resumed_shares(now_s))
         routings = last_routings.by_site
         self._scheduler.set_frozen_routings(routings if self.is_frozen else None, now_s)
         if needs_interim:

@@ -79,6 +79,20 @@ class LastRoutings:
                 self._set_routing(site, self.get_interim_routing(site))
         self._fit_share()
 
+    def release_share(self, resumed_shares: Mapping[int, FloatArray]) -> None:
+        """Shrink the other routers until ``resumed_shares[site]`` fit beside them."""
+        share, others = self._config.share, self.by_site.keys() - resumed_shares.keys()
+        held = {site: self.by_site[site].allowance.to_dense(len(share)) for site in sorted(others)}
+        total = sum(held.values(), np.zeros(len(share)))
+        max_total = (share - sum(resumed_shares.values())).clip(min=0.0)
+        is_exceeded = total > max_total + ROUNDING_MARGIN / 2
+        factor = np.divide(max_total, total, out=np.ones(len(share)), where=is_exceeded)
+        self.by_site = {**self.by_site} | {
+            site: Routing(self.by_site[site].policies, Allowance.from_dense(fraction * factor))
+            for site, fraction in held.items()
+            if fraction[is_exceeded].any()
+        }
+
     def get_interim_routing(self, site: int) -> Routing:
         if site not in self._interim_routings:
             self._interim_routings[site] = build_interim_routing(self._config, site, self._drains)

@@ -131,13 +131,20 @@ class ReservationTable:
         self.version = max(self.version, status.version)
         self.extend_bridge(status.bridge_at_s)
 
+    def compute_resumed_shares(self, now_s: float) -> dict[int, FloatArray]:
+        """Return by site what ``reserve_resumption`` needs."""
+        return {
+            site: self._compute_max_share(site, resumption, self.bridge_at_s, now_s)
+            for site, resumption in self.resumptions.items()
+        }
+
     def reserve_resumption(self, site: int, confirmed_at_s: float) -> bool:
         """Reserve the stored plan of ``site`` if rules 1 and 2 permit. Return whether they do."""
         resumption = self.resumptions.get(site)
         if not resumption or self.is_bridge_behind:
             return False
         grant, others = resumption.grant, self._reservations.keys() - {site}
-        share = self._compute_max_share(site, resumption, self.bridge_at_s, confirmed_at_s)
+        share = self.compute_resumed_shares(confirmed_at_s)[site]
         reserved = self._sum_reservations(others, self.bridge_at_s, confirmed_at_s)
         unreserved = np.maximum(self._compute_usable_share(confirmed_at_s) - reserved, 0.0)
         if grant.loan_end_s <= self.bridge_at_s and np.all(share <= unreserved + ROUNDING_MARGIN):

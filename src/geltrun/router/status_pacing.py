@@ -48,12 +48,8 @@ class StatusPacer:
         return False
 
     def _is_reporter(self, config: RouterConfig) -> bool:
-        topology, down_links = self._database.topology, self._database.link_state.down_links
         sites = [s for s in config.network.find_slice_sites(config.slice_index) if s < config.site]
-        if len(sites) < REPORTER_COUNT or not down_links:
-            return len(sites) < REPORTER_COUNT
-        is_live = topology.find_connecting_arcs(down_links)
-        is_reachable = topology.find_reachable_routers([config.site], is_live)
+        is_reachable = self._database.find_reachable_routers(config.site)
         return bool(is_reachable[sites].sum() < REPORTER_COUNT)
 
 
