@@ -46,9 +46,9 @@ from geltrun.model.settings import LEASE_CYCLES, ClusterSettings, Mode
 from geltrun.model.traffic import DemandEstimate, Telemetry
 from geltrun.te.planner import Planner
 
-# Replies are acted on together: after the last one, or once none has arrived for this long. So a
-# rollout takes a few passes over the routers, whatever their number.
-BATCH_DELAY_S = 0.5
+# Replies are acted on together: after the last one, or once none has arrived for as long as the
+# previous one took, within these bounds. So a rollout takes a few passes, however slow they are.
+MIN_BATCH_DELAY_S, MAX_BATCH_DELAY_S = 0.5, 1.5
 # Above the rate of plans. An instance's versions start at this rate times the cluster's age, so
 # that none repeats even if the routers that held the highest ones have lost their stores too.
 MAX_VERSIONS_PER_S = 1000
@@ -176,13 +176,15 @@ class Controller:
             logger.error("ignored a reply of router-%d: an allowance is out of range", status.site)
             return
         self._merge_status(status, session.sent.time_s, now_s)
+        round_trip_s = now_s - session.sent.time_s
         self._awaited_sites.discard(status.site)
         session.has_replied = True
         if reply.refusal is Refusal.FOREIGN or self._election.inspect_status(status, now_s):
             self._close_request(session, reply, now_s)
         else:
             self._awaited_sites.clear()
-        batch_delay_s = min(BATCH_DELAY_S, self._settings.cycle_s / 8)
+        batch_delay_s = min(max(round_trip_s, MIN_BATCH_DELAY_S), MAX_BATCH_DELAY_S)
+        batch_delay_s = min(batch_delay_s, self._settings.cycle_s / 8)
         self._batch_at_s = now_s + batch_delay_s if self._awaited_sites else now_s
 
     def receive_status(
@@ -279,14 +281,14 @@ class Controller:
     def _advance_sessions(self, now_s: float) -> list[RouterRequest]:
         self._election.advance(now_s)
         self._reuse_last_routings(now_s)
-        confirm_since_s = -math.inf
+        confirm_since_s, is_phase_over = -math.inf, not now_s < self._batch_at_s < math.inf
         if self._rollout and self._rollout.find_unfinished_sites():
-            self._open_plans(self._rollout, now_s)
+            self._open_plans(self._rollout, is_phase_over, now_s)
             confirm_since_s = min(self._rollout.cycle_start_s, now_s)
         else:
             self._log_rollout(now_s)
         if not self.is_standby:
-            self._election.open_fences(confirm_since_s, now_s)
+            self._election.open_fences(confirm_since_s, is_phase_over, now_s)
         requests = [session.poll_request(now_s) for session in self._sessions.values()]
         self._update_unresponsive_sites(now_s)
         next_cycle_s = self._settings.get_cycle_start(self._settings.get_cycle(now_s) + 1)
@@ -337,11 +339,11 @@ class Controller:
 
     def _apply_link_state(self, now_s: float) -> None:
         database, self._has_new_link_state = self._link_state.database, False
-        self._scheduler.set_unconfirmed_links(self._link_state.find_unconfirmed_links())
+        ends = self._link_state.find_silent_ends()
+        self._scheduler.set_unconfirmed_links(self._link_state.select_unconfirmed_links(ends))
         self._move_ingress_traffic(database.link_state, now_s)
         self._scheduler.set_link_state(database.link_state, now_s)
-        silent_sites = self._link_state.find_silent_sites()
-        self._monitor.set_down_links(database.link_state.down_links, now_s, silent_sites)
+        self._monitor.set_down_links(database.link_state.down_links, now_s, set(ends.values()))
         self.is_frozen = self.config.slice_index in database.intent.frozen_slices
         self._timer_at_s = now_s
 
@@ -424,12 +426,11 @@ class Controller:
             routings |= {s: self._last_routings.get_interim_routing(s) for s in empty_sites}
         return cycle, {site: routing for site, routing in routings.items() if site in sites}
 
-    def _open_plans(self, rollout: Rollout, now_s: float) -> None:
+    def _open_plans(self, rollout: Rollout, is_phase_over: bool, now_s: float) -> None:
         """Withhold a result that predates a drain or a freeze. Its successor is being planned."""
         routings, link_state = rollout.result.routings, self._link_state.database.link_state
         if self.is_frozen and not routings.items() <= self._last_routings.by_site.items():
             return
-        is_phase_over = not now_s < self._batch_at_s < math.inf
         if rollout.avoids_drains(link_state) and (
             plans := rollout.build_plans(now_s, is_phase_over)
         ):

@@ -190,8 +190,11 @@ class Election:
         if self.state is ElectionState.CAMPAIGNING:
             self._finish_campaign(now_s)
 
-    def open_fences(self, confirm_since_s: float, now_s: float) -> None:
-        """Fence the routers that are unfenced, and others while a quorum is needed."""
+    def open_fences(self, confirm_since_s: float, is_phase_over: bool, now_s: float) -> None:
+        """Fence the routers that are unfenced, and others while a quorum is needed.
+
+        The latter wait for the end of a phase, since each router that it fences outdates the votes.
+        """
         barrier = self._find_barrier()
 
         def is_outdated(stamp: Stamp) -> bool:
@@ -201,7 +204,8 @@ class Election:
         needs_votes = not is_leading or is_outdated(self.find_quorum_stamp())
         for site, session in self.sessions.items():
             is_fenced = self._has_stored_generation(site)
-            needs_fence = not is_fenced or (needs_votes and is_outdated(session.confirmed))
+            needs_vote = needs_votes and is_phase_over and is_outdated(session.confirmed)
+            needs_fence = not is_fenced or needs_vote
             # A disconnected router could later spread a generation that all others have forgotten.
             is_excluded = site in self._revoked_sites or (
                 site in self.disconnected_sites and self._lacks_generation(site)

@@ -82,6 +82,8 @@ class RouterMonitor:
         self.clocks = PeerClocks(settings.clock_error_s)
         self._is_live_arc = config.network.topology.find_connecting_arcs()
         self._has_new_clock_sample = False
+        self._last_site: int | None = None  # of the last status
+        self._down_links: frozenset[int] | None = None
         self._partitions = self._find_partitions(self._contacts.keys() - self._retired_sites)
         self.set_down_links(frozenset())
 
@@ -103,6 +105,9 @@ class RouterMonitor:
         silent_sites: Set[int] = frozenset(),
     ) -> None:
         """``silent_sites`` have a down link that only its other end reports."""
+        if down_links is self._down_links:
+            return
+        self._down_links = down_links
         topology, was_live_arc = self._config.network.topology, self._is_live_arc
         self._is_live_arc = topology.find_connecting_arcs(down_links)
         self._linked_sites = self._contacts.keys() & topology.arc_tail[self._is_live_arc].tolist()
@@ -117,11 +122,11 @@ class RouterMonitor:
 
     def record_push(self, status: RouterStatus) -> None:
         """A restarted router needs a heartbeat soon. Without standbys, any status is an answer."""
-        contact = self._contacts[status.site]
+        contact, self._last_site = self._contacts[status.site], status.site
         if not self._has_standbys:
             contact.timeout_at_s = math.inf
-        if status.heartbeat_age_s == contact.timeout_at_s == math.inf:
-            contact.poll_delay_s = MIN_POLL_INTERVAL_S
+        if status.heartbeat_age_s == math.inf:
+            contact.active_id = 0
 
     def record_disconnection(self, site: int, now_s: float) -> None:
         contact = self._contacts[site]
@@ -130,7 +135,7 @@ class RouterMonitor:
 
     def record_reply(self, reply: RouterReply, now_s: float) -> float:
         """Return when the poll that ``reply`` answers was sent, or -inf if that is not known."""
-        contact = self._contacts[reply.status.site]
+        contact, self._last_site = self._contacts[reply.status.site], reply.status.site
         remaining_s = HEARTBEAT_TIMEOUT_INTERVALS * self._interval_s - reply.status.heartbeat_age_s
         contact.timeout_at_s, contact.has_heartbeats = math.inf, remaining_s > 0
         if not reply.election_id:
@@ -215,7 +220,8 @@ class RouterMonitor:
     def _poll_affected_routers(self, was_live_arc: BoolArray, silent_sites: Set[int]) -> None:
         """Find out which routers answer, among those that may have stopped or returned.
 
-        Those are the silent ends of changed bundles, and all routers if their partitions differ.
+        Those are the silent ends of the changed bundles. If the slice's partitions have changed,
+        they are also the routers outside the one that has just reported.
         """
         topology = self._config.network.topology
         ends = topology.arc_tail[was_live_arc != self._is_live_arc].tolist()
@@ -224,7 +230,9 @@ class RouterMonitor:
                 self._contacts[site].poll_delay_s = MIN_POLL_INTERVAL_S
         previous, self._partitions = self._partitions, self._find_partitions(self._linked_sites)
         if previous != self._partitions and max(len(previous), len(self._partitions)) > 1:
-            self.expedite_polls()
+            running = next((each for each in self._partitions if self._last_site in each), set())
+            for site in self._contacts.keys() - (running & self.answering_sites):
+                self._contacts[site].poll_delay_s = MIN_POLL_INTERVAL_S
 
     def _find_partitions(self, sites: Set[int]) -> list[set[int]]:
         topology, remaining, partitions = self._config.network.topology, set(sites), []

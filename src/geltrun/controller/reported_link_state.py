@@ -5,10 +5,8 @@ controller has read it. No router would supersede that entry, so the controller 
 For the same reason, a router that is isolated or does not answer counts only for its own links.
 """
 
-from collections import Counter
-from collections.abc import Iterable, Set
+from collections.abc import Collection, Iterable, Set
 from dataclasses import dataclass
-from itertools import chain
 
 import numpy as np
 
@@ -85,36 +83,31 @@ class ReportedLinkState:
         )
         return bool(self._topology.find_reachable_routers(sources, is_live)[list(targets)].any())
 
-    def find_silent_sites(self) -> set[int]:
-        """Return those with a down link that only its other end reports."""
-        topology, links = self._topology, sorted(self.database.link_state.down_links)
-        return {
-            site
-            for ends in (topology.link_source, topology.link_target)
-            for link, site in zip(links, ends[links].tolist(), strict=True)
-            if link not in self.database.get_link_advertisement(site).down_links
-        }
+    def find_silent_ends(self) -> dict[int, int]:
+        """Return by link the end that reports it as up, for the links that one end reports."""
+        topology, entries = self._topology, self.database.advertisements.values()
+        origins: dict[int, int] = {}  # by link
+        for entry in entries:
+            if isinstance(entry, LinkAdvertisement):
+                for link in entry.down_links:
+                    if origins.pop(link, None) is None:
+                        origins[link] = entry.origin
+        links = list(self.database.link_state.down_links.intersection(origins))
+        end_sums = (topology.link_source[links] + topology.link_target[links]).tolist()
+        return {link: ends - origins[link] for link, ends in zip(links, end_sums, strict=True)}
 
-    def find_unconfirmed_links(self) -> frozenset[int]:
-        """Return the down links that one end reports as up, although live links lead to it.
+    def select_unconfirmed_links(self, links: Collection[int]) -> frozenset[int]:
+        """Return those of ``find_silent_ends`` that live links lead to, at both ends.
 
         That end's advertisement, or those of its other neighbours if it has stopped, are under way.
         """
-        topology, down_links = self._topology, self.database.link_state.down_links
-        entries = self.database.advertisements.values()
-        reports = Counter(
-            chain.from_iterable(e.down_links for e in entries if isinstance(e, LinkAdvertisement))
-        )
-        links = np.array([link for link in down_links if reports[link] < 2], int)
-        if not (len(links) and self._received_at_s):
+        if not (links and self._received_at_s):
             return frozenset()
         site = max(self._received_at_s, key=self._received_at_s.__getitem__)  # It is running.
-        is_reachable = topology.find_reachable_routers(
-            [site], topology.find_connecting_arcs(down_links)
-        )
-        is_inner = is_reachable[topology.link_source[links]]
-        is_inner &= is_reachable[topology.link_target[links]]
-        return frozenset(links[is_inner].tolist())
+        topology, index = self._topology, np.fromiter(links, int)
+        is_reachable = self.database.find_reachable_routers(site)
+        is_inner = is_reachable[topology.link_source[index]]
+        return frozenset(index[is_inner & is_reachable[topology.link_target[index]]].tolist())
 
     def _discard_boots(self, status: RouterStatus, nonces: list[int]) -> None:
         """A router that reaches at most half of the sites can lack a confirmed intent record."""
