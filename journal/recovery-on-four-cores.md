@@ -42,7 +42,7 @@ neighbours outside the flooding topology. So each pass did everything, and nothi
 - The share interval grows with its square, up to the 2 s of 0.5.0.
 - Within that interval, loans are returned early and lent shares are taken back late. Both only lower what a headend uses.
 
-Two changes of the controller were in the measured run, but are **not merged**: `experiments/pending/controllers-wait-for-slow-routers.diff`.
+Two changes of the controller were in the measured run, but are **not merged**: `experiments/pending/controllers-wait-for-slow-routers.diff` of c1ce8338. [They were dropped](controller-traffic.md).
 
 - A router that has an open request and still reports its status counts as installing.
 - A change of links polls a router later by the lateness of its last reply.

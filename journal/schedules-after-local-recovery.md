@@ -56,7 +56,7 @@ Two of the three came from reading the rules and scripting the sequence. `experi
 
 ## Equal generation IDs in two slices
 
-With `experiments/pending/controllers-wait-for-slow-routers.diff`, plain seed 50 violates `share` (1.35 of 0.9). Both slices had a generation with the ID 2197815297, and an advertisement's
+With `experiments/pending/controllers-wait-for-slow-routers.diff` of c1ce8338, plain seed 50 violates `share` (1.35 of 0.9). Both slices had a generation with the ID 2197815297, and an advertisement's
 `generation_ids` name no slice. So a controller took a returning router's echo of the other slice's generation for its own, and gave that router's allowance away.
 
 The IDs are equal because the simulation numbers each slice's controller instances from 1. With distinct nonces the seed passes. Real instances draw 24 random bits,
