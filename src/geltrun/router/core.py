@@ -184,7 +184,6 @@ class Router:
         ):
             self._recovery.schedule_save(self._now_s + SAVE_DELAY_S)
         if self._intent.is_save_due(self._now_s) or self._now_s >= self._recovery.save_at_s:
-            self._recovery.save_at_s, self._witnesses.has_unsaved_sequence = math.inf, False
             return self._build_write(None, self._record)
         return None
 
@@ -424,6 +423,8 @@ class Router:
         return self._reported[1]
 
     def _build_write(self, request: RouterRequest | None, record: RouterRecord) -> PendingWrite:
+        """Every write holds all that a scheduled one would."""
+        self._recovery.save_at_s, self._witnesses.has_unsaved_sequence = math.inf, False
         generations = filter(None, [self._generation, record.required_generation])
         frozen_shares = self._database.get_frozen_shares(self.config.site)
         record = replace(
