@@ -287,6 +287,8 @@ class Controller:
             confirm_since_s = min(self._rollout.cycle_start_s, now_s)
         else:
             self._log_rollout(now_s)
+            if self._settings.get_cycle(now_s) == -1:  # The first plans then need no further votes.
+                confirm_since_s = self._settings.get_cycle_start(-1)
         if not self.is_standby:
             self._election.open_fences(confirm_since_s, is_phase_over, now_s)
         requests = [session.poll_request(now_s) for session in self._sessions.values()]

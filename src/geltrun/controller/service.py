@@ -12,11 +12,11 @@ import numpy as np
 
 from geltrun.clock import node_clock
 from geltrun.controller.core import BuildController, Controller
-from geltrun.controller.estimator import Estimator
+from geltrun.controller.estimator import WARM_UP_CYCLES, Estimator
 from geltrun.controller.operations_service import OperationsService
 from geltrun.controller.pause_detection import log_pauses
 from geltrun.controller.planning_job import PlanningJob
-from geltrun.controller.read_schedule import ReadSchedule
+from geltrun.controller.read_schedule import Read, ReadSchedule
 from geltrun.controller.router_channels import RouterChannels
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.errors import InputError
@@ -222,6 +222,7 @@ class ControllerRuntime:
     async def _read_telemetry(self) -> None:
         samples: list[Telemetry] = []
         schedule, is_catching_up = ReadSchedule(self._settings), False
+        await self._read_history(schedule)
         while True:
             read = schedule.get_next_read(node_clock.read_time())
             send_at_s = self._settings.get_time(read.last_cycle, read.offset_s)
@@ -249,6 +250,17 @@ class ControllerRuntime:
                 self._core.receive_telemetry(samples, node_clock.read_time())
                 self._has_input.set()
                 samples = []
+
+    async def _read_history(self, schedule: ReadSchedule) -> None:
+        """Warm the estimator up before cycle 0. After a failure, the first read does that."""
+        timeout_s = self._settings.epoch_s - READ_LEAD_S - node_clock.read_time()
+        if timeout_s > 0 and not self._settings.has_gnmi_reads:
+            read = Read(-WARM_UP_CYCLES, -1)
+            with suppress(*_CALL_ERRORS):
+                timeout_s = min(timeout_s, TELEMETRY_TIMEOUT_S)
+                samples = await self._feed.read(read.first_cycle, read.last_cycle, timeout_s)
+                self._core.receive_telemetry(samples, node_clock.read_time())
+                schedule.record_read(read, node_clock.read_time())
 
     async def _log_idle_cycles(self) -> None:
         """Without this record, a controller with nothing to send would look paused or killed."""
