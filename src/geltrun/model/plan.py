@@ -5,6 +5,7 @@ A segment list is a path's arcs: an arc index identifies an adjacency segment.
 
 from dataclasses import dataclass, replace
 from enum import StrEnum
+from functools import cached_property
 from typing import TypeVar
 
 import numpy as np
@@ -18,6 +19,7 @@ from geltrun.model.classes import (
     fill_classes,
     get_class_name,
 )
+from geltrun.model.codec import compute_digest
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 
@@ -67,6 +69,14 @@ class PolicyTable:
         """Round weights and limits down, so that no path can exceed its ``flow_gbps``."""
         weight, limit_gbps = round_flows(paths, flow_gbps)
         return cls(endpoint, limit_gbps, paths, weight.astype(np.uint32), traffic_class)
+
+    @cached_property
+    def digest(self) -> str:
+        return compute_digest(self)
+
+    @cached_property
+    def paths_digest(self) -> str:
+        return compute_digest(self.paths)
 
     @property
     def has_classes(self) -> bool:

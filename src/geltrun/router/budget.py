@@ -1,5 +1,7 @@
 """How much one routing may send on each arc of its paths, by the shares and the link state."""
 
+from functools import cached_property, lru_cache
+
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray
@@ -14,6 +16,10 @@ from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 BUDGET_FRACTION = 1 - 1e-12
 
 
+# Successive plans mostly see the same links. No caller modifies the result.
+_compute_capacity = lru_cache(maxsize=1)(migration.compute_usable_capacity)
+
+
 class RoutingBudget:
     """Call ``set_shares`` and ``set_links`` before reading it.
 
@@ -24,12 +30,18 @@ class RoutingBudget:
     capacity_gbps: FloatArray  # by the ``arcs`` of ``fitter``
     latency_ms: FloatArray  # likewise
 
-    def __init__(self, config: RouterConfig, routing: Routing) -> None:
+    def __init__(
+        self, config: RouterConfig, routing: Routing, previous: "RoutingBudget | None"
+    ) -> None:
         """The allowance of ``routing`` is in terms of ``config.share``."""
         self.config = config
         network = migration.build_forwarding_config(config).network
         self._topology, self.site_count = network.topology, network.topology.site_count
-        self.fitter = PolicyFitter(routing.policies, network)
+        # The two phases of a rollout differ only in their allowances.
+        if previous and previous.config is config and previous.fitter.policies is routing.policies:
+            self.fitter: PolicyFitter = previous.fitter
+        else:
+            self.fitter = PolicyFitter(routing.policies, network)
         self._planned_allowance = allowance = routing.allowance
         self._provisioned_share = migration.compute_usable_share(config).take(allowance.arc)
         self._share_fraction = migration.divide_by_share(
@@ -38,7 +50,6 @@ class RoutingBudget:
         self._fraction = allowance.fraction  # in force, by entry of the planned allowance
         self._allowance: Allowance | None = None
         self._arc_entry = _find_entries(allowance.arc, self.fitter.arcs)
-        self._bundles = frozenset((self.fitter.arcs // 2).tolist())
         self._links_key: object = None
 
     @property
@@ -77,7 +88,7 @@ class RoutingBudget:
         if (key := (deployment_id, links, avoided_sites)) == self._links_key:
             return
         self._links_key, arcs = key, self.fitter.arcs
-        capacity_gbps = migration.compute_usable_capacity(self.config, deployment_id, *links)
+        capacity_gbps = _compute_capacity(self.config, deployment_id, *links)
         self.capacity_gbps = capacity_gbps.take(arcs)
         if avoided_sites:
             self.capacity_gbps[np.isin(self._topology.arc_tail[arcs], list(avoided_sites))] = 0.0
@@ -88,6 +99,10 @@ class RoutingBudget:
         fraction = np.concatenate([self._fraction, [0.0]]).take(self._arc_entry)
         budget_gbps: FloatArray = fraction * self.capacity_gbps * BUDGET_FRACTION
         return budget_gbps
+
+    @cached_property
+    def _bundles(self) -> frozenset[int]:
+        return frozenset((self.fitter.arcs // 2).tolist())
 
     def _select_own_links(self, links: frozenset[int]) -> frozenset[int]:
         """During a migration, the link state can name links of a later topology."""

@@ -7,6 +7,7 @@ The controller then sends a fence, whose reply has the drain. Its later plans ar
 may know of an undrain that this router has missed.
 """
 
+from collections.abc import Callable
 from dataclasses import replace
 
 from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, OperationalState
@@ -37,8 +38,15 @@ class DrainFilter:
         self._refused_records: tuple[IntentRecord, ...] = ()
         self._reported_records: tuple[IntentRecord, ...] = ()
 
-    def accept_plan(self, plan: Plan, topology: Topology, state: OperationalState) -> None:
+    def accept_plan(
+        self, plan: Plan, topology: Topology, get_state: Callable[[], OperationalState]
+    ) -> None:
         """Raise ``RefusalError`` if it undoes a drain. A frozen plan may cross a drained site."""
+        if self._database.intent.drained_links or self._database.intent.drained_sites:
+            self._check_drains(plan, topology, get_state())
+        self._pending_plan = plan, topology
+
+    def _check_drains(self, plan: Plan, topology: Topology, state: OperationalState) -> None:
         next_state, intent = _include_plan(state, plan, topology), self._database.intent
         links = (state.avoided_links - next_state.avoided_links) & intent.drained_links
         sites = (next_state.transit_sites - state.transit_sites) & intent.drained_sites
@@ -54,7 +62,6 @@ class DrainFilter:
             self._refused_version, self._refused_records = plan.version, records
             target = f"link {min(links)}" if links else f"site {min(sites)}"
             raise RefusalError(Refusal.STALE, f"the plan may predate the drain of {target}")
-        self._pending_plan = plan, topology
 
     def record_fence(self) -> None:
         self._reported_records = self._refused_records

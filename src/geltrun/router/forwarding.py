@@ -19,7 +19,6 @@ import numpy as np
 
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray, resize_with_zeros
-from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.link_state import LinkState
 from geltrun.model.path_constraints import PathConstraints
@@ -138,7 +137,6 @@ class Forwarding:
         is_new_routing = routing_key != self._routing_key
         self._routing_key, self._budget_key = routing_key, budget_key
         if is_new_routing:
-            self._budget = None
             self._update_policies(self.kind, now_s)
         # A bridge fits the safe allowance as well, so its policies expire only with a grant.
         is_plan = self.kind is ForwardingKind.PLAN
@@ -195,8 +193,13 @@ class Forwarding:
     def _update_policies(self, kind: ForwardingKind, now_s: float) -> None:
         config, version = self._inputs.config, self._inputs.record.version
         self._is_budget_stale = False
-        if self._budget is None or self._budget.config is not config:
-            self._budget, self._fit = RoutingBudget(config, self._select_routing()), None
+        if (
+            kind is not ForwardingKind.REPAIR
+            or not self._budget
+            or self._budget.config is not config
+        ):
+            self._budget = RoutingBudget(config, self._select_routing(), self._budget)
+            self._fit = None
         policies, previous = self._fit_policies(self._budget, now_s), self._policies
         if kind is not ForwardingKind.REPAIR or not (
             policies is previous or _have_equal_rates(policies, previous)
@@ -206,7 +209,7 @@ class Forwarding:
         source, previous = self._budget.fitter.policies, self._source_policies
         self._source_policies = source
         if source is not previous and source is not NO_POLICIES and self.get_leased_plan():
-            self._log(events.PoliciesSelected(now_s, version, compute_digest(source)))
+            self._log(events.PoliciesSelected(now_s, version, source.digest))
 
     def _fit_policies(self, budget: RoutingBudget, now_s: float) -> PolicyTable:
         """Return the policies in force if they need no refit yet."""

@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, compute_row_lengths
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import shorten_message
@@ -41,8 +41,13 @@ def validate_fence(fence: Fence, settings: ClusterSettings, now_s: float) -> Non
         )
 
 
-def validate_plan(plan: Plan, config: RouterConfig, settings: ClusterSettings) -> None:
-    """Raise ``RefusalError`` unless ``plan`` fits the topology and the router's limits."""
+def validate_plan(
+    plan: Plan, config: RouterConfig, settings: ClusterSettings, accepted: Plan | None
+) -> None:
+    """Raise ``RefusalError`` unless ``plan`` fits the topology and the router's limits.
+
+    The policies of the ``accepted`` plan are not checked again.
+    """
     policies, network = plan.routing.policies, config.network
     if not (math.isfinite(plan.bridge_at_s) and plan.bridge_at_s <= plan.safe_at_s):
         raise RefusalError(
@@ -59,34 +64,31 @@ def validate_plan(plan: Plan, config: RouterConfig, settings: ClusterSettings) -
     ):
         if count > max_count:
             raise RefusalError(Refusal.OVER_LIMIT, f"{count} {noun}; expected at most {max_count}")
-    _check_indexes("drained_links", np.array(plan.drained_links), network.topology.link_count)
-    _validate_shapes(policies, plan.routing.allowance)
-    _validate_policies(policies, config)
-    _validate_segment_lists(policies, config)
+    if plan.drained_links:
+        _check_indexes("drained_links", np.array(plan.drained_links), network.topology.link_count)
+    checked = accepted and (accepted.deployment_id, accepted.routing.policies)
+    if checked != (plan.deployment_id, policies):
+        _validate_shapes(policies)
+        _validate_policies(policies, config)
+        _validate_segment_lists(policies, config)
     _validate_allowance(plan.routing.allowance, config)
     if settings.mode is Mode.BUDGETED:
         limit_gbps = policies.rate_limit_gbps
         _check_all("rate_limit_gbps", limit_gbps, limit_gbps < np.inf, "finite", Refusal.OVER_LIMIT)
 
 
-def _validate_shapes(policies: PolicyTable, allowance: Allowance) -> None:
-    paths = policies.paths
-    for name, length, expected_length in (
-        ("rate_limit_gbps", len(policies.rate_limit_gbps), len(policies.endpoint)),
-        ("traffic_class", len(policies.policy_class), len(policies.endpoint)),
-        ("policy_offset", len(paths.demand_offset), len(policies.endpoint) + 1),
-        ("path_offset", len(paths.path_offset), len(policies.weight) + 1),
-        ("fraction", len(allowance.fraction), len(allowance.arc)),
-    ):
-        if length != expected_length:
-            raise RefusalError(
-                Refusal.MALFORMED, f"{name} has {length} entries; expected {expected_length}"
-            )
+def _validate_shapes(policies: PolicyTable) -> None:
+    paths, policy_count = policies.paths, len(policies.endpoint)
+    _check_length("rate_limit_gbps", len(policies.rate_limit_gbps), policy_count)
+    _check_length("traffic_class", len(policies.policy_class), policy_count)
+    _check_length("policy_offset", len(paths.demand_offset), policy_count + 1)
+    _check_length("path_offset", len(paths.path_offset), len(policies.weight) + 1)
     for name, offset, element_count, min_row_length in (
         ("policy_offset", paths.demand_offset, paths.path_count, 0),
         ("path_offset", paths.path_offset, len(paths.arc), 1),
     ):
-        is_valid = np.append(offset[0] == 0, np.diff(offset.astype(np.int64)) >= min_row_length)
+        is_long_enough = compute_row_lengths(offset.astype(np.int64)) >= min_row_length
+        is_valid = np.concatenate([offset[:1] == 0, is_long_enough])
         is_valid[-1] &= offset[-1] == element_count
         _check_all(name, offset, is_valid, f"ascending offsets from 0 to {element_count}")
 
@@ -95,45 +97,60 @@ def _validate_policies(policies: PolicyTable, config: RouterConfig) -> None:
     endpoint, limit_gbps = policies.endpoint, policies.rate_limit_gbps
     _check_indexes("endpoint", endpoint, config.network.topology.site_count)
     _check_indexes("traffic_class", policies.policy_class, CLASS_COUNT)
-    is_ascending = np.diff(endpoint * CLASS_COUNT + policies.policy_class, prepend=-1) > 0
+    is_ascending = _find_ascending(endpoint * CLASS_COUNT + policies.policy_class)
     _check_all("endpoint", endpoint, is_ascending, "ascending sites, and classes within a site")
     _check_all("rate_limit_gbps", limit_gbps, limit_gbps >= 0, "at least 0")
 
 
 def _validate_segment_lists(policies: PolicyTable, config: RouterConfig) -> None:
     paths, topology = policies.paths, config.network.topology
-    count, max_count = np.diff(paths.demand_offset), MAX_PATHS_PER_POLICY
+    count, max_count = compute_row_lengths(paths.demand_offset), MAX_PATHS_PER_POLICY
     _check_all("path count", count, count <= max_count, f"at most {max_count}", Refusal.OVER_LIMIT)
-    depth, max_depth = np.diff(paths.path_offset), config.network.max_segment_depth
+    depth, max_depth = compute_row_lengths(paths.path_offset), config.network.max_segment_depth
     _check_all("depth", depth, depth <= max_depth, f"at most {max_depth}", Refusal.OVER_LIMIT)
     _check_indexes("arc", paths.arc, topology.arc_count)
 
-    head = topology.arc_head[paths.arc]
-    expected_tail = np.roll(head, 1)
-    expected_tail[paths.path_offset[:-1]] = config.site
-    is_connected = topology.arc_tail[paths.arc] == expected_tail
+    arc, offset = paths.arc.astype(np.intp), paths.path_offset.astype(np.intp)
+    head, last_hop = topology.arc_head.take(arc), offset[1:] - 1
+    expected_tail = np.concatenate([head[:1], head[:-1]])
+    expected_tail[offset[:-1]] = config.site
+    is_connected = topology.arc_tail.take(arc) == expected_tail
     _check_all("arc", paths.arc, is_connected, "an arc from the previous site of its path")
-    head_site = topology.router_site[head]
-    last_site = head_site[paths.path_offset[1:] - 1]
-    is_endpoint = last_site == policies.endpoint[paths.path_demand]
-    _check_all("last site of path", last_site, is_endpoint, "its policy's endpoint")
+    head_site, path_endpoint = topology.router_site.take(head), policies.endpoint.repeat(count)
+    last_site = head_site.take(last_hop)
+    _check_all("last site of path", last_site, last_site == path_endpoint, "its policy's endpoint")
 
-    visit_key = paths.hop_path.astype(np.int64) * topology.router_count + head
-    is_first_visit = np.zeros(len(head), bool)
-    is_first_visit[np.unique(visit_key, return_index=True)[1]] = True
-    _check_all("arc", paths.arc, is_first_visit & (head != config.site), "a path without a loop")
-    is_inside = head_site == policies.endpoint[paths.path_demand][paths.hop_path]
-    is_inside[paths.path_offset[1:] - 1] = False
-    _check_all("arc", paths.arc, ~is_inside, "a path that ends where it enters its endpoint")
+    visit_key = (np.arange(len(depth)) * topology.router_count).repeat(depth) + head
+    is_first_visit = head != config.site
+    if not _find_ascending(np.sort(visit_key)).all():
+        is_first_visit &= np.isin(range(len(head)), np.unique(visit_key, return_index=True)[1])
+    _check_all("arc", paths.arc, is_first_visit, "a path without a loop")
+    is_outside = head_site != path_endpoint.repeat(depth)
+    is_outside[last_hop] = True
+    _check_all("arc", paths.arc, is_outside, "a path that ends where it enters its endpoint")
 
 
 def _validate_allowance(allowance: Allowance, config: RouterConfig) -> None:
     arc, fraction = allowance.arc, allowance.fraction
+    _check_length("fraction", len(fraction), len(arc))
     _check_indexes("allowance arc", arc, config.network.topology.arc_count)
-    _check_all("allowance arc", arc, np.diff(arc, prepend=-1) > 0, "ascending arcs")
+    _check_all("allowance arc", arc, _find_ascending(arc), "ascending arcs")
     _check_all("fraction", fraction, fraction >= 0, "at least 0")
-    is_within_share = fraction <= config.share[arc]
+    is_within_share = fraction <= config.share.take(arc)
     _check_all("fraction", fraction, is_within_share, "at most the share", Refusal.OVER_LIMIT)
+
+
+def _find_ascending(values: IntArray) -> BoolArray:
+    """Return whether each value exceeds the one before it."""
+    is_ascending = np.ones(len(values), bool)
+    np.greater(values[1:], values[:-1], out=is_ascending[1:])
+    return is_ascending
+
+
+def _check_length(name: str, length: int, expected_length: int) -> None:
+    if length != expected_length:
+        detail = f"{name} has {length} entries; expected {expected_length}"
+        raise RefusalError(Refusal.MALFORMED, detail)
 
 
 def _check_indexes(name: str, index: IntArray, count: int) -> None:
@@ -147,6 +164,5 @@ def _check_all(
     expected: str,
     refusal: Refusal = Refusal.MALFORMED,
 ) -> None:
-    if not is_valid.all():
-        index = int(np.argmin(is_valid))
+    if len(is_valid) and not is_valid[index := is_valid.argmin()]:
         raise RefusalError(refusal, f"{name}[{index}] is {values[index]}; expected {expected}")
