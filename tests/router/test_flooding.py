@@ -10,12 +10,13 @@ from geltrun.model.messages import Generation, LinkAdvertisement
 from geltrun.router.flooding import (
     BACKOFF_DOUBLING_COUNT,
     MAX_MERGE_INTERVAL_S,
-    OVERLOAD_FACTOR,
+    MAX_SEND_INTERVAL_S,
+    OVERLOAD_EXPONENT,
     QUIET_TIME_S,
     REPAIR_DELAY_S,
-    UPLINK_COUNT,
+    ROOT_INTERVAL_COUNT,
     Flooder,
-    find_flooding_neighbours,
+    find_tree_neighbours,
 )
 from geltrun.router.overload import MAX_OVERLOAD_RATIO
 from tests.topologies import build_topology
@@ -23,7 +24,7 @@ from tests.topologies import build_topology
 # Links 0 and 1 form one bundle.
 TOPOLOGY = build_topology([(0, 1, 100, 1), (0, 1, 100, 1), (1, 2, 100, 1)])
 STORM = [Generation(0, generation_id) for generation_id in range(1, 50)]
-# The flooding topology has the bundles of the root, site 0.
+# The flooding tree has the bundles of the root, site 0.
 MESH = build_topology([(low, high, 100, 1) for high in range(5) for low in range(high)])
 
 
@@ -70,7 +71,7 @@ def test_an_advertisement_is_forwarded_once_and_before_it_is_merged():
 @pytest.mark.parametrize("overload_ratio", [1, MAX_OVERLOAD_RATIO])
 def test_a_partial_failure_or_a_command_is_never_delayed(urgent, overload_ratio):
     flooder, _ = start_storm()
-    flooder.is_overloaded, flooder.overload_ratio = overload_ratio > 1, overload_ratio
+    flooder.overload_ratio = overload_ratio
     flooder.receive_advertisements(0, [LinkAdvertisement(1, 1, (0, 1, 99))], 0.0)
     assert not flooder.take_batch(100.01)
     take_updates(flooder, 100.01)
@@ -93,10 +94,10 @@ def test_a_backward_clock_step_delays_a_heal_by_one_quiet_time():
     assert flooder.take_batch(50.0 + QUIET_TIME_S)
 
 
-@pytest.mark.parametrize("factor", [1, OVERLOAD_FACTOR, 4 * OVERLOAD_FACTOR])
+@pytest.mark.parametrize("factor", [1, 3, 12])
 def test_an_overloaded_router_merges_less_often(factor):
     (flooder, _), batch_count = build_flooder(), 0
-    flooder.is_overloaded, flooder.overload_ratio = factor > 1, max(factor / OVERLOAD_FACTOR, 1)
+    flooder.overload_ratio = factor ** (1 / OVERLOAD_EXPONENT)
     for index in range(10_000):
         flooder.receive_advertisements(2, [Generation(0, index + 1)], index / 1000)
         batch_count += bool(flooder.take_batch(index / 1000))
@@ -123,16 +124,45 @@ def test_an_isolated_failure_reaches_all_neighbours_with_what_preceded_it():
     assert take_updates(flooder, 0.1) == expected
 
 
+def test_in_a_storm_only_the_root_starts_batches_down_the_tree():
+    def count_updates(site, sender, receiver):
+        (flooder, _), update_count = build_flooder(tree, site), 0
+        for index in range(10_000):
+            if index % 10 == 0:
+                flooder.receive_advertisements(sender, [Generation(0, index + 1)], index / 1000)
+            update_count += receiver in take_updates(flooder, index / 1000)
+        return update_count
+
+    # Router 0 is the root, and router 1 has the children 5 and 6.
+    tree = build_topology(
+        [(0, site, 100, 1) for site in range(1, 5)] + [(1, 5, 100, 1), (1, 6, 100, 1)]
+    )
+    batch_count = 10 / (ROOT_INTERVAL_COUNT * MAX_SEND_INTERVAL_S)
+    assert count_updates(0, sender=1, receiver=2) == pytest.approx(batch_count, abs=3)
+    assert count_updates(1, sender=5, receiver=6) == pytest.approx(batch_count / 2, abs=3)
+    assert count_updates(1, sender=0, receiver=6) == 1000
+
+
+def test_an_echo_is_sent_only_over_the_tree():
+    flooder, _ = build_flooder(MESH, 1)
+    flooder.merge_advertisements([echo := LinkAdvertisement(1, 1, (), (7,))])
+    assert take_updates(flooder, 0.0) == {0: [echo]}
+    assert not take_updates(flooder, 2 * REPAIR_DELAY_S)
+
+
 @pytest.mark.parametrize("down_fraction", [0.0, 0.3, 0.8])
-def test_the_flooding_topology_is_sparse_and_connects_every_component(down_fraction):
+def test_the_flooding_tree_is_sparse_and_connects_every_component(down_fraction):
     topology = generate_scenario("demo").topology
     is_down = np.random.default_rng(0).random(topology.arc_count // 2) < down_fraction
     down_links = np.flatnonzero(is_down[topology.link_bundle]).tolist()
     sites, is_live = range(topology.site_count), topology.find_connecting_arcs(down_links)
-    neighbours = [find_flooding_neighbours(topology, down_links, site) for site in sites]
+    database = LinkStateDatabase(topology)
+    database.merge_advertisements(LinkAdvertisement(site, 1, tuple(down_links)) for site in sites)
+    trees = [find_tree_neighbours(database, site) for site in sites]
+    neighbours = [{tree.parent, *tree.children} for tree in trees]
     arcs = zip(topology.arc_tail, topology.arc_head, strict=True)
     is_flooded = np.array([head in neighbours[tail] for tail, head in arcs]) & is_live
-    assert is_flooded.sum() <= 2 * UPLINK_COUNT * topology.site_count
+    assert is_flooded.sum() <= 2 * topology.site_count
     for site in sites:
         expected = topology.find_reachable_routers([site], is_live)
         assert np.array_equal(topology.find_reachable_routers([site], is_flooded), expected)

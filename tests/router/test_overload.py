@@ -144,7 +144,7 @@ def test_one_stall_does_not_raise_the_overload_ratio():
 
 
 def set_max_overload(router):
-    router.sequencer.is_overloaded = router.core.synchronizer.flooder.is_overloaded = True
+    router.sequencer.is_overloaded = True
     router.core.synchronizer.flooder.overload_ratio = MAX_OVERLOAD_RATIO
 
 

@@ -91,6 +91,10 @@ class Topology:
         return np.argsort(np.argsort(first_link))[key_index].astype(np.int32)
 
     @cached_property
+    def bundle_link_count(self) -> IntArray:
+        return np.bincount(self.link_bundle).astype(np.int32)
+
+    @cached_property
     def arc_tail(self) -> IntArray:
         """[arc], the router that sends."""
         first_link = np.unique(self.link_bundle, return_index=True)[1]

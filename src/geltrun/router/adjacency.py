@@ -24,7 +24,7 @@ from geltrun.router.liveness import Liveness
 from geltrun.router.synchronization import Synchronizer
 
 SYNCHRONIZATION_INTERVAL_S = 0.1
-# A synchronized router asks a neighbour that is not this rarely, unless an update shows that it is.
+# An unsynchronized neighbour is asked again this rarely, unless an update shows its new state.
 UNSYNCHRONIZED_INTERVAL_S = 1.0
 
 logger = logging.getLogger(__name__)
@@ -127,10 +127,11 @@ class Adjacency:
         while True:
             await self._needs_synchronization.wait()
             await (self._send_request() if self._responds_in_stream else self._call_peer(client))
-            if self._synchronizer.is_synchronized and not self._is_neighbour_synchronized.is_set():
-                await _wait_for_event(self._is_neighbour_synchronized, UNSYNCHRONIZED_INTERVAL_S)
-            else:
+            is_synchronized = self._is_neighbour_synchronized
+            if is_synchronized.is_set() or self._synchronizer.awaits_clock(self.neighbour):
                 await asyncio.sleep(SYNCHRONIZATION_INTERVAL_S)
+            else:
+                await _wait_for_event(is_synchronized, UNSYNCHRONIZED_INTERVAL_S)
 
     async def _send_request(self) -> None:
         self._unsent_request_id = secrets.randbelow(2**63) + 1

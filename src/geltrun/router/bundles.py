@@ -1,5 +1,6 @@
 """A router's bundles, and which of their members it can rely on. No I/O."""
 
+from collections import Counter
 from collections.abc import Collection, Iterable
 
 import numpy as np
@@ -20,10 +21,10 @@ def find_bundles(topology: Topology, site: int) -> dict[int, frozenset[int]]:
 
 def find_partial_failures(topology: Topology, down_links: Iterable[int]) -> set[int]:
     """Return the ``down_links`` whose bundle has other members, which their load can overload."""
-    links = np.array([link for link in set(down_links) if 0 <= link < topology.link_count], int)
-    bundle = topology.link_bundle[links]
-    is_partial = np.bincount(bundle)[bundle] < np.bincount(topology.link_bundle)[bundle]
-    return set(links[is_partial].tolist())
+    links = [link for link in set(down_links) if 0 <= link < topology.link_count]
+    bundles = list(map(topology.link_bundle.item, links))
+    down_counts, get_size = Counter(bundles), topology.bundle_link_count.item
+    return {link for link, b in zip(links, bundles, strict=True) if down_counts[b] < get_size(b)}
 
 
 def find_unverified_links(

@@ -4,10 +4,11 @@ Each neighbour has a *backlog*: the newest version of every advertisement that i
 hold. An update carries the whole backlog, so flooding preserves causal order however the updates
 are timed. Only the timing differs, as in RFC 9667:
 
-- Neighbours in the *flooding topology* get an update at once.
-- The others get one with their next hello, or after a *repair delay*. That covers a stopped router
-  of the topology. The end with the higher site index waits twice as long, and so rarely sends one.
-- All neighbours get the router's own link advertisement at once, and also an isolated failure.
+- The *flooding tree* carries an advertisement at once. In a storm, advertisements travel up to its
+  root, which sends them down in batches. Each batch then costs one message per router.
+- Other neighbours get an update with their next hello, or after a *repair delay*. That covers a
+  stopped router of the tree. The end with the higher index waits twice as long, and rarely sends.
+- All neighbours get an isolated failure at once. So does the other end of a link that has healed.
 
 An advertisement is forwarded before it is merged, since a merge costs a local repair, a log record
 and a status push. During a storm both are batched (RFC 8405), and only the shorter delay adds up at
@@ -19,10 +20,10 @@ See journal/flooding.md.
 import math
 from collections.abc import Collection, Hashable, Iterable
 from enum import IntEnum
+from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray
 from geltrun.model.intent import DEPLOYMENT_KEY, IntentRecord
 from geltrun.model.link_state import LinkStateDatabase, is_later_version, select_own_links
 from geltrun.model.messages import (
@@ -37,28 +38,36 @@ from geltrun.router.bundles import find_partial_failures
 from geltrun.router.shares.flooded import RecordKind
 
 MAX_SEND_INTERVAL_S = 0.025
+ROOT_INTERVAL_COUNT = 4  # of those, between the root's batches
 MAX_MERGE_INTERVAL_S = 0.2
 REPAIR_DELAY_S = 0.2
 DEFERRED_REPAIR_DELAY_S = 4.0  # usually a hello comes first; also the longest wait for a merge
 QUIET_TIME_S = 0.1
 MAX_DEFERRAL_S = 0.6
-OVERLOAD_FACTOR = 3  # of those six, per unit of the overload ratio (see ``overload``)
+# Those times are multiplied by this power of the overload ratio (see ``overload``). They must grow
+# faster than the delay of the router's timers, or they batch nothing.
+OVERLOAD_EXPONENT = 1.5
 BACKOFF_DOUBLING_COUNT = 2
-HOP_COST_MS = 10.0  # it keeps the flooding topology shallow
-UPLINK_COUNT = 2
+HOP_COST_MS = 10.0  # it keeps the flooding tree shallow
 
 
 class Priority(IntEnum):
     NONE = 0
     # It changes nothing for the reachable sites, so it waits for another one or for a hello.
     LATENT = 1
-    # A heal waits until no other has arrived for QUIET_TIME_S, up to MAX_DEFERRAL_S.
+    # No safety argument bounds its delay: a heal or an echo. It has the long repair delay, and is
+    # merged once no other has arrived for QUIET_TIME_S, or after MAX_DEFERRAL_S.
     DEFERRED = 2
     NORMAL = 3  # it waits only during a storm
     FAILURE = 4  # likewise
     # The failure or heal of part of a bundle, or an operator's command, must take effect within a
     # second. It is merged and sent to all neighbours at once.
     URGENT = 5
+
+
+class TreeNeighbours(NamedTuple):
+    parent: int | None  # None at the root
+    children: frozenset[int]
 
 
 class Backoff:
@@ -91,11 +100,10 @@ class Backoff:
 
 class Flooder:
     def __init__(self, site: int, database: LinkStateDatabase) -> None:
-        self.is_overloaded, self.overload_ratio = False, 1.0  # set by the adapter
+        self.overload_ratio = 1.0  # set by the adapter
         # A starting router first awaits their databases, which have most of what it would send.
         self.unheard_neighbours: set[int] = set()
-        self.awaits_advertisements = False  # for a heal; none is then latent
-        self.link_advertised_at_s = -math.inf  # when the last one of a reachable site arrived
+        self.awaits_advertisements = False  # for a heal; each is then merged promptly
         self.has_partial_heal = False  # among those merged; the caller resets it
         self._site = site
         self._database = database
@@ -103,19 +111,19 @@ class Flooder:
         self._unmerged: dict[Hashable, Advertisement] = {}  # by key; they are in the backlogs
         self._batch: dict[Hashable, Advertisement] = {}  # the last one that was taken of those
         self._merge_backoff = Backoff(MAX_MERGE_INTERVAL_S)
-        self._send_backoff = Backoff(MAX_SEND_INTERVAL_S)
+        self._parent_backoff = Backoff(MAX_SEND_INTERVAL_S)
+        self._children_backoff = Backoff(ROOT_INTERVAL_COUNT * MAX_SEND_INTERVAL_S)
+        self._is_parent_due = self._are_children_due = False  # when those are ready
+        self._informants: set[int] = set()  # the senders of news since ``take_receivers``
         self._merge_priority = self._send_priority = Priority.NONE  # the highest that awaits it
         self._quiet_at_s = self._deferred_until_s = math.inf
-        self._repair_at_s: dict[int, float] = {}  # by neighbour
+        self._send_at_s: dict[int, float] = {}  # by neighbour, apart from the tree
         self._broadcast_at_s = self._sent_at_s = -math.inf
-        # Both follow from these down links:
-        self._viewed_links: frozenset[int] | None = None
-        self._is_reachable: BoolArray = np.zeros(0, bool)  # [site]
-        self._flooding_neighbours: frozenset[int] | None = None
+        self._tree: tuple[frozenset[int], TreeNeighbours] | None = None  # with its down links
 
     def set_neighbours(self, neighbours: Iterable[int]) -> None:
         self._backlogs = {neighbour: self._backlogs.get(neighbour, {}) for neighbour in neighbours}
-        self._viewed_links = None
+        self._tree = None
 
     def reset_backlog(self, neighbour: int) -> None:
         """Call this when a stream starts: ``neighbour`` may have lost updates, or restarted."""
@@ -129,7 +137,7 @@ class Flooder:
             backlog |= {entry.key: entry for entry in self._list_repeated_advertisements()}
         advertisements = list(backlog.values())
         backlog.clear()
-        self._repair_at_s.pop(neighbour, None)
+        self._send_at_s.pop(neighbour, None)
         return advertisements
 
     def receive_advertisements(
@@ -146,18 +154,17 @@ class Flooder:
             ):
                 priority = self._queue_advertisement(advertisement)
                 self._unmerged[key] = advertisement
+                self._informants.add(sender)
+                if self.awaits_advertisements:
+                    priority = max(priority, Priority.NORMAL)
                 self._schedule_merge(priority, now_s)
-                if isinstance(advertisement, LinkAdvertisement) and self._reaches(
-                    advertisement.origin
-                ):
-                    self.link_advertised_at_s = now_s
             if (queued := backlog.get(key)) is advertisement or queued == advertisement:
                 del backlog[key]
         if not backlog:
-            self._repair_at_s.pop(sender, None)
+            self._send_at_s.pop(sender, None)
         if sender in self.unheard_neighbours:
             self.unheard_neighbours.remove(sender)
-            self._send_priority = max(self._send_priority, Priority.NORMAL)
+            self._send_at_s[sender] = -math.inf
 
     def get_next_deadline(self) -> float:
         return min(self.get_merge_deadline(), self.get_send_deadline())
@@ -174,7 +181,7 @@ class Flooder:
             return []
         # The clock may have stepped back.
         self._merge_backoff.limit_wait(now_s)
-        max_wait_s = OVERLOAD_FACTOR * DEFERRED_REPAIR_DELAY_S
+        max_wait_s = self._get_factor() * DEFERRED_REPAIR_DELAY_S
         self._deferred_until_s = min(self._deferred_until_s, now_s + max_wait_s)
         if self._quiet_at_s < math.inf:
             self._quiet_at_s = min(self._quiet_at_s, now_s + self._get_factor() * QUIET_TIME_S)
@@ -194,15 +201,15 @@ class Flooder:
         advertisements = list(filter(self._database.is_newer, advertisements))
         for advertisement in advertisements:
             if advertisement is not self._batch.get(advertisement.key):
-                self._queue_advertisement(advertisement)
-                if advertisement.key == self._site:
-                    self._send_priority = Priority.URGENT
+                priority = self._queue_advertisement(advertisement)
+                if isinstance(advertisement, LinkAdvertisement) and advertisement.key == self._site:
+                    self._schedule_own_links(advertisement, priority)
             self.has_partial_heal |= self._starts_partial_heal(advertisement)
         self._batch = {}
         down_links = self._database.link_state.down_links
         self._database.merge_advertisements(advertisements)
-        if down_links != self._database.link_state.down_links:
-            # The uplinks may have changed, and a latent advertisement may now matter.
+        if down_links is not self._database.link_state.down_links:
+            # The tree may have changed, and a latent advertisement may now matter.
             self._send_priority = max(self._send_priority, Priority.DEFERRED)
             if self._merge_priority is Priority.LATENT:
                 self._merge_priority = Priority.NORMAL
@@ -212,36 +219,71 @@ class Flooder:
             advertisements.pop(key, None)
 
     def get_send_deadline(self) -> float:
-        if self._send_priority is Priority.URGENT:
+        if self._send_priority:
             return -math.inf
-        send_at_s = self._send_backoff.ready_at_s if self._send_priority else math.inf
-        return min([send_at_s, *self._repair_at_s.values()])
+        return min(
+            self._parent_backoff.ready_at_s if self._is_parent_due else math.inf,
+            self._children_backoff.ready_at_s if self._are_children_due else math.inf,
+            *self._send_at_s.values(),
+        )
 
     def take_receivers(self, now_s: float) -> Collection[int]:
         """Return the neighbours that are due an update."""
-        priority, factor = self._send_priority, self._get_factor()
-        if now_s < self._sent_at_s:  # The clock has stepped back.
-            self._repair_at_s = dict.fromkeys(self._repair_at_s, now_s)
-        self._sent_at_s = now_s
-        is_quiet = abs(now_s - self._broadcast_at_s) > 2 * factor * REPAIR_DELAY_S
+        has_stepped_back, self._sent_at_s = now_s < self._sent_at_s, now_s
+        if has_stepped_back:
+            self._send_at_s = dict.fromkeys(self._send_at_s, now_s)
+        elif now_s < self.get_send_deadline():
+            return ()
+        priority, self._send_priority = self._send_priority, Priority.NONE
+        is_quiet = abs(now_s - self._broadcast_at_s) > 2 * self._get_factor() * REPAIR_DELAY_S
         if priority is Priority.URGENT or (priority is Priority.FAILURE and is_quiet):
-            self._send_priority, self._broadcast_at_s = Priority.NONE, now_s
+            self._broadcast_at_s, self._send_at_s = now_s, {}
+            self._is_parent_due = self._are_children_due = False
+            self._informants.clear()
             if priority is Priority.URGENT:
                 return list(self._backlogs)  # An empty update still answers a probe.
             return self._select_receivers(self._backlogs)
-        receivers = {neighbour for neighbour, at_s in self._repair_at_s.items() if at_s <= now_s}
+        receivers = self._take_tree_receivers(priority, now_s)
+        receivers.update(neighbour for neighbour, at_s in self._send_at_s.items() if at_s <= now_s)
         for neighbour in receivers:
-            del self._repair_at_s[neighbour]
-        if priority and self._send_backoff.is_ready(now_s):
-            self._send_priority = Priority.NONE
-            if priority > Priority.LATENT:
-                self._send_backoff.record_event(now_s, factor)
-                receivers |= self._get_flooding_neighbours()
+            self._send_at_s.pop(neighbour, None)
+        if priority:
             delay_s = REPAIR_DELAY_S if priority > Priority.DEFERRED else DEFERRED_REPAIR_DELAY_S
+            delay_s *= self._get_factor()
             for neighbour in self._select_receivers(self._backlogs.keys() - receivers):
-                at_s = now_s + factor * delay_s * (1 + (neighbour < self._site))
-                self._repair_at_s[neighbour] = min(self._repair_at_s.get(neighbour, at_s), at_s)
+                at_s = now_s + delay_s * (1 + (neighbour < self._site))
+                self._send_at_s[neighbour] = min(self._send_at_s.get(neighbour, at_s), at_s)
         return self._select_receivers(receivers)
+
+    def _take_tree_receivers(self, priority: Priority, now_s: float) -> set[int]:
+        informants, self._informants = self._informants, set()
+        receivers: set[int] = set()
+        if priority > Priority.LATENT:
+            self._is_parent_due = self._are_children_due = True
+        elif not (self._is_parent_due or self._are_children_due):
+            return receivers
+        (parent, children), factor = self._find_tree_neighbours(), self._get_factor()
+        if parent is None or not self._backlogs.get(parent):
+            self._is_parent_due = False
+        elif self._is_parent_due and self._parent_backoff.is_ready(now_s):
+            self._parent_backoff.record_event(now_s, factor)
+            self._is_parent_due = False
+            receivers.add(parent)
+        is_ready = self._children_backoff.is_ready(now_s) or parent in informants
+        if self._are_children_due and is_ready:
+            # Below the root, the parent's next batch should come before the timer.
+            self._children_backoff.record_event(now_s, factor * (1 if parent is None else 2))
+            self._are_children_due = False
+            receivers |= children
+        return receivers
+
+    def _schedule_own_links(self, advertisement: LinkAdvertisement, priority: Priority) -> None:
+        topology, previous = self._database.topology, self._get_link_advertisement(self._site)
+        if priority is Priority.FAILURE or advertisement.healing_links != previous.healing_links:
+            self._send_priority = Priority.URGENT
+        links = set(advertisement.down_links).symmetric_difference(previous.down_links)
+        for link in select_own_links(topology, self._site, links):
+            self._send_at_s[_get_other_end(topology, link, self._site)] = -math.inf
 
     def _schedule_merge(self, priority: Priority, now_s: float) -> None:
         self._merge_priority = max(self._merge_priority, priority)
@@ -261,9 +303,6 @@ class Flooder:
             for backlog in self._backlogs.values():
                 backlog[key] = advertisement
         priority = self._get_priority(advertisement)
-        if priority is Priority.LATENT and self.awaits_advertisements:
-            is_adjacent = key in self._backlogs
-            priority = Priority.NORMAL if is_adjacent else Priority.DEFERRED
         self._send_priority = max(self._send_priority, priority)
         return priority
 
@@ -284,20 +323,24 @@ class Flooder:
                 return Priority.URGENT
             if is_reachable:
                 return Priority.FAILURE
-        if is_reachable and not (
-            set(advertisement.down_links) <= set(previous.down_links)
-            and set(advertisement.generation_ids) <= set(previous.generation_ids)
-            and advertisement.unverified_links == previous.unverified_links
+        echoed_ids = set(advertisement.generation_ids).difference(previous.generation_ids)
+        if is_reachable and (
+            advertisement.unverified_links != previous.unverified_links
+            or not set(advertisement.down_links).issubset(previous.down_links)
+            or (echoed_ids and self._is_revoked(origin))  # A heal awaits it beyond the tree.
         ):
             return Priority.NORMAL
         topology = database.topology
         healed_links = set(previous.down_links).difference(advertisement.down_links)
         for link in select_own_links(topology, origin, healed_links):
-            other_end = int(topology.link_source[link] + topology.link_target[link]) - origin
+            other_end = _get_other_end(topology, link, origin)
             is_up = link not in self._get_link_advertisement(other_end).down_links
             if other_end == self._site or (is_up and (is_reachable or self._reaches(other_end))):
                 return Priority.DEFERRED
-        return Priority.LATENT
+        return Priority.DEFERRED if echoed_ids and is_reachable else Priority.LATENT
+
+    def _is_revoked(self, site: int) -> bool:
+        return any(site in each.revoked_sites for each in self._database.generations.values())
 
     def _get_link_advertisement(self, origin: int) -> LinkAdvertisement:
         entry = self._unmerged.get(origin)
@@ -324,50 +367,36 @@ class Flooder:
         return [e for e in entries if e and (isinstance(e, Generation) or e.key == DEPLOYMENT_KEY)]
 
     def _get_factor(self) -> float:
-        return OVERLOAD_FACTOR * self.overload_ratio if self.is_overloaded else 1
+        return math.pow(self.overload_ratio, OVERLOAD_EXPONENT)
 
     def _reaches(self, site: int) -> bool:
-        self._update_view()
-        return site < len(self._is_reachable) and bool(self._is_reachable[site])
+        is_reachable = self._database.find_reachable_routers(self._site)
+        return site < len(is_reachable) and bool(is_reachable[site])
 
-    def _update_view(self) -> None:
-        topology, down_links = self._database.topology, self._database.link_state.down_links
-        if down_links is not self._viewed_links and down_links != self._viewed_links:
-            is_live = topology.find_connecting_arcs(down_links)
-            self._is_reachable = topology.find_reachable_routers([self._site], is_live)
-            self._flooding_neighbours = None
-        self._viewed_links = down_links
-
-    def _get_flooding_neighbours(self) -> frozenset[int]:
-        self._update_view()
-        if self._flooding_neighbours is None:
-            topology, down_links = self._database.topology, self._database.link_state.down_links
-            self._flooding_neighbours = find_flooding_neighbours(topology, down_links, self._site)
-        return self._flooding_neighbours
+    def _find_tree_neighbours(self) -> TreeNeighbours:
+        down_links = self._database.link_state.down_links
+        if not (self._tree and self._tree[0] is down_links):
+            self._tree = down_links, find_tree_neighbours(self._database, self._site)
+        return self._tree[1]
 
 
-def find_flooding_neighbours(
-    topology: Topology, down_links: Collection[int], site: int
-) -> frozenset[int]:
-    """Return the neighbours of ``site`` in the flooding topology.
-
-    The root is the reachable site with the most bundles. Each other site has ``UPLINK_COUNT``
-    *uplinks*: the first hops of its shortest paths to the root, among neighbours that are nearer.
-    """
-    is_live = topology.find_connecting_arcs(down_links)
-    is_reachable = topology.find_reachable_routers([site], is_live)
+def find_tree_neighbours(database: LinkStateDatabase, site: int) -> TreeNeighbours:
+    """The tree has the shortest paths to the reachable router with the most bundles."""
+    topology = database.topology
+    is_live = topology.find_connecting_arcs(database.link_state.down_links)
     bundle_count = np.bincount(topology.arc_tail, minlength=topology.router_count)
     tail, head = topology.arc_tail[is_live], topology.arc_head[is_live]
     cost_ms = topology.arc_latency_ms[is_live] + HOP_COST_MS
     distance_ms = np.full(topology.router_count, np.inf)  # to the root, by Bellman-Ford
-    distance_ms[np.argmax(is_reachable * (bundle_count + 1))] = 0.0
-    while (is_shorter := distance_ms[head] + cost_ms < distance_ms[tail]).any():
-        np.minimum.at(distance_ms, tail[is_shorter], (distance_ms[head] + cost_ms)[is_shorter])
-    neighbours = topology.arc_head[topology.find_outgoing_arcs(site)]
-    is_local = np.zeros(topology.router_count, bool)
-    is_local[neighbours] = is_local[site] = True
-    arcs = np.flatnonzero(is_local[tail] & (distance_ms[head] < distance_ms[tail]))
-    arcs = arcs[np.lexsort((distance_ms[head[arcs]] + cost_ms[arcs], tail[arcs]))]
-    uplinks = arcs[np.arange(len(arcs)) - np.searchsorted(tail[arcs], tail[arcs]) < UPLINK_COUNT]
-    tail, head = tail[uplinks], head[uplinks]
-    return frozenset(np.concatenate([head[tail == site], tail[head == site]]).tolist())
+    distance_ms[np.argmax(database.find_reachable_routers(site) * (bundle_count + 1))] = 0.0
+    while (is_shorter := (path_ms := distance_ms[head] + cost_ms) < distance_ms[tail]).any():
+        np.minimum.at(distance_ms, tail[is_shorter], path_ms[is_shorter])
+    is_shortest = (path_ms == distance_ms[tail]) & np.isfinite(path_ms)
+    parent = np.full(topology.router_count, -1)
+    np.maximum.at(parent, tail[is_shortest], head[is_shortest])
+    children = frozenset(np.flatnonzero(parent == site).tolist())
+    return TreeNeighbours(int(parent[site]) if parent[site] >= 0 else None, children)
+
+
+def _get_other_end(topology: Topology, link: int, site: int) -> int:
+    return int(topology.link_source.item(link) + topology.link_target.item(link) - site)

@@ -7,7 +7,7 @@
   that ends a cut stays down until each such router that it connects has *echoed* the generation.
 - A router that returns keeps its links down until its neighbours have advertised them as up. The
   other routers then see one change, its own advertisement. If it returns with others, it also
-  waits until they have finished, since the repairs of the whole network would delay them.
+  waits for its neighbours' starts. If the group was revoked, the echoes release all of it at once.
 - Heals that follow each other closely share one advertisement.
 """
 
@@ -25,7 +25,6 @@ ECHO_TIMEOUT_S = MAX_HOLD_TIME_S
 MAX_HEAL_INTERVAL_S = 0.4
 RETURN_TIMEOUT_S = 1.0
 GROUP_RETURN_TIMEOUT_S = 5.0
-GROUP_QUIET_TIME_S = 0.4  # without an advertisement, after which a group has finished
 
 
 class HealChecks:
@@ -67,13 +66,10 @@ class HealChecks:
         bundles: Mapping[int, frozenset[int]],
         down_links: frozenset[int],
         failed_links: frozenset[int],
-        changed_at_s: float,
+        has_starting_neighbour: bool,
         now_s: float,
     ) -> frozenset[int]:
-        """Return ``down_links`` and those that are held down. All are this router's own.
-
-        ``changed_at_s`` is when a reachable site last advertised, or inf while a neighbour starts.
-        """
+        """Return ``down_links`` and those that are held down. All are this router's own."""
         healed_links = self._down_links - down_links
         healed_bundles = {n: links for n, links in bundles.items() if links & healed_links}
         # The minimum bounds the delay after a backward step of the clock.
@@ -85,7 +81,7 @@ class HealChecks:
         release_at_s = dict(self._healed_at_s)
         uninformed_neighbours = self._find_uninformed_neighbours(healed_bundles, now_s)
         healing_links: set[int] = set()
-        return_at_s = self._follow_return(failed_links, changed_at_s, now_s)
+        return_at_s = self._follow_return(failed_links, has_starting_neighbour, now_s)
         for neighbour, links in healed_bundles.items():
             is_partial = links <= self._down_links and links & failed_links - self._probed_links
             for link in links & healed_links:
@@ -111,15 +107,16 @@ class HealChecks:
         return down_links
 
     def _follow_return(
-        self, failed_links: frozenset[int], changed_at_s: float, now_s: float
+        self, failed_links: frozenset[int], has_starting_neighbour: bool, now_s: float
     ) -> float:
         """Return until when the returning bundles are held down, unless something changes."""
         self._started_at_s = min(self._started_at_s, now_s)
         timeout_s = GROUP_RETURN_TIMEOUT_S if self._is_in_group else RETURN_TIMEOUT_S
         return_at_s, bundles = self._started_at_s + timeout_s, self._returning_bundles.items()
-        if not any(links - failed_links and self._is_down(n, links) for n, links in bundles):
-            quiet_at_s = changed_at_s + GROUP_QUIET_TIME_S if self._is_in_group else -math.inf
-            return_at_s = min(return_at_s, quiet_at_s)
+        if not has_starting_neighbour and not any(
+            links - failed_links and self._is_down(n, links) for n, links in bundles
+        ):
+            return_at_s = -math.inf
         if now_s >= return_at_s:
             self._returning_bundles = {}
         return return_at_s

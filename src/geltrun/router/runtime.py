@@ -279,9 +279,7 @@ class RouterRuntime:
         while True:
             now_s = self._read_clock()
             probe_delay_s = self._overload.record_wakeup(time.monotonic(), time.thread_time())
-            self._sequencer.is_overloaded = self._flooder.is_overloaded = (
-                self._overload.is_overloaded
-            )
+            self._sequencer.is_overloaded = self._overload.is_overloaded
             self._flooder.overload_ratio = self._overload.overload_ratio
             if not 0 < poll_at_s - now_s <= MAX_READING_INTERVAL_S:
                 poll_at_s = now_s + min(self._poll_neighbours(now_s), probe_delay_s)

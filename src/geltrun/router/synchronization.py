@@ -8,6 +8,7 @@ interruption of an adjacency, the router relies on it only once a synchronized n
   router learns that it is up before learning of the failures behind it.
 - A starting or resumed router is unsynchronized until then. At a start it also waits for its other
   neighbours, until none has responded for ``RESPONSE_TIMEOUT_S``: they may be down or starting.
+  That time grows with the delay of the starting neighbours' responses, as the others are as slow.
 - While neither end of a bundle knows the signal of its members, only the smallest is advertised as
   up. A load that fits that one fits whichever are live. A starting router blocks the bundle.
 - A router that learns of skipped migration steps brings no further bundle up until its connected
@@ -28,6 +29,7 @@ The states of the router, and of each adjacency::
 """
 
 import math
+import statistics
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from dataclasses import replace
@@ -49,6 +51,9 @@ from geltrun.router.witnesses import Witnesses
 
 RESPONSE_TIMEOUT_S = 1.0
 MAX_START_WAIT_S = 4.0  # from the first response
+# Both times grow in proportion to a longer delay of responses, up to MAX_START_SLOWDOWN times.
+PROMPT_RESPONSE_S = 0.03
+MAX_START_SLOWDOWN = 10.0
 TIME_RESOLUTION_S = 0.001  # above the slewing of the clock during a round trip
 
 
@@ -98,14 +103,15 @@ class Synchronizer:
         self._failed_links: frozenset[int] = frozenset()
         self.is_signal_unknown = False
         self._is_neighbour_signal_unknown: dict[int, bool] = {}  # by its last response
-        self._timeout_at_s = self._max_timeout_at_s = math.inf
+        self._timeout_at_s = self._responded_at_s = math.inf  # the latter of the first response
+        self._response_delays_s: dict[int, float] = {}  # by starting neighbour, during a start
         self._has_synchronized_response = True
         self._awaits_first_responses = False  # a start can last longer, for a confirmed time
         self._adjacencies = dict.fromkeys(self.bundles, AdjacencyState.UP)  # by neighbour
         self._adjacent_neighbours: set[int] = set()  # usable at the last ``advance``
         self._unsynchronized_neighbours: set[int] = set()  # by their last update
         self._settling_links: frozenset[int] = frozenset()  # down until ``settle_at_s``
-        self._has_new_votes = False  # for all neighbours
+        self._is_broadcast_due = False  # of the router's votes or state
         if not is_first_start:
             self._desynchronize(SynchronizationState.STARTING)
             self.flooder.unheard_neighbours.update(self.bundles)
@@ -174,7 +180,7 @@ class Synchronizer:
 
     def set_signal_unknown(self, is_unknown: bool) -> None:
         """Record whether the data plane has yet to report the links that have no signal."""
-        self.is_signal_unknown, self._has_new_votes = is_unknown, True
+        self.is_signal_unknown, self._is_broadcast_due = is_unknown, True
 
     def record_skipped_step(self) -> None:
         if not self.was_isolated:
@@ -194,9 +200,8 @@ class Synchronizer:
         step_s = self.clocks.correction_s
         self.clocks.record_correction()
         self._timeout_at_s += step_s
-        self._max_timeout_at_s += step_s
+        self._responded_at_s += step_s
         self.probes.record_clock_step(step_s)
-        self.flooder.link_advertised_at_s += step_s
         if not 0 < step_s <= self.clocks.tolerance_s:  # That would only be a short pause.
             self.damper = FlapDamper(self.damper.cycle_s)
             self._desynchronize(SynchronizationState.STARTING)
@@ -258,6 +263,9 @@ class Synchronizer:
         if now_s - round_trip_s < self._get_heal_time(neighbour) - TIME_RESOLUTION_S:
             return  # The request lacked what this router has learnt while the bundle was down.
         self._is_neighbour_signal_unknown[neighbour] = response.is_signal_unknown
+        if self.is_starting and not response.is_synchronized:
+            delay_s = round_trip_s - 2 * self.clocks.latencies_s.get(neighbour, 0.0)
+            self._response_delays_s[neighbour] = delay_s
         has_agreed = self.clocks.agrees_with(neighbour)
         if not self.clocks.record_sample(neighbour, response, round_trip_s, now_s):
             return
@@ -284,7 +292,7 @@ class Synchronizer:
                 bundles = self._find_synchronized_bundles()
                 self._heal_checks.record_start(bundles, len(self.bundles), now_s)
             self.state, self._timeout_at_s = SynchronizationState.SYNCHRONIZED, math.inf
-            self._awaits_first_responses = False
+            self._awaits_first_responses, self._is_broadcast_due = False, True
             self._select_time()
         elif now_s >= self._timeout_at_s and not self.clocks.correction_s:
             self._awaits_first_responses = False
@@ -292,7 +300,7 @@ class Synchronizer:
         if now_s >= self.clocks.get_announcement_time():
             self._select_time()
             self.clocks.record_announcement(now_s)
-            self._has_new_votes = True
+            self._is_broadcast_due = True
         for neighbour in self.probes.take_due_neighbours(self.clocks.latencies_s, now_s):
             if self.probes.is_probing(neighbour):
                 self.witnesses.receivers.add(neighbour)
@@ -328,10 +336,9 @@ class Synchronizer:
             withheld_links,
         )
         has_starting_neighbour = any(map(self._is_live, self._unsynchronized_neighbours))
-        changed_at_s = math.inf if has_starting_neighbour else self.flooder.link_advertised_at_s
         self._heal_checks.overload_ratio = self.flooder.overload_ratio
         self.down_links = self._heal_checks.advance(
-            self.bundles, down_links, self._failed_links, changed_at_s, now_s
+            self.bundles, down_links, self._failed_links, has_starting_neighbour, now_s
         )
         if self.is_starting:  # Its previous process may have cut off a neighbour that is paused.
             entry = self.database.get_link_advertisement(self._site)
@@ -350,13 +357,18 @@ class Synchronizer:
             if (awaits_all or state is not AdjacencyState.UP) and self._is_live(neighbour)
         )
 
+    def awaits_clock(self, neighbour: int) -> bool:
+        """Whether a response would help even if ``neighbour`` is not synchronized."""
+        state = self._adjacencies.get(neighbour)
+        return not self.is_synchronized and state is not AdjacencyState.UP
+
     def take_updates(self, now_s: float) -> dict[int, list[Advertisement]]:
         """Return the advertisements to send, by neighbour. An empty list carries sequences."""
         receivers = self.witnesses.take_receivers(
             self.up_neighbours if self.is_synchronized else []
         )
         receivers.update(self.flooder.take_receivers(now_s))
-        is_for_all, self._has_new_votes = self._has_new_votes, False
+        is_for_all, self._is_broadcast_due = self._is_broadcast_due, False
         return {
             neighbour: self.flooder.take_backlog(neighbour)
             for neighbour in self.bundles
@@ -389,7 +401,8 @@ class Synchronizer:
     def _desynchronize(self, state: SynchronizationState) -> None:
         self.state, self._has_synchronized_response = state, False
         self._timeout_at_s = math.inf if self.bundles else -math.inf
-        self._awaits_first_responses, self._max_timeout_at_s = self.is_starting, math.inf
+        self._awaits_first_responses, self._responded_at_s = self.is_starting, math.inf
+        self._response_delays_s = {}
         if self.is_starting:
             self._change_adjacencies(AdjacencyState.UP, AdjacencyState.PENDING)
 
@@ -400,13 +413,24 @@ class Synchronizer:
         if is_pending or is_synchronized:
             self._adjacencies[neighbour] = AdjacencyState.UP
         if not self.is_synchronized:
-            self._max_timeout_at_s = min(self._max_timeout_at_s, now_s + MAX_START_WAIT_S)
-            timeout_at_s = min(now_s + RESPONSE_TIMEOUT_S, self._max_timeout_at_s)
+            self._responded_at_s = min(self._responded_at_s, now_s)
+            slowdown = self._compute_start_slowdown()
+            timeout_at_s = min(
+                now_s + slowdown * RESPONSE_TIMEOUT_S,
+                self._responded_at_s + slowdown * MAX_START_WAIT_S,
+            )
             is_extended = is_pending and self._awaits_first_responses
             self._timeout_at_s = (
                 timeout_at_s if is_extended else min(self._timeout_at_s, timeout_at_s)
             )
             self._end_complete_wait(now_s)
+
+    def _compute_start_slowdown(self) -> float:
+        """Return 1 once no neighbour is awaited, so that a restart of all routers ends."""
+        if AdjacencyState.PENDING not in self._adjacencies.values():
+            return 1.0
+        delay_s = statistics.median_low(self._response_delays_s.values() or [0.0])
+        return min(max(delay_s / PROMPT_RESPONSE_S, 1.0), MAX_START_SLOWDOWN)
 
     def _end_complete_wait(self, now_s: float) -> None:
         awaits_others = self.is_starting and (
@@ -461,12 +485,7 @@ class Synchronizer:
             return
         else:  # It still forwards transit traffic, so it reports failures.
             down_links = down_links.union(entry.down_links)
-        # The other members of a bundle may have no capacity, so any down link can be a cut.
-        generation_ids = {
-            generation.generation_id
-            for generation in self.database.generations.values()
-            if self.is_synchronized and (down_links or self._site in generation.revoked_sites)
-        }
+        generation_ids = self._select_echoes(entry) if self.is_synchronized else set()
         if not (down_links or entry.down_links) and generation_ids.issubset(entry.generation_ids):
             generation_ids = set(entry.generation_ids)  # An old echo is harmless.
         expected = LinkAdvertisement(
@@ -480,13 +499,33 @@ class Synchronizer:
         if entry != expected or was_starting:
             self.merge_advertisements([replace(expected, sequence=sequence)])
 
+    def _select_echoes(self, entry: LinkAdvertisement) -> set[int]:
+        """Return the IDs of the generations that revoke this router, or the routers behind a cut
+        that it borders. Those of ``entry`` stay for as long as the router knows them.
+        """
+        is_reachable = self.database.find_reachable_routers(self._site)
+
+        def is_awaited(generation: Generation) -> bool:
+            sites = [site for site in generation.revoked_sites if site < len(is_reachable)]
+            is_cut_off = not (sites and is_reachable[sites].all())  # Version 0.5.0 names none.
+            return is_cut_off and not is_reachable[list(self.bundles)].all()
+
+        return {
+            generation.generation_id
+            for generation in self.database.generations.values()
+            if generation.generation_id in entry.generation_ids
+            or self._site in generation.revoked_sites
+            or (self.down_links and is_awaited(generation))
+        }
+
     def _start_probes(self, has_new_release: bool, now_s: float) -> None:
         previous, links = self._known_down_links, self.database.link_state.down_links
         self._known_down_links = links
         neighbours: Iterable[int] = ()
         has_partial_heal, self.flooder.has_partial_heal = self.flooder.has_partial_heal, False
         if has_partial_heal or (
-            links - previous and find_partial_failures(self.database.topology, links) - previous
+            links is not previous
+            and find_partial_failures(self.database.topology, links) - previous
         ):
             neighbours = self.bundles
         elif has_new_release:
