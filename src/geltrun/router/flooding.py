@@ -55,7 +55,7 @@ class Priority(IntEnum):
     NONE = 0
     # It changes nothing for the reachable sites, so it waits for another one or for a hello.
     LATENT = 1
-    # No safety argument bounds its delay: a heal or an echo. It has the long repair delay, and is
+    # No safety argument bounds its delay: a heal, an echo or a copy of grants. It has the long repair delay, and is
     # merged once no other has arrived for QUIET_TIME_S, or after MAX_DEFERRAL_S.
     DEFERRED = 2
     NORMAL = 3  # it waits only during a storm
@@ -311,12 +311,15 @@ class Flooder:
             return Priority.URGENT
         if not isinstance(advertisement, LinkAdvertisement | GrantReset | ShareRecord):
             return Priority.NORMAL
-        if isinstance(advertisement, ShareRecord) and advertisement.kind == RecordKind.CUTS:
+        kind = advertisement.kind if isinstance(advertisement, ShareRecord) else None
+        if kind == RecordKind.CUTS:
             return Priority.NORMAL  # A heal can await its echo.
         database, origin = self._database, advertisement.origin
         is_reachable = self._reaches(origin)
         if not isinstance(advertisement, LinkAdvertisement):
-            return Priority.NORMAL if is_reachable else Priority.LATENT
+            is_bounded = kind not in (RecordKind.REQUEST, RecordKind.COPY)
+            priority = Priority.NORMAL if is_bounded else Priority.DEFERRED
+            return priority if is_reachable else Priority.LATENT
         down_links, previous = database.link_state.down_links, self._get_link_advertisement(origin)
         if not down_links.issuperset(advertisement.down_links):
             if find_partial_failures(database.topology, advertisement.down_links) - down_links:

@@ -29,6 +29,7 @@ from geltrun.model.plan import Allowance, ForwardingKind, Routing
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
 from geltrun.model.topology import Topology
+from geltrun.node.cpu_contention import read_cpu_slowdown
 from geltrun.node.timer import DeadlineTimer
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.bundles import find_partial_failures
@@ -306,6 +307,8 @@ class RouterRuntime:
         """
         if batch := self._flooder.take_batch(now_s, bool(self._request_ids or self._responses)):
             self._core.receive_advertisements(batch, now_s)
+        if self._responses and self._synchronizer.is_starting:
+            self._synchronizer.cpu_slowdown = read_cpu_slowdown()
         while self._responses:
             neighbour, (response, sent_at_s) = self._responses.popitem()
             now_s, round_trip_s = self._read_clock(), node_clock.read_boot_clock() - sent_at_s

@@ -8,7 +8,7 @@ interruption of an adjacency, the router relies on it only once a synchronized n
   router learns that it is up before learning of the failures behind it.
 - A starting or resumed router is unsynchronized until then. At a start it also waits for its other
   neighbours, until none has responded for ``RESPONSE_TIMEOUT_S``: they may be down or starting.
-  That time grows with the delay of the starting neighbours' responses, as the others are as slow.
+  If neighbours start too and CPUs are scarce, it waits longer, since the others are as slow.
 - While neither end of a bundle knows the signal of its members, only the smallest is advertised as
   up. A load that fits that one fits whichever are live. A starting router blocks the bundle.
 - A router that learns of skipped migration steps brings no further bundle up until its connected
@@ -29,7 +29,6 @@ The states of the router, and of each adjacency::
 """
 
 import math
-import statistics
 from collections import defaultdict
 from collections.abc import Collection, Iterable
 from dataclasses import replace
@@ -51,9 +50,7 @@ from geltrun.router.witnesses import Witnesses
 
 RESPONSE_TIMEOUT_S = 1.0
 MAX_START_WAIT_S = 4.0  # from the first response
-# Both times grow in proportion to a longer delay of responses, up to MAX_START_SLOWDOWN times.
-PROMPT_RESPONSE_S = 0.03
-MAX_START_SLOWDOWN = 10.0
+MAX_START_SLOWDOWN = 10.0  # the largest factor of those two
 TIME_RESOLUTION_S = 0.001  # above the slewing of the clock during a round trip
 
 
@@ -104,7 +101,8 @@ class Synchronizer:
         self.is_signal_unknown = False
         self._is_neighbour_signal_unknown: dict[int, bool] = {}  # by its last response
         self._timeout_at_s = self._responded_at_s = math.inf  # the latter of the first response
-        self._response_delays_s: dict[int, float] = {}  # by starting neighbour, during a start
+        self.cpu_slowdown = 1.0  # set by the adapter; see ``node.cpu_contention``
+        self._is_group_start = False  # a starting neighbour has responded during this start
         self._has_synchronized_response = True
         self._awaits_first_responses = False  # a start can last longer, for a confirmed time
         self._adjacencies = dict.fromkeys(self.bundles, AdjacencyState.UP)  # by neighbour
@@ -263,9 +261,6 @@ class Synchronizer:
         if now_s - round_trip_s < self._get_heal_time(neighbour) - TIME_RESOLUTION_S:
             return  # The request lacked what this router has learnt while the bundle was down.
         self._is_neighbour_signal_unknown[neighbour] = response.is_signal_unknown
-        if self.is_starting and not response.is_synchronized:
-            delay_s = round_trip_s - 2 * self.clocks.latencies_s.get(neighbour, 0.0)
-            self._response_delays_s[neighbour] = delay_s
         has_agreed = self.clocks.agrees_with(neighbour)
         if not self.clocks.record_sample(neighbour, response, round_trip_s, now_s):
             return
@@ -402,19 +397,21 @@ class Synchronizer:
         self.state, self._has_synchronized_response = state, False
         self._timeout_at_s = math.inf if self.bundles else -math.inf
         self._awaits_first_responses, self._responded_at_s = self.is_starting, math.inf
-        self._response_delays_s = {}
+        self._is_group_start = False
         if self.is_starting:
             self._change_adjacencies(AdjacencyState.UP, AdjacencyState.PENDING)
 
     def _accept_response(self, neighbour: int, is_synchronized: bool, now_s: float) -> None:
         self._has_synchronized_response |= is_synchronized
+        self._is_group_start |= self.is_starting and not is_synchronized
         self._discards_generations = False
         is_pending = self._adjacencies.get(neighbour) is AdjacencyState.PENDING
         if is_pending or is_synchronized:
             self._adjacencies[neighbour] = AdjacencyState.UP
         if not self.is_synchronized:
             self._responded_at_s = min(self._responded_at_s, now_s)
-            slowdown = self._compute_start_slowdown()
+            is_slow = self._is_group_start and AdjacencyState.PENDING in self._adjacencies.values()
+            slowdown = min(self.cpu_slowdown, MAX_START_SLOWDOWN) if is_slow else 1.0
             timeout_at_s = min(
                 now_s + slowdown * RESPONSE_TIMEOUT_S,
                 self._responded_at_s + slowdown * MAX_START_WAIT_S,
@@ -424,13 +421,6 @@ class Synchronizer:
                 timeout_at_s if is_extended else min(self._timeout_at_s, timeout_at_s)
             )
             self._end_complete_wait(now_s)
-
-    def _compute_start_slowdown(self) -> float:
-        """Return 1 once no neighbour is awaited, so that a restart of all routers ends."""
-        if AdjacencyState.PENDING not in self._adjacencies.values():
-            return 1.0
-        delay_s = statistics.median_low(self._response_delays_s.values() or [0.0])
-        return min(max(delay_s / PROMPT_RESPONSE_S, 1.0), MAX_START_SLOWDOWN)
 
     def _end_complete_wait(self, now_s: float) -> None:
         awaits_others = self.is_starting and (
