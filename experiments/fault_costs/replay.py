@@ -51,11 +51,30 @@ def list_outages(
                     if each["message"] == "RouterStarted"
                 ]
                 end_s = min((time_s for time_s in starts_s if time_s >= end_s), default=math.inf)
+            else:
+                outages += list_blocked_bundles(network, site, end_s, logs)
             outages.append((start_s, end_s, "site", site))
     for phase in schedule["phases"]:
         outages += [
             (phase["start_s"], phase["end_s"], "bundle", bundle) for bundle in phase["down_bundles"]
         ]
+    return outages
+
+
+def list_blocked_bundles(network: Network, site: int, resumed_at_s: float, logs: dict) -> list:
+    """A neighbour that has detected a pause accepts no traffic until it advertises a link as up."""
+    outages = []
+    for arc in np.flatnonzero(network.arc_tail == site).tolist():
+        changes = [
+            record
+            for record in logs[f"router-{network.arc_head[arc]}"]
+            if record["message"] == "LinkStatusChanged"
+            and record["link"] in network.bundle_links[arc // 2]
+        ]
+        is_up = {each["link"]: each["is_up"] for each in changes if each["offset_s"] < resumed_at_s}
+        if len(is_up) == len(network.bundle_links[arc // 2]) and not any(is_up.values()):
+            times_s = [each["offset_s"] for each in changes if each["offset_s"] >= resumed_at_s]
+            outages.append((resumed_at_s, min(times_s, default=math.inf), "bundle", arc // 2))
     return outages
 
 
