@@ -99,6 +99,8 @@ def main() -> int:
     options = parse_options()
     options.output_directory.mkdir(parents=True, exist_ok=True)
     os.environ.setdefault("XDG_STATE_HOME", str(options.output_directory / "state"))
+    os.environ.setdefault("PYTHONPYCACHEPREFIX", str(options.fixture_directory / "bytecode"))
+    os.environ.pop("PYTHONDONTWRITEBYTECODE", None)  # An installed package has its bytecode.
     if options.stage in ("all", "prepare"):
         build_fixture(options)
     network = Network(options.fixture_directory)

@@ -55,8 +55,8 @@ class Priority(IntEnum):
     NONE = 0
     # It changes nothing for the reachable sites, so it waits for another one or for a hello.
     LATENT = 1
-    # No safety argument bounds its delay: a heal, an echo or a copy of grants. It has the long repair delay, and is
-    # merged once no other has arrived for QUIET_TIME_S, or after MAX_DEFERRAL_S.
+    # No safety argument bounds its delay: a heal, an echo or a copy of grants. It has the long
+    # repair delay, and is merged once no other has arrived for QUIET_TIME_S, up to MAX_DEFERRAL_S.
     DEFERRED = 2
     NORMAL = 3  # it waits only during a storm
     FAILURE = 4  # likewise
