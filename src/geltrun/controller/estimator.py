@@ -24,11 +24,12 @@ The counters would show that move 10 to 20 s late, so it counts as a step.
 """
 
 import math
+from dataclasses import replace
 from typing import Any
 
 import numpy as np
 
-from geltrun.controller.trend import TrendTracker
+from geltrun.controller.trend import TrendTracker, compute_groups
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.deployment import ControllerConfig
@@ -109,7 +110,7 @@ class Estimator:
         # By source: the time of its last step report, the pairs' keys and their earlier filters.
         self._last_steps: dict[int, tuple[float, IntArray, _RecordArray]] = {}
         # All of shape [pair], in ascending order of the key.
-        self._key = forecast.pair_keys
+        self._set_keys(forecast.pair_keys)
         self._trusted_read = np.full(len(self._key), _NO_READ)
         self._suspect_read = np.full(len(self._key), _NO_READ)
         # The state before the last measurement. Without a read, that one cannot be retracted.
@@ -151,7 +152,7 @@ class Estimator:
         _update_filters(self._key, state, measured_gbps, innovation, inflation)
         state["step_time_s"][pairs], state["omission_count"][pairs] = step_time_s, 0
         self._earlier_read[pairs] = _NO_READ
-        self._trend.reset_groups(self._key[pairs])
+        self._trend.reset_groups(self._group[pairs])
         return len(pairs) > 0
 
     def set_routers_in_service(self, is_in_service: BoolArray, time_s: float) -> bool:
@@ -162,16 +163,17 @@ class Estimator:
         self._is_in_service = is_in_service
         if not is_affected.any():
             return False
-        pairs = np.flatnonzero(is_affected[self._key >> 32])
-        source, target, pair_class = split_pair_keys(self._key[pairs])
+        pairs = np.flatnonzero(is_affected[self._pairs.source])
         is_active = state["omission_count"][pairs] < _MAX_OMISSION_COUNT
-        levels = Demands(source, target, state["level_gbps"][pairs] * is_active, pair_class)
+        levels = self._pairs.select_pairs(pairs).build_demands(
+            state["level_gbps"][pairs] * is_active
+        )
         state["level_gbps"][pairs] = redivide_demands(levels, topology, is_in_service).rate_gbps
         state["omission_count"][pairs], self._earlier_read[pairs] = 0, _NO_READ
         # A starting controller has yet to receive its reads of the past.
         pairs = pairs[state["measurement_count"][pairs] > 0]
         state["step_time_s"][pairs] = time_s + _MAX_MOVE_DURATION_S
-        self._trend.reset_groups(self._key[pairs])
+        self._trend.reset_groups(self._group[pairs])
         self._last_steps = {s: each for s, each in self._last_steps.items() if not is_affected[s]}
         return True
 
@@ -191,17 +193,15 @@ class Estimator:
             if self._topology.has_routers:
                 demands = redivide_demands(demands, self._topology, self._is_in_service)
             return DemandEstimate(cycle, demands, np.full(len(demands.source), _VIEW_LOG_DEVIATION))
-        source, target, pair_class = split_pair_keys(self._key)
         rate_gbps, log_deviation = np.empty((2, len(self._key)))
         _read_filters(
             self._filter, self._trusted_read, float(cycle), float(self._interval_s),
             rate_gbps, log_deviation,
         )  # fmt: skip
-        rate_gbps *= self._trend.compute_factors(self._key)
-        rate_gbps = np.minimum(rate_gbps, self._router_capacity_gbps.take(source))
-        demands = Demands(
-            source, target, rate_gbps, pair_class if self._has_classes else NO_CLASSES
-        )
+        rate_gbps *= self._trend.compute_factors(self._group)
+        demands = self._pairs.build_demands(np.minimum(rate_gbps, self._max_gbps))
+        if not self._has_classes:
+            demands = replace(demands, traffic_class=NO_CLASSES)
         return DemandEstimate(cycle, demands, log_deviation)
 
     def _update_counters(self, reads: CounterReads, max_time_s: float) -> None:
@@ -229,7 +229,8 @@ class Estimator:
         _measure_rates(
             self._key, self._filter, self._trusted_read, self._suspect_read,
             self._earlier_filter, self._earlier_read,
-            read_index, reads.byte_count.astype(np.uint64), reads.read_time_s.astype(np.float64),
+            read_index, np.require(reads.byte_count, np.uint64, ["C", "W"]),
+            np.require(reads.read_time_s, np.float64, ["C", "W"]),
             has_reported, self._router_capacity_gbps, _MIN_ELAPSED_CYCLES * self._interval_s,
             measured_gbps, innovation, score_sums,
         )  # fmt: skip
@@ -244,7 +245,13 @@ class Estimator:
         inflation = np.maximum(score_sums[1] / count - np.sqrt(2 / count), 1.0)
         _update_filters(self._key, self._filter, measured_gbps, innovation, inflation)
         level_gbps, time_s = self._filter["level_gbps"], self._trusted_read["time_s"]
-        self._trend.record_levels(self._key, level_gbps, ~np.isnan(measured_gbps), time_s)
+        self._trend.record_levels(self._group, level_gbps, ~np.isnan(measured_gbps), time_s)
+
+    def _set_keys(self, key: IntArray) -> None:
+        source, target, pair_class = split_pair_keys(key)
+        self._key, self._pairs = key, Demands(source, target, np.zeros(len(key)), pair_class)
+        self._group = compute_groups(self._pairs)
+        self._max_gbps = self._router_capacity_gbps.take(source)
 
     def _register_pairs(self, key: IntArray) -> IntArray:
         """Return the index of each key, after inserting the unknown ones."""
@@ -254,7 +261,7 @@ class Estimator:
         if len(new_key) == 0:
             return pairs
         position = np.searchsorted(self._key, new_key)
-        self._key = np.insert(self._key, position, new_key)
+        self._set_keys(np.insert(self._key, position, new_key))
         self._trusted_read = np.insert(self._trusted_read, position, _NO_READ)
         self._suspect_read = np.insert(self._suspect_read, position, _NO_READ)
         self._earlier_read = np.insert(self._earlier_read, position, _NO_READ)
@@ -427,15 +434,17 @@ def _measure_rates(
         if math.isnan(rate_gbps) or state["has_suspect_surge"]:
             suspect["byte_count"], suspect["time_s"] = count, time_s
             continue
-        is_retractable = not is_paused and _is_outlier(state, rate_gbps)
+        log_ratio = _compute_log_ratio(rate_gbps, level_gbps)
+        score = _compute_score(state, log_ratio)
+        is_retractable = not is_paused and not score <= _MAX_SCORE
         earlier["byte_count"] = trusted["byte_count"]
         earlier["time_s"] = trusted["time_s"] if is_retractable else math.nan
         _copy_filter(state, earlier_state)
         trusted["byte_count"], trusted["time_s"] = count, time_s
         suspect["byte_count"], suspect["time_s"] = 0, math.nan
-        measured_gbps[pair], innovation[pair] = rate_gbps, _compute_log_ratio(rate_gbps, level_gbps)
+        measured_gbps[pair], innovation[pair] = rate_gbps, log_ratio
         score_sums[0, source] += 1
-        score_sums[1, source] += min(_compute_score(state, innovation[pair]), _MAX_SCORE)
+        score_sums[1, source] += min(score, _MAX_SCORE)
 
 
 @compile_in_place

@@ -9,7 +9,7 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.packing import EPSILON_GBPS
-from geltrun.model.traffic import MIN_READ_INTERVAL_S, split_pair_keys
+from geltrun.model.traffic import MIN_READ_INTERVAL_S, Pairs
 
 _SAMPLE_COUNT = 4
 _LEAD_READ_COUNT = 1.5
@@ -20,7 +20,7 @@ _MAX_MISSED_COUNT = 1  # of consecutive reads
 
 
 class TrendTracker:
-    """A *group* is one source's traffic of one class. ``key[pair]`` are the estimator's keys."""
+    """A *group* is one source's traffic of one class. ``compute_groups`` gives those of pairs."""
 
     def __init__(self, router_count: int) -> None:
         group_count = router_count * CLASS_COUNT
@@ -29,10 +29,10 @@ class TrendTracker:
         self._missed_count = np.zeros(group_count, int)
 
     def record_levels(
-        self, key: IntArray, level_gbps: FloatArray, is_measured: BoolArray, time_s: FloatArray
+        self, group: IntArray, level_gbps: FloatArray, is_measured: BoolArray, time_s: FloatArray
     ) -> None:
         """Add a sample to each group with a measured pair. All arrays are by pair."""
-        group, group_count = _compute_groups(key), len(self._missed_count)
+        group_count = len(self._missed_count)
         group_time_s = np.full(group_count, np.nan)
         group_time_s[group[is_measured]] = time_s[is_measured]
         has_sample = np.isfinite(group_time_s)
@@ -41,10 +41,10 @@ class TrendTracker:
             np.copyto(samples, np.vstack([samples[1:], sample]), where=has_sample)
         self._missed_count = np.where(has_sample, 0, self._missed_count + 1)
 
-    def reset_groups(self, key: IntArray) -> None:
-        self._level_gbps[:, _compute_groups(key)] = np.nan
+    def reset_groups(self, group: IntArray) -> None:
+        self._level_gbps[:, group] = np.nan
 
-    def compute_factors(self, key: IntArray) -> FloatArray:
+    def compute_factors(self, group: IntArray) -> FloatArray:
         """Return, by pair, the expected rate over the level; 1 without a trend."""
         read_count = np.maximum(np.diff(self._time_s, axis=0) / MIN_READ_INTERVAL_S, 1.0)
         changes = np.diff(self._level_gbps, axis=0) / (self._level_gbps[-1] + EPSILON_GBPS)
@@ -54,10 +54,9 @@ class TrendTracker:
         has_trend = (changes * changes[-1] > 0).all(axis=0) & (change > _MIN_CHANGE)
         has_trend &= self._missed_count <= _MAX_MISSED_COUNT
         factor: FloatArray = 1 + has_trend * _LEAD_READ_COUNT * np.copysign(change, changes[-1])
-        return factor.take(_compute_groups(key))
+        return factor.take(group)
 
 
-def _compute_groups(key: IntArray) -> IntArray:
-    source, _, pair_class = split_pair_keys(key)
-    group: IntArray = source * CLASS_COUNT + pair_class
+def compute_groups(pairs: Pairs) -> IntArray:
+    group: IntArray = pairs.source.astype(np.intp) * CLASS_COUNT + pairs.pair_class
     return group

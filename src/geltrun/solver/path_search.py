@@ -7,13 +7,16 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.path_constraints import NOT_DRAINED
 from geltrun.solver.compilation import compile_inline, compile_kernel
+from geltrun.solver.vectors import WIDE_LANE_COUNT, relax_row
 
 # Each use of an arc by a demand's earlier candidates multiplies its weight by this factor.
 REUSE_FACTOR = 3.0
 # A search that repeats a candidate applies this factor instead, at most MAX_REPEATS times.
 REPEAT_FACTOR = 1000.0
 MAX_REPEATS = 2
-ROOT_COUNT = 32  # sources that are searched together, one per SIMD lane
+ROOT_COUNT = WIDE_LANE_COUNT  # sources that are searched together, one per SIMD lane
+_CACHE_LINE_BYTES = 64
+_TYPICAL_MAX_HOPS = 16  # the history starts with room for so many rounds
 # A label identifies a path. From the high bits, it has the path's hop count, the row of the history
 # with the label of the path without its last arc, and that arc. The empty path has the label 0.
 _HOP_SHIFT, _ROW_SHIFT = 49, 23
@@ -50,6 +53,14 @@ def _grow_array(array: IntArray, min_length: int) -> IntArray:
 
 
 @compile_kernel
+def _allocate_rows(row_count: int) -> FloatArray:
+    """Return a ``[row, root]`` table that starts at a cache line."""
+    buffer = np.empty((row_count + 1) * ROOT_COUNT)
+    start = -np.int64(buffer.ctypes.data) % _CACHE_LINE_BYTES // buffer.itemsize
+    return buffer[start : start + row_count * ROOT_COUNT].reshape(row_count, ROOT_COUNT)
+
+
+@compile_kernel
 def _label_routers(
     graph: Graph, roots: IntArray, drain_group: IntArray, max_hops: int
 ) -> tuple[FloatArray, IntArray, IntArray]:
@@ -59,8 +70,8 @@ def _label_routers(
     the best paths form no tree, so each round appends its improved routers' labels to ``history``.
     """
     router_count = len(drain_group)
-    shape = router_count, ROOT_COUNT
-    distance, label, frontier_distance = np.empty(shape), np.empty(shape, np.int64), np.empty(shape)
+    distance, start_distance = _allocate_rows(router_count), _allocate_rows(router_count)
+    label = _allocate_rows(router_count).view(np.int64)
     frontier, is_reached = np.empty(router_count, np.uint32), np.empty(router_count, np.uint32)
     for router in range(router_count):
         is_reached[router] = False
@@ -68,7 +79,7 @@ def _label_routers(
             distance[router, root], label[router, root] = np.inf, 0
     for root in range(len(roots)):
         distance[roots[root], root], is_reached[roots[root]] = 0.0, True
-    history: IntArray = np.empty(0, np.int64)
+    history: IntArray = np.empty(min(max_hops, _TYPICAL_MAX_HOPS) * label.size, np.int64)
     row_count = 0
     for hop_count in range(max_hops):
         if (row_count + router_count) * ROOT_COUNT > len(history):
@@ -81,14 +92,14 @@ def _label_routers(
                 for root in range(ROOT_COUNT):
                     is_improved |= label[router, root] >> _HOP_SHIFT == hop_count
                     row[root] = label[router, root]
-                    frontier_distance[frontier_size, root] = distance[router, root]
+                    start_distance[frontier_size, root] = distance[router, root]
                 if drain_group[router] != NOT_DRAINED:
                     is_improved = False
                     for root in range(len(roots)):
                         if drain_group[roots[root]] == drain_group[router]:
                             is_improved |= label[router, root] >> _HOP_SHIFT == hop_count
                         else:
-                            frontier_distance[frontier_size, root] = np.inf
+                            start_distance[frontier_size, root] = np.inf
             frontier[frontier_size], is_reached[router] = router, False
             frontier_size += is_improved
         if frontier_size == 0:
@@ -96,16 +107,9 @@ def _label_routers(
         for index in range(frontier_size):
             parent = (hop_count + 1) << _HOP_SHIFT | (row_count + index) << _ROW_SHIFT
             for edge in range(graph.offset[frontier[index]], graph.offset[frontier[index] + 1]):
-                head, weight, new_label = (
-                    graph.head[edge],
-                    graph.weight[edge],
-                    parent | graph.arc[edge],
-                )
+                head, arrival = graph.head[edge], parent | graph.arc[edge]
                 is_reached[head] = True
-                for root in range(ROOT_COUNT):  # the compiler vectorizes this loop
-                    old, new = distance[head, root], frontier_distance[index, root] + weight
-                    label[head, root] = new_label if new < old else label[head, root]
-                    distance[head, root] = new if new < old else old
+                relax_row(distance, label, head, start_distance, index, graph.weight[edge], arrival)
         row_count += frontier_size
     return distance, label, history
 

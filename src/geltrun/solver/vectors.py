@@ -1,4 +1,4 @@
-"""SIMD vectors of four float64 lanes for the kernels. numba has no such type.
+"""SIMD vectors of four float64 lanes, and one wider operation. numba has no such type.
 
 In a kernel a vector is one register, and supports ``+``, ``-``, ``*`` and ``/``. A float operand is
 broadcast. Each function's Python body defines its result on numpy arrays, and its decorator emits
@@ -22,6 +22,7 @@ from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.solver.compilation import Kernel
 
 LANE_COUNT = 4
+WIDE_LANE_COUNT = 32  # of the rows of ``relax_row``, which take several registers
 Vector: TypeAlias = FloatArray  # [lane]
 Matrix: TypeAlias = tuple[Vector, Vector, Vector, Vector]
 
@@ -32,6 +33,7 @@ class VectorType(types.Type):  # type: ignore[misc]  # numba is untyped
 
 _VECTOR, _FLOAT = VectorType("vector"), types.float64
 _MATRIX, _TABLE = types.UniTuple(_VECTOR, LANE_COUNT), types.float64[:, ::1]
+_LABEL_TABLE = types.int64[:, ::1]
 _REGISTER = ir.VectorType(ir.DoubleType(), LANE_COUNT)
 _LANE = ir.IntType(32)
 register_model(VectorType)(lambda manager, type_: models.PrimitiveModel(manager, type_, _REGISTER))
@@ -205,3 +207,47 @@ def _emit_prefetch(context: Any, builder: Any, signature: Any, operands: Any) ->
 
 type_callable(prefetch_row)(lambda context: lambda array, row: types.none(array, types.intp))
 lower_builtin(prefetch_row, types.Array, types.intp)(_emit_prefetch)
+
+
+def _emit_relaxation(builder: Any, *operands: Any) -> None:
+    distance, label, row, start, start_row, weight, new_label = operands
+
+    def emit_address(table: Any, table_type: Any, index: Any, element: Any) -> Any:
+        data = default_manager[table_type].get(builder, table, "data")
+        pointer = ir.VectorType(element.type, WIDE_LANE_COUNT).as_pointer()
+        return builder.gep(builder.bitcast(data, pointer), [index])
+
+    def emit_row(element: Any) -> Any:
+        vector = ir.VectorType(element.type, WIDE_LANE_COUNT)(None)
+        vector = builder.insert_element(vector, element, _LANE(0))
+        return _emit_shuffle(builder, vector, vector, [0] * WIDE_LANE_COUNT)
+
+    distance_address = emit_address(distance, _TABLE, row, weight)
+    label_address = emit_address(label, _LABEL_TABLE, row, new_label)
+    old, old_label = (builder.load(each, align=8) for each in (distance_address, label_address))
+    new = builder.load(emit_address(start, _TABLE, start_row, weight), align=8)
+    new = builder.fadd(new, emit_row(weight))
+    is_shorter = builder.fcmp_ordered("<", new, old)
+    builder.store(builder.select(is_shorter, new, old), distance_address, align=8)
+    builder.store(
+        builder.select(is_shorter, emit_row(new_label), old_label), label_address, align=8
+    )
+
+
+@_compile_as(
+    _emit_relaxation,
+    types.void(_TABLE, _LABEL_TABLE, types.int64, _TABLE, types.int64, _FLOAT, types.int64),
+)
+def relax_row(
+    distance: FloatArray,
+    label: IntArray,
+    row: int,
+    start: FloatArray,
+    start_row: int,
+    weight: float,
+    new_label: int,
+) -> None:
+    """Lower ``distance[row]`` to ``start[start_row] + weight``, and label the lanes that change."""
+    is_shorter = start[start_row] + weight < distance[row]
+    distance[row, is_shorter] = start[start_row, is_shorter] + weight
+    label[row, is_shorter] = new_label

@@ -52,6 +52,7 @@ class PlannerSettings:
     max_backup_path_count: int = 6
     burst_path_count: float = 4.0  # they have distinct last hops
     max_burst_path_count: int = 12
+    sibling_burst_factor: float = 0.5  # scales the burst paths of a router that has siblings
     narrowness_cost: float = 0.012  # of an arc with the mean budget; steers them to wide arcs
 
     # Allowances. A headend's part of an arc's spare budget follows this power of its variance.

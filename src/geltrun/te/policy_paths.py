@@ -68,6 +68,7 @@ def select_policy_paths(
     backup_count = np.ceil(settings.backup_path_count * size).clip(
         max=settings.max_backup_path_count
     )
+    size *= np.where(allocation.traffic.sibling_gbps > 0, settings.sibling_burst_factor, 1.0)
     burst_count = (settings.burst_path_count * size).clip(max=settings.max_burst_path_count)
 
     expected_gbps = _compute_expected_flows(finder, allocation, settings.max_stretch)

@@ -24,6 +24,7 @@ SAFE_SETTINGS = PlannerSettings(
     round_gain=1e-4,
     backup_path_count=6.0,
     burst_path_count=6.0,
+    sibling_burst_factor=1.0,
     backup_fraction=0.3,
     min_backup_fraction=0.02,
     floor_fraction=0.04,
