@@ -180,7 +180,7 @@ def _change_headend(state: State, site: int) -> tuple[State, HeldGrants, float]:
 def _deliver_grant(state: State, grants: Records, site: int, bug: RelayBug) -> State:
     state, headend, clock_s = _change_headend(state, site)
     grants = _relay_records(state, grants, site, bug).grants
-    headend.merge_grants(grants, grants.share_units, [0], VIEW.is_reachable, clock_s)
+    headend.merge_grants(grants, [0], VIEW.is_reachable, clock_s)
     return state
 
 

@@ -1,7 +1,6 @@
 """The values with which slices lend each other their shares. See ``router.shares``.
 
 Every message carries state and not a delta, so it may be lost, repeated, reordered or superseded.
-It omits only what the receiver has confirmed.
 """
 
 import math
@@ -101,8 +100,7 @@ class SliceGrants(msgspec.Struct, frozen=True):
 
     time_s: PackedArray  # [2, owner]: the issue, and the loan's end
     digest: PackedArray  # [owner], uint64, by the checksum; arbitrary for an altered grant
-    units_at_s: float  # when the relay's ``share_units`` last changed
-    share_units: IntArray | None  # [arc], uint16; None if the receiver has reported ``units_at_s``
+    share_units: IntArray  # [arc], uint16
     echo_s: FloatArray | None = None  # [owner], the last challenge heard; only for the relay itself
 
 
@@ -149,8 +147,7 @@ class Message(msgspec.Struct, frozen=True, tag=True):
 class MemberReport(Message, frozen=True):
     """From a router to its slice's relay."""
 
-    # [class, site], smoothed readings; None without a recent one, or if the relay has them.
-    rate_gbps: FloatArray | None
+    rate_gbps: FloatArray | None  # [class, site], smoothed readings; None without a recent one
     grants: Records  # the sender's, to all slices
     acknowledged_s: PackedArray  # [2, site], the sender's part of an acknowledgment's time_s[1:]
     is_urgent: bool  # it starts a round
@@ -159,7 +156,6 @@ class MemberReport(Message, frozen=True):
     cut_id: int = 0  # of the cut that the sender confirms
     is_renewal: bool = True  # False if it is only a reply
     answered_at_s: float = -math.inf  # the ``sent_at_s`` of the relay's last update
-    units_at_s: float = -math.inf  # of the relay's ``share_units`` that the sender has
 
 
 class RelayReport(Message, frozen=True):
@@ -194,7 +190,6 @@ class RelayUpdate(Message, frozen=True):
     copy: GrantCopy | None = None  # while the receiver requests it
     held_fraction: tuple[float, ...] = ()  # by slice; see ``SliceClaims``
     needs_reply: bool = False
-    rates_at_s: float = -math.inf  # the ``sent_at_s`` of the receiver's last report with rates
 
 
 ShareMessage = MemberReport | RelayReport | SliceClaims | RelayUpdate

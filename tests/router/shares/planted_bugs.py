@@ -84,10 +84,10 @@ def use_loans_beyond_the_margin(monkeypatch):
 
 
 def omit_checksums(monkeypatch):
-    def merge_all_grants(held, grants, share_units, digests, *arguments):
+    def merge_all_grants(held, grants, digests, *arguments):
         digest = compute_grant_digest(held._config.deployment_hash, digests[-1])
         grants = structs.replace(grants, digest=PackedArray.from_array(digest))
-        merge_grants(held, grants, share_units, digests, *arguments)
+        merge_grants(held, grants, digests, *arguments)
 
     merge_grants = HeldGrants.merge_grants
     monkeypatch.setattr(HeldGrants, "merge_grants", merge_all_grants)

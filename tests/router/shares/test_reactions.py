@@ -25,7 +25,8 @@ from geltrun.model.shares import (
     decode_granted_share,
 )
 from geltrun.model.traffic import TrafficSeries
-from geltrun.protocols.rpc.share_messages import decode_share_message
+from geltrun.protocols.rpc.share_codec import ShareDecoder, ShareEncoder
+from geltrun.protocols.rpc.share_messages import check_share_message
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from geltrun.te.shares.bidder import SliceBidder
 from tests.topologies import build_topology
@@ -45,6 +46,13 @@ def build_traffic(rows, interval_s=30.0):
 def provision_ring():
     settings = ProvisionSettings(2, site_slice=(0, 1) * 3, training_sample_count=0, worker_count=1)
     return provision_deployment(TOPOLOGY, build_traffic([[40, 40]] * 4), settings)
+
+
+def transmit_message(receiver, message, sender):
+    """Encode, decode and check it, as two processes would."""
+    decoded = ShareDecoder().decode_message(ShareEncoder().encode_message(message))
+    check_share_message(decoded, provision_ring().network, sender, receiver)
+    return decoded
 
 
 class Ring(Environment):
@@ -72,8 +80,7 @@ class Ring(Environment):
         self.cluster.start_nodes()
 
     def draw_share_delays(self, receiver, message):
-        content, network = encode_value(message), provision_ring().network
-        decode_share_message(content, network, message.sender, receiver)  # as a process would
+        transmit_message(receiver, message, message.sender)
         self.messages[type(message)] = receiver, message
         return () if self.is_lost(receiver, message) else (0.0,)
 
@@ -336,8 +343,7 @@ def test_a_heal_is_used_within_two_seconds_and_four_replans():
 
 def test_every_message_survives_the_wire_and_a_damaged_one_is_refused():
     def decode_message(receiver, message, **changes):
-        content = encode_value(structs.replace(message, **changes))
-        return decode_share_message(content, provision_ring().network, message.sender, receiver)
+        return transmit_message(receiver, structs.replace(message, **changes), message.sender)
 
     ring = Ring()
     ring.run_until(20)

@@ -20,7 +20,6 @@ from geltrun.lab.dataplane.causal_context import (
 from geltrun.lab.dataplane.emulated import EmulatedDataPlane
 from geltrun.lab.emulator.share_faults import apply_share_faults
 from geltrun.model.arrays import BoolArray
-from geltrun.model.codec import encode_value
 from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind
@@ -171,15 +170,19 @@ class _EmulatedShareTransport(ShareTransport):
         if passed := apply_share_faults(message, message.sender, faults, self._get_network()):
             super().send_message(receiver, passed)
 
-    def _encode_envelope(self, message: ShareMessage) -> bytes:
-        envelope = forwarding_pb2.EmulatedShareEnvelope(message=encode_value(message))
+    def _build_envelope(
+        self, message: ShareMessage, content: bytes
+    ) -> forwarding_pb2.EmulatedShareEnvelope:
+        envelope = forwarding_pb2.EmulatedShareEnvelope(message=content)
         if not isinstance(message, SliceClaims):  # Those move no capacity.
             envelope.vector_clock = pack_array(self._data_plane.forwarder.get_vector_clock(), INT64)
-        return envelope.SerializeToString()
+        return envelope
 
-    def _handle_envelope(self, sender: int, envelope: forwarding_pb2.EmulatedShareEnvelope) -> None:
+    def _deliver_message(
+        self, message: ShareMessage, envelope: forwarding_pb2.EmulatedShareEnvelope
+    ) -> None:
         if envelope.vector_clock:
             vector_clock = unpack_array(envelope, "vector_clock", INT64)
             self._data_plane.forwarder.merge_vector_clock(vector_clock)
         if FaultKind.SHARE_OUTAGE not in self._data_plane.conditions.share_faults:
-            super()._handle_envelope(sender, envelope)
+            self.receive_message(message)

@@ -1,12 +1,11 @@
-"""Decodes and checks the messages of ``shares.proto``."""
+"""Checks the messages of ``shares.proto``."""
 
+import math
 from typing import Any
 
-import msgspec
 import numpy as np
 
 from geltrun.model.classes import CLASS_COUNT
-from geltrun.model.codec import decode_value
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_TIME_S
@@ -25,52 +24,47 @@ from geltrun.model.shares import (
 Shape = tuple[int | None, ...]  # None for any length
 
 
-def decode_share_message(content: bytes, network: Network, sender: int, site: int) -> ShareMessage:
+def check_share_message(message: ShareMessage, network: Network, sender: int, site: int) -> None:
     """Raise ``InputError`` unless it is a valid message from ``sender`` to ``site``."""
-    try:
-        message: ShareMessage = decode_value(content, ShareMessage)  # type: ignore[arg-type]
-    except (msgspec.DecodeError, TypeError, ValueError) as error:
-        raise InputError(f"the share message is malformed: {error}") from error
     if message.sender != sender:
         raise InputError(f"sender is {message.sender}; expected {sender}")
-    _check_array("sent_at_s", np.array(message.sent_at_s), "f", (), -MAX_TIME_S)
+    _check_number("sent_at_s", message.sent_at_s, -MAX_TIME_S)
     is_same_slice = network.site_slice[sender] == network.site_slice[site]
     if isinstance(message, MemberReport | RelayUpdate) and not is_same_slice:
         raise InputError(f"a {type(message).__name__} comes from router-{sender} of another slice")
-    if isinstance(message, SliceClaims | RelayUpdate):
-        _check_array("held_fraction", np.array(message.held_fraction, ndmin=1), "f", (None,))
     if isinstance(message, SliceClaims):
         _check_claims(message)
-        return message
+        return
     if isinstance(message, MemberReport):
         _check_records("grants", message.grants, network.slice_count)
         _check_packed_array("acknowledged_s", message.acknowledged_s, "f8", (2, None))
-        _check_array("started_at_s", np.array(message.started_at_s), "f", (), -np.inf)
+        _check_number("started_at_s", message.started_at_s, -math.inf)
         if message.rate_gbps is not None:
             _check_class_array("rate_gbps", message.rate_gbps, (None,))
-        return message
+        return
     if isinstance(message, RelayReport):
         _check_records("grants", message.grants, 1)
         _check_records("acknowledgments", message.acknowledgments, 1)
-        return message
+        return
     _check_slice_grants(message.grants)
+    for fraction in message.held_fraction:
+        _check_number("held_fraction", fraction)
     _check_records("acknowledgments", message.acknowledgments, network.slice_count)
     if message.claim is not None:
         _check_class_array("claim", message.claim, (network.slice_count, None))
-    return message
 
 
 def _check_claims(claims: SliceClaims) -> None:
     _check_array("rate_root", claims.rate_root, "f2", (None, None, None))
     _check_array("bid_root", claims.bid_root, "f2", (None, None))
-    _check_array("requested_at_s", np.array(claims.requested_at_s), "f", (), -MAX_TIME_S)
+    _check_number("requested_at_s", claims.requested_at_s, -MAX_TIME_S)
+    _check_number("held_fraction", claims.held_fraction)
 
 
 def _check_slice_grants(grants: SliceGrants) -> None:
     _check_packed_array("grants.digest", grants.digest, "u8", (None,))
     _check_packed_array("grants.time_s", grants.time_s, "f8", (2, len(grants.digest.index)))
-    if grants.share_units is not None:
-        _check_array("grants.share_units", grants.share_units, "u2", (None,))
+    _check_array("grants.share_units", grants.share_units, "u2", (None,))
     if grants.echo_s is not None:
         raise InputError("grants.echo_s is set; expected None from another router")
 
@@ -104,5 +98,12 @@ def _check_array(
         raise InputError(
             f"{name} is {array.dtype}{array.shape}; expected kind {kind!r} and {shape}"
         )
-    if array.dtype.kind == "f" and not ((array >= minimum) & (array < np.inf)).all():
+    if array.dtype.kind == "f" and array.size:
+        _check_number(name, array.max(), minimum)  # It is NaN if any element is.
+        if minimum > -math.inf:
+            _check_number(name, array.min(), minimum)
+
+
+def _check_number(name: str, value: float, minimum: float = 0.0) -> None:
+    if not minimum <= value < math.inf:
         raise InputError(f"{name} holds a value that is not a number of at least {minimum}")

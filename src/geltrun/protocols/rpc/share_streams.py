@@ -5,20 +5,20 @@ import itertools
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import nullcontext
-from functools import cache, partial
+from functools import partial
 from typing import Any
 
 import grpc
 from google.protobuf.message import Message
 
-from geltrun.model.codec import encode_value
 from geltrun.model.deployment import Network
 from geltrun.model.node import NodeId, Role
 from geltrun.model.shares import ShareMessage
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.frames.connection import CallHeader
 from geltrun.protocols.rpc.generated import shares_pb2
-from geltrun.protocols.rpc.share_messages import decode_share_message
+from geltrun.protocols.rpc.share_codec import ShareDecoder, ShareEncoder
+from geltrun.protocols.rpc.share_messages import check_share_message
 from geltrun.protocols.rpc.streams import REOPEN_DELAY_S, SENDER_METADATA_KEY, StreamReceiver
 from geltrun.storage.selection import DeploymentCatalog
 
@@ -40,14 +40,13 @@ class ShareTransport:
         self._catalog = DeploymentCatalog(context.deployment_directory)
         self.tasks = asyncio.TaskGroup()  # the caller enters it
         self._mailboxes: dict[int, _Mailbox] = {}
-        self._last_message: ShareMessage | None = None
         self.StreamLoans = _CreditingReceiver(
             context,
             self.envelope_type,
             lambda: [
                 NodeId(Role.ROUTER, site) for site in range(get_network().topology.router_count)
             ],
-            lambda sender: nullcontext(partial(self._handle_envelope, sender)),
+            lambda sender: nullcontext(partial(self._open_envelope, sender, ShareDecoder())),
         )
 
     def add_to_server(self, server: grpc.aio.Server) -> None:
@@ -63,20 +62,29 @@ class ShareTransport:
         if receiver not in self._mailboxes:
             self._mailboxes[receiver] = _Mailbox()
             self.tasks.create_task(self._serve_mailbox(receiver))
-        if message is not self._last_message:  # It is encoded once for all of its receivers.
-            self._last_message = message
-            self._last_encoder = cache(partial(self._encode_envelope, message))
         mailbox = self._mailboxes[receiver]
-        mailbox.encoders[type(message)], mailbox.filled_at_s = self._last_encoder, time.monotonic()
+        mailbox.messages[type(message)], mailbox.filled_at_s = message, time.monotonic()
         mailbox.has_messages.set()
 
-    def _encode_envelope(self, message: ShareMessage) -> bytes:
-        return shares_pb2.ShareEnvelope(message=encode_value(message)).SerializeToString()
+    async def _generate_envelopes(self, mailbox: "_Mailbox") -> AsyncGenerator[bytes]:
+        encoder = ShareEncoder()
+        while await mailbox.has_messages.wait():
+            message = mailbox.take_message()
+            envelope = self._build_envelope(message, encoder.encode_message(message))
+            yield envelope.SerializeToString()
 
-    def _handle_envelope(self, sender: int, envelope: Any) -> None:
+    def _build_envelope(self, message: ShareMessage, content: bytes) -> Message:
+        return shares_pb2.ShareEnvelope(message=content)
+
+    def _open_envelope(self, sender: int, decoder: ShareDecoder, envelope: Any) -> None:
         network, site = self._get_network(), self._context.node.index
+        message = decoder.decode_message(envelope.message)
         if sender < network.topology.router_count:
-            self.receive_message(decode_share_message(envelope.message, network, sender, site))
+            check_share_message(message, network, sender, site)
+            self._deliver_message(message, envelope)
+
+    def _deliver_message(self, message: ShareMessage, envelope: Any) -> None:
+        self.receive_message(message)
 
     async def _serve_mailbox(self, receiver: int) -> None:
         node = NodeId(Role.ROUTER, receiver)
@@ -88,7 +96,8 @@ class ShareTransport:
         metadata = ((SENDER_METADATA_KEY, str(self._context.node)),)
         header = CallHeader(f"/{_SERVICE_NAME}/StreamLoans", metadata)
         while time.monotonic() < mailbox.filled_at_s + RETRY_TIMEOUT_S:
-            await self._context.open_channel(node).send_stream(header, mailbox.generate_envelopes)
+            source = partial(self._generate_envelopes, mailbox)
+            await self._context.open_channel(node).send_stream(header, source)
             await asyncio.sleep(REOPEN_DELAY_S)
             await self._reload_address(node)
         del self._mailboxes[receiver]
@@ -100,19 +109,15 @@ class ShareTransport:
 
 class _Mailbox:
     def __init__(self) -> None:
-        self.encoders: dict[type, Callable[[], bytes]] = {}  # by message type
+        self.messages: dict[type, ShareMessage] = {}
         self.has_messages = asyncio.Event()
         self.filled_at_s = 0.0  # on the monotonic clock
 
-    async def generate_envelopes(self) -> AsyncGenerator[bytes]:
-        while await self.has_messages.wait():
-            yield self.take_envelope()
-
-    def take_envelope(self) -> bytes:
-        encode_envelope = self.encoders.pop(next(iter(self.encoders)))
-        if not self.encoders:
+    def take_message(self) -> ShareMessage:
+        message = self.messages.pop(next(iter(self.messages)))
+        if not self.messages:
             self.has_messages.clear()
-        return encode_envelope()
+        return message
 
 
 class _CreditingReceiver(StreamReceiver):

@@ -214,12 +214,10 @@ class ShareAgent:
         if update.copy:
             self._merge_copy(update.copy)
             self._fallback.record_relay_copy(now_s)
-        share_units = update.grants.share_units
         if update.sender == self._relay_site:
-            share_units = self._reports.record_update(update)
-        if share_units is not None:
-            digests = self._resets.accepted_digests
-            held.merge_grants(update.grants, share_units, digests, view.is_reachable, now_s)
+            self._reports.answered_at_s = update.sent_at_s
+            self._reports.needs_reply |= update.needs_reply
+        held.merge_grants(update.grants, self._resets.accepted_digests, view.is_reachable, now_s)
         if (was_on_floor > held.is_on_floor).any():
             self._membership.repeat_answers()
         self._owner.receive_update(update, view, now_s)
@@ -261,7 +259,7 @@ class ShareAgent:
         # What other routers flood needs a report only if it changes a grant.
         flooded = {name: getattr(inputs, name) for name in _FLOODED_INPUTS}
         if is_changed := inputs != previous._replace(**flooded):
-            self._reports.forget_relay()
+            self._reports.is_urgent = True
             self._resets.set_intent(inputs.intent_records)
             if self._relay and _is_frozen(inputs) != _is_frozen(previous):
                 self._relay.lending.set_frozen(_is_frozen(inputs))
@@ -275,8 +273,7 @@ class ShareAgent:
             self._owner.request_division(now_s)
         if previous_relay == self._config.site != self._relay_site:
             self._relay = None
-        if previous_relay != self._relay_site:
-            self._reports.forget_relay()
+        self._reports.is_urgent |= previous_relay != self._relay_site
         if inputs.mode_record != previous.mode_record:
             self._apply_mode_record(previous, now_s)
         for copy in self._fallback.take_copies(now_s):
@@ -509,7 +506,6 @@ class ShareAgent:
                 cut_id=self._confirmed_cut_id,
                 is_renewal=is_renewal,
                 answered_at_s=reports.answered_at_s,
-                units_at_s=reports.units_at_s,
             )
             envelopes.append((self._relay_site, report))
         return envelopes

@@ -123,13 +123,13 @@ class HeldGrants:
     def merge_grants(
         self,
         grants: SliceGrants,
-        share_units: IntArray,
         digests: Sequence[int],
         is_reachable: BoolArray,
         now_s: float,
     ) -> None:
         """Take the grants that have one of the operator records' ``digests``."""
         held_s, timing, digest = self._time_s, self._timing, grants.digest.to_array()
+        share_units = grants.share_units
         if (len(digest), len(share_units)) != (held_s.shape[1], len(self._arc_owner)):
             return  # The sender is at another step of a migration.
         expected = compute_grant_digest(self._config.deployment_hash, np.array(digests)[:, None])

@@ -5,7 +5,7 @@ from collections.abc import Collection, Mapping
 import numpy as np
 from msgspec.structs import replace
 
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import FloatArray
 from geltrun.model.messages import GrantReset
 from geltrun.model.shares import (
     GRANT_TIME_STEP_S,
@@ -47,13 +47,9 @@ class RelayTables:
         self._acknowledgments = RecordTable(network.slice_count, topology)
         all_owners = OwnerSet.from_sites(topology, np.arange(topology.router_count))
         self._grant_checksum = RecordChecksum(all_owners, own_slice)
-        self._share_units: IntArray = np.zeros(0, np.uint16)  # of the last updates
-        self._units_at_s = -np.inf
         self._grant_summary = b""
         # [slice], the latest that it has acknowledged to any member. A new relay reports less.
         self.lease_end_s = np.full(network.slice_count, -np.inf)
-        self._reports: dict[int, MemberReport] = {}  # by member, its last one
-        self._rates_at_s: dict[int, float] = {}  # by member, of its last report with rates
         self._summaries: dict[int, tuple[bytes, object]] = {}  # by member, of its last update
         self._acknowledged_s = np.full((len(self._members), 2, topology.router_count), -np.inf)
         self._started_at_s = dict.fromkeys(self._members, -np.inf)  # each one's last known reset
@@ -67,9 +63,6 @@ class RelayTables:
         site = report.sender
         self._grants.merge_records(ALL_SLICES, self._members[site], report.grants, max_time_s)
         self._record_start(site, report.started_at_s)
-        self._reports[site] = report
-        if report.rate_gbps is not None:
-            self._rates_at_s[site] = report.sent_at_s
         known_s = self._acknowledged_s[self.member_sites.searchsorted(site)]
         is_current = report.started_at_s == self._started_at_s[site]
         if not is_current or known_s.shape != report.acknowledged_s.index.shape:
@@ -143,7 +136,7 @@ class RelayTables:
         is_awaited = (self._acknowledged_s[:, 0] < grant_s[1, self.config.slice_index]).any(axis=1)
         # An owner awaits only the acknowledgment of its last reduction.
         acknowledged_s = np.minimum(self._acknowledgments.time_s[1], grant_s[1])
-        updates = []
+        updates, member_grants = [], replace(grants, echo_s=None)
         for row, (site, owner) in enumerate(self._members.items()):
             if not view.is_reachable[site] or (sites is not None and site not in sites):
                 continue
@@ -157,13 +150,12 @@ class RelayTables:
                 update = RelayUpdate(
                     self.config.site,
                     now_s,
-                    self._select_grants(grants, site),
+                    grants if site == self.config.site else member_grants,
                     records,
                     own_claim,
                     cut_id,
                     held_fraction=held_fraction,
                     needs_reply=summary != previous or bool(is_awaited[row]),
-                    rates_at_s=self._rates_at_s.get(site, -np.inf),
                 )
                 updates.append((site, update))
         return updates
@@ -174,24 +166,14 @@ class RelayTables:
         _, revised_at_s, loan_end_s, echo_s = records.time_s[:, 0]
         time_s = np.floor(records.time_s[[0, 2], 0] / GRANT_TIME_STEP_S) * GRANT_TIME_STEP_S
         np.maximum(time_s[0], revised_at_s, out=time_s[0])
-        if not np.array_equal(units, self._share_units):
-            self._share_units = units
-            self._units_at_s = max(now_s, float(np.nextafter(self._units_at_s, np.inf)))
         parts = revised_at_s, echo_s, loan_end_s > -np.inf, units, digest
         self._grant_summary = b"".join(part.tobytes() for part in parts)
         packed = PackedArray.from_array(time_s), PackedArray.from_array(digest)
-        return SliceGrants(*packed, self._units_at_s, self._share_units, echo_s)
-
-    def _select_grants(self, grants: SliceGrants, site: int) -> SliceGrants:
-        if site == self.config.site:
-            return grants
-        has_units = site in self._reports and self._reports[site].units_at_s == grants.units_at_s
-        return replace(grants, share_units=None if has_units else grants.share_units, echo_s=None)
+        return SliceGrants(*packed, units, echo_s)
 
     def _record_start(self, site: int, started_at_s: float) -> None:
         """A restarted member may hold older grants than its previous run has acknowledged."""
         if started_at_s > self._started_at_s[site]:
             self._started_at_s[site] = started_at_s
-            self._reports.pop(site, None)
             self.forget_updates([site])
             self._acknowledged_s[self.member_sites.searchsorted(site)] = -np.inf

@@ -4,9 +4,8 @@ import math
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import FloatArray
 from geltrun.model.reservations import Grant
-from geltrun.model.shares import RelayUpdate
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.te.shares.rates import ReportedRates
 from geltrun.te.traffic_change import has_traffic_changed
@@ -21,9 +20,6 @@ class ReportSchedule:
         self.is_urgent = False  # a report is due now, and the relays forward it without delay
         self.needs_reply = False  # a report is due now, to end the relay's wait
         self.answered_at_s = -math.inf  # see ``MemberReport``
-        self.units_at_s = -math.inf  # likewise
-        self._share_units: IntArray | None = None  # the relay's, as of that time
-        self._rates_sent_at_s = self._rates_heard_at_s = -math.inf
         self.renew_at_s = start_at_s  # when the owner must issue and report a grant
         self._issued_at_s = self._read_at_s = -math.inf  # of the last reported grant and reading
         self._rates = ReportedRates((0,))
@@ -50,19 +46,6 @@ class ReportSchedule:
         if is_usable and rates.record_short_reading(reading_gbps):
             self._schedule_report(False, now_s)
 
-    def record_update(self, update: RelayUpdate) -> IntArray | None:
-        """Take an update of its relay. Return the ``share_units`` of its grants, if known."""
-        self.answered_at_s, self._rates_heard_at_s = update.sent_at_s, update.rates_at_s
-        self.needs_reply |= update.needs_reply
-        if update.grants.share_units is not None:
-            self.units_at_s, self._share_units = update.grants.units_at_s, update.grants.share_units
-        return self._share_units if update.grants.units_at_s == self.units_at_s else None
-
-    def forget_relay(self) -> None:
-        """Report everything at once, to a relay that may have nothing."""
-        self.is_urgent = True
-        self.answered_at_s = self.units_at_s = self._rates_heard_at_s = -math.inf
-
     def _schedule_report(self, is_due: bool, now_s: float) -> None:
         if is_due or has_traffic_changed(self._reported_gbps, self._rates.rate_gbps):
             earliest_at_s = self._issued_at_s + self._timing.reading_interval_s / 20
@@ -76,12 +59,9 @@ class ReportSchedule:
             self.renew_at_s = now_s + (1 + _RENEWAL_TOLERANCE) * timing.renewal_interval_s
         if (last_at_s := grant.loan_end_s + timing.clock_margin_s - timing.min_lease_s) > now_s:
             self.renew_at_s = min(self.renew_at_s, last_at_s)
-        self._issued_at_s, rate_gbps = min(grant.issued_at_s, now_s), None
+        self._issued_at_s = min(grant.issued_at_s, now_s)
         if now_s >= self._read_at_s + timing.reading_timeout_s:
             self._reported_gbps = None
-        elif (
-            is_due or self._reported_gbps is None or self._rates_heard_at_s < self._rates_sent_at_s
-        ):
-            self._reported_gbps, self._rates_sent_at_s = self._rates.rate_gbps, now_s
-            rate_gbps = self._reported_gbps.astype(np.float32)
-        return rate_gbps, is_urgent, is_due or not is_reply
+        elif is_due or self._reported_gbps is None:  # New noise in a reply would start a solve.
+            self._reported_gbps = self._rates.rate_gbps.astype(np.float32)
+        return self._reported_gbps, is_urgent, is_due or not is_reply
