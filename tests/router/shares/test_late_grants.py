@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from geltrun.router.shares.agent import ShareAgent
 from tests.router.shares.test_reactions import (
     LOAN_AT_S,
     provision_ring,
@@ -38,7 +39,9 @@ def test_grants_that_are_4_seconds_late_end_no_loan_of_another_owner(
     assert not ring.cluster.routers[1].synchronizer.database.revocations
 
 
-def test_a_copy_ends_the_floor_on_the_arcs_of_an_owner_that_returns_later():
+def test_a_copy_ends_the_floor_on_the_arcs_of_an_owner_that_returns_later(monkeypatch):
+    # The revocation that follows a failure in an outage would end the floor too.
+    monkeypatch.setattr(ShareAgent, "_needs_loans_back", lambda *_: False)
     ring = start_loan(lambda *_: True)
     expected_share = np.minimum(ring.get_granted_share(3), provision_ring().share[1])
     for time_s, has_failed in (LOAN_AT_S + 8, True), (LOAN_AT_S + 10, False):

@@ -5,6 +5,7 @@ import pytest
 from checking.invariants import InvariantError
 from checking.loan_schedules import LoanSchedule
 from tests.router.shares import planted_bugs
+from tests.router.shares.test_forgotten_records import Line
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
@@ -64,7 +65,6 @@ def test_a_rare_schedule_keeps_every_invariant(seed, kinds):
         (planted_bugs.release_leases_at_once, 1, ["mode_change"], "division|policer"),
         (planted_bugs.release_leases_before_their_owners, 0, ["mode_change"], "policer"),
         (planted_bugs.borrow_despite_revocation, 0, ["mode_change"], "division|policer"),
-        (planted_bugs.keep_cut_after_return, 11, PARTITIONS, "division|policer"),
         (planted_bugs.copy_grants_without_leases, 0, OUTAGE, "policer"),
         (planted_bugs.omit_flooded_requests, 0, OUTAGE, "provisioned"),
         (planted_bugs.police_a_revocation_at_once, 3, ["mode_change"], "policer"),
@@ -107,3 +107,21 @@ def test_a_heal_waits_for_the_routers_behind_an_undetected_failure(monkeypatch):
     planted_bugs.await_no_echo(monkeypatch)
     with pytest.raises(InvariantError, match=r"division|policer"):
         run_double_failure()
+
+
+def run_return_without_later_grants():
+    """Sites 8 to 10 return and leave the floor. Then no share message reaches site 10."""
+    line = Line()
+    for time_s, has_failed in (3, True), (20, False):
+        line.run_until(time_s)
+        line.set_link_failure(7, has_failed)
+    line.run_until(25)
+    line.schedule.environment.blocked_receivers[10] += 1
+    line.run_until(45)
+
+
+def test_a_router_that_has_returned_is_awaited_again(monkeypatch):
+    run_return_without_later_grants()
+    planted_bugs.keep_cut_after_return(monkeypatch)
+    with pytest.raises(InvariantError, match=r"division|policer"):
+        run_return_without_later_grants()

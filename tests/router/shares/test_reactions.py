@@ -244,6 +244,9 @@ def test_a_restarted_router_leaves_the_floor_within_two_seconds_beside_a_recent_
     share, is_other_arc = ring.get_granted_share(1), TOPOLOGY.arc_tail != 1
     assert share[is_other_arc] == pytest.approx(expected_share[is_other_arc], abs=1e-4)
     assert (share > expected_share - 1e-4).all()
+    for each in ring, reference:  # Its slice has lent the only remaining route.
+        each.run_until(LOAN_AT_S + 6)
+        assert each.get_admitted_gbps(1) == pytest.approx(10)
 
 
 @pytest.mark.xfail(

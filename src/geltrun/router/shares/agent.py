@@ -125,6 +125,8 @@ class ShareAgent:
         self._membership = Membership(config.site, self._held, self._cuts)
         self._view = build_view(config, inputs.link_state)
         self._request: GrantRequest | None = None  # since the floor's last start
+        self._probe: GrantRequest | None = None  # since a failure that no share message follows
+        self._probed_links: frozenset[int] = frozenset()  # those that were down before it
         self._confirmed_cut_id = 0  # by this router
         self._resume_loans_at_s = self._rank_at_s = math.inf
         self.is_overloaded = False  # set by the caller
@@ -152,6 +154,8 @@ class ShareAgent:
             return
         if message.sender != self._config.site:
             self._held.heard_at_s = now_s
+            if self._probe:
+                self._probe, self._shares_change_at_s = None, now_s
         if isinstance(message, RelayUpdate):
             self._receive_update(message, now_s)
             return
@@ -343,6 +347,11 @@ class ShareAgent:
         view = build_view(self._config, self._inputs.link_state, new_sites)
         if view.link_state != previous.link_state:
             self._fallback.link_state_at_s = now_s
+            if not self._probe and view.link_state.down_links - previous.link_state.down_links:
+                self._probe = GrantRequest(self._config.site, -math.inf, now_s, ())
+                self._probed_links = previous.link_state.down_links
+            elif view.link_state.down_links <= self._probed_links:
+                self._probe = None
         is_excluding = cuts.update_cuts(network.topology, view, self._inputs.resets, now_s)
         self._view = replace(view, is_isolated=cuts.find_isolated_sites(), cut=cuts.cut)
         # A relay may still have acknowledged for this router while an owner was unreachable.
@@ -387,7 +396,7 @@ class ShareAgent:
         fallback, view, timing, site = self._fallback, self._view, self._timing, self._config.site
         if now_s >= self._cuts.write_at_s:
             self._cuts.write_cut(self._config.network.topology, now_s)
-        fallback.answer_requests(
+        self._reports.is_urgent |= fallback.answer_requests(
             partial(self._is_responder, now_s=now_s),
             partial(self._held.build_copy, is_reachable=view.is_reachable, now_s=now_s),
             now_s,
@@ -395,27 +404,41 @@ class ShareAgent:
         arguments = self._find_responder(site) is not None, self.is_overloaded, now_s
         fallback.flood_request(*arguments)
         is_limited = self._held.find_limited_owners(self._revocation.revoked_until_s, now_s)
-        is_limited &= view.is_reachable
-        is_stalled = fallback.is_stalled(self.is_overloaded, now_s) and is_limited.any()
+        is_on_floor = (is_limited & view.is_reachable).any()
+        is_stalled = fallback.is_stalled(self.is_overloaded, now_s) and (is_on_floor or self._probe)
         if is_stalled and self._relay_site == site:
-            if self._cuts.write_at_s < math.inf:  # Restarted owners await the unreachable routers.
+            # Restarted owners await the unreachable routers.
+            if is_on_floor and self._cuts.write_at_s < math.inf:
                 self._cuts.write_cut(self._config.network.topology, now_s)
             elif fallback.is_revocation_due(*arguments):
-                logger.warning("no router of the slice has grants; revoking all loans")
+                logger.warning("the slice gets no grants; revoking all loans")
+                self._probe, self._shares_change_at_s = None, now_s
                 self._revocation.revoke_loans(now_s + timing.floor_lease_s)
         self._update_advertisements(now_s)
+
+    def _needs_loans_back(self) -> bool:
+        """Return whether it is a relay that has lent, and that another router could answer."""
+        site, units = self._config.site, np.frombuffer(self.shares.granted_units, "<u2")
+        is_current = len(units) == len(self._held.provisioned_units)
+        if not is_current or self._relay_site != site or self._find_responder(site) is None:
+            return False
+        return bool(((units > 0) & (units < self._held.provisioned_units)).any())
+
+    def _update_request(self, now_s: float) -> None:
+        if self._probe and not self._needs_loans_back():
+            self._probe = None
+        request = self._probe
+        if self._request:
+            self._held.expire_floor(self._view.is_reachable, now_s)
+            request = self._request if self._find_limited_owners(now_s).any() else request
+            self._request = self._request if self._held.is_on_floor.any() else None
+        self._fallback.set_request(request if self._is_active else None, now_s)
 
     def _update_shares(self, now_s: float) -> None:
         if now_s < self._shares_change_at_s:
             return
         held, revocation, margin_s = self._held, self._revocation, self._timing.clock_margin_s
-        if self._request:
-            held.expire_floor(self._view.is_reachable, now_s)
-            is_limited = self._find_limited_owners(now_s).any()
-            self._fallback.set_request(
-                self._request if is_limited and self._is_active else None, now_s
-            )
-            self._request = self._request if held.is_on_floor.any() else None
+        self._update_request(now_s)
         units, expires_at_s, changes_at_s = held.compute_units(
             now_s, revocation.revoked_until_s, revocation.released_until_s
         )

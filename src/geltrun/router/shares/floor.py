@@ -3,6 +3,9 @@
 It floods its request, and the first other router of its slice floods a copy of its grants. That
 costs two advertisements, and ends no loan. If that router has no grants either, the relay revokes
 the loans (see ``revocation``).
+
+A relay also floods a request if a link fails and no share message follows: its slice may have lent
+the only remaining route. A copy without any share message proves an outage, and it revokes too.
 """
 
 import math
@@ -64,12 +67,14 @@ class FloorFallback:
         is_responder: Callable[[GrantRequest], bool],
         build_copy: Callable[[tuple[GrantRequest, ...]], GrantCopy],
         now_s: float,
-    ) -> None:
+    ) -> bool:
+        """Return whether it has answered any."""
         if now_s >= self._answer_at_s:
             if requests := tuple(filter(is_responder, self._unanswered.values())):
                 self._flooded.flood_value(RecordKind.COPY, build_copy(requests), now_s)
                 self._answered_at_s = now_s
             self._unanswered, self._answer_at_s = {}, math.inf
+        return self._answered_at_s == now_s
 
     def flood_request(self, has_responder: bool, is_overloaded: bool, now_s: float) -> None:
         if now_s >= self._request_at_s:
