@@ -241,9 +241,8 @@ class Synchronizer:
             self.damper.forget_failures(self.bundles.get(neighbour, frozenset()))
             self._unsynchronized_neighbours.add(neighbour)
             self._heal_checks.record_neighbour_start(neighbour)
-        elif neighbour in self._unsynchronized_neighbours:  # It checks its clock by an update.
-            self._unsynchronized_neighbours.remove(neighbour)
-            self.witnesses.receivers.add(neighbour)
+        else:
+            self._record_synchronized_neighbour(neighbour)
         if self._adjacencies.get(neighbour) is not AdjacencyState.UP:
             return  # An update that precedes an awaited response may date from before a stop.
         is_voting = not self._awaits_first_responses
@@ -258,6 +257,8 @@ class Synchronizer:
     ) -> None:
         self.witnesses.record_update(neighbour, response)
         self.probes.end_wait(neighbour)
+        if response.is_synchronized:  # The response can be the only update that says so.
+            self._record_synchronized_neighbour(neighbour)
         if now_s - round_trip_s < self._get_heal_time(neighbour) - TIME_RESOLUTION_S:
             return  # The request lacked what this router has learnt while the bundle was down.
         self._is_neighbour_signal_unknown[neighbour] = response.is_signal_unknown
@@ -392,6 +393,11 @@ class Synchronizer:
             settle_duration_s=max(self.settle_at_s - now_s, 0.0),
             lost_sequence=self.witnesses.lost_sequence,
         )
+
+    def _record_synchronized_neighbour(self, neighbour: int) -> None:
+        if neighbour in self._unsynchronized_neighbours:  # It checks its clock by an update.
+            self._unsynchronized_neighbours.remove(neighbour)
+            self.witnesses.receivers.add(neighbour)
 
     def _desynchronize(self, state: SynchronizationState) -> None:
         self.state, self._has_synchronized_response = state, False
