@@ -52,7 +52,10 @@ def find_role(process: psutil.Process, parent_role: str) -> str:
         with suppress(OSError):
             if match := NODE_PATTERN.search(str(link.readlink())):
                 return match[1] if parent_role == "fork server" else "command"
-    return "fork server" if "fork_server" in " ".join(process.cmdline()) else "command"
+    command = " ".join(process.cmdline())
+    if "solver_server" in command:
+        return "solver"
+    return "fork server" if "fork_server" in command else "command"
 
 
 def record_profile(directory: Path, command: list[str], has_stacks: bool) -> int:

@@ -47,6 +47,7 @@ class NodeContext:
     listen_address: str
     sample_sources: list[SampleSource] = field(default_factory=list)  # called at each scrape
     unix_peers: frozenset[NodeId] = frozenset()  # whose streams use Unix sockets
+    solver_server_path: str = ""  # see lab.supervisor.solver_server
     call_counts: Counter[str] = field(default_factory=Counter)  # of the open calls, by caller
     # The TCP peer of each relayed gRPC connection, by the name that gRPC gives that connection.
     relayed_peers: dict[str, str] = field(default_factory=dict)

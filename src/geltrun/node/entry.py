@@ -58,6 +58,7 @@ class NodeOptions:
     is_insecure: bool = False
     unix_peers: frozenset[NodeId] = frozenset()  # the nodes of its supervisor, including itself
     retained_log_mib: int = DEFAULT_RETAINED_MIB
+    solver_server_path: str = ""  # of its supervisor
 
     @property
     def data_directory(self) -> Path:
@@ -214,6 +215,7 @@ async def _serve_node(
         entry.address,
         sources,
         options.unix_peers,
+        options.solver_server_path,
     )
     with closing(event_log), serve_metrics(entry.host, entry.metrics_port, sources, tls):
         await serve(context)

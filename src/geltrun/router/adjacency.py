@@ -9,6 +9,7 @@ import asyncio
 import logging
 import math
 import secrets
+import time
 from collections.abc import AsyncGenerator, Callable, Iterable
 from contextlib import suppress
 from dataclasses import replace
@@ -164,7 +165,7 @@ class Adjacency:
                 self._is_update_due.clear()
                 hello_interval_s = self.liveness.get_hello_interval()
                 yield self._build_update()
-                timer = call_later(hello_interval_s, self._is_update_due.set)
+                timer = call_later(_align_hello(hello_interval_s), self._is_update_due.set)
                 await self._is_update_due.wait()
                 timer.cancel()
         finally:
@@ -192,6 +193,11 @@ class Adjacency:
             response_id=response_id,
             responds_in_stream=True,
         )
+
+
+def _align_hello(interval_s: float) -> float:
+    """Return a delay of up to ``interval_s``, so that a machine's hellos share their wake-ups."""
+    return interval_s - time.monotonic() % (interval_s / 2) if interval_s < math.inf else math.inf
 
 
 async def _wait_for_event(event: asyncio.Event, timeout_s: float) -> None:

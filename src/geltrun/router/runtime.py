@@ -62,6 +62,7 @@ class RouterRuntime:
         load_config: LoadConfig = refuse_migration,
         send_share_message: Callable[[int, ShareMessage], None] = lambda *_: None,
         locked_at_monotonic_s: float = math.inf,
+        solver_server_path: str = "",
     ) -> None:
         """No other process of this router has run since ``locked_at_monotonic_s``.
 
@@ -89,7 +90,10 @@ class RouterRuntime:
         self._core.synchronizer.set_signal_unknown(not self._core.is_first_start)
         self._sequencer = Sequencer(self._core, node_clock)
         self._solver = SolverProcess(
-            settings.class_priority, self._sequencer.get_relay_rank, self._receive_bid
+            settings.class_priority,
+            self._sequencer.get_relay_rank,
+            self._receive_bid,
+            solver_server_path,
         )
         self._overload = OverloadDetector()
         self._send_share_message = send_share_message

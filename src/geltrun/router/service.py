@@ -92,6 +92,7 @@ class RouterService:
             self._load_config,
             self._shares.send_message,
             locked_at_monotonic_s,
+            context.solver_server_path,
         )
         self._states = StateReader(
             self._runtime.get_state, self._runtime.get_control_state, self._data_plane.is_emulated

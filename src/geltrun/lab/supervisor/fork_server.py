@@ -39,6 +39,8 @@ ROUTER_NICENESS = 12
 # cycle 0 the network waits for the controllers instead, so the value does not apply.
 START_NICENESS = 6
 START_DURATION_S = 6.0
+# A relay has the work of its whole slice, and every transfer of shares waits for it.
+RELAY_NICENESS = 2
 MAX_REQUEST_BYTES = 32
 MAX_ERROR_LENGTH = 2000
 
@@ -51,6 +53,7 @@ class NodeJob:
     load_role: RoleLoader
     faults: Sequence[Fault]
     waits_for_start: bool  # Once loaded, the node serves only after another message.
+    is_relay: bool = False  # or the standby of one
 
 
 def serve_fork_requests(descriptor: int) -> None:
@@ -114,10 +117,13 @@ def _lower_priority(parent_thread_id: int) -> None:
 def _run_job(job: NodeJob, connection: Connection, completion_flag: CompletionFlag) -> None:
     options, faults = job.options, job.faults
     is_router = options.node.role is Role.ROUTER
-    has_start_priority = is_router and not is_before_first_cycle(options.directory)
+    has_start_priority = (
+        is_router and not job.is_relay and not is_before_first_cycle(options.directory)
+    )
     if is_router:
         parent_thread_id = start_parent_thread()
-        os.nice(START_NICENESS if has_start_priority else ROUTER_NICENESS)
+        niceness = START_NICENESS if has_start_priority else ROUTER_NICENESS
+        os.nice(RELAY_NICENESS if job.is_relay else niceness)
     if any(fault.kind in (FaultKind.CLOCK_STEP, FaultKind.ROUTER_POWER_LOSS) for fault in faults):
         HostFaults(options).intercept_system_calls()
     rogue_faults = [fault for fault in faults if fault.kind is FaultKind.CONTROLLER_ROGUE]

@@ -22,10 +22,12 @@ from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory, wri
 
 MIN_CONNECT_TIME_S = 1.5
 # CPU time of all nodes to start serving, connect, fence the routers and propagate the first flows.
-CONNECT_CPU_S_PER_ARC = 0.05
+CONNECT_CPU_S = 2.0
+CONNECT_CPU_S_PER_ARC = 0.02
 # Memory is sampled this long before each cycle's end. It locks the nodes' page tables, which would
 # delay the next rollout.
 QUIET_CYCLES = 0.25
+MAX_REPORT_DELAY_S = 3.0
 
 
 @dataclass
@@ -76,13 +78,19 @@ def _estimate_connect_time(arc_count: int, router_load_s: float) -> float:
     # The load average also counts threads that wait for other cores than this process may use.
     load_per_core = min(os.getloadavg()[0] / (os.cpu_count() or 1), 1.0)
     core_count = len(os.sched_getaffinity(0)) / (1 + load_per_core)
-    return MIN_CONNECT_TIME_S + max(router_load_s, CONNECT_CPU_S_PER_ARC * arc_count / core_count)
+    cpu_s = CONNECT_CPU_S + CONNECT_CPU_S_PER_ARC * arc_count
+    return MIN_CONNECT_TIME_S + max(router_load_s, cpu_s / core_count)
 
 
 async def _report_cycles(directory: RunDirectory, on_cycle_end: Callable[[int], None]) -> None:
     manifest = directory.read_manifest()
     for cycle in range(manifest.cycle_count):
-        await asyncio.sleep(manifest.settings.get_cycle_start(cycle + 1) - node_clock.read_time())
+        # Reading all logs would otherwise compete with the next cycle's rollout.
+        delay_s = QUIET_CYCLES * manifest.settings.cycle_s * (cycle + 1 < manifest.cycle_count)
+        report_at_s = manifest.settings.get_cycle_start(cycle + 1) + min(
+            delay_s, MAX_REPORT_DELAY_S
+        )
+        await asyncio.sleep(report_at_s - node_clock.read_time())
         await asyncio.to_thread(on_cycle_end, cycle)
 
 

@@ -33,14 +33,18 @@ from geltrun.model.errors import InputError, RunError
 from geltrun.model.events import FaultChanged, NodesStarted, NodesStopped, ProcessExited
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import ROUTER_CRASHES, Fault, FaultKind
+from geltrun.model.shares import ShareMode
 from geltrun.node.context import STORE_FILE_NAME
 from geltrun.node.entry import NodeOptions
+from geltrun.router.shares.solver_process import START_DELAYS_S
+from geltrun.router.shares.view import sort_relay_candidates
 from geltrun.storage.background_log import BackgroundEventLog
 from geltrun.storage.deployment import read_network
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.files import hold_lock
 from geltrun.storage.log_segments import Retention
-from geltrun.storage.run_directory import NODE_LOCK_NAME
+from geltrun.storage.run_directory import NODE_LOCK_NAME, RunDirectory
+from geltrun.storage.selection import DeploymentCatalog
 
 # Between two starts of a node; doubled by each of up to MAX_FAILED_STARTS failed starts in a row.
 MIN_START_INTERVAL_S = 0.5
@@ -66,6 +70,7 @@ logger = logging.getLogger(__name__)
 class _Child:
     options: NodeOptions
     faults: list[Fault]
+    is_relay: bool = False
     proxy: PartitionProxy | None = None
     lock: ExitStack | None = None
     process: NodeProcess | None = None
@@ -150,6 +155,7 @@ class Supervisor:
         ]
 
     async def run(self) -> None:
+        await self._prepare_relays()
         async with asyncio.TaskGroup() as tasks:
             for child in self._children:
                 tasks.create_task(self._supervise_child(child))
@@ -212,6 +218,19 @@ class Supervisor:
         for process in orphans:
             process.join()
         return len(orphans)
+
+    async def _prepare_relays(self) -> None:
+        """Without this, as after a later migration, the relays are only slower."""
+        if self._settings.share_mode is not ShareMode.DYNAMIC:
+            return
+        with suppress(InputError, OSError):
+            relays = await self._run_in_thread(partial(_list_relays, self._directory))
+            for child in self._children:
+                child.is_relay = child.options.node in relays
+            if sum(child.is_relay for child in self._children) > 1:
+                path = self._group.start_solver_server(self._settings.class_priority)
+                for child in self._children:
+                    child.options = replace(child.options, solver_server_path=path)
 
     async def _check_first_starts(self) -> None:
         await asyncio.wait(starts := [child.first_start for child in self._children])
@@ -278,7 +297,9 @@ class Supervisor:
             if FaultKind.CONTROLLER_PARTITION in child.fault_kinds and child.proxy is None:
                 await self._start_proxy(child)
             waits_for_start = self._on_loaded is not None
-            process = await self._group.start_node(child.options, child.faults, waits_for_start)
+            process = await self._group.start_node(
+                child.options, child.faults, waits_for_start, child.is_relay
+            )
             if waits_for_start and self._on_loaded is None:  # The others were released meanwhile.
                 process.allow_start()
         child.process = process
@@ -400,6 +421,19 @@ class Supervisor:
 
     def _run_in_thread(self, function: Callable[[], Result]) -> asyncio.Future[Result]:
         return asyncio.get_running_loop().run_in_executor(self._executor, function)
+
+
+def _list_relays(directory: RunDirectory) -> set[NodeId]:
+    """Return the routers that keep a solver process ready."""
+    network = DeploymentCatalog(directory.deployment_directory).read_active_network()
+    candidates = sort_relay_candidates(network)
+    return {
+        NodeId(Role.ROUTER, int(index))
+        for slice_index in range(network.slice_count)
+        for index in candidates[network.site_slice[candidates] == slice_index][
+            : len(START_DELAYS_S)
+        ]
+    }
 
 
 def _claim_node(child: _Child) -> NodeProcess | None:

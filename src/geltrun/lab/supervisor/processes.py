@@ -4,6 +4,7 @@ import asyncio
 import multiprocessing
 import os
 import resource
+import secrets
 import socket
 import subprocess
 import sys
@@ -21,7 +22,9 @@ from geltrun.lab.supervisor.roles import RoleLoader, load_emulated_role
 from geltrun.model.errors import RunError
 from geltrun.model.node import Role
 from geltrun.model.scenario import Fault
+from geltrun.model.shares import ClassPriority
 from geltrun.node.entry import NodeOptions
+from geltrun.node.frames.sockets import listen_unix
 from geltrun.node.peer_process import PeerProcess
 from geltrun.storage.background_log import CompletionFlag
 from geltrun.storage.run_directory import NODE_LOCK_NAME
@@ -34,6 +37,7 @@ FORK_SERVER_CODE = (
     "import sys; sys.path[:] = sys.argv[2:]; import geltrun.lab.supervisor.preload;"
     " geltrun.lab.supervisor.fork_server.serve_fork_requests(int(sys.argv[1]))"
 )
+SOLVER_SERVER_MODULE = "geltrun.lab.supervisor.solver_server"
 # It kills its process group at the end of its input, which also follows a supervisor's SIGKILL.
 WATCHDOG_SCRIPT = "trap '' HUP; read line; kill -KILL 0"
 FORK_TIMEOUT_S = 120.0  # includes the fork server's imports
@@ -128,30 +132,52 @@ class ProcessGroup:
         self, load_role: RoleLoader = load_emulated_role, has_watchdog: bool = True
     ) -> None:
         self._load_role = load_role
+        self._solver_server: subprocess.Popen[bytes] | None = None
         self._watchdog = None
         if has_watchdog:
             command = ["/bin/sh", "-c", WATCHDOG_SCRIPT]
             self._watchdog = subprocess.Popen(command, stdin=subprocess.PIPE, process_group=0)
-        group_id = self._watchdog.pid if self._watchdog else os.getpgrp()
+        self._group_id = group_id = self._watchdog.pid if self._watchdog else os.getpgrp()
         # By whether it forks routers, which must not have the solver in their memory.
         self._servers = {is_router: _ForkServer(group_id) for is_router in (False, True)}
 
     async def start_node(
-        self, options: NodeOptions, faults: Sequence[Fault] = (), waits_for_start: bool = False
+        self,
+        options: NodeOptions,
+        faults: Sequence[Fault] = (),
+        waits_for_start: bool = False,
+        is_relay: bool = False,
     ) -> NodeProcess:
         """If this fails or is cancelled, the child exits without running the node."""
         server = self._servers[options.node.role is Role.ROUTER]
         with ExitStack() as stack:
             try:
                 process, connection, flag = await server.fork_child(options.node.role, stack)
-                connection.send(NodeJob(options, self._load_role, faults, waits_for_start))
+                connection.send(
+                    NodeJob(options, self._load_role, faults, waits_for_start, is_relay)
+                )
             except (EOFError, OSError, psutil.Error) as error:
                 raise RunError(f"the fork server failed: {error!r}") from error
             stack.pop_all()
         return NodeProcess(process, connection, flag)
 
+    def start_solver_server(self, priority: ClassPriority) -> str:
+        """Return the path of its socket."""
+        with listen_unix(path := f"\0geltrun-solvers-{secrets.token_hex(16)}") as listener:
+            command = [sys.executable, "-P", "-m", SOLVER_SERVER_MODULE]
+            self._solver_server = subprocess.Popen(
+                [*command, str(listener.fileno()), priority],
+                stdin=subprocess.PIPE,
+                pass_fds=[listener.fileno()],
+                process_group=self._group_id,
+            )
+        return path
+
     def close(self) -> None:
         """A watchdog kills every process of the group."""
+        if self._solver_server:
+            self._solver_server.kill()
+            self._solver_server.communicate()
         for server in self._servers.values():
             server.stop()
         if self._watchdog:

@@ -161,6 +161,8 @@ class NodeChannel:
         self._entry = connector.inventory.get_entry(node)
         connector.check_addresses(Inventory({str(node): self._entry}))
         self._idle_clients: list[_Client] = []
+        self._retry_lock = asyncio.Lock()
+        self._backoff_s = 0.0  # unless the last attempt to connect has failed
         self._timeouts: set[asyncio.Timeout] = set()  # of the calls that wait
         self._is_closed = False
 
@@ -277,20 +279,31 @@ class NodeChannel:
             self._timeouts.discard(timeout)
 
     async def _take_client(self, waits_for_ready: bool) -> _Client:
-        backoff_s = MIN_BACKOFF_S
-        while True:
-            while self._idle_clients:
-                if (client := self._idle_clients.pop()).is_open:
-                    return client
-                await client.aclose()
-            try:
-                return await self._connect_tcp()
-            except OSError as error:
-                if not waits_for_ready:
-                    detail = f"cannot connect to {self._entry.address}: {error!r}"
-                    raise _build_error(grpc.StatusCode.UNAVAILABLE, detail) from error
-            await asyncio.sleep(backoff_s * random.uniform(1 - BACKOFF_JITTER, 1 + BACKOFF_JITTER))
-            backoff_s = min(BACKOFF_MULTIPLIER * backoff_s, MAX_BACKOFF_S)
+        """While the server is down, only one of the calls that wait for it tries to connect."""
+        try:
+            if not (waits_for_ready and self._retry_lock.locked()):
+                return await self._reuse_or_connect()
+        except OSError as error:
+            if not waits_for_ready:
+                detail = f"cannot connect to {self._entry.address}: {error!r}"
+                raise _build_error(grpc.StatusCode.UNAVAILABLE, detail) from error
+            self._backoff_s = self._backoff_s or MIN_BACKOFF_S
+        async with self._retry_lock:
+            while True:
+                jitter = random.uniform(1 - BACKOFF_JITTER, 1 + BACKOFF_JITTER)
+                await asyncio.sleep(self._backoff_s * jitter)
+                with suppress(OSError):
+                    return await self._reuse_or_connect()
+                backoff_s = max(BACKOFF_MULTIPLIER * self._backoff_s, MIN_BACKOFF_S)
+                self._backoff_s = min(backoff_s, MAX_BACKOFF_S)
+
+    async def _reuse_or_connect(self) -> _Client:
+        while self._idle_clients:
+            if (client := self._idle_clients.pop()).is_open:
+                return client
+            await client.aclose()
+        client, self._backoff_s = await self._connect_tcp(), 0.0
+        return client
 
     def _connect_unix(self, record_process_id: Callable[[int], None]) -> _FrameClient | None:
         path = get_socket_path(self._connector.authenticator.cluster_id, self._entry.address)
