@@ -71,11 +71,13 @@ class PathFinder:
         self, arc_weight: FloatArray, max_weight: FloatArray | float = np.inf
     ) -> PathSet:
         """Return each demand's path of least weight, if that is below ``max_weight``."""
-        pairs, weight = (
-            (self.demands.source, self.demands.target),
-            self._close_dead_arcs(arc_weight),
-        )
-        return search_paths(self.network.topology, weight, *pairs, max_weight, self.constraints)[0]
+        demands, weight = self.demands, self._close_dead_arcs(arc_weight)
+        is_searched = np.broadcast_to(max_weight, len(demands.source)) > 0
+        index = slice(None) if is_searched.all() else np.flatnonzero(is_searched)
+        pairs = demands.source[index], demands.target[index]
+        max_weight = max_weight[index] if isinstance(max_weight, np.ndarray) else max_weight
+        paths, _ = search_paths(self.network.topology, weight, *pairs, max_weight, self.constraints)
+        return replace(paths, demand_offset=paths.demand_offset.take(build_offsets(is_searched.view(np.int8))))
 
     def find_last_hop_paths(
         self, arc_weight: FloatArray, budget_gbps: FloatArray, path_count: IntArray
