@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+import sys
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, aclosing, suppress
 from functools import partial
@@ -48,6 +49,9 @@ MAX_SLEEP_S = 0.5
 # The feed holds an early request until the cycle starts, which saves half a round trip.
 READ_LEAD_S = 1.0
 _CALL_ERRORS = grpc.aio.AioRpcError, InputError
+
+# A solve releases the GIL hundreds of times, and a busy event loop then keeps it for this long.
+SWITCH_INTERVAL_S = 2e-5
 
 logger = logging.getLogger(__name__)
 
@@ -321,6 +325,7 @@ class ControllerRuntime:
             self._requests_in_flight.remove(request)
 
     async def _run_planning_job(self, job: PlanningJob) -> None:
+        sys.setswitchinterval(SWITCH_INTERVAL_S)
         result = await asyncio.to_thread(job.run)
         self._core.finish_planning(result, node_clock.read_time())
         self._has_input.set()

@@ -77,7 +77,9 @@ class PathFinder:
         pairs = demands.source[index], demands.target[index]
         max_weight = max_weight[index] if isinstance(max_weight, np.ndarray) else max_weight
         paths, _ = search_paths(self.network.topology, weight, *pairs, max_weight, self.constraints)
-        return replace(paths, demand_offset=paths.demand_offset.take(build_offsets(is_searched.view(np.int8))))
+        return replace(
+            paths, demand_offset=paths.demand_offset.take(build_offsets(is_searched.view(np.int8)))
+        )
 
     def find_last_hop_paths(
         self, arc_weight: FloatArray, budget_gbps: FloatArray, path_count: IntArray
