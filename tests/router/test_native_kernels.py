@@ -1,5 +1,6 @@
 """A fit gives the same result as machine code and on numpy, and a bad cache entry is a miss."""
 
+import copy
 import os
 import subprocess
 import sys
@@ -51,6 +52,16 @@ def test_a_budget_that_is_too_short_raises_instead_of_reading_past_its_end():
     fitter = PolicyFitter(build_policies([[[0, 1, 2]]], [1], [5]), None)
     with pytest.raises(ValueError, match="route_traffic failed on arrays of shapes"):
         fitting.route_traffic(fitter._traffic, np.ones(1), np.ones(1), np.ones(2))
+
+
+def test_a_copied_fitter_does_not_use_the_memory_of_the_original():
+    policies, budget_gbps, offered_gbps = draw_instance(np.random.default_rng(3), False)
+    fitter = PolicyFitter(policies, None)
+    fitter.set_offered(offered_gbps)
+    arguments = budget_gbps[fitter.arcs], fitter.compute_latency(frozenset())
+    expected, copied = fitter.fit_budget(*arguments), copy.deepcopy(fitter)
+    fitter._paths.packed_indexes[:] = 0
+    assert copied.fit_budget(*arguments).digest == expected.digest
 
 
 def test_fits_release_their_memory():

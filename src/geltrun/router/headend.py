@@ -131,7 +131,7 @@ class PolicyFitter:
         is_within_budget = bool((self._limit_load_gbps <= budget_gbps).all())
         limit_gbps = np.minimum(policies.rate_limit_gbps, budget_gbps.sum() + 1.0)
         if arc_latency_ms is not (traffic := self._traffic).arc_latency_ms:
-            self._traffic = traffic = replace(traffic, arc_latency_ms=arc_latency_ms)
+            self._traffic = traffic = traffic._replace(arc_latency_ms=arc_latency_ms)
         is_unbounded, unbounded_gbps = np.zeros(paths.path_count, bool), 0.0
         if policies.has_classes:
             is_unbounded = (policies.policy_class == TrafficClass.INTERACTIVE)[paths.path_demand]
@@ -151,12 +151,10 @@ class PolicyFitter:
         ):
             return policies
         result = compute_limits(traffic, flow_gbps, demand_gbps, limit_gbps, budget_gbps)
-        weight, limit_gbps = (
-            result[: paths.path_count].astype(np.uint32),
-            result[paths.path_count :],
-        )
+        weight = result[: paths.path_count].astype(np.uint32)
+        limit_gbps = result[paths.path_count :].copy()
         return PolicyTable(
-            policies.endpoint, limit_gbps.copy(), policies.paths, weight, policies.traffic_class
+            policies.endpoint, limit_gbps, policies.paths, weight, policies.traffic_class
         )
 
     def avoid_dead_arcs(self, capacity_gbps: FloatArray) -> PolicyTable:

@@ -182,8 +182,14 @@ def _read_traffic(descriptors: Any) -> _Traffic:
 
 
 def _read_floats(descriptors: Any, index: int) -> Any:
-    """Index 0 is the result, and the arguments follow."""
-    return _read_array(descriptors, _TRAFFIC_ARRAY_COUNT + index, np.float64)
+    """Index 0 is the traffic."""
+    return _read_array(descriptors, _TRAFFIC_ARRAY_COUNT + index - 1, np.float64)
+
+
+def _read_result(descriptors: Any) -> Any:
+    """Return the three float arrays of the traffic as one."""
+    length = descriptors[7] + descriptors[9] + descriptors[11]
+    return numba.carray(_convert_to_pointer(descriptors[6]), length, np.float64)
 
 
 def _compile_entry(kernel: Kernel) -> tuple[str, str]:
@@ -198,7 +204,7 @@ def _compile_entry(kernel: Kernel) -> tuple[str, str]:
             _read_floats(descriptors, min(3, argument_count - 1)),
             _read_floats(descriptors, min(4, argument_count - 1)),
         )
-        values, result = function(*arguments[:argument_count]), _read_floats(descriptors, 0)
+        values, result = function(*arguments[:argument_count]), _read_result(descriptors)
         for index in range(len(values)):
             result[index] = values[index]
         return len(values)
@@ -224,6 +230,7 @@ def compile_kernels() -> bytes:
         _read_array,
         _read_traffic,
         _read_floats,
+        _read_result,
         *(e.function for e in fitting.KERNELS),
     }
     for module in packing, plan, fitting:

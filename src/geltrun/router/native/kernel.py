@@ -2,10 +2,9 @@
 
 import ctypes
 import struct
-from collections.abc import Callable
-from dataclasses import dataclass
+from collections.abc import Callable, Sequence
 from functools import cached_property
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -28,30 +27,24 @@ class LocalPaths(PathSet):
     def hop_path(self) -> IntArray:
         return np.arange(self.path_count).repeat(compute_row_lengths(self.path_offset))
 
+    @cached_property
+    def packed_indexes(self) -> IntArray:
+        return np.concatenate([self.arc, self.hop_path, self.path_demand], dtype=np.int64)
+
     def select_demands(self, demands: IntArray) -> "LocalPaths":
         paths = super().select_demands(demands)
         return LocalPaths(paths.demand_offset, paths.path_offset, paths.arc)
 
 
-@dataclass(frozen=True, eq=False)
-class Traffic:
+class Traffic(NamedTuple):
     paths: LocalPaths
     split: FloatArray  # [path], as planned
     arc_latency_ms: FloatArray
     demand_gbps: FloatArray  # [policy]
 
-    @cached_property
-    def arguments(self) -> tuple[list[Any], list[int]]:
-        """Its arrays in the order of ``compiler._read_traffic``, and their descriptors."""
-        paths = self.paths
-        indexes = paths.arc, paths.hop_path, paths.path_demand
-        arrays = [np.ascontiguousarray(each, np.int64) for each in indexes]
-        arrays += _convert_to_floats(self.split, self.arc_latency_ms, self.demand_gbps)
-        return arrays, _describe_arrays(arrays)
-
 
 class Kernel:
-    """It returns one array, of at most as many elements as the arcs, paths and demands together."""
+    """It returns one array, which overwrites the packed copy of the traffic's three arrays."""
 
     def __init__(self, function: Callable[..., FloatArray]) -> None:
         self.function = function
@@ -61,23 +54,27 @@ class Kernel:
     def __call__(
         self, traffic: Traffic, *arguments: BoolArray | FloatArray | IntArray
     ) -> FloatArray:
-        arrays = _convert_to_floats(*arguments)
         if self.machine_code is None:
-            return self.function(traffic, *arrays)
-        paths = traffic.paths
-        result = np.empty(len(traffic.arc_latency_ms) + paths.path_count + paths.demand_count)
-        descriptors = traffic.arguments[1] + _describe_arrays([result, *arrays])
+            return self.function(traffic, *(np.asarray(each, np.float64) for each in arguments))
+        arrays = *traffic[1:], *arguments
+        paths, buffer = traffic.paths, np.concatenate(arrays, dtype=np.float64)
+        indexes = paths.arc, paths.hop_path, paths.path_demand
+        descriptors = _describe_parts(paths.packed_indexes, indexes)
+        descriptors += _describe_parts(buffer, arrays)
         length, exception = ctypes.c_int64(), ctypes.c_void_p()
         packed = struct.pack(f"{len(descriptors)}q", *descriptors)
         if self.machine_code(ctypes.byref(length), ctypes.byref(exception), packed):
-            shapes = [each.shape for each in traffic.arguments[0] + arrays]
+            shapes = [each.shape for each in arrays]
             raise ValueError(f"{self.function.__name__} failed on arrays of shapes {shapes}")
-        return result[: length.value].copy()
+        result: FloatArray = buffer[: length.value].copy()
+        return result
 
 
-def _convert_to_floats(*arrays: Any) -> list[Any]:
-    return [np.ascontiguousarray(array, np.float64) for array in arrays]
-
-
-def _describe_arrays(arrays: list[Any]) -> list[int]:
-    return [value for array in arrays for value in (array.ctypes.data, array.size)]
+def _describe_parts(buffer: Any, arrays: Sequence[Any]) -> list[int]:
+    """Return the address and length of each of ``arrays`` in ``buffer``, their concatenation."""
+    descriptors: list[int] = []
+    address = buffer.ctypes.data
+    for array in arrays:
+        descriptors += address, len(array)
+        address += buffer.itemsize * len(array)
+    return descriptors
