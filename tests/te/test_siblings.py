@@ -11,8 +11,11 @@ from geltrun.controller.scheduler import PlanningScheduler
 from geltrun.model.ingress import MOVE_DELAY_S, split_demands
 from geltrun.model.link_state import LinkState
 from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.model.shares import RouterShares
 from geltrun.model.traffic import BYTES_PER_GIGABIT, CounterReads, Demands, TrafficSeries
+from geltrun.router.forwarding import Forwarding, ForwardingInputs
 from geltrun.router.headend import fit_policies
+from geltrun.router.lease import RouterRecord
 from geltrun.te.planner import Planner
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from tests.solver.test_anycast import build_router_topology
@@ -120,3 +123,28 @@ def test_no_plan_takes_the_allowance_of_a_withdrawn_router_before_its_traffic_mo
     drained = LinkState(drained_sites=frozenset([2]))
     scheduler.set_link_state(replace(drained, withdrawn_routers=frozenset([2])), 50.0)
     assert scheduler.get_start_time(50.0) == pytest.approx(50.0 + MOVE_DELAY_S)
+
+
+@pytest.mark.parametrize(
+    "link_state",
+    [
+        LinkState(withdrawn_routers=frozenset([1])),
+        LinkState(down_links=frozenset(TOPOLOGY.find_router_links(1))),
+    ],
+)
+def test_headend_raises_its_limit_before_a_siblings_traffic_arrives(deployment, link_state):
+    def update_forwarding(link_state, now_s):
+        shares = RouterShares(b"", config.policer_share)
+        inputs = config, RouterRecord(0), link_state, shares, True, now_s
+        forwarding.update(ForwardingInputs(*inputs, frozenset(), frozenset(), frozenset()))
+        return forwarding.policies.rate_limit_gbps[0]
+
+    config = deployment.build_router_config(0)
+    forwarding = Forwarding(ClusterSettings(), lambda event: None)
+    forwarding.set_offered(np.array([0.0, 40.0, 0.0]), 0.0)
+    update_forwarding(LinkState(), 0.0)
+    limit_gbps = update_forwarding(LinkState(), 1.0)
+    assert 40 <= limit_gbps < 58
+    assert (update_forwarding(link_state, 5.0) > 58) == (not link_state.down_links)
+    assert update_forwarding(LinkState(), 5.2) > 58
+    assert forwarding.next_deadline_s == pytest.approx(7.0)

@@ -6,6 +6,7 @@ Invariants:
    The allowance in force is the plan's, times the slice's current share over its provisioned one.
 2. A fit is a pure function of the record, lease state, link state, shares and offered rates. It
    never starts from earlier policies, so the order of inputs does not matter once they settle.
+   For the seconds of a move, the rates include the part of a sibling that leaves service.
    Policies that still fit a changed budget stay in force for at most ``MAX_REFIT_DELAY_S``.
 3. Unless ``admits_traffic`` is set, the policies keep their paths and have rate limits of 0.
 """
@@ -20,6 +21,7 @@ import numpy as np
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
+from geltrun.model.ingress import MOVE_DELAY_S
 from geltrun.model.link_state import LinkState
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.plan import (
@@ -36,6 +38,7 @@ from geltrun.model.shares import RouterShares
 from geltrun.router import migration
 from geltrun.router.budget import RoutingBudget
 from geltrun.router.headend import PolicyFitter
+from geltrun.router.ingress import SiblingMoves
 from geltrun.router.lease import RouterRecord
 
 # A headend needs this long to measure a change of its offered rates and to reprogram its policers.
@@ -72,6 +75,7 @@ class Forwarding:
         self._offered_gbps: FloatArray = np.zeros(0)
         self._measured_gbps: FloatArray = self._offered_gbps
         self._meter_at_s = math.inf
+        self._moves: SiblingMoves | None = None
         self._refit_at_s = math.inf  # of a deferred refit
         # What the routing and its budget were last computed from.
         self._routing_key: object = None
@@ -115,7 +119,9 @@ class Forwarding:
         config, record, link_state, shares, admits_traffic, now_s, delayed_sites, *drains = inputs
         self._inputs = inputs
         self.kind, lease_end_s = record.get_lease_state(now_s)
+        moves = self._anticipate_move(inputs)
         if now_s >= self._meter_at_s:
+            moves.record_metering()
             self._measured_gbps, self._meter_at_s = self._offered_gbps, math.inf
             self._fit = self._budget_key = None
         if now_s >= self._refit_at_s:
@@ -189,6 +195,17 @@ class Forwarding:
             kind, version = ForwardingKind.REPAIR, self._inputs.record.version
             self._log(events.ForwardingChanged(expires_at_s, kind, version, self._policies))
             self._fit = self._budget_key = None
+
+    def _anticipate_move(self, inputs: ForwardingInputs) -> SiblingMoves:
+        """Raise the measured rates by a leaving sibling's part, and meter them after the move."""
+        topology, settings = inputs.config.network.topology, self._settings
+        if not self._moves or self._moves.topology is not topology:
+            self._moves = SiblingMoves(topology, inputs.config.site)
+        if (factor := self._moves.record_link_state(inputs.link_state)) > 1:
+            self._measured_gbps, self._fit = factor * self._measured_gbps, None
+            delay_s = MOVE_DELAY_S + METERING_DELAY_SCENARIO_S
+            self._meter_at_s = inputs.now_s + delay_s * settings.cycle_s / settings.interval_s
+        return self._moves
 
     def _update_policies(self, kind: ForwardingKind, now_s: float) -> None:
         config, version = self._inputs.config, self._inputs.record.version

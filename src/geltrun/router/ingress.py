@@ -2,6 +2,7 @@
 
 from geltrun.model.ingress import IngressState, find_routers_in_service
 from geltrun.model.link_state import LinkState, LinkStateDatabase
+from geltrun.model.topology import Topology
 
 
 class IngressAnnouncement:
@@ -27,3 +28,33 @@ class IngressAnnouncement:
             unusable_links = link_state.down_links | link_state.drained_links
             self._has_exit = bool(find_routers_in_service(topology, unusable_links)[self._router])
         return IngressState.READY if has_policies and self._has_exit else IngressState.UNREADY
+
+
+class SiblingMoves:
+    """Predicts the rise of a router's traffic when its siblings leave service.
+
+    Link state shows that before the traffic moves, and the router's meter only afterwards.
+    """
+
+    def __init__(self, topology: Topology, router: int) -> None:
+        self.topology = topology
+        self._sibling_links = {
+            each: frozenset(topology.find_router_links(each)) - topology.retired_links
+            for each in topology.find_site_routers(topology.router_site[router])
+            if each != router
+        }
+        self._ingress_count = 0  # by the last link state
+        self._expected_count = 0  # the least since the traffic was last metered
+
+    def record_link_state(self, link_state: LinkState) -> float:
+        """Return the factor by which the traffic will rise; 1 if it will not."""
+        self._ingress_count = 1 + sum(
+            sibling not in link_state.withdrawn_routers and not links <= link_state.down_links
+            for sibling, links in self._sibling_links.items()
+        )
+        factor = max(self._expected_count / self._ingress_count, 1.0)
+        self._expected_count = min(self._expected_count, self._ingress_count)
+        return factor
+
+    def record_metering(self) -> None:
+        self._expected_count = self._ingress_count
