@@ -293,6 +293,7 @@ class ShareAgent:
         self._held.void_loans(np.isin(range(len(self._view.is_reachable)), origins))
         self._revocation.discard_static_releases([e for e in origins if resets[e].is_dynamic])
         self._resets.set_resets(resets)
+        self._fallback.reset_at_s = now_s
         if self._resets.is_superseded:
             self._restart(now_s)
         if self._relay:

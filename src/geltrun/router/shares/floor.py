@@ -29,7 +29,7 @@ class FloorFallback:
         self._request: GrantRequest | None = None  # while the floor limits this router
         self._since_s = self._answered_at_s = -math.inf
         self._request_at_s = self._check_at_s = math.inf
-        self.link_state_at_s = -math.inf  # its last change
+        self.link_state_at_s = self.reset_at_s = -math.inf  # when each last changed
         self._request_count = 0
         self._is_flooded_copy_received = False
         self._unanswered: dict[int, GrantRequest] = {}  # of other routers, by site
@@ -78,8 +78,11 @@ class FloorFallback:
 
     def flood_request(self, has_responder: bool, is_overloaded: bool, now_s: float) -> None:
         if now_s >= self._request_at_s:
-            self._request_at_s = now_s + REQUEST_TIMEOUT_S * 2 ** max(self._request_count - 1, 0)
+            self._request_at_s = now_s + _CHECK_INTERVAL_S
             if has_responder and self._is_overdue(REQUEST_TIMEOUT_S, is_overloaded, now_s):
+                self._request_at_s = now_s + REQUEST_TIMEOUT_S * 2 ** max(
+                    self._request_count - 1, 0
+                )
                 self._flooded.flood_value(RecordKind.REQUEST, self._request, now_s)
                 self._request_count += 1
 
@@ -93,7 +96,11 @@ class FloorFallback:
 
     def is_revocation_due(self, has_responder: bool, is_overloaded: bool, now_s: float) -> bool:
         is_answered = self._is_flooded_copy_received or not has_responder
-        return is_answered and self._is_overdue(REVOCATION_TIMEOUT_S, is_overloaded, now_s + 1e-6)
+        return is_answered and self._is_overdue(REVOCATION_TIMEOUT_S, is_overloaded, now_s)
 
     def _is_overdue(self, timeout_s: float, is_overloaded: bool, now_s: float) -> bool:
-        return now_s >= self._since_s + timeout_s * (OVERLOAD_FACTOR if is_overloaded else 1)
+        """A restarted owner grants only once all routers have started, so each reset defers it."""
+        end_s = self._since_s + OVERLOAD_FACTOR * timeout_s
+        if not is_overloaded:
+            end_s = min(end_s, max(self._since_s, self.reset_at_s) + timeout_s)
+        return now_s + 1e-6 >= end_s
