@@ -6,12 +6,11 @@ from dataclasses import replace
 import numpy as np
 from msgspec import structs
 
-from geltrun.model.shares import PackedArray
 from geltrun.router.shares import floor, owner, view
 from geltrun.router.shares.cuts import CutHistory
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.hold_down import HoldDown
-from geltrun.router.shares.records import RecordChecksum, compute_grant_digest
+from geltrun.router.shares.records import RecordChecksum
 from geltrun.router.shares.relay_tables import RelayTables
 from geltrun.router.shares.reservations import ShareReservations
 from geltrun.router.shares.resets import ResetHistory
@@ -84,13 +83,7 @@ def use_loans_beyond_the_margin(monkeypatch):
 
 
 def omit_checksums(monkeypatch):
-    def merge_all_grants(held, grants, digests, *arguments):
-        digest = compute_grant_digest(held._config.deployment_hash, digests[-1])
-        grants = structs.replace(grants, digest=PackedArray.from_array(digest))
-        merge_grants(held, grants, digests, *arguments)
-
-    merge_grants = HeldGrants.merge_grants
-    monkeypatch.setattr(HeldGrants, "merge_grants", merge_all_grants)
+    monkeypatch.setattr(HeldGrants, "_find_expected", lambda _, digest, *__: digest >= 0)
     monkeypatch.setattr(
         RecordChecksum, "find_intact", lambda _, each, *digests: each.time_s[0] > -math.inf
     )

@@ -184,7 +184,7 @@ def test_traffic_crosses_an_owner_that_grants_nothing():
 def test_no_headend_acknowledges_a_grant_from_a_clock_that_is_far_ahead(issued_at_s, expected_s):
     """After the owner's correction, that would pass for an acknowledgment of its new grants."""
     held = HeldGrants(CONFIGS[1], TIMING, 0.0)
-    arrays = np.full((2, 3), issued_at_s), compute_grant_digest(CONFIGS[1].deployment_hash, 0)
+    arrays = np.full((2, 3), issued_at_s), np.full(3, compute_grant_digest(1, 0), np.uint64)
     grants = SliceGrants(*map(PackedArray.from_array, arrays), held.provisioned_units)
     held.merge_grants(grants, [0], VIEW.is_reachable, 70.0)
     assert held.renew_leases(70.0)[0, 0] == expected_s

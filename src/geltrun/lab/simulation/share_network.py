@@ -152,6 +152,7 @@ class TransitShareSpeaker(TransitSpeaker):
         self._reading_gbps: FloatArray | None = None  # until the agent has it
         self._recorded_shares = RouterShares(b"", np.zeros(0))
         self._timer_at_s = np.inf
+        self._inputs: tuple[object, ShareInputs] | None = None  # with what they depend on
         network.attach_speaker(config.site, self)
 
     def run_step(self, step: Step) -> None:
@@ -240,9 +241,10 @@ class TransitShareSpeaker(TransitSpeaker):
 
     def _build_inputs(self) -> ShareInputs:
         database, settings = self.synchronizer.database, self._network.settings
-        return ShareInputs.from_database(
-            self._config, settings, database, self.synchronizer.has_joined
-        )
+        key = database.version, database.link_state, self.synchronizer.has_joined
+        if self._inputs is None or self._inputs[0] != key:
+            self._inputs = key, ShareInputs.from_database(self._config, settings, database, key[2])
+        return self._inputs[1]
 
 
 def _have_shares_changed(recorded: RouterShares, shares: RouterShares) -> bool:

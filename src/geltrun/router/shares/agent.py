@@ -290,7 +290,8 @@ class ShareAgent:
         resets = self._inputs.resets
         times_s = {site: reset.time_s for site, reset in previous.items()}
         origins = [site for site, e in resets.items() if e.time_s > times_s.get(site, -math.inf)]
-        self._held.void_loans(np.isin(range(len(self._view.is_reachable)), origins))
+        for origin in origins:
+            self._held.void_loans(origin, resets[origin].time_s)
         self._revocation.discard_static_releases([e for e in origins if resets[e].is_dynamic])
         self._resets.set_resets(resets)
         self._fallback.reset_at_s = now_s

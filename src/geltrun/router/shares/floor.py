@@ -102,5 +102,6 @@ class FloorFallback:
         """A restarted owner grants only once all routers have started, so each reset defers it."""
         end_s = self._since_s + OVERLOAD_FACTOR * timeout_s
         if not is_overloaded:
-            end_s = min(end_s, max(self._since_s, self.reset_at_s) + timeout_s)
+            start_s = max(self._since_s, self.reset_at_s - _CHECK_INTERVAL_S)
+            end_s = min(end_s, start_s + timeout_s)
         return now_s + 1e-6 >= end_s

@@ -40,6 +40,7 @@ class HeldGrants:
     def __init__(self, config: ShareConfig, timing: ShareTiming, start_at_s: float) -> None:
         """Hold the implicit grant of the provisioned shares at ``start_at_s``; none at -inf."""
         self._timing = timing
+        self._units_key: list[bytes]  # what ``_units`` and ``_is_borrowing`` were computed from
         self._load_config(config)
         self._share_units = self.provisioned_units
         # Each owner's grant expires at its own time, and costs a refit. To share one, loans may be
@@ -71,9 +72,11 @@ class HeldGrants:
         self._time_s[_LOAN_END, is_changed] = -math.inf
         return bool(is_changed.any())
 
-    def void_loans(self, is_restarted: BoolArray) -> None:
-        self._time_s[_LOAN_END, is_restarted] = -math.inf
-        self._time_s[_VOID, is_restarted] = self._time_s[_ISSUED, is_restarted]
+    def void_loans(self, owner: int, reset_at_s: float) -> None:
+        """A grant from after the owner's restart can arrive before its reset."""
+        held_s = self._time_s
+        if owner < held_s.shape[1] and held_s[_ISSUED, owner] < reset_at_s:
+            held_s[_LOAN_END, owner], held_s[_VOID, owner] = -math.inf, held_s[_ISSUED, owner]
 
     def start_floor(self, is_started: BoolArray, now_s: float) -> float:
         """Return when the others have heard of this router's return, on any of their clocks."""
@@ -132,9 +135,8 @@ class HeldGrants:
         share_units = grants.share_units
         if (len(digest), len(share_units)) != (held_s.shape[1], len(self._arc_owner)):
             return  # The sender is at another step of a migration.
-        expected = compute_grant_digest(self._config.deployment_hash, np.array(digests)[:, None])
         issued_at_s, loan_end_s = grants.time_s.to_array()
-        is_accepted = (expected == digest).any(axis=0) & (held_s[_ISSUED] <= issued_at_s)
+        is_accepted = self._find_expected(digest, digests) & (held_s[_ISSUED] <= issued_at_s)
         is_accepted &= (held_s[_VOID] < issued_at_s) & (
             issued_at_s <= now_s + timing.clock_margin_s
         )
@@ -178,18 +180,29 @@ class HeldGrants:
         is_leased = lease_end_s > np.maximum(released_until_s, now_s)
         is_loaned = ~self.find_ungranted_owners(now_s)
         is_loaned &= loan_end_s > revoked_until_s - timing.clock_margin_s
-        is_borrowed = self._share_units > self.provisioned_units
-        is_held = np.where(is_borrowed, *np.take([is_loaned, is_leased], self._arc_owner, axis=1))
-        expires_at_s = loan_end_s.take(self._arc_owner[is_borrowed & is_held]).min(initial=math.inf)
+        key = [each.tobytes() for each in (self._share_units, is_loaned, is_leased, is_limited)]
+        if key != self._units_key:  # A renewal changes only the times.
+            self._units_key = key
+            self._units, self._is_borrowing = self._select_units(is_loaned, is_leased, is_limited)
+        expires_at_s = loan_end_s[self._is_borrowing].min(initial=math.inf)
         changes_at_s = min(
             loan_end_s[is_loaned].min(initial=math.inf) - timing.expiry_guard_s,
             lease_end_s[is_leased].min(initial=math.inf) + self.expiry_batch_s,
             floor_end_s[floor_end_s > now_s].min(initial=math.inf) + self.expiry_batch_s,
         )
+        return self._units, float(expires_at_s), float(changes_at_s)
+
+    def _select_units(
+        self, is_loaned: BoolArray, is_leased: BoolArray, is_limited: BoolArray
+    ) -> tuple[IntArray, BoolArray]:
+        """Return the units by arc, and for each owner whether they include a loan."""
+        is_borrowed = self._share_units > self.provisioned_units
+        is_held = np.where(is_borrowed, *np.take([is_loaned, is_leased], self._arc_owner, axis=1))
         units = np.where(is_held, self._share_units, self.provisioned_units)
-        if is_limited.any():
-            units[is_limited.take(self._arc_owner)] = 0
-        return units, float(expires_at_s), float(changes_at_s)
+        units[is_limited.take(self._arc_owner)] = 0
+        is_borrowing = np.zeros_like(is_loaned)
+        is_borrowing[self._arc_owner[is_borrowed & is_held]] = True
+        return units, is_borrowing
 
     def find_limited_owners(self, released_until_s: FloatArray | float, now_s: float) -> BoolArray:
         """Return the owners on whose arcs the floor is in force."""
@@ -200,6 +213,14 @@ class HeldGrants:
         return_at_s = self._time_s[_LOAN_END] - self._timing.expiry_guard_s
         is_expired: BoolArray = return_at_s <= now_s + self.expiry_batch_s
         return is_expired | self.is_on_floor
+
+    def _find_expected(self, digest: IntArray, intent_digests: Sequence[int]) -> BoolArray:
+        """Return for each owner whether its ``digest`` has its deployments and known records."""
+        intent_digest = digest ^ self._deployment_digest
+        is_expected = np.zeros(len(digest), bool)
+        for each in intent_digests:
+            is_expected |= intent_digest == each
+        return is_expected
 
     def _extend_leases(self, is_extended: BoolArray, start_s: FloatArray | float) -> None:
         """A relay's grants to itself need no network, and must not prolong a lease in an outage."""
@@ -219,4 +240,7 @@ class HeldGrants:
     def _load_config(self, config: ShareConfig) -> None:
         self._arc_owner = config.network.topology.arc_tail.astype(np.intp)
         self._config: ShareConfig = config
+        digests = [compute_grant_digest(each, 0) for each in config.deployment_hash.tolist()]
+        self._deployment_digest = np.array(digests, np.uint64)
+        self._units_key = []
         self.provisioned_units: IntArray = quantize_shares(config.own_share)

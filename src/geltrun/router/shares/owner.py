@@ -7,13 +7,15 @@ not retain, so a faulty relay can deny a loan, but takes nothing that another sl
 import math
 import zlib
 from collections.abc import Iterable
+from functools import lru_cache
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
 from geltrun.model.intent import IntentKind, IntentRecord
 from geltrun.model.messages import FrozenShares
 from geltrun.model.shares import (
+    RECORD_TIME_COUNT,
     SHARE_UNIT_COUNT,
     Records,
     RelayUpdate,
@@ -111,9 +113,8 @@ class ShareOwner:
         """
         if (records := self._acknowledgments) is None:
             return
-        relays = [view.relays.get(index, -1) for index in range(len(self._challenge_s))]
-        cut_ids = 0, view.cut.cut_id if view.cut else 0
-        digests = [[compute_relay_digest(site, cut_id) for site in relays] for cut_id in cut_ids]
+        relays = tuple(view.relays.get(index, -1) for index in range(len(self._challenge_s)))
+        digests = _list_relay_digests(relays, view.cut.cut_id if view.cut else 0)
         is_intact = self._checksum.find_intact(records, digests)[:, 0]
         if is_intact.any():
             issued_at_s, *_, challenge_s = time_s = records.time_s[:, :, 0]
@@ -123,8 +124,9 @@ class ShareOwner:
             share = (records.share_units + 1.0) / SHARE_UNIT_COUNT
             self._retained_share = np.where(is_newer[:, None], share, self._retained_share)
             is_new = is_intact & (challenge_s > -math.inf) & (challenge_s != self._challenge_s)
-            self._challenge_s = np.where(is_new, challenge_s, self._challenge_s)
-            self._is_challenged |= bool(is_new.any())
+            if np.count_nonzero(is_new):
+                self._challenge_s = np.where(is_new, challenge_s, self._challenge_s)
+                self._is_challenged = True
 
     def request_division(self, now_s: float) -> None:
         self._is_settled, self.issue_at_s = False, now_s
@@ -149,15 +151,15 @@ class ShareOwner:
         self._is_settled &= grant.loan_end_s > -math.inf
         is_urgent = self._is_challenged or previous.loan_end_s <= revoked_s < grant.loan_end_s
         self._is_challenged = False
-        return is_urgent or not np.array_equal(
-            quantize_shares(grant.share), quantize_shares(previous.share)
-        )
+        units, previous_units = quantize_shares(grant.share), quantize_shares(previous.share)
+        return is_urgent or units.tobytes() != previous_units.tobytes()
 
     def build_grants(self, intent_digest: int) -> Records:
         grant = self.reservations.grant
-        times_s = grant.issued_at_s, grant.revised_at_s, grant.loan_end_s, self._challenge_s
-        time_s = np.array(np.broadcast_arrays(*times_s))[:, :, None]
-        digest = int(compute_grant_digest(self._deployment_hash, intent_digest)[0])
+        time_s = np.empty((RECORD_TIME_COUNT, len(self._challenge_s), 1))
+        time_s[0], time_s[1], time_s[2] = grant.issued_at_s, grant.revised_at_s, grant.loan_end_s
+        time_s[3, :, 0] = self._challenge_s
+        digest = compute_grant_digest(self._deployment_hash, intent_digest)
         return self._checksum.build_records(time_s, quantize_shares(grant.share), digest)
 
     def compute_policer_share(self, time_s: float) -> tuple[FloatArray, bool]:
@@ -180,7 +182,7 @@ class ShareOwner:
         self._min_share: FloatArray = config.min_share.take(owners.arcs, axis=1)
         self._max_share: FloatArray = config.max_share.take(owners.arcs, axis=1)
         self._policer_share = self._deployment_share[0]
-        self._deployment_hash = config.deployment_hash[owners.sites]
+        self._deployment_hash = int(config.deployment_hash[config.site])
         self._checksum = RecordChecksum(owners, slices)
 
     def _acknowledge_isolated_slices(self, view: NetworkView, now_s: float) -> None:
@@ -206,6 +208,13 @@ class ShareOwner:
             held_share *= np.minimum(self._held_fraction, 1.0)[:, None]
         claim, drained_share = self._claim * is_lending, self._target * view.is_drained[self._arcs]
         return divide_arcs(claim, retained, provisioned, held_share, preferred_share=drained_share)
+
+
+@lru_cache(maxsize=4)
+def _list_relay_digests(relays: tuple[int, ...], cut_id: int) -> IntArray:
+    """Return ``[2, slice]``: without a cut, and with ``cut_id``."""
+    digests = [[compute_relay_digest(site, each) for site in relays] for each in (0, cut_id)]
+    return np.array(digests, np.uint64)
 
 
 def _find_freeze_id(record: IntentRecord, known_ids: Iterable[int]) -> int:

@@ -5,7 +5,6 @@ so the receiver discards a record that a faulty relay has altered or misdirected
 It detects bugs and is no signature: a malicious router could as well falsify link state.
 """
 
-from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
@@ -68,19 +67,17 @@ class RecordChecksum:
         """Return ``digest[slice, owner]``, which is arbitrary for an altered record."""
         return records.checksum - self.build_records(records.time_s, records.share_units).checksum
 
-    def find_intact(self, records: Records, digests: Sequence[Sequence[int]]) -> BoolArray:
-        """Return ``is_intact[slice, owner]``. Each of ``digests`` has one value for each slice."""
+    def find_intact(self, records: Records, digests: IntArray) -> BoolArray:
+        """Return ``is_intact[slice, owner]``, for any of ``digests[candidate, slice]``."""
         if not self._owners.has_shape(records):
             return np.zeros(self._seed.shape, bool)
-        candidates = np.array(digests, np.uint64)[:, :, None]
-        is_intact: BoolArray = (candidates == self.compute_digests(records)).any(axis=0)
+        is_intact: BoolArray = (digests[:, :, None] == self.compute_digests(records)).any(axis=0)
         return is_intact
 
 
-def compute_grant_digest(deployment_hash: IntArray, intent_digest: IntArray | int) -> IntArray:
-    """A grant names the deployments and the operator records that its owner has; both 32 bits."""
-    digest: IntArray = deployment_hash.astype(np.uint64) << 32 ^ np.array(intent_digest, np.uint64)
-    return digest
+def compute_grant_digest(deployment_hash: int, intent_digest: int) -> int:
+    """A grant names the deployments and the operator records that its owner has; 32 bits each."""
+    return deployment_hash % 2**32 << 32 | intent_digest
 
 
 def compute_relay_digest(relay_site: int, cut_id: int) -> int:
@@ -102,13 +99,21 @@ class RecordTable:
         """A record from after ``max_issued_at_s`` would make later ones look old."""
         if not owners.has_shape(records):
             return
-        known, issued_at_s = self.select_records(slices, owners), records.time_s[0]
-        is_newer = (known.time_s[0] < issued_at_s) & (issued_at_s <= max_issued_at_s)
-        self.time_s[:, slices, owners.sites] = np.where(is_newer, records.time_s, known.time_s)
-        self._checksum[slices, owners.sites] = np.where(is_newer, records.checksum, known.checksum)
-        self._share_units[slices, owners.arcs] = np.where(
-            is_newer.take(owners.arc_owner, axis=1), records.share_units, known.share_units
-        )
+        issued_at_s = records.time_s[0]
+        is_newer = self.time_s[0, slices].take(owners.sites, axis=1) < issued_at_s
+        is_newer &= issued_at_s <= max_issued_at_s
+        if (newer_count := np.count_nonzero(is_newer)) == 0:
+            return
+        if newer_count < is_newer.size:
+            known, is_newer_arc = self.select_records(slices, owners), is_newer[:, owners.arc_owner]
+            records = Records(
+                np.where(is_newer, records.time_s, known.time_s),
+                np.where(is_newer_arc, records.share_units, known.share_units),
+                np.where(is_newer, records.checksum, known.checksum),
+            )
+        self.time_s[:, slices, owners.sites] = records.time_s
+        self._checksum[slices, owners.sites] = records.checksum
+        self._share_units[slices, owners.arcs] = records.share_units
 
     def select_records(self, slices: slice, owners: OwnerSet) -> Records:
         return Records(
