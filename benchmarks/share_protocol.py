@@ -1,6 +1,7 @@
 """The share protocol's messages and bytes in a simulation, and its exhaustive check."""
 
 import argparse
+from collections import defaultdict
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -12,10 +13,10 @@ from checking.share_exploration import explore_transfers
 from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.environment import Environment
 from geltrun.lab.simulation.scenario_faults import ScenarioFaults
-from geltrun.model.codec import encode_value
 from geltrun.model.deployment import Deployment
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage, ShareMode
+from geltrun.protocols.rpc.share_codec import ShareEncoder
 from geltrun.storage.deployment import read_deployment
 
 CYCLE_COUNT = 2
@@ -24,9 +25,11 @@ CYCLE_COUNT = 2
 class CountingEnvironment(Environment):
     def __init__(self, site_count: int) -> None:
         self.sent = np.zeros((site_count, 2))  # messages and bytes
+        self._encoders: dict[tuple[int, int], ShareEncoder] = defaultdict(ShareEncoder)
 
     def draw_share_delays(self, receiver: int, message: ShareMessage) -> tuple[float, ...]:
-        self.sent[message.sender] += 1, len(encode_value(message))
+        content = self._encoders[message.sender, receiver].encode_message(message)
+        self.sent[message.sender] += 1, len(content)
         return (0.0,)
 
 
