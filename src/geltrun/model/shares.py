@@ -154,7 +154,7 @@ class MemberReport(Message, frozen=True):
     started_at_s: float = -math.inf  # the time of the sender's reset
     request: GrantRequest | None = None
     cut_id: int = 0  # of the cut that the sender confirms
-    is_renewal: bool = True  # False if it is only a reply
+    is_renewal: bool = True  # False if it only replies, or has new rates
     answered_at_s: float = -math.inf  # the ``sent_at_s`` of the relay's last update
 
 

@@ -5,7 +5,7 @@ from collections import Counter
 
 import pytest
 
-from geltrun.model.shares import RelayUpdate
+from geltrun.model.shares import MemberReport, RelayUpdate
 from geltrun.router.shares.rounds import (
     MAX_REPLY_TIMEOUT_S,
     MIN_REPLY_TIMEOUT_S,
@@ -14,7 +14,7 @@ from geltrun.router.shares.rounds import (
     RoundTimer,
 )
 from geltrun.router.shares.timing import ShareTiming
-from tests.router.shares.test_reactions import STEP_AT_S, Ring
+from tests.router.shares.test_reactions import STEP_AT_S, Ring, build_traffic, restart_router
 
 
 @pytest.mark.parametrize("delay_s", [0.0, 0.05, 0.3])
@@ -71,3 +71,18 @@ def test_a_relay_joins_a_round_whose_number_has_wrapped():
     assert rounds.get_report_time() == 5.0
     assert rounds.start_reports([1], 5.0) == (3, False, False)
     assert rounds.get_update_time() == 5.0
+
+
+def test_a_restarted_router_soon_shares_the_one_renewal_of_each_interval():
+    def count_message(receiver, message):
+        counts[type(message), receiver if isinstance(message, RelayUpdate) else message.sender] += 1
+        return (0.0,)
+
+    ring, counts = Ring(traffic=build_traffic([[20, 20]] * 10)), Counter()
+    ring.run_until(35)
+    restart_router(ring, 4)
+    ring.run_until(65)
+    ring.draw_share_delays = count_message
+    ring.run_until(165)
+    assert [counts[RelayUpdate, site] for site in (4, 5)] == [10, 10]
+    assert [counts[MemberReport, site] for site in (4, 5)] == [10, 10]

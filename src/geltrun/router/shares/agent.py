@@ -487,35 +487,35 @@ class ShareAgent:
     def _get_active_relay(self) -> Relay | None:
         return self._relay if self._relay_site == self._config.site else None
 
-    def _get_issue_time(self) -> float:
-        return min(self._owner.issue_at_s, self._reports.renew_at_s)
-
     def get_protocol_deadline(self) -> float:
         if not self._is_active:
             return math.inf
-        if self._reports.is_urgent or self._reports.needs_reply:
-            return -math.inf
         relay = self._get_active_relay()
         relay_at_s = relay.get_next_deadline() if relay else math.inf
-        return min(self._get_issue_time(), relay_at_s, self._get_flooding_time())
+        return min(
+            self._owner.issue_at_s,
+            self._reports.get_next_deadline(),
+            relay_at_s,
+            self._get_flooding_time(),
+        )
 
     def _get_flooding_time(self) -> float:
         return min(self._cuts.write_at_s, self._fallback.get_next_deadline())
 
     def _run_protocol(self, now_s: float) -> list[Envelope]:
-        reports, is_renewal = self._reports, False
+        reports = self._reports
         if now_s >= self._get_flooding_time():
             self._update_shares(now_s)
             self._flood_values(now_s)
-        if now_s >= self._get_issue_time():
-            is_renewal, self._shares_change_at_s = now_s >= reports.renew_at_s, now_s
+        if now_s >= min(self._owner.issue_at_s, reports.renew_at_s):
+            self._shares_change_at_s = now_s
             reports.is_urgent |= self._owner.issue_grant(
                 self._view, self._revocation.revoked_until_s, now_s
             )
         envelopes: list[Envelope] = []
         if relay := self._get_active_relay():
             envelopes = relay.advance(self.shares.granted_units, now_s)
-        if is_renewal or reports.is_urgent or reports.needs_reply:
+        if now_s >= reports.get_next_deadline():
             self._shares_change_at_s, grant = now_s, self._owner.reservations.grant
             rate_gbps, is_urgent, is_renewal = reports.start_report(grant, now_s)
             is_requesting = (self._held.is_on_floor & self._view.is_reachable).any()

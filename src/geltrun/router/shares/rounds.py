@@ -18,6 +18,7 @@ MIN_ROUND_INTERVAL_S = 2 * MIN_BATCH_DELAY_S
 LATE_REPLY_FACTOR = 3.0
 MIN_REPLY_TIMEOUT_S = 0.4
 MAX_REPLY_TIMEOUT_S = 2.0
+MAX_RENEWAL_COUNT = 3  # of a member's updates per renewal interval, if the routers are out of phase
 # After this many rounds the lenders have shrunk, so the next transfer can overlap the last one.
 _SHRINK_ROUND_COUNT = 2
 
@@ -61,6 +62,7 @@ class RoundTimer:
         self._start_at_s = math.inf  # of the next round
         self.has_news = self.has_renewals = False  # for the next reports
         self._renew_reports_at_s = self._renew_updates_at_s = math.inf
+        self._renew_updates_after_s = -math.inf
         self._rounds_since_bids = _SHRINK_ROUND_COUNT
 
     @property
@@ -89,7 +91,7 @@ class RoundTimer:
         if lead > 0 or (is_urgent and not self._is_open):
             self._start_at_s = min(self._start_at_s, now_s)
         if is_renewal:
-            renew_at_s = now_s + self._timing.renewal_delay_s
+            renew_at_s = max(now_s + self._timing.renewal_delay_s, self._renew_updates_after_s)
             self._renew_updates_at_s = min(self._renew_updates_at_s, renew_at_s)
 
     def get_ready_time(self) -> float:
@@ -125,6 +127,9 @@ class RoundTimer:
         self._is_open = False
         if is_renewal := now_s >= self._renew_updates_at_s:
             self._renew_updates_at_s = math.inf
+            self._renew_updates_after_s = (
+                now_s + self._timing.renewal_interval_s / MAX_RENEWAL_COUNT
+            )
         return is_renewal
 
     def _compute_lead(self, number: int) -> int:
