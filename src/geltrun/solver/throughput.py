@@ -25,7 +25,7 @@ from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, match_pairs
 from geltrun.solver.compiled_paths import append_paths, compute_demand_minimum
 from geltrun.solver.flows import solve_flows
-from geltrun.solver.paths import search_paths
+from geltrun.solver.paths import compute_distances, search_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings, compute_relative_gap
 
 # In the first phase an arc's price is this times its utilization.
@@ -104,6 +104,19 @@ def _build_problem(paths: PathSet, capacity_gbps: FloatArray, tiers: Tiers) -> F
     return FlowProblem(
         paths, np.zeros(paths.path_count), *tiers, capacity_gbps, 0.0 * capacity_gbps
     )
+
+
+def compute_throughput_bound(
+    topology: Topology,
+    capacity_gbps: FloatArray,
+    demands: Demands,
+    price: FloatArray,
+    constraints: PathConstraints,
+) -> float:
+    """Return the Gbps that no routing exceeds, for any ``price[arc] >= 0``. No pair is local."""
+    weight = np.where(capacity_gbps > 0, price, np.inf)
+    distance = compute_distances(topology, weight, demands.source, demands.target, constraints)
+    return float(price @ capacity_gbps + demands.rate_gbps @ np.maximum(1 - distance, 0.0))
 
 
 def maximize_throughput(

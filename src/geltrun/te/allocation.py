@@ -28,6 +28,7 @@ from geltrun.model.paths import PathSet
 from geltrun.solver.compiled_paths import compute_demand_minimum, merge_flows, merge_paths
 from geltrun.solver.flows import NewPaths, finish_solve, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
+from geltrun.solver.throughput import compute_throughput_bound
 from geltrun.te.anchor import Anchor
 from geltrun.te.joint_routing import JointProblem, maximize_classes, route_interactive_jointly
 from geltrun.te.latency import compute_latency_cost
@@ -61,6 +62,7 @@ class Allocation:
     traffic: SliceTraffic
     is_steady: bool  # the graph is that of the previous allocation, and the budget nearly so
     anchor: Anchor | None
+    max_price: FloatArray | None = None  # [arc], of the last solve for maximum throughput
 
     @property
     def budget_gbps(self) -> FloatArray:
@@ -109,14 +111,8 @@ def allocate_flows(
     if not traffic.has_classes:
         stage = _Classless(*common, penalty, anchor, old[0], budget_gbps, traffic.class_gbps[0])
         solution, flow_gbps = stage.solve()
-        flows = limit_priority_cost(
-            (solution.problem.paths, flow_gbps[None]),
-            partial(stage.maximize_flows, solution),
-            traffic.class_gbps,
-            budget_gbps,
-            settings,
-        )
-        return Allocation(*flows, (solution,), finder, traffic, is_steady, anchor)
+        flows, max_price = stage.limit_cost(solution, flow_gbps, previous.max_price if previous else None)
+        return Allocation(*flows, (solution,), finder, traffic, is_steady, anchor, max_price)
 
     price = np.minimum(previous.price, 1.0) if previous else np.zeros(len(budget_gbps))
     first_anchor = anchor and anchor.select_paths(anchor.is_interactive)
@@ -342,7 +338,33 @@ class _Stage(ABC):
 class _Classless(_Stage):
     protects_pairs: bool = True  # by a first tier of higher value
 
-    def maximize_flows(self, start: FlowSolution) -> ClassFlows:
+    def limit_cost(
+        self, solution: FlowSolution, flow_gbps: FloatArray, max_price: FloatArray | None
+    ) -> tuple[ClassFlows, FloatArray | None]:
+        """Apply ``limit_priority_cost``. Also return the prices of the latest maximum.
+
+        Earlier prices still bound the maximum, which mostly shows that no solve is needed.
+        """
+        flows, class_gbps = (solution.problem.paths, flow_gbps[None]), self.rate_gbps[None]
+
+        def find_maximum() -> ClassFlows:
+            nonlocal max_price
+            if max_price is not None:
+                finder, fraction = self.finder, 1 - self.settings.max_throughput_cost
+                inputs = finder.network.topology, self.budget_gbps, finder.demands
+                max_gbps = compute_throughput_bound(*inputs, max_price, finder.constraints)
+                if compute_carried(*flows, class_gbps).sum() >= fraction * max_gbps:
+                    return flows
+            maximum = self._maximize_flows(solution)
+            max_price = maximum.price
+            return maximum.problem.paths, maximum.flow_gbps[None]
+
+        limited = limit_priority_cost(
+            flows, find_maximum, class_gbps, self.budget_gbps, self.settings
+        )
+        return limited, max_price
+
+    def _maximize_flows(self, start: FlowSolution) -> FlowSolution:
         """Solve without protected parts, floors and headroom. The costs only break ties."""
         settings = self.settings
         maximum, _ = replace(
@@ -355,7 +377,7 @@ class _Classless(_Stage):
             previous=start,
             protects_pairs=False,
         ).solve()
-        return maximum.problem.paths, maximum.flow_gbps[None]
+        return maximum
 
     def _build_utility(self, paths: PathSet) -> Utility:
         protected_gbps = compute_protected_rate(

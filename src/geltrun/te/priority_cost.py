@@ -51,14 +51,17 @@ def limit_priority_cost(
     budget_gbps: FloatArray,
     settings: PlannerSettings,
 ) -> ClassFlows:
-    """Move ``flows`` toward the maximum, until their loss is within the limit."""
+    """Move ``flows`` toward the maximum, until their loss is within the limit.
+
+    ``find_maximum`` may return ``flows`` itself if it has proved that they are within it.
+    """
     offered_gbps = float(class_gbps.sum(axis=0) @ (np.diff(flows[0].demand_offset) > 0))
     limit = CostLimit(offered_gbps, len(class_gbps) > 1, settings)
     if compute_carried(*flows, class_gbps).sum() >= limit.compute_min_carried():
         return flows
-    paths, rows = merge_flows(
-        *((paths, row) for paths, rows in (flows, find_maximum()) for row in rows)
-    )
+    if (maximum := find_maximum()) is flows:
+        return flows
+    paths, rows = merge_flows(*((paths, row) for paths, rows in (flows, maximum) for row in rows))
     flow_gbps, max_flow_gbps = np.reshape(rows, (2, len(class_gbps), -1))
     max_gbps = float(compute_carried(paths, max_flow_gbps, class_gbps).sum())
 
