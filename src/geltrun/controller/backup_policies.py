@@ -9,7 +9,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from geltrun.controller.interim_routing import find_fastest_paths
+from geltrun.controller.interim_routing import ShortestPaths
 from geltrun.controller.reservations import ROUNDING_MARGIN
 from geltrun.model.arrays import BoolArray, FloatArray, build_offsets, select_rows
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES
@@ -75,12 +75,11 @@ def _find_paths(
 ) -> _PathsByEndpoint:
     """Return the lowest-latency path over each arc that enters a missing endpoint."""
     topology, paths = network.topology, _PathsByEndpoint()
-    prefixes = find_fastest_paths(topology, router, is_allowed, network.max_segment_depth - 1)
+    max_hop_count = network.max_segment_depth - 1
+    prefixes = ShortestPaths(topology, router, topology.arc_latency_ms, is_allowed, max_hop_count)
     for arc in np.flatnonzero(is_allowed & is_missing[topology.arc_head_site]).tolist():
-        endpoint, prefix = (
-            int(topology.arc_head_site[arc]),
-            prefixes.get(int(topology.arc_tail[arc])),
-        )
+        endpoint = int(topology.arc_head_site[arc])
+        prefix = prefixes.get_path(topology.arc_tail[arc])
         if prefix is not None and endpoint not in topology.arc_head_site[prefix]:
             paths.setdefault(endpoint, []).append([*prefix, arc])
     for endpoint_paths in paths.values():

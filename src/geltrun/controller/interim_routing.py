@@ -6,11 +6,10 @@ See journal/late-first-start.md.
 
 from itertools import pairwise
 
-import networkx as nx
 import numpy as np
 from msgspec import UNSET
 
-from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, ClassArray, TrafficClass
 from geltrun.model.deployment import ControllerConfig, Network
 from geltrun.model.limits import PREFERRED_PATHS_PER_POLICY
@@ -40,8 +39,10 @@ def build_interim_routing(config: ControllerConfig, router: int, drains: LinkSta
         site_paths[targets[candidates.path_demand[index]]].append(
             candidates.arc[start:end].tolist()
         )
+    depth, hop_weight = config.network.max_segment_depth, np.ones(topology.arc_count)
     for is_allowed in is_usable, is_live:
-        for target, path in _find_shortest_paths(config.network, router, is_allowed).items():
+        shortest = ShortestPaths(topology, router, hop_weight, is_allowed, depth)
+        for target, path in shortest.list_site_paths().items():
             if not any(is_allowed[each].all() for each in site_paths.setdefault(target, [])):
                 site_paths[target].insert(0, path)
 
@@ -58,10 +59,9 @@ def build_interim_routing(config: ControllerConfig, router: int, drains: LinkSta
     is_interactive: BoolArray = np.zeros(len(endpoint), bool)
     if model.class_fraction is not UNSET:
         is_interactive[TrafficClass.INTERACTIVE :: CLASS_COUNT] = True
-        fastest_paths = find_fastest_paths(
-            topology, router, is_usable, config.network.max_segment_depth
-        )
-        fastest_paths = _select_site_paths(topology, fastest_paths, topology.arc_latency_ms)
+        fastest_paths = ShortestPaths(
+            topology, router, topology.arc_latency_ms, is_usable, depth
+        ).list_site_paths()
         for index in np.flatnonzero(is_interactive).tolist():
             if fastest := fastest_paths.get(int(endpoint[index])):
                 policy_paths[index] = [fastest, *(p for p in policy_paths[index] if p != fastest)]
@@ -69,18 +69,6 @@ def build_interim_routing(config: ControllerConfig, router: int, drains: LinkSta
     is_bounded = _find_bounded_paths(config.network, paths, is_usable)
     weight = (is_bounded | ~is_interactive[paths.path_demand]).astype(np.uint32)
     return Routing(PolicyTable(endpoint, limit_gbps, paths, weight, traffic_class), allowance)
-
-
-def _select_site_paths(
-    topology: Topology, router_paths: dict[int, list[int]], arc_weight: FloatArray
-) -> dict[int, list[int]]:
-    """Return, by site, the path of least weight among ``router_paths``, up to its first router."""
-    site_paths: dict[int, list[int]] = {}
-    for router, path in sorted(router_paths.items(), key=lambda item: -arc_weight[item[1]].sum()):
-        site = int(topology.router_site[router])
-        is_inside = topology.router_site[topology.arc_tail[path]] == site
-        site_paths[site] = path[: is_inside.argmax()] if is_inside.any() else path
-    return {site: path for site, path in site_paths.items() if path}
 
 
 def _find_bounded_paths(network: Network, paths: PathSet, is_usable: BoolArray) -> BoolArray:
@@ -93,35 +81,45 @@ def _find_bounded_paths(network: Network, paths: PathSet, is_usable: BoolArray) 
     return latency_ms <= network.compute_latency_bound(lowest_ms)[paths.path_demand]
 
 
-def find_fastest_paths(
-    topology: Topology, router: int, is_allowed: BoolArray, max_hop_count: int
-) -> dict[int, list[int]]:
-    """Return, by router, the arcs of a path of the lowest latency within ``max_hop_count``."""
-    arcs = np.flatnonzero(is_allowed)
-    tail, head = topology.arc_tail[arcs], topology.arc_head[arcs]
-    latency_ms = np.where(np.arange(topology.router_count) == router, 0.0, np.inf)
-    paths: dict[int, list[int]] = {router: []}
-    for _ in range(max_hop_count):  # Each round of Bellman-Ford adds one hop.
-        via_ms = latency_ms[tail] + topology.arc_latency_ms[arcs]
-        improving = np.flatnonzero(via_ms < latency_ms[head])
-        improving = improving[np.argsort(-via_ms[improving])].tolist()
-        paths |= {int(head[i]): [*paths[tail[i]], int(arcs[i])] for i in improving}
-        np.minimum.at(latency_ms, head, via_ms)
-    return paths
+class ShortestPaths:
+    """The paths of least ``arc_weight`` from ``router``, over allowed arcs, within a hop limit."""
 
+    def __init__(
+        self,
+        topology: Topology,
+        router: int,
+        arc_weight: FloatArray,
+        is_allowed: BoolArray,
+        max_hop_count: int,
+    ) -> None:
+        self._topology, arcs = topology, np.flatnonzero(is_allowed)
+        tail, head, weight = topology.arc_tail[arcs], topology.arc_head[arcs], arc_weight[arcs]
+        self._distance = np.where(np.arange(topology.router_count) == router, 0.0, np.inf)
+        self._hop_count = np.zeros(topology.router_count, int)
+        self._last_arcs: list[IntArray] = []  # [hop count - 1][router], where that round improved
+        for hop_count in range(1, max_hop_count + 1):  # Each round of Bellman-Ford adds one hop.
+            via = self._distance.take(tail) + weight
+            improving = np.flatnonzero(via < self._distance.take(head))
+            if not len(improving):
+                break
+            np.minimum.at(self._distance, head[improving], via[improving])
+            best = improving[via[improving] == self._distance[head[improving]]]
+            self._last_arcs.append(np.full(topology.router_count, topology.arc_count))
+            np.minimum.at(self._last_arcs[-1], head[best], arcs[best])
+            self._hop_count[head[best]] = hop_count
 
-def _find_shortest_paths(
-    network: Network, router: int, is_allowed: BoolArray
-) -> dict[int, list[int]]:
-    """Return, by site, the arcs of a path with the fewest hops, if it fits the segment depth."""
-    topology = network.topology
-    graph: nx.DiGraph[int] = nx.DiGraph()
-    graph.add_node(router)
-    for arc in np.flatnonzero(is_allowed).tolist():
-        graph.add_edge(int(topology.arc_tail[arc]), int(topology.arc_head[arc]), arc=arc)
-    paths = nx.single_source_shortest_path(graph, router, network.max_segment_depth)
-    router_paths = {
-        target: [graph.edges[hop]["arc"] for hop in pairwise(routers)]
-        for target, routers in paths.items()
-    }
-    return _select_site_paths(topology, router_paths, np.ones(topology.arc_count))
+    def get_path(self, router: int) -> list[int] | None:
+        """Return None if ``router`` is unreachable."""
+        if self._distance[router] == np.inf:
+            return None
+        path: list[int] = []
+        for last_arc in reversed(self._last_arcs[: self._hop_count[router]]):
+            path.append(int(last_arc[self._topology.arc_tail[path[-1]] if path else router]))
+        return path[::-1]
+
+    def list_site_paths(self) -> dict[int, list[int]]:
+        """Return, by other site, the path to its nearest router."""
+        order = np.lexsort((self._hop_count, self._distance))
+        sites, first = np.unique(self._topology.router_site[order], return_index=True)
+        paths = zip(sites.tolist(), map(self.get_path, order[first]), strict=True)
+        return {site: path for site, path in paths if path}

@@ -34,10 +34,12 @@ from geltrun.protocols.gnmi.reader import GnmiReader
 from geltrun.protocols.rpc.addresses import wait_for_new_address
 from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
 from geltrun.protocols.rpc.deployment_files import FETCH_INTERVAL_S, fetch_deployment
+from geltrun.solver.compiled_paths import append_paths
 from geltrun.storage.controller_store import read_stored_freeze
 from geltrun.storage.deployment import read_controller_config
 from geltrun.storage.identifiers import read_identifiers
 from geltrun.storage.selection import DeploymentCatalog
+from geltrun.te.installed_routings import InstalledRoutings
 from geltrun.te.planner import Planner, PlanningError
 
 # The core retries on its own, shorter timers. This deadline only bounds the calls in flight.
@@ -338,12 +340,17 @@ def load_kernels(config: ControllerConfig, settings: ClusterSettings) -> None:
     counters = np.zeros(len(pairs.source), np.uint64), np.zeros(len(pairs.source))
     estimator.update(CounterReads(0, pairs.source, pairs.target, *counters, pairs.traffic_class))
     with suppress(PlanningError):
-        Planner(config, settings.mode).compute_routings(
+        result = Planner(config, settings.mode).compute_routings(
             estimator.compute_estimate(0),
             network.topology.compute_arc_capacity(),
             config.share,
             network.find_slice_sites(config.slice_index),
         )
+        # Only later plans predict the headends' flows, and a first one may add no path.
+        installed = InstalledRoutings(result.routings, len(config.share))
+        rate_gbps = np.zeros(installed.paths.demand_count)
+        installed.predict_loss(rate_gbps, installed.compute_budget(config.share))
+        append_paths(installed.paths, installed.paths)
 
 
 def _check_sender(site: int, reported_site: int) -> None:

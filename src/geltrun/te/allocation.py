@@ -111,7 +111,9 @@ def allocate_flows(
     if not traffic.has_classes:
         stage = _Classless(*common, penalty, anchor, old[0], budget_gbps, traffic.class_gbps[0])
         solution, flow_gbps = stage.solve()
-        flows, max_price = stage.limit_cost(solution, flow_gbps, previous.max_price if previous else None)
+        flows, max_price = stage.limit_cost(
+            solution, flow_gbps, previous.max_price if previous else None
+        )
         return Allocation(*flows, (solution,), finder, traffic, is_steady, anchor, max_price)
 
     price = np.minimum(previous.price, 1.0) if previous else np.zeros(len(budget_gbps))
