@@ -78,7 +78,8 @@ def measure_losses(root: Path, name: str, arguments: argparse.Namespace) -> Floa
     if arguments.processes:
         command = ["run", "--cycle-seconds", arguments.cycle_seconds]
     output = root / f"{name}-output"
-    run_geltrun(*command, root / name, "--output", output, "--deployment", root / "deployment")
+    if not (output / "report.json").exists():
+        run_geltrun(*command, root / name, "--output", output, "--deployment", root / "deployment")
     report = json.loads((output / "report.json").read_text())
     violated = [key for key, each in report["promises"].items() if each["status"] == "violated"]
     print(
@@ -102,7 +103,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     add("--runs", nargs="+", choices=RUNS, default=list(RUNS))
     add("--processes", action="store_true", help="use `geltrun run` in real time")
     add("--jobs", type=int, default=1, help="runs at a time")
-    add("--output", type=Path, help="keep the scenarios and the runs in this directory")
+    add("--output", type=Path, help="keep the deployment and the runs here, and reuse them")
     arguments = parser.parse_args(argv)
     scenario = generate_scenario(
         arguments.preset,
@@ -122,7 +123,8 @@ def main(argv: Sequence[str] | None = None) -> None:
             write_scenario(
                 build_run(scenario, batches, RUNS[run], arguments.cycle_seconds), root / run
             )
-        run_geltrun("provision", root / arguments.runs[0], root / "deployment")
+        if not (root / "deployment").exists():
+            run_geltrun("provision", root / arguments.runs[0], root / "deployment")
         jobs = (delayed(measure_losses)(root, run, arguments) for run in arguments.runs)
         results = Parallel(arguments.jobs, prefer="threads")(jobs)
     losses, rows = dict(zip(arguments.runs, results, strict=True)), []
