@@ -118,6 +118,15 @@ class IngressState(StrEnum):
     DRAINED = "drained"
 
 
+@dataclass(frozen=True)
+class IngressReport:
+    """What an emulated router tells its replayer."""
+
+    state: IngressState | None = None  # None if the router does not respond
+    # Those whose links are all down, which exposes a paused router without any heartbeat.
+    lost_siblings: frozenset[int] = frozenset()
+
+
 class IngressTimeline:
     """The routers at which traffic enters, by time. An emulator's is in scenario seconds."""
 

@@ -263,6 +263,14 @@ class Topology:
         is_inside = self.router_site == site
         return np.flatnonzero(is_inside[self.link_source] | is_inside[self.link_target]).tolist()
 
+    def find_sibling_links(self, router: int) -> dict[int, frozenset[int]]:
+        """Return the links with capacity of each other router of ``router``'s site."""
+        return {
+            each: frozenset(self.find_router_links(each)) - self.retired_links
+            for each in self.find_site_routers(self.router_site[router])
+            if each != router
+        }
+
     def find_sites_with(self, is_selected: BoolArray) -> BoolArray:
         """Return for each site whether ``is_selected[router]`` holds for any of its routers."""
         return np.bincount(self.router_site[is_selected], minlength=self.site_count) > 0

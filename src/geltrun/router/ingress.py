@@ -38,11 +38,7 @@ class SiblingMoves:
 
     def __init__(self, topology: Topology, router: int) -> None:
         self.topology = topology
-        self._sibling_links = {
-            each: frozenset(topology.find_router_links(each)) - topology.retired_links
-            for each in topology.find_site_routers(topology.router_site[router])
-            if each != router
-        }
+        self._sibling_links = topology.find_sibling_links(router)
         self._ingress_count = 0  # by the last link state
         self._expected_count = 0  # the least since the traffic was last metered
 

@@ -1,6 +1,8 @@
 """Several routers per site, judged as an outside tool would: from the scenario and the trace."""
 
 import itertools
+import os
+import signal
 from collections import Counter
 from dataclasses import replace
 
@@ -11,11 +13,19 @@ from scipy.optimize import linprog
 from checking.siblings import SiblingSchedule
 from geltrun.lab.generator.network import NetworkShape
 from geltrun.lab.generator.presets import Preset, generate_scenario
+from geltrun.model.events import IngressChanged, PlanAccepted
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.ops.formats.scenario import write_scenario
-from geltrun.storage.deployment import write_deployment
+from geltrun.storage.deployment import read_network, write_deployment
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
-from tests.commands import read_checked_report, run_command
+from tests.commands import (
+    list_events,
+    read_checked_report,
+    read_process_ids,
+    run_command,
+    start_command,
+    wait_until,
+)
 from tests.lab.evaluation.test_trace_recomputation import list_changes
 
 CYCLE_S = 60.0
@@ -192,6 +202,27 @@ def test_processes_move_traffic_for_a_drain_and_for_a_crash(tmp_path, network):
     _, report = run_scenario(network, tmp_path, faults, command=("run", "--cycle-seconds", 10))
     assert read_moves(tmp_path)[-1][1] == [drained, crashed]
     assert report["measured"]["delivered_vs_replay"] > 0.9
+
+
+def test_traffic_leaves_a_process_that_an_outside_tool_stops(tmp_path, network):
+    def find_routers_without_traffic():
+        events = list_events(output, f"replayer-{slice_index}", IngressChanged)
+        states = zip(events[-1].routers, events[-1].is_in_service, strict=True) if events else ()
+        return {each for each, is_in_service in states if not is_in_service} if events else None
+
+    scenario, deployment_directory = network
+    router, output = find_busy_routers(scenario)[0], tmp_path / "output"
+    slice_index = read_network(deployment_directory).router_slice[router]
+    write_scenario(scenario, tmp_path / "scenario")
+    options = "--deployment", deployment_directory, "--output", output, "--cycle-seconds", 300
+    with start_command("run", tmp_path / "scenario", *options):
+        wait_until(lambda: list_events(output, f"router-{router}", PlanAccepted))
+        wait_until(lambda: find_routers_without_traffic() == set())
+        process_id = read_process_ids(output)[f"router-{router}"]
+        os.kill(process_id, signal.SIGSTOP)
+        wait_until(lambda: find_routers_without_traffic() == {router})
+        os.kill(process_id, signal.SIGCONT)
+        wait_until(lambda: find_routers_without_traffic() == set())
 
 
 @pytest.mark.parametrize("seed", range(6))

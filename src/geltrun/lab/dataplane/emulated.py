@@ -4,7 +4,7 @@ import asyncio
 import math
 from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Callable, Collection, Iterator
-from contextlib import contextmanager, nullcontext, suppress
+from contextlib import contextmanager, nullcontext
 from dataclasses import replace
 
 import numpy as np
@@ -16,7 +16,7 @@ from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.events import ConditionsApplied
 from geltrun.model.flows import FlowUpdate, SiteConditions, TrafficReading
-from geltrun.model.ingress import IngressState
+from geltrun.model.ingress import IngressReport, IngressState
 from geltrun.model.link_state import select_own_links
 from geltrun.model.messages import RouterState, RouterStatus
 from geltrun.model.node import NodeId, Role
@@ -30,7 +30,6 @@ from geltrun.router.data_plane import DataPlane, DataPlaneListener
 from geltrun.router.pauses import MIN_PAUSE_S
 
 MAX_SCHEDULED_CONDITIONS = 8
-ANNOUNCEMENT_INTERVAL_S = 0.3
 
 
 class EmulatedDataPlane(DataPlane):
@@ -55,7 +54,9 @@ class EmulatedDataPlane(DataPlane):
         self._reading_at_s = -math.inf
         self._short_readings: list[TrafficReading] = []  # of the conditions, until they arrive
         self._timer = DeadlineTimer()
-        self._ingress_state, self._ingress_changed = IngressState.UNREADY, asyncio.Event()
+        self._ingress_report = IngressReport(IngressState.UNREADY)
+        self._ingress_changed = asyncio.Event()
+        self._sibling_links = self._topology.find_sibling_links(config.site)
         self.flow_receiver = StreamReceiver(
             context,
             forwarding_pb2.FlowUpdate,
@@ -108,17 +109,14 @@ class EmulatedDataPlane(DataPlane):
 
         await client.stream_flows(generate_updates)
 
-    async def watch_ingress_state(self) -> AsyncGenerator[IngressState]:
+    async def watch_ingress_state(self) -> AsyncGenerator[IngressReport]:
         while True:
             is_changed = self._ingress_changed
-            yield self._ingress_state
-            with suppress(TimeoutError):
-                async with asyncio.timeout(ANNOUNCEMENT_INTERVAL_S):
-                    await is_changed.wait()
+            yield self._ingress_report
+            await is_changed.wait()
 
     def set_ingress_state(self, state: IngressState, now_s: float) -> None:
-        self._ingress_changed.set()
-        self._ingress_state, self._ingress_changed = state, asyncio.Event()
+        self._set_ingress_report(replace(self._ingress_report, state=state))
 
     def set_config(self, config: RouterConfig, now_s: float) -> None:
         def resize_conditions(conditions: SiteConditions) -> SiteConditions:
@@ -158,6 +156,9 @@ class EmulatedDataPlane(DataPlane):
 
     def set_link_state(self, down_links: Collection[int], now_s: float) -> None:
         self.forwarder.set_link_state(down_links, now_s)
+        sibling_links = self._sibling_links.items()
+        lost = frozenset(each for each, links in sibling_links if links.issubset(down_links))
+        self._set_ingress_report(replace(self._ingress_report, lost_siblings=lost))
         self._reschedule_timer()
 
     def expedite_repair(self, failed_links: Collection[int], now_s: float) -> None:
@@ -209,6 +210,11 @@ class EmulatedDataPlane(DataPlane):
             if self._latest_flow_handlers.get(neighbour) is handle_update:
                 self.forwarder.withdraw_flows(neighbour, node_clock.read_time())
                 self._reschedule_timer()
+
+    def _set_ingress_report(self, report: IngressReport) -> None:
+        if report != self._ingress_report:
+            self._ingress_changed.set()
+            self._ingress_report, self._ingress_changed = report, asyncio.Event()
 
     def _handle_conditions(self, message: forwarding_pb2.SiteConditions) -> None:
         self.schedule_conditions(decode_conditions(message, self._topology, self.config.site))

@@ -79,8 +79,10 @@ class EmulatedRouterService(RouterService):
         self, _: object, call: Call
     ) -> AsyncIterator[forwarding_pb2.IngressAnnouncement]:
         await self._context.authorize(call, [NodeId(Role.REPLAYER, self._controller.index)])
-        async for state in self._data_plane.watch_ingress_state():
-            yield forwarding_pb2.IngressAnnouncement(state=state)
+        async for report in self._data_plane.watch_ingress_state():
+            yield forwarding_pb2.IngressAnnouncement(
+                state=report.state, lost_siblings=report.lost_siblings
+            )
 
     def _merge_causal_context(self, call: Call, is_trusted: BoolArray | bool) -> None:
         """Merge the entries of the sites with ``is_trusted[site]``."""

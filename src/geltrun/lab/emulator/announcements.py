@@ -9,13 +9,15 @@ from functools import partial
 from geltrun.clock import node_clock
 from geltrun.lab.emulator.ingress import IngressEmulator
 from geltrun.model.events import IngressChanged
-from geltrun.model.ingress import IngressState
+from geltrun.model.ingress import IngressReport, IngressState
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
 from geltrun.node.context import NodeContext
 from geltrun.node.timer import sleep_until
-from geltrun.protocols.rpc.ingress_stream import HOLD_TIME_S, watch_ingress_state
+from geltrun.protocols.rpc.ingress_stream import watch_ingress_state
 from geltrun.storage.event_log import read_events
+
+FIRST_REPORT_TIMEOUT_S = 2.0
 
 
 class AnnouncementWatcher:
@@ -27,7 +29,7 @@ class AnnouncementWatcher:
         # By router, set when its part of the traffic is about to change.
         self.move_events = defaultdict[int, asyncio.Event](asyncio.Event)
         self._is_outdated = asyncio.Event()
-        self._states: dict[int, IngressState | None] = {}
+        self._reports: dict[int, IngressReport] = {}
         # The counters are sums over all earlier moves, so a restart must not forget any.
         path = context.cluster_directory.get_event_log_path(context.node)
         for event in read_events(path, [IngressChanged]) if self.emulator.has_moves else ():
@@ -43,11 +45,12 @@ class AnnouncementWatcher:
             tasks.create_task(self._follow_scenario())
             # A restarted replayer would otherwise move traffic back to a drained router.
             with suppress(TimeoutError):
-                async with asyncio.timeout(2 * HOLD_TIME_S):
-                    while len(self._states) < len(self._routers):
+                async with asyncio.timeout(FIRST_REPORT_TIMEOUT_S):
+                    while len(self._reports) < len(self._routers):
                         await self._is_outdated.wait()
                         self._is_outdated.clear()
             while True:
+                self._apply_reports()
                 for router in self.emulator.update(node_clock.read_time()):
                     self.move_events[router].set()
                 await self._is_outdated.wait()
@@ -60,10 +63,18 @@ class AnnouncementWatcher:
 
     async def _watch_router(self, router: int) -> None:
         async with self._context.open_channel(NodeId(Role.ROUTER, router)) as channel:
-            await watch_ingress_state(channel, partial(self._report_state, router))
+            await watch_ingress_state(channel, partial(self._receive_report, router))
 
-    def _report_state(self, router: int, state: IngressState | None) -> None:
-        if router not in self._states or state is not self._states[router]:
-            self._states[router] = state
-            self.emulator.report_state(router, state)
+    def _receive_report(self, router: int, report: IngressReport) -> None:
+        if report != self._reports.get(router):
+            self._reports[router] = report
             self._is_outdated.set()
+
+    def _apply_reports(self) -> None:
+        """A paused router's last report may say that it is ready, so its siblings overrule it."""
+        ready_reports = (e for e in self._reports.values() if e.state is IngressState.READY)
+        lost_routers = {router for report in ready_reports for router in report.lost_siblings}
+        for router, report in self._reports.items():
+            self.emulator.report_state(router, report.state)
+        for router in lost_routers.intersection(self._routers):
+            self.emulator.report_state(router, None)

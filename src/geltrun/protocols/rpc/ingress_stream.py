@@ -5,31 +5,28 @@ from collections.abc import Callable
 
 import grpc
 
-from geltrun.model.ingress import IngressState
+from geltrun.model.ingress import IngressReport, IngressState
 from geltrun.node.frames.channel import NodeChannel
 from geltrun.protocols.rpc.generated import forwarding_pb2, forwarding_pb2_grpc
 from geltrun.protocols.rpc.streams import REOPEN_DELAY_S
 
-HOLD_TIME_S = 1.0  # a router that is silent for this long is paused or cut off
+UNIMPLEMENTED_RETRY_DELAY_S = 5.0
 
 
 async def watch_ingress_state(
-    channel: NodeChannel, report_state: Callable[[IngressState | None], None]
+    channel: NodeChannel, receive_report: Callable[[IngressReport], None]
 ) -> None:
-    """Report each announcement until cancelled, and None when the router stops sending them."""
-    stub, loop = forwarding_pb2_grpc.ForwardingStub(channel), asyncio.get_running_loop()
+    """Pass on each announcement until cancelled, and an empty report when the stream ends."""
+    stub = forwarding_pb2_grpc.ForwardingStub(channel)
     while True:
-        timer, state = loop.call_later(HOLD_TIME_S, report_state, None), None
+        state = None
         try:
             async for message in stub.WatchIngress(forwarding_pb2.WatchIngressRequest()):
-                timer.cancel()
-                timer = loop.call_later(HOLD_TIME_S, report_state, None)
-                report_state(IngressState(message.state))
+                lost_siblings = frozenset(message.lost_siblings)
+                receive_report(IngressReport(IngressState(message.state), lost_siblings))
         except grpc.aio.AioRpcError as error:
             # A router with a driver, or of version 0.5.0, announces nothing.
             if error.code() is grpc.StatusCode.UNIMPLEMENTED:
                 state = IngressState.READY
-        finally:
-            timer.cancel()
-        report_state(state)
-        await asyncio.sleep(HOLD_TIME_S if state else REOPEN_DELAY_S)
+        receive_report(IngressReport(state))
+        await asyncio.sleep(UNIMPLEMENTED_RETRY_DELAY_S if state else REOPEN_DELAY_S)

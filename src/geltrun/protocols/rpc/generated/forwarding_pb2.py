@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from geltrun.protocols.rpc.generated import control_pb2 as geltrun_dot_protocols_dot_rpc_dot_generated_dot_control__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n0geltrun/protocols/rpc/generated/forwarding.proto\x12\ngeltrun.v1\x1a-geltrun/protocols/rpc/generated/control.proto\"\x15\n\x13WatchIngressRequest\"$\n\x13IngressAnnouncement\x12\r\n\x05state\x18\x01 \x01(\t\"\xb6\x01\n\nFlowUpdate\x12\x0e\n\x06header\x18\x01 \x01(\x0c\x12\x11\n\trate_gbps\x18\x02 \x01(\x0c\x12\x0f\n\x07segment\x18\x03 \x01(\x0c\x12\x16\n\x0emin_generation\x18\x04 \x01(\x0c\x12\x12\n\nsite_count\x18\x05 \x01(\r\x12\x18\n\x10lease_generation\x18\x06 \x01(\x0c\x12\x1a\n\x12lease_expires_at_s\x18\x07 \x01(\x0c\x12\x12\n\nlease_kind\x18\x08 \x01(\r\"\xcb\x06\n\x0fLinkStateUpdate\x12\x35\n\x0e\x61\x64vertisements\x18\x01 \x03(\x0b\x32\x1d.geltrun.v1.LinkAdvertisement\x12\x17\n\x0frecord_sequence\x18\x02 \x01(\x03\x12\x1a\n\x12witnessed_sequence\x18\x03 \x01(\x03\x12\x1a\n\x12needs_confirmation\x18\x04 \x01(\x08\x12(\n\x06intent\x18\x05 \x03(\x0b\x32\x18.geltrun.v1.IntentRecord\x12\x0f\n\x07\x63lock_s\x18\x08 \x01(\x01\x12+\n\x0bgenerations\x18\t \x03(\x0b\x32\x16.geltrun.v1.Generation\x12\x34\n\x10loan_revocations\x18\x14 \x03(\x0b\x32\x1a.geltrun.v1.LoanRevocation\x12,\n\x0cgrant_resets\x18\x15 \x03(\x0b\x32\x16.geltrun.v1.GrantReset\x12/\n\rfrozen_shares\x18\x17 \x03(\x0b\x32\x18.geltrun.v1.FrozenShares\x12.\n\rshare_records\x18\x1b \x03(\x0b\x32\x17.geltrun.v1.ShareRecord\x12\x1c\n\x14is_clock_provisional\x18\n \x01(\x08\x12\x15\n\ris_overloaded\x18\x0b \x01(\x08\x12\x14\n\x0c\x63lock_vote_s\x18\x0c \x01(\x01\x12\x14\n\x0c\x63lock_voters\x18\r \x03(\r\x12\x19\n\x11is_signal_unknown\x18\x0e \x01(\x08\x12\x19\n\x11settle_duration_s\x18\x16 \x01(\x01\x12P\n\x14\x63lock_vote_offsets_s\x18  \x03(\x0b\x32\x32.geltrun.v1.LinkStateUpdate.ClockVoteOffsetsSEntry\x12\x15\n\rlost_sequence\x18\x1f \x01(\x03\x12\x12\n\nrequest_id\x18\x10 \x01(\x04\x12\x13\n\x0bresponse_id\x18\x11 \x01(\x04\x12\x1a\n\x12responds_in_stream\x18\x12 \x01(\x08\x1a\x38\n\x16\x43lockVoteOffsetsSEntry\x12\x0b\n\x03key\x18\x01 \x01(\r\x12\r\n\x05value\x18\x02 \x01(\x01:\x02\x38\x01J\x04\x08\x1e\x10\x1f\"\xf9\x01\n\x0eSiteConditions\x12\x16\n\x0e\x65\x66\x66\x65\x63tive_at_s\x18\x01 \x01(\x01\x12\x14\n\x0coffered_gbps\x18\x02 \x01(\x0c\x12\x12\n\ndown_links\x18\x03 \x03(\x05\x12\x12\n\nsite_count\x18\x04 \x01(\r\x12\x13\n\x0bhas_classes\x18\x05 \x01(\x08\x12\x16\n\x0ereading_time_s\x18\x06 \x01(\x0c\x12\x14\n\x0creading_gbps\x18\x07 \x01(\x0c\x12\x1c\n\x14short_reading_time_s\x18\x0b \x01(\x0c\x12\x1a\n\x12short_reading_gbps\x18\x0c \x01(\x0c\x12\x14\n\x0cshare_faults\x18\n \x03(\t\">\n\x15\x45mulatedShareEnvelope\x12\x0f\n\x07message\x18\x01 \x01(\x0c\x12\x14\n\x0cvector_clock\x18\x02 \x01(\x0c\")\n\x11\x45mulatedLinkState\x12\x14\n\x0cvector_clock\x18\x1e \x01(\x0c\"\xa8\x01\n\x1b\x45ncodedUpdateAdvertisements\x12\x16\n\x0e\x61\x64vertisements\x18\x01 \x03(\x0c\x12\x13\n\x0bgenerations\x18\t \x03(\x0c\x12\x18\n\x10loan_revocations\x18\x14 \x03(\x0c\x12\x14\n\x0cgrant_resets\x18\x15 \x03(\x0c\x12\x15\n\rfrozen_shares\x18\x17 \x03(\x0c\x12\x15\n\rshare_records\x18\x1b \x03(\x0c\"\xa8\x01\n\x1b\x45ncodedStatusAdvertisements\x12\x16\n\x0e\x61\x64vertisements\x18\t \x03(\x0c\x12\x13\n\x0bgenerations\x18\x10 \x03(\x0c\x12\x18\n\x10loan_revocations\x18\x14 \x03(\x0c\x12\x14\n\x0cgrant_resets\x18\x15 \x03(\x0c\x12\x15\n\rfrozen_shares\x18\x17 \x03(\x0c\x12\x15\n\rshare_records\x18\x1b \x03(\x0c\"<\n\rStreamSummary\x12\x17\n\x0f\x64iscarded_count\x18\x01 \x01(\x04\x12\x12\n\nlast_error\x18\x02 \x01(\t2\x8d\x03\n\nForwarding\x12\x42\n\x0bStreamFlows\x12\x16.geltrun.v1.FlowUpdate\x1a\x19.geltrun.v1.StreamSummary(\x01\x12K\n\x0fStreamLinkState\x12\x1b.geltrun.v1.LinkStateUpdate\x1a\x19.geltrun.v1.StreamSummary(\x01\x12M\n\x11\x45xchangeLinkState\x12\x1b.geltrun.v1.LinkStateUpdate\x1a\x1b.geltrun.v1.LinkStateUpdate\x12K\n\x10StreamConditions\x12\x1a.geltrun.v1.SiteConditions\x1a\x19.geltrun.v1.StreamSummary(\x01\x12R\n\x0cWatchIngress\x12\x1f.geltrun.v1.WatchIngressRequest\x1a\x1f.geltrun.v1.IngressAnnouncement0\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n0geltrun/protocols/rpc/generated/forwarding.proto\x12\ngeltrun.v1\x1a-geltrun/protocols/rpc/generated/control.proto\"\x15\n\x13WatchIngressRequest\";\n\x13IngressAnnouncement\x12\r\n\x05state\x18\x01 \x01(\t\x12\x15\n\rlost_siblings\x18\x02 \x03(\r\"\xb6\x01\n\nFlowUpdate\x12\x0e\n\x06header\x18\x01 \x01(\x0c\x12\x11\n\trate_gbps\x18\x02 \x01(\x0c\x12\x0f\n\x07segment\x18\x03 \x01(\x0c\x12\x16\n\x0emin_generation\x18\x04 \x01(\x0c\x12\x12\n\nsite_count\x18\x05 \x01(\r\x12\x18\n\x10lease_generation\x18\x06 \x01(\x0c\x12\x1a\n\x12lease_expires_at_s\x18\x07 \x01(\x0c\x12\x12\n\nlease_kind\x18\x08 \x01(\r\"\xcb\x06\n\x0fLinkStateUpdate\x12\x35\n\x0e\x61\x64vertisements\x18\x01 \x03(\x0b\x32\x1d.geltrun.v1.LinkAdvertisement\x12\x17\n\x0frecord_sequence\x18\x02 \x01(\x03\x12\x1a\n\x12witnessed_sequence\x18\x03 \x01(\x03\x12\x1a\n\x12needs_confirmation\x18\x04 \x01(\x08\x12(\n\x06intent\x18\x05 \x03(\x0b\x32\x18.geltrun.v1.IntentRecord\x12\x0f\n\x07\x63lock_s\x18\x08 \x01(\x01\x12+\n\x0bgenerations\x18\t \x03(\x0b\x32\x16.geltrun.v1.Generation\x12\x34\n\x10loan_revocations\x18\x14 \x03(\x0b\x32\x1a.geltrun.v1.LoanRevocation\x12,\n\x0cgrant_resets\x18\x15 \x03(\x0b\x32\x16.geltrun.v1.GrantReset\x12/\n\rfrozen_shares\x18\x17 \x03(\x0b\x32\x18.geltrun.v1.FrozenShares\x12.\n\rshare_records\x18\x1b \x03(\x0b\x32\x17.geltrun.v1.ShareRecord\x12\x1c\n\x14is_clock_provisional\x18\n \x01(\x08\x12\x15\n\ris_overloaded\x18\x0b \x01(\x08\x12\x14\n\x0c\x63lock_vote_s\x18\x0c \x01(\x01\x12\x14\n\x0c\x63lock_voters\x18\r \x03(\r\x12\x19\n\x11is_signal_unknown\x18\x0e \x01(\x08\x12\x19\n\x11settle_duration_s\x18\x16 \x01(\x01\x12P\n\x14\x63lock_vote_offsets_s\x18  \x03(\x0b\x32\x32.geltrun.v1.LinkStateUpdate.ClockVoteOffsetsSEntry\x12\x15\n\rlost_sequence\x18\x1f \x01(\x03\x12\x12\n\nrequest_id\x18\x10 \x01(\x04\x12\x13\n\x0bresponse_id\x18\x11 \x01(\x04\x12\x1a\n\x12responds_in_stream\x18\x12 \x01(\x08\x1a\x38\n\x16\x43lockVoteOffsetsSEntry\x12\x0b\n\x03key\x18\x01 \x01(\r\x12\r\n\x05value\x18\x02 \x01(\x01:\x02\x38\x01J\x04\x08\x1e\x10\x1f\"\xf9\x01\n\x0eSiteConditions\x12\x16\n\x0e\x65\x66\x66\x65\x63tive_at_s\x18\x01 \x01(\x01\x12\x14\n\x0coffered_gbps\x18\x02 \x01(\x0c\x12\x12\n\ndown_links\x18\x03 \x03(\x05\x12\x12\n\nsite_count\x18\x04 \x01(\r\x12\x13\n\x0bhas_classes\x18\x05 \x01(\x08\x12\x16\n\x0ereading_time_s\x18\x06 \x01(\x0c\x12\x14\n\x0creading_gbps\x18\x07 \x01(\x0c\x12\x1c\n\x14short_reading_time_s\x18\x0b \x01(\x0c\x12\x1a\n\x12short_reading_gbps\x18\x0c \x01(\x0c\x12\x14\n\x0cshare_faults\x18\n \x03(\t\">\n\x15\x45mulatedShareEnvelope\x12\x0f\n\x07message\x18\x01 \x01(\x0c\x12\x14\n\x0cvector_clock\x18\x02 \x01(\x0c\")\n\x11\x45mulatedLinkState\x12\x14\n\x0cvector_clock\x18\x1e \x01(\x0c\"\xa8\x01\n\x1b\x45ncodedUpdateAdvertisements\x12\x16\n\x0e\x61\x64vertisements\x18\x01 \x03(\x0c\x12\x13\n\x0bgenerations\x18\t \x03(\x0c\x12\x18\n\x10loan_revocations\x18\x14 \x03(\x0c\x12\x14\n\x0cgrant_resets\x18\x15 \x03(\x0c\x12\x15\n\rfrozen_shares\x18\x17 \x03(\x0c\x12\x15\n\rshare_records\x18\x1b \x03(\x0c\"\xa8\x01\n\x1b\x45ncodedStatusAdvertisements\x12\x16\n\x0e\x61\x64vertisements\x18\t \x03(\x0c\x12\x13\n\x0bgenerations\x18\x10 \x03(\x0c\x12\x18\n\x10loan_revocations\x18\x14 \x03(\x0c\x12\x14\n\x0cgrant_resets\x18\x15 \x03(\x0c\x12\x15\n\rfrozen_shares\x18\x17 \x03(\x0c\x12\x15\n\rshare_records\x18\x1b \x03(\x0c\"<\n\rStreamSummary\x12\x17\n\x0f\x64iscarded_count\x18\x01 \x01(\x04\x12\x12\n\nlast_error\x18\x02 \x01(\t2\x8d\x03\n\nForwarding\x12\x42\n\x0bStreamFlows\x12\x16.geltrun.v1.FlowUpdate\x1a\x19.geltrun.v1.StreamSummary(\x01\x12K\n\x0fStreamLinkState\x12\x1b.geltrun.v1.LinkStateUpdate\x1a\x19.geltrun.v1.StreamSummary(\x01\x12M\n\x11\x45xchangeLinkState\x12\x1b.geltrun.v1.LinkStateUpdate\x1a\x1b.geltrun.v1.LinkStateUpdate\x12K\n\x10StreamConditions\x12\x1a.geltrun.v1.SiteConditions\x1a\x19.geltrun.v1.StreamSummary(\x01\x12R\n\x0cWatchIngress\x12\x1f.geltrun.v1.WatchIngressRequest\x1a\x1f.geltrun.v1.IngressAnnouncement0\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -37,25 +37,25 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_WATCHINGRESSREQUEST']._serialized_start=111
   _globals['_WATCHINGRESSREQUEST']._serialized_end=132
   _globals['_INGRESSANNOUNCEMENT']._serialized_start=134
-  _globals['_INGRESSANNOUNCEMENT']._serialized_end=170
-  _globals['_FLOWUPDATE']._serialized_start=173
-  _globals['_FLOWUPDATE']._serialized_end=355
-  _globals['_LINKSTATEUPDATE']._serialized_start=358
-  _globals['_LINKSTATEUPDATE']._serialized_end=1201
-  _globals['_LINKSTATEUPDATE_CLOCKVOTEOFFSETSSENTRY']._serialized_start=1139
-  _globals['_LINKSTATEUPDATE_CLOCKVOTEOFFSETSSENTRY']._serialized_end=1195
-  _globals['_SITECONDITIONS']._serialized_start=1204
-  _globals['_SITECONDITIONS']._serialized_end=1453
-  _globals['_EMULATEDSHAREENVELOPE']._serialized_start=1455
-  _globals['_EMULATEDSHAREENVELOPE']._serialized_end=1517
-  _globals['_EMULATEDLINKSTATE']._serialized_start=1519
-  _globals['_EMULATEDLINKSTATE']._serialized_end=1560
-  _globals['_ENCODEDUPDATEADVERTISEMENTS']._serialized_start=1563
-  _globals['_ENCODEDUPDATEADVERTISEMENTS']._serialized_end=1731
-  _globals['_ENCODEDSTATUSADVERTISEMENTS']._serialized_start=1734
-  _globals['_ENCODEDSTATUSADVERTISEMENTS']._serialized_end=1902
-  _globals['_STREAMSUMMARY']._serialized_start=1904
-  _globals['_STREAMSUMMARY']._serialized_end=1964
-  _globals['_FORWARDING']._serialized_start=1967
-  _globals['_FORWARDING']._serialized_end=2364
+  _globals['_INGRESSANNOUNCEMENT']._serialized_end=193
+  _globals['_FLOWUPDATE']._serialized_start=196
+  _globals['_FLOWUPDATE']._serialized_end=378
+  _globals['_LINKSTATEUPDATE']._serialized_start=381
+  _globals['_LINKSTATEUPDATE']._serialized_end=1224
+  _globals['_LINKSTATEUPDATE_CLOCKVOTEOFFSETSSENTRY']._serialized_start=1162
+  _globals['_LINKSTATEUPDATE_CLOCKVOTEOFFSETSSENTRY']._serialized_end=1218
+  _globals['_SITECONDITIONS']._serialized_start=1227
+  _globals['_SITECONDITIONS']._serialized_end=1476
+  _globals['_EMULATEDSHAREENVELOPE']._serialized_start=1478
+  _globals['_EMULATEDSHAREENVELOPE']._serialized_end=1540
+  _globals['_EMULATEDLINKSTATE']._serialized_start=1542
+  _globals['_EMULATEDLINKSTATE']._serialized_end=1583
+  _globals['_ENCODEDUPDATEADVERTISEMENTS']._serialized_start=1586
+  _globals['_ENCODEDUPDATEADVERTISEMENTS']._serialized_end=1754
+  _globals['_ENCODEDSTATUSADVERTISEMENTS']._serialized_start=1757
+  _globals['_ENCODEDSTATUSADVERTISEMENTS']._serialized_end=1925
+  _globals['_STREAMSUMMARY']._serialized_start=1927
+  _globals['_STREAMSUMMARY']._serialized_end=1987
+  _globals['_FORWARDING']._serialized_start=1990
+  _globals['_FORWARDING']._serialized_end=2387
 # @@protoc_insertion_point(module_scope)

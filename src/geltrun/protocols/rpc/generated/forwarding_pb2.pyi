@@ -11,10 +11,12 @@ class WatchIngressRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class IngressAnnouncement(_message.Message):
-    __slots__ = ("state",)
+    __slots__ = ("state", "lost_siblings")
     STATE_FIELD_NUMBER: _ClassVar[int]
+    LOST_SIBLINGS_FIELD_NUMBER: _ClassVar[int]
     state: str
-    def __init__(self, state: _Optional[str] = ...) -> None: ...
+    lost_siblings: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, state: _Optional[str] = ..., lost_siblings: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class FlowUpdate(_message.Message):
     __slots__ = ("header", "rate_gbps", "segment", "min_generation", "site_count", "lease_generation", "lease_expires_at_s", "lease_kind")

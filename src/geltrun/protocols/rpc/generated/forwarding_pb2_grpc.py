@@ -100,7 +100,7 @@ class ForwardingServicer(object):
         raise NotImplementedError('Method not implemented!')
 
     def WatchIngress(self, request, context):
-        """From the same replayer. The router responds at each change, and at least every 0.3 s.
+        """From the same replayer. The router responds at once, and then at each change.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
