@@ -77,7 +77,7 @@ def draw_samples(
         rate_gbps *= rng.lognormal(0, stress.pair_sigma, len(rate_gbps))
         rate_gbps *= stress.load * row_gbps.sum() / (rate_gbps.sum() or 1.0)
         capacity_gbps = topology.compute_arc_capacity()
-        if stress.has_failures and capacity_gbps.any():
+        if stress.has_failures and risk_weight.any():
             failed = _draw_indexes(rng, risk_weight, failure_count)
             down_links = [link for risk in failed for link in risks[risk]]
             capacity_gbps = topology.compute_arc_capacity(down_links)
@@ -91,6 +91,8 @@ def _list_risks(topology: Topology) -> tuple[list[Sequence[int]], FloatArray]:
     for link, bundle in enumerate(topology.link_bundle):
         bundles[bundle].append(link)
     link_gbps = topology.compute_link_capacity().sum(axis=1)
+    if topology.has_routers:  # The large links inside sites would take most of the draws.
+        link_gbps *= topology.is_long_haul[topology.link_arcs[:, 0]]
 
     def compute_weights(risks: Sequence[Sequence[int]]) -> FloatArray:
         weight: FloatArray = np.array([link_gbps[list(links)].sum() ** 2 for links in risks])
