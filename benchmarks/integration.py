@@ -22,7 +22,7 @@ from tabulate import tabulate
 from benchmarks.commands import run_geltrun
 from geltrun.lab.dataplane.emulated import EmulatedDataPlane
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
-from geltrun.lab.supervisor.processes import NODE_LOG_NAME, raise_descriptor_limit
+from geltrun.lab.supervisor.processes import NODE_LOG_NAME
 from geltrun.model.flows import SiteConditions
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Plan, Routing
@@ -31,6 +31,7 @@ from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.node.authentication import Authenticator
 from geltrun.node.context import NodeContext
 from geltrun.node.entry import run_until_terminated
+from geltrun.node.frames.sockets import raise_descriptor_limit
 from geltrun.node.transport import CHANNEL_OPTIONS, Connector
 from geltrun.protocols.bgp.announcer import Announcer, open_api_channel
 from geltrun.protocols.gnmi.reader import DEMANDS_REQUEST, GnmiReader

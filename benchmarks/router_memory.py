@@ -27,7 +27,6 @@ from tabulate import tabulate
 from benchmarks.durability import TIMEOUT_S, PlanSender
 from benchmarks.relay_peers import RelayPeer, list_relays
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
-from geltrun.lab.supervisor.processes import raise_descriptor_limit
 from geltrun.model.arrays import select_rows
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import Deployment, Network
@@ -39,6 +38,7 @@ from geltrun.model.shares import ShareMode
 from geltrun.node.certificates import issue_certificates
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.entry import NodeOptions
+from geltrun.node.frames.sockets import raise_descriptor_limit
 from geltrun.node.inventory import get_node_slice, list_nodes
 from geltrun.node.transport import Connector
 from geltrun.protocols.rpc.clients import RouterClient

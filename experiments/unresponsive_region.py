@@ -19,9 +19,9 @@ import numpy as np
 from geltrun.cli.run_options import add_integration_arguments, add_run_arguments, prepare_run
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.lab.supervisor.machine import supervise_nodes
-from geltrun.lab.supervisor.processes import raise_descriptor_limit
 from geltrun.model.events import ForwardingChanged, LinkStatusChanged, RolloutFinished
 from geltrun.node.entry import NodeOptions
+from geltrun.node.frames.sockets import raise_descriptor_limit
 from geltrun.node.inventory import Inventory, list_nodes
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import write_json

@@ -11,9 +11,9 @@ from contextlib import suppress
 from geltrun.cli.node_command import add_node_arguments, build_node_options
 from geltrun.lab.supervisor.machine import supervise_nodes
 from geltrun.lab.supervisor.process_list import ProcessList
-from geltrun.lab.supervisor.processes import raise_descriptor_limit
 from geltrun.model.errors import InputError
 from geltrun.node.entry import NodeOptions, run_until_terminated
+from geltrun.node.frames.sockets import raise_descriptor_limit
 from geltrun.node.inventory import read_inventory
 from geltrun.node.monitoring.logs import log_in_background
 from geltrun.storage.run_directory import RunDirectory

@@ -19,6 +19,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import LEASE_CYCLES
 from geltrun.node.authentication import Authenticator
 from geltrun.node.context import STORE_FILE_NAME, NodeContext
+from geltrun.node.frames.sockets import raise_descriptor_limit
 from geltrun.node.input_files import sync_input_files
 from geltrun.node.inventory import Inventory, InventoryEntry
 from geltrun.node.metrics import Metric, Sample, SampleSource
@@ -130,6 +131,7 @@ def run_node(
 ) -> None:
     """Load the node, call ``wait_for_start``, and serve until SIGTERM or SIGINT."""
     options.get_listen_address()  # It checks the addresses before any file is written.
+    raise_descriptor_limit()
     node_clock.reset_offset()  # A forked process has its parent's.
     with options.lock_node(NODE_LOCK_NAME):
         if options.node.role is Role.ROUTER:

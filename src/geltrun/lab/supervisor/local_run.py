@@ -12,9 +12,9 @@ import psutil
 
 from geltrun.clock import node_clock
 from geltrun.lab.supervisor.machine import supervise_nodes
-from geltrun.lab.supervisor.processes import raise_descriptor_limit
 from geltrun.model.node import NodeId, Role
 from geltrun.node.entry import NodeOptions
+from geltrun.node.frames.sockets import raise_descriptor_limit
 from geltrun.node.inventory import Inventory, InventoryEntry, list_nodes
 from geltrun.node.monitoring.targets import write_targets
 from geltrun.storage.deployment import read_network

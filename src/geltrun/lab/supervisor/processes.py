@@ -3,7 +3,6 @@
 import asyncio
 import multiprocessing
 import os
-import resource
 import secrets
 import socket
 import subprocess
@@ -274,12 +273,6 @@ def list_open_paths(process_id: int) -> list[Path]:
             with suppress(FileNotFoundError):
                 paths.append(link.readlink())
     return paths
-
-
-def raise_descriptor_limit() -> None:
-    """A supervisor holds six file descriptors per node, and the usual soft limit is 1,024."""
-    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
 async def wait_until_readable(descriptor: int) -> None:

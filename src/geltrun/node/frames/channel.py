@@ -285,7 +285,8 @@ class NodeChannel:
                 return await self._reuse_or_connect()
         except OSError as error:
             if not waits_for_ready:
-                detail = f"cannot connect to {self._entry.address}: {error!r}"
+                reason = error.strerror or str(error) or f"no response in {CONNECT_TIMEOUT_S:g} s"
+                detail = f"cannot connect to {self._entry.address}: {reason}"
                 raise _build_error(grpc.StatusCode.UNAVAILABLE, detail) from error
             self._backoff_s = self._backoff_s or MIN_BACKOFF_S
         async with self._retry_lock:

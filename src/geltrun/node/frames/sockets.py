@@ -6,6 +6,7 @@ import hashlib
 import ipaddress
 import logging
 import os
+import resource
 import socket
 import ssl
 import struct
@@ -43,6 +44,12 @@ def get_socket_path(cluster_id: str, address: str) -> str:
     if len(path.encode()) > MAX_SOCKET_PATH_BYTES:
         return f"\0geltrun1/{hashlib.sha256(path.encode()).hexdigest()}"
     return path
+
+
+def raise_descriptor_limit() -> None:
+    """The usual soft limit is 1,024. A supervisor holds six per node, and a node one per call."""
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
 
 def create_socket(family: int) -> socket.socket:

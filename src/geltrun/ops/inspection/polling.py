@@ -24,6 +24,8 @@ from geltrun.model.messages import NONCE_BITS, ControllerState, RouterState
 from geltrun.model.node import NodeId, Role
 from geltrun.model.shares import decode_granted_share
 from geltrun.model.topology import Topology
+from geltrun.node.frames.channel import NodeChannel
+from geltrun.node.frames.sockets import raise_descriptor_limit
 from geltrun.node.transport import OBSERVER, Connector
 from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot, omit_self_demand
 from geltrun.protocols.rpc.clients import RouterClient, fetch_controller_state
@@ -49,13 +51,14 @@ async def open_poller(
     cluster: Cluster, timeout_s: float | None, sites: Collection[int] = ()
 ) -> AsyncIterator["Poller"]:
     """Poll the routers of ``sites``, or every node if it is empty."""
+    raise_descriptor_limit()
     connector = Connector.from_directory(cluster.directory, OBSERVER)
     all_nodes = list(map(NodeId.from_name, connector.inventory.entries))
     nodes = [NodeId(Role.ROUTER, site) for site in sites] or all_nodes
     nodes = [node for node in nodes if str(node) in connector.inventory.entries]
     async with AsyncExitStack() as stack:
         channels = {
-            node: await stack.enter_async_context(connector.open_channel(node)) for node in nodes
+            node: await stack.enter_async_context(NodeChannel(connector, node)) for node in nodes
         }
         timeout_s = timeout_s or BASE_TIMEOUT_S + TIMEOUT_PER_NODE_S * len(channels)
         get_copy_directory = cache(lambda: stack.enter_context(TemporaryDirectory()))
@@ -79,7 +82,7 @@ async def _fetch_cluster(
     for mirror in list_mirrors(first.network):
         with suppress(grpc.aio.AioRpcError, InputError, OSError):
             directory = directory or Path(mkdtemp(dir=get_parent_directory()))
-            async with connector.open_channel(mirror) as channel:
+            async with NodeChannel(connector, mirror) as channel:
                 for name in list_node_files(first.network, NodeId(Role.ROUTER, 0)):
                     content = await fetch_file(channel, deployment_id, name, BASE_TIMEOUT_S)
                     (directory / name).write_bytes(content)
@@ -92,7 +95,7 @@ class Poller:
     def __init__(
         self,
         directory: RunDirectory,
-        channels: dict[NodeId, grpc.aio.Channel],
+        channels: dict[NodeId, NodeChannel],
         timeout_s: float,
         fetch_cluster: Callable[[str], Awaitable[Cluster | None]] | None = None,
         listed_nodes: Collection[NodeId] | None = None,

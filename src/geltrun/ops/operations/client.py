@@ -25,6 +25,8 @@ from geltrun.model.intent import (
 from geltrun.model.messages import ControllerState, RouterState
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Routing
+from geltrun.node.frames.channel import NodeChannel
+from geltrun.node.frames.sockets import raise_descriptor_limit
 from geltrun.node.inventory import Inventory
 from geltrun.node.transport import OPERATOR, Connector, MetadataInterceptor
 from geltrun.ops.operations.commands import (
@@ -81,11 +83,12 @@ class OperatorClient:
     ) -> None:
         self.timeout_s = timeout_s
         self._inventory_path = directory.inventory_path
+        raise_descriptor_limit()
         connector = Connector.from_directory(directory, OPERATOR)
         self._connector = replace(connector, interceptors=interceptors)
         self.settings = directory.read_manifest().settings
         self.catalog = DeploymentCatalog(directory.deployment_directory)
-        self._channels: dict[NodeId, grpc.aio.Channel] = {}
+        self._channels: dict[NodeId, NodeChannel] = {}
         self.version = create_version()
         # Of the first ``fetch_quorum``, without the records of commands that started later.
         self.start_states: States = {}
@@ -303,9 +306,9 @@ class OperatorClient:
         response = await _await_response(node, call)
         return decode_operational_state(response) if response else None
 
-    def _get_channel(self, node: NodeId) -> grpc.aio.Channel:
+    def _get_channel(self, node: NodeId) -> NodeChannel:
         if node not in self._channels:
-            self._channels[node] = self._connector.open_channel(node)
+            self._channels[node] = NodeChannel(self._connector, node)
         return self._channels[node]
 
 
