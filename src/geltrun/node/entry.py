@@ -37,7 +37,8 @@ from geltrun.storage.selection import DeploymentCatalog
 from geltrun.storage.store import SqliteStore, StoreError
 from geltrun.storage.store_lineage import check_lineage
 
-M_ARENA_MAX = -8  # a parameter of glibc's mallopt
+M_TRIM_THRESHOLD, M_MMAP_THRESHOLD, M_ARENA_MAX = -1, -3, -8  # parameters of glibc's mallopt
+MAX_RETAINED_BYTES = 32 << 20
 # What installers write to /etc/hosts for a machine's own name. Other machines resolve it otherwise.
 OWN_NAME_ADDRESSES = {"127.0.0.1", "127.0.1.1", "::1"}
 
@@ -134,8 +135,7 @@ def run_node(
     raise_descriptor_limit()
     node_clock.reset_offset()  # A forked process has its parent's.
     with options.lock_node(NODE_LOCK_NAME):
-        if options.node.role is Role.ROUTER:
-            _limit_malloc_arenas()
+        _configure_malloc(options.node.role)
         message_counts = configure_logging(options.node, log_path)
         connector = options.build_connector()
         if connector.credentials:
@@ -182,10 +182,14 @@ def _log_crash(expected_errors: tuple[type[Exception], ...] = ()) -> Iterator[No
         raise NodeCrashError(str(error) if is_reported else repr(error)) from error
 
 
-def _limit_malloc_arenas() -> None:
-    """With an arena per thread, each of gRPC's threads retains the buffers that it has freed."""
+def _configure_malloc(role: Role) -> None:
     with suppress(AttributeError):  # another C library
-        ctypes.CDLL(None).mallopt(M_ARENA_MAX, 1)
+        mallopt = ctypes.CDLL(None).mallopt
+        if role is Role.ROUTER:  # Each thread's arena would retain the buffers that it has freed.
+            mallopt(M_ARENA_MAX, 1)
+        else:  # Each temporary array would be returned to the kernel, and then faulted in again.
+            mallopt(M_MMAP_THRESHOLD, MAX_RETAINED_BYTES // 2)
+            mallopt(M_TRIM_THRESHOLD, MAX_RETAINED_BYTES)
 
 
 async def _serve_node(
