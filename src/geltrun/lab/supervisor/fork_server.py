@@ -23,6 +23,7 @@ from multiprocessing.connection import Connection
 import psutil
 
 from geltrun.lab.supervisor.host_faults import HostFaults
+from geltrun.lab.supervisor.priorities import ROUTER_NICENESS, START_NICENESS
 from geltrun.lab.supervisor.roles import RoleLoader, preload_role
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import Role
@@ -32,15 +33,7 @@ from geltrun.node.entry import NodeCrashError, NodeOptions, is_before_first_cycl
 from geltrun.storage.background_log import CompletionFlag
 
 NODE_LOG_NAME = "node.log"
-# At equal priority, hundreds of busy routers would leave a controller a few percent of one core.
-ROUTER_NICENESS = 12
-# A router that starts has ten times the work of the others, and the network waits for it. At
-# a lower value, a restart of all routers would starve the supervisor that starts them. Before
-# cycle 0 the network waits for the controllers instead, so the value does not apply.
-START_NICENESS = 6
 START_DURATION_S = 6.0
-# A relay has the work of its whole slice, and every transfer of shares waits for it.
-RELAY_NICENESS = 2
 MAX_REQUEST_BYTES = 32
 MAX_ERROR_LENGTH = 2000
 
@@ -53,7 +46,7 @@ class NodeJob:
     load_role: RoleLoader
     faults: Sequence[Fault]
     waits_for_start: bool  # Once loaded, the node serves only after another message.
-    is_relay: bool = False  # or the standby of one
+    router_niceness: int = ROUTER_NICENESS
 
 
 def serve_fork_requests(descriptor: int) -> None:
@@ -106,9 +99,9 @@ def _run_child(group_id: int, connection_descriptor: int, flag_descriptor: int) 
     return 0
 
 
-def _lower_priority(parent_thread_id: int) -> None:
+def _lower_priority(parent_thread_id: int, increment: int) -> None:
     """On Linux each thread has its own niceness."""
-    niceness = os.nice(ROUTER_NICENESS - START_NICENESS)
+    niceness = os.nice(increment)
     for thread_id in {each.id for each in psutil.Process().threads()} - {parent_thread_id}:
         with suppress(OSError):  # It may have ended.
             os.setpriority(os.PRIO_PROCESS, thread_id, niceness)
@@ -117,20 +110,20 @@ def _lower_priority(parent_thread_id: int) -> None:
 def _run_job(job: NodeJob, connection: Connection, completion_flag: CompletionFlag) -> None:
     options, faults = job.options, job.faults
     is_router = options.node.role is Role.ROUTER
-    has_start_priority = (
-        is_router and not job.is_relay and not is_before_first_cycle(options.directory)
-    )
+    has_start_priority = is_router and not is_before_first_cycle(options.directory)
+    increment = max(job.router_niceness - START_NICENESS, 0) * has_start_priority  # after the start
     if is_router:
         parent_thread_id = start_parent_thread()
-        niceness = START_NICENESS if has_start_priority else ROUTER_NICENESS
-        os.nice(RELAY_NICENESS if job.is_relay else niceness)
+        os.nice(job.router_niceness - increment)
     if any(fault.kind in (FaultKind.CLOCK_STEP, FaultKind.ROUTER_POWER_LOSS) for fault in faults):
         HostFaults(options).intercept_system_calls()
     rogue_faults = [fault for fault in faults if fault.kind is FaultKind.CONTROLLER_ROGUE]
 
     def wait_for_start() -> None:
-        if has_start_priority:
-            timer = threading.Timer(START_DURATION_S, _lower_priority, [parent_thread_id])
+        if increment:
+            timer = threading.Timer(
+                START_DURATION_S, _lower_priority, [parent_thread_id, increment]
+            )
             timer.daemon = True
             timer.start()
         with suppress(OSError):  # The node does not depend on its supervisor.

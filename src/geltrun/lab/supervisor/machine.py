@@ -20,6 +20,11 @@ from geltrun.clock import node_clock
 from geltrun.lab.emulator.fault_schedule import FaultChange, get_fault_node, list_fault_changes
 from geltrun.lab.supervisor.host_faults import HostFaults
 from geltrun.lab.supervisor.partition import PartitionProxy
+from geltrun.lab.supervisor.priorities import (
+    RELAY_NICENESS,
+    ROUTER_NICENESS,
+    compute_router_niceness,
+)
 from geltrun.lab.supervisor.process_list import ProcessList
 from geltrun.lab.supervisor.processes import (
     NODE_LOG_NAME,
@@ -36,14 +41,12 @@ from geltrun.model.scenario import ROUTER_CRASHES, Fault, FaultKind
 from geltrun.model.shares import ShareMode
 from geltrun.node.context import STORE_FILE_NAME
 from geltrun.node.entry import NodeOptions
-from geltrun.router.shares.solver_process import START_DELAYS_S
-from geltrun.router.shares.view import sort_relay_candidates
 from geltrun.storage.background_log import BackgroundEventLog
 from geltrun.storage.deployment import read_network
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.files import hold_lock
 from geltrun.storage.log_segments import Retention
-from geltrun.storage.run_directory import NODE_LOCK_NAME, RunDirectory
+from geltrun.storage.run_directory import NODE_LOCK_NAME
 from geltrun.storage.selection import DeploymentCatalog
 
 # Between two starts of a node; doubled by each of up to MAX_FAILED_STARTS failed starts in a row.
@@ -70,7 +73,7 @@ logger = logging.getLogger(__name__)
 class _Child:
     options: NodeOptions
     faults: list[Fault]
-    is_relay: bool = False
+    router_niceness: int = ROUTER_NICENESS
     proxy: PartitionProxy | None = None
     lock: ExitStack | None = None
     process: NodeProcess | None = None
@@ -155,7 +158,7 @@ class Supervisor:
         ]
 
     async def run(self) -> None:
-        await self._prepare_relays()
+        await self._prepare_routers()
         async with asyncio.TaskGroup() as tasks:
             for child in self._children:
                 tasks.create_task(self._supervise_child(child))
@@ -219,15 +222,21 @@ class Supervisor:
             process.join()
         return len(orphans)
 
-    async def _prepare_relays(self) -> None:
-        """Without this, as after a later migration, the relays are only slower."""
-        if self._settings.share_mode is not ShareMode.DYNAMIC:
+    async def _prepare_routers(self) -> None:
+        """Without this, or after a later migration, the relays and the hubs are only slower."""
+        catalog = DeploymentCatalog(self._directory.deployment_directory)
+        try:
+            niceness = compute_router_niceness(
+                await self._run_in_thread(catalog.read_active_network)
+            )
+        except (InputError, OSError):
             return
-        with suppress(InputError, OSError):
-            relays = await self._run_in_thread(partial(_list_relays, self._directory))
-            for child in self._children:
-                child.is_relay = child.options.node in relays
-            if sum(child.is_relay for child in self._children) > 1:
+        for child in self._children:
+            if (node := child.options.node).role is Role.ROUTER and node.index < len(niceness):
+                child.router_niceness = int(niceness[node.index])
+        relay_count = sum(child.router_niceness == RELAY_NICENESS for child in self._children)
+        if relay_count > 1 and self._settings.share_mode is ShareMode.DYNAMIC:
+            with suppress(OSError):
                 path = self._group.start_solver_server(self._settings.class_priority)
                 for child in self._children:
                     child.options = replace(child.options, solver_server_path=path)
@@ -298,7 +307,7 @@ class Supervisor:
                 await self._start_proxy(child)
             waits_for_start = self._on_loaded is not None
             process = await self._group.start_node(
-                child.options, child.faults, waits_for_start, child.is_relay
+                child.options, child.faults, waits_for_start, child.router_niceness
             )
             if waits_for_start and self._on_loaded is None:  # The others were released meanwhile.
                 process.allow_start()
@@ -421,19 +430,6 @@ class Supervisor:
 
     def _run_in_thread(self, function: Callable[[], Result]) -> asyncio.Future[Result]:
         return asyncio.get_running_loop().run_in_executor(self._executor, function)
-
-
-def _list_relays(directory: RunDirectory) -> set[NodeId]:
-    """Return the routers that keep a solver process ready."""
-    network = DeploymentCatalog(directory.deployment_directory).read_active_network()
-    candidates = sort_relay_candidates(network)
-    return {
-        NodeId(Role.ROUTER, int(index))
-        for slice_index in range(network.slice_count)
-        for index in candidates[network.site_slice[candidates] == slice_index][
-            : len(START_DELAYS_S)
-        ]
-    }
 
 
 def _claim_node(child: _Child) -> NodeProcess | None:

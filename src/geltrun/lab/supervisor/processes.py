@@ -17,6 +17,7 @@ import psutil
 
 from geltrun.lab.supervisor.fork_server import NODE_LOG_NAME as NODE_LOG_NAME
 from geltrun.lab.supervisor.fork_server import NodeJob
+from geltrun.lab.supervisor.priorities import ROUTER_NICENESS
 from geltrun.lab.supervisor.roles import RoleLoader, load_emulated_role
 from geltrun.model.errors import RunError
 from geltrun.model.node import Role
@@ -145,7 +146,7 @@ class ProcessGroup:
         options: NodeOptions,
         faults: Sequence[Fault] = (),
         waits_for_start: bool = False,
-        is_relay: bool = False,
+        router_niceness: int = ROUTER_NICENESS,
     ) -> NodeProcess:
         """If this fails or is cancelled, the child exits without running the node."""
         server = self._servers[options.node.role is Role.ROUTER]
@@ -153,7 +154,7 @@ class ProcessGroup:
             try:
                 process, connection, flag = await server.fork_child(options.node.role, stack)
                 connection.send(
-                    NodeJob(options, self._load_role, faults, waits_for_start, is_relay)
+                    NodeJob(options, self._load_role, faults, waits_for_start, router_niceness)
                 )
             except (EOFError, OSError, psutil.Error) as error:
                 raise RunError(f"the fork server failed: {error!r}") from error
