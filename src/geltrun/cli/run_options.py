@@ -21,6 +21,7 @@ from geltrun.model.shares import ClassPriority, ShareMode
 from geltrun.node.authentication import write_cluster_key
 from geltrun.ops.formats.identifiers_csv import import_identifiers
 from geltrun.ops.formats.scenario import check_scenario_replaceable, read_scenario, write_scenario
+from geltrun.ops.formats.topology_csv import ROUTERS_FILE_NAME
 from geltrun.storage.deployment import (
     check_replaceable,
     read_deployment,
@@ -190,6 +191,8 @@ def _replace_run(directory: RunDirectory, lock: OutputLock) -> Iterator[RunDirec
         yield (staged_run := RunDirectory(staging_directory))
         lock.record_copies(staged_run)
         delete_results(directory)
+        if staged_run.scenario_directory.exists():  # It may have no such file to replace this one.
+            (directory.scenario_directory / ROUTERS_FILE_NAME).unlink(missing_ok=True)
         if not staged_run.deployment_directory.exists():
             return
         if directory.deployment_directory.is_symlink():

@@ -193,6 +193,20 @@ def test_router_without_a_path_to_another_site_is_out_of_service(tmp_path, netwo
     assert returned_at_s >= 31
 
 
+def test_output_of_a_scenario_with_routers_can_be_replaced_by_one_without(tmp_path, network):
+    run_scenario(network, tmp_path, [])
+    write_scenario(generate_scenario(PRESET, cycle_count=1, router_count=5), tmp_path / "plain")
+    assert run_command("simulate", tmp_path / "plain", "--output", tmp_path / "output") == 0
+    assert not (tmp_path / "output" / "scenario" / "routers.csv").exists()
+
+
+def test_rogue_controller_sends_plans_that_routers_accept(tmp_path, network):
+    _, reference = run_scenario(network, tmp_path / "intact", [])
+    _, report = run_scenario(network, tmp_path, [Fault(FaultKind.CONTROLLER_ROGUE, 0, 1)])
+    assert "malformed" not in report["refusal_counts"]
+    assert report["latency_stretch"] > 1.05 * reference["latency_stretch"]
+
+
 def test_processes_move_traffic_for_a_drain_and_for_a_crash(tmp_path, network):
     drained, crashed, *_ = find_busy_routers(network[0])
     faults = [

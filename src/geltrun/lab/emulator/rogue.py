@@ -111,13 +111,13 @@ class _DetourFinder:
         load_gbps = paths.compute_arc_load(flow_gbps, topology.arc_count)
         live_arcs = np.flatnonzero(capacity_gbps > 0)
         live_arcs = live_arcs[np.argsort(-load_gbps[live_arcs] / capacity_gbps[live_arcs])]
-        self._max_depth = config.network.max_segment_depth
+        self._max_depth, self._topology = config.network.max_segment_depth, topology
         self._arcs = {
             (int(topology.arc_tail[arc]), int(topology.arc_head[arc])): int(arc)
             for arc in live_arcs
         }
         graph = nx.from_edgelist(self._arcs, nx.DiGraph)
-        # For each busy arc, the site sequences from every site to its tail, and from its head.
+        # For each busy arc, the router sequences from every router to its tail, and from its head.
         self._trees = [
             (
                 nx.single_target_shortest_path(graph, tail),
@@ -127,9 +127,13 @@ class _DetourFinder:
         ]
 
     def find_detour(self, headend: int, endpoint: int) -> list[int] | None:
+        """A valid path has no loop, and only its last router is in the site ``endpoint``."""
+        egress_routers = set(self._topology.find_site_routers(endpoint))
         for to_tail, from_head in self._trees:
-            if headend in to_tail and endpoint in from_head:
-                sites = to_tail[headend] + from_head[endpoint]
-                if len(set(sites)) == len(sites) <= self._max_depth + 1:
-                    return [self._arcs[ends] for ends in pairwise(sites)]
+            tails = [from_head[each] for each in sorted(egress_routers) if each in from_head]
+            if headend in to_tail and tails:
+                routers = to_tail[headend] + min(tails, key=len)
+                is_simple = len(set(routers)) == len(routers) <= self._max_depth + 1
+                if is_simple and egress_routers.isdisjoint(routers[:-1]):
+                    return [self._arcs[ends] for ends in pairwise(routers)]
         return None
