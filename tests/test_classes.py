@@ -98,9 +98,9 @@ def test_the_central_baseline_plans_for_every_class(tmp_path, rate_gbps):
 @pytest.mark.parametrize(
     ("priority", "forecast_gbps", "expected_gbps"),
     [
-        ("network", 85, approx(85, rel=0.02)),
+        ("network", 85, approx(85, rel=1e-4)),
         ("network", 5, approx(85, rel=0.02)),
-        ("slice", 85, approx(85, rel=0.02)),
+        ("slice", 85, approx(85, rel=1e-4)),
         ("slice", 5, approx(7, abs=2)),
     ],
 )
@@ -127,7 +127,7 @@ def test_bulk_yields_to_another_slices_interactive_traffic(
 @pytest.mark.parametrize("source", [0, 1])
 def test_margins_of_a_large_high_class_keep_the_throughput_promise(tmp_path, source, traffic_class):
     report = run_scenario(tmp_path, build_scenario({(0, BULK): 200, (source, traffic_class): 60}))
-    assert get_last_rates(report) == [approx(60, rel=0.01 if source else 5e-3), approx(40, abs=5)]
+    assert get_last_rates(report) == [approx(60, rel=5e-3), approx(40, abs=5)]
     assert list_violations(report) == []
 
 

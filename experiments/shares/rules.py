@@ -41,14 +41,21 @@ class PriceBidSolver:
 
     def run_job(self, job):
         config, old = job.config, self._job
-        if old and old.config is config and np.array_equal(old.capacity_gbps, job.capacity_gbps):
-            if not has_traffic_changed(old.rate_gbps, job.rate_gbps):
+        if (
+            old
+            and old.config is config
+            and np.array_equal(old.traffic.capacity_gbps, job.traffic.capacity_gbps)
+        ):
+            if not has_traffic_changed(old.traffic.rate_gbps, job.traffic.rate_gbps):
                 return BidResult(config.bidder_id, None)
         else:
             self._predictor = SharePredictor(config.network, config.provisioned_share)
         self._job = job
         bid = self._predictor.compute_bids(
-            job.rate_gbps, job.capacity_gbps, job.drained_sites, PRICE_ROUND_COUNT
+            job.traffic.rate_gbps,
+            job.traffic.capacity_gbps,
+            job.traffic.drained_sites,
+            PRICE_ROUND_COUNT,
         )
         return BidResult(config.bidder_id, bid[:, config.slice_index])
 
@@ -82,7 +89,7 @@ VARIANTS = {
     "no penalty": partial(replace_settings, link_penalty=0.0, split_penalty=0.0, churn_penalty=0.0),
     "pruned link penalty": build_pruning_patches,
     "no guarantee": partial(replace_settings, guarantee_factor=1.0),
-    "no peaks": partial(replace_settings, peak_value=0.0),
+    "no reserve": partial(replace_settings, reserve_value=0.0),
     "wrong: another slice's claims": lambda: {
         DIVISION: lambda claim, *shares, **_: divide_arcs(np.roll(claim, 1, axis=1), *shares)
     },

@@ -19,8 +19,9 @@ from benchmarks.workloads import build_workload
 from experiments.shares.rules import build_pruning_patches
 from geltrun.solver.throughput import maximize_throughput
 from geltrun.storage.deployment import read_deployment
-from geltrun.te.shares.allocation import NetworkTraffic, ShareAllocator
+from geltrun.te.shares.allocation import ShareAllocator
 from geltrun.te.shares.division import divide_arcs
+from geltrun.te.shares.jobs import NetworkTraffic
 from geltrun.te.shares.settings import ShareRuleSettings
 
 OWN_FACTORS = {"own high": 1.15**0.5, "own low": 1.15**-0.5}
@@ -44,7 +45,7 @@ def measure_variant(variant: str, workload: str, pattern: str, arguments) -> str
     def compute_own_bid(index, rate_gbps):
         view_gbps = rate_gbps * np.where(network.site_slice == index, factor, 1 / factor)[:, None]
         is_pooled = np.ones(len(slices), bool)
-        view = NetworkTraffic(view_gbps, view_gbps, capacity_gbps, frozenset(), is_pooled)
+        view = NetworkTraffic(view_gbps, capacity_gbps, frozenset(), is_pooled)
         return allocators[index].compute_bids(allocators[index].allocate_flows(view), view)[
             :, index
         ]

@@ -15,7 +15,7 @@ from geltrun.model.flows import TrafficReading
 from geltrun.model.messages import StepReport
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.traffic import MIN_READ_INTERVAL_S
-from geltrun.te.traffic_change import find_steps
+from geltrun.te.traffic_change import find_router_steps
 
 MIN_STEP_FRACTION = 0.15  # of the router's traffic, summed over the pairs
 # In scenario seconds. After a briefer step, a router withdraws its report and sends none for one
@@ -55,7 +55,7 @@ class StepDetector:
 
         old_gbps, self._read_at_s = self._rate_gbps, time_s
         self._rate_gbps = np.where(np.isnan(new_gbps), old_gbps, new_gbps)
-        has_step = find_steps(old_gbps, new_gbps)
+        has_step = find_router_steps(old_gbps, new_gbps)
         change_gbps = np.where(has_step, np.abs(new_gbps - old_gbps), 0.0)
         min_change_gbps = MIN_STEP_FRACTION * max(np.nansum(old_gbps), np.nansum(self._rate_gbps))
         is_brief = time_s < self._step_at_s + MIN_STEP_DURATION_S * settings.reaction_scale

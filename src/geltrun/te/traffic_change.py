@@ -6,6 +6,8 @@ from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.packing import EPSILON_GBPS
 
 _STEP_FACTOR = 1.35  # between two readings of a pair; five deviations of their noise
+# The median over this many pairs has so little noise that the smaller factor is a step.
+_MIN_COMMON_PAIR_COUNT, _COMMON_STEP_FACTOR = 9, 1.12
 _MIN_GAIN = 0.5
 _STEP_CHANGE = 0.2  # a reading that differs from the level by this fraction replaces it
 _NOISE_CHANGE = 0.08  # of a smoothed rate; smaller changes of one pair do not count
@@ -26,6 +28,16 @@ def find_steps(earlier_gbps: FloatArray, reading_gbps: FloatArray) -> BoolArray:
     low_gbps, high_gbps = (each(earlier_gbps, reading_gbps) for each in (np.minimum, np.maximum))
     has_step: BoolArray = high_gbps > _STEP_FACTOR * low_gbps
     return has_step
+
+
+def find_router_steps(earlier_gbps: FloatArray, reading_gbps: FloatArray) -> BoolArray:
+    """Like ``find_steps``, but if most of a router's pairs have changed, all read pairs count."""
+    is_read = (earlier_gbps > 0) & (reading_gbps > 0)
+    change = np.abs(np.log(reading_gbps[is_read] / earlier_gbps[is_read]))
+    is_common = len(change) >= _MIN_COMMON_PAIR_COUNT and np.median(change) > np.log(
+        _COMMON_STEP_FACTOR
+    )
+    return find_steps(earlier_gbps, reading_gbps) | (is_read & bool(is_common))
 
 
 def has_traffic_changed(earlier_gbps: FloatArray | None, rate_gbps: FloatArray) -> bool:

@@ -9,7 +9,7 @@ from geltrun.model.shares import ClassPriority
 from geltrun.router.shares import solver_process
 from geltrun.router.shares.solver_process import SolverProcess
 from geltrun.te.shares.bidder import BidSolver
-from geltrun.te.shares.jobs import BidderConfig, BidJob
+from geltrun.te.shares.jobs import BidderConfig, BidJob, NetworkTraffic
 from tests.router.shares.test_reactions import provision_ring
 
 
@@ -17,8 +17,8 @@ def build_job(bidder_id):
     deployment, rate_gbps = provision_ring(), np.zeros((1, 6, 6))
     rate_gbps[0, [1, 2], 3] = 10, 150
     config = BidderConfig(bidder_id, deployment.network, 0, deployment.share)
-    inputs = np.full(12, 100.0), frozenset(), np.ones(2, bool), deployment.share[0], False
-    return BidJob(config, 0.0, rate_gbps, *inputs)
+    traffic = NetworkTraffic(rate_gbps, np.full(12, 100.0), frozenset(), np.ones(2, bool))
+    return BidJob(config, 0.0, traffic, deployment.share[0], False)
 
 
 def list_workers():

@@ -1,6 +1,7 @@
 """Which of a router's readings determine the rates that it reports."""
 
 import numpy as np
+import pytest
 
 from geltrun.te.shares.rates import ReportedRates
 
@@ -28,6 +29,14 @@ def test_a_mean_that_can_include_the_time_before_a_step_does_not_reverse_it():
 
 def test_a_pair_follows_gradual_changes_while_its_means_are_ignored():
     assert record_readings(45, [20, 25, 31], 35, [39]) == 39
+
+
+@pytest.mark.parametrize(("changed_count", "expected_gbps"), [(20, 15), (5, 20)])
+def test_a_small_change_is_a_step_only_if_most_pairs_have_it(changed_count, expected_gbps):
+    rates = ReportedRates((1, 20))
+    rates.record_reading(np.full((1, 20), 20.0))
+    rates.record_short_reading(np.where(np.arange(20) < changed_count, 15.0, 20.0)[None])
+    assert rates.rate_gbps[0, 0] == expected_gbps
 
 
 def test_a_fluctuating_pair_has_its_mean_rate():

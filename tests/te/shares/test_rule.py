@@ -1,4 +1,4 @@
-"""The share rule without the protocol: claims, their budget, the division, and the deadband."""
+"""The share rule without the protocol: claims, their budget, and the division."""
 
 import numpy as np
 import pytest
@@ -8,9 +8,9 @@ from geltrun.model.classes import LatencyBound
 from geltrun.model.deployment import Network
 from geltrun.model.shares import ClassPriority
 from geltrun.model.traffic import Demands
-from geltrun.te.shares.allocation import NetworkTraffic, ShareAllocator
-from geltrun.te.shares.deadband import TRAFFIC_DEADBAND, exceeds_deadband
+from geltrun.te.shares.allocation import ShareAllocator
 from geltrun.te.shares.division import compute_held_fraction, divide_arcs
+from geltrun.te.shares.jobs import NetworkTraffic
 from geltrun.te.shares.settings import ShareRuleSettings
 from geltrun.te.shares.settled import compute_settled_shares
 from tests.topologies import build_topology
@@ -40,7 +40,7 @@ def compute_claims(
     for (source, target), class_gbps in rates.items():
         rate_gbps[:, source, target] = class_gbps
     capacity_gbps = topology.compute_arc_capacity(failed_links)
-    traffic = NetworkTraffic(rate_gbps, rate_gbps, capacity_gbps, drained_sites, np.ones(2, bool))
+    traffic = NetworkTraffic(rate_gbps, capacity_gbps, drained_sites, np.ones(2, bool))
     share = EVEN_SHARE.repeat(topology.arc_count, axis=1)
     allocator = ShareAllocator(network, share, priority, settings)
     return allocator.compute_bids(allocator.allocate_flows(traffic), traffic)[:-1] * capacity_gbps
@@ -136,18 +136,6 @@ def test_no_claim_takes_a_retained_share_and_none_retains_more_than_its_own():
     for retained, expected in (0.3, [0.7, 0.3]), (0.9, [0.5, 0.5]):
         share = divide_arcs(claim, np.array([[1.0], [retained]]), EVEN_SHARE)
         assert share.ravel() == pytest.approx(expected)
-
-
-@pytest.mark.parametrize(
-    ("arcs", "change", "expected"),
-    [([99], 0.3, True), ([99], 0.05, False), (range(40), 0.03, True)],
-    ids=["one large change", "one small change", "many small changes"],
-)
-def test_only_a_large_change_of_the_bids_is_published(arcs, change, expected):
-    published_bid = np.full((2, 2, 100), 0.5)
-    bid = published_bid + np.outer([change, -change], np.isin(range(100), arcs))
-    arguments = published_bid[0], np.ones(100), TRAFFIC_DEADBAND
-    assert exceeds_deadband(published_bid, bid, *arguments) == expected
 
 
 @pytest.mark.parametrize(

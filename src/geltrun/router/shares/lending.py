@@ -16,7 +16,13 @@ from geltrun.router.shares.timing import MIN_BATCH_DELAY_S, ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig
 from geltrun.te.latency import compute_sample_latency
 from geltrun.te.shares.division import compute_held_fraction
-from geltrun.te.shares.jobs import BidderConfig, BidJob, BidResult, select_class_rows
+from geltrun.te.shares.jobs import (
+    BidderConfig,
+    BidJob,
+    BidResult,
+    NetworkTraffic,
+    select_class_rows,
+)
 
 START_TIMEOUT_S = (
     0.5  # a new relay waits this long for its members' rates, and again for its peers'
@@ -216,7 +222,10 @@ class SliceLending:
         if not has_all_rates and now_s < self._started_at_s + START_TIMEOUT_S:
             self._rates_at_s = now_s + self._timing.batch_delay_s
             return
-        sites, site_count = network.find_slice_sites(self._config.slice_index), len(self._read_at_s)
+        sites, site_count = (
+            network.find_slice_sites(self._config.slice_index),
+            network.topology.site_count,
+        )
         rate_gbps = np.zeros((self._class_count, len(sites), site_count))
         for row, site in enumerate(sites):
             if (member_gbps := self._member_rates.get(site)) is not None:
@@ -234,22 +243,17 @@ class SliceLending:
             fractions[index] = compute_held_fraction(*rates, fractions[index])
 
     def _start_job(self, own_root: FloatArray, granted_share: FloatArray, now_s: float) -> None:
-        config, view, site_count = self._config, self._view, len(self._read_at_s)
-        rate_gbps = np.zeros((self._class_count, site_count, site_count))
+        config, view = self._config, self._view
+        rate_gbps = np.zeros((self._class_count, len(self._read_at_s), own_root.shape[-1]))
         is_pooled, has_rates = self._participants
         for index in np.flatnonzero(has_rates).tolist():
             root = self._claims[index].rate_root if index in self._claims else own_root
             rate_gbps[:, config.network.site_slice == index] = _square(root)
-        self._job = BidJob(
-            self._bidder,
-            now_s,
-            rate_gbps,
-            view.active_gbps,
-            view.link_state.drained_sites,
-            is_pooled,
-            np.where(granted_share > 0, granted_share, config.own_share),
-            self._is_requested,
+        traffic = NetworkTraffic(
+            rate_gbps, view.active_gbps, view.link_state.drained_sites, is_pooled
         )
+        granted_share = np.where(granted_share > 0, granted_share, config.own_share)
+        self._job = BidJob(self._bidder, now_s, traffic, granted_share, self._is_requested)
         self._running_since_s, self._is_requested = now_s, False
 
 

@@ -1,45 +1,26 @@
 """The share rule: route all slices' traffic on the capacity that they pool.
 
-A slice claims its part of the load, and retains as much of that as it has been provisioned. Where
-all traffic fits, that is one solve. Otherwise three protections can cost throughput:
-
-- the *margins* on the rates, for the readings' error and for a rise of interactive traffic;
-- the *guarantee*, which prefers the traffic that the provisioned shares would carry;
-- the latency bound of interactive traffic.
-
-They have one budget, from which the idle floors and the readings' error are deducted first. Beyond
-it, the flows move toward those of maximum throughput.
+A slice claims its part of the load, and retains as much of that as it has been provisioned. Stage 0
+solves with every protection: margins on the rates, the latency bound, and the *guarantee*, which
+prefers the traffic that the provisioned shares would carry. Where those exceed their budget, the
+flows move toward the later stages, which lack them. Carried traffic is concave in the flows, so a
+convex combination loses at most its part. Rates are ``[class, pair]``, by router and then by site.
 """
 
-from typing import NamedTuple
+from collections import defaultdict
+from collections.abc import Callable
+from functools import cache, partial
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray, sum_by_index
 from geltrun.model.deployment import Network
+from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.shares import ClassPriority
-from geltrun.te.shares.flows import Flows, FlowSolver, Limits, Tier
-from geltrun.te.shares.margins import (
-    BoundedRates,
-    add_margins,
-    bound_rates,
-    compute_margins,
-    limit_margins,
-)
+from geltrun.te.concentration import concentrate_rates
+from geltrun.te.shares.flows import GAP_TOLERANCE, Flows, FlowSolver, Tier
+from geltrun.te.shares.jobs import NetworkTraffic
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, MIN_SHARE_FRACTION, ShareRuleSettings
-from geltrun.te.traffic_change import find_steps
-
-_MIN_LOSS = 1e-3  # of the traffic; less is the solver's tolerance
-
-
-class NetworkTraffic(NamedTuple):
-    """What a relay knows. A slice that is not pooled keeps its provisioned shares."""
-
-    rate_gbps: FloatArray  # [class, source, target]; 0 for a slice that is not pooled
-    peak_gbps: FloatArray  # likewise, the recent maximum
-    capacity_gbps: FloatArray  # [arc]
-    drained_sites: frozenset[int]
-    is_pooled: BoolArray  # [slice]
 
 
 class ShareAllocator:
@@ -54,141 +35,153 @@ class ShareAllocator:
     ) -> None:
         self._network, self._provisioned_share = network, provisioned_share
         self._priority, self.settings = priority, settings
-        sites = np.arange(network.topology.router_count)
         self.pair_slice = network.router_slice.repeat(network.topology.site_count)
-        self._first, self._protected, self._maximum = (
-            FlowSolver(network, sites, settings) for _ in range(3)
+        self._is_member = np.equal.outer(range(network.slice_count), network.router_slice)
+        self._static = [FlowSolver(network, is_member, settings) for is_member in self._is_member]
+        create_solver = partial(FlowSolver, network, network.router_slice >= 0, settings)
+        self._solvers = defaultdict[int, FlowSolver](create_solver)  # by stage
+
+    def allocate_flows(self, traffic: NetworkTraffic, peaks: FloatArray | None = None) -> Flows:
+        """``peaks`` has each rate's distance from its recent maximum, and from a recent burst."""
+        rows = np.zeros((3, *traffic.rate_gbps.shape))
+        rows[0], rows[1:] = (
+            traffic.rate_gbps,
+            0.0 if peaks is None else peaks.reshape(rows[1:].shape),
         )
-        self._static = [
-            FlowSolver(network, sites[network.site_slice == index], settings)
-            for index in range(network.slice_count)
-        ]
-
-    def allocate_flows(self, traffic: NetworkTraffic) -> Flows:
-        settings = self.settings
-        rates = bound_rates(self._network, traffic.rate_gbps, settings.flood_factor)
-        rate_gbps, is_flood, _ = rates
-        fall_gbps = (traffic.peak_gbps - traffic.rate_gbps).reshape(rate_gbps.shape) * ~is_flood
-        peak_gbps = (fall_gbps * find_steps(rate_gbps, rate_gbps + fall_gbps)).sum(axis=0)
-        pooled_share = 1 - self._provisioned_share[~traffic.is_pooled].sum(axis=0).clip(max=1)
-        limits = Limits(pooled_share * traffic.capacity_gbps, traffic.drained_sites)
-
-        def solve(solver: FlowSolver, gbps: FloatArray, static_gbps: FloatArray) -> Flows:
-            is_protected = solver is not self._maximum
-            tiers = self._build_network_tiers(gbps, static_gbps, peak_gbps, rates, is_protected)
-            solver.solution = solver.solution or self._first.solution
-            # Interactive traffic then exceeds its bound only instead of being dropped.
-            return solver.solve_tiers(tiers, limits, is_protected * settings.class_factor**2 / 2)
-
-        margin_gbps = compute_margins(rates, fall_gbps, self.pair_slice, settings)
-        full_gbps = add_margins(rate_gbps, margin_gbps)
-        first = solve(self._first, full_gbps, 0 * full_gbps)
-        is_routed = np.bincount(first.pair, minlength=len(is_flood)) > 0
-        first_gbps = float(first.carried_gbps[:-1].sum())
-        if first_gbps >= (1 - _MIN_LOSS) * (full_gbps * is_routed).sum():
-            return first
-
+        rows = concentrate_rates(self._network.topology, traffic.capacity_gbps, np.vstack([*rows]))
+        rate_gbps, is_flood, error = self._bound_rates(rows[: len(traffic.rate_gbps)])
+        _, fall_gbps, burst_gbps = rows.reshape(3, *rate_gbps.shape)
+        # The higher classes keep the scatter of their readings, so that noise drops none of them.
+        rate_gbps[:-1] += np.minimum(fall_gbps, self.settings.scatter * error * rate_gbps)[:-1]
+        stages = self._list_stage_rates(rate_gbps, error, fall_gbps)
         static_gbps = np.zeros_like(rate_gbps)
         for index in np.flatnonzero(traffic.is_pooled).tolist():
-            is_own = self.pair_slice == index
-            flows = self.solve_static(index, full_gbps[:, is_own], 0 * peak_gbps[is_own], traffic)
-            static_gbps[:, is_own] = flows.carried_gbps[:-1]
-        # A pair with drops uses all of its claim, and its lowest class fills the others' margins.
-        served_gbps = np.maximum(static_gbps, first.carried_gbps[:-1])
-        is_exposed = served_gbps >= settings.min_carried_fraction * rate_gbps
-        is_exposed[:-1] &= rate_gbps[-1] < margin_gbps[:-1].sum(axis=0)
-        price = is_exposed * self._compute_pair_prices(first, full_gbps)
-        budget_gbps = settings.budget * first_gbps - self._compute_floor_cost(first, traffic)
-        max_cost_gbps = limit_margins(margin_gbps, rate_gbps, price, budget_gbps, settings)
-        protected = solve(self._protected, add_margins(rate_gbps, margin_gbps), static_gbps)
+            is_own, share = self.pair_slice == index, self._provisioned_share[index]
+            flows = self._static[index].solve_classes(stages[0][:, is_own], share, traffic)
+            static_gbps[:, is_own] = flows.carried_gbps
+        share = 1 - self._provisioned_share[~traffic.is_pooled].sum(axis=0).clip(max=1)
+        # Without margins, the division spreads this slack toward the small claims.
+        share *= 1 - self.settings.slack * (0 < error.max() < self.settings.tolerated_loss)
 
-        protected_gbps = _sum_useful_flows(protected, rate_gbps) + _MIN_LOSS * first_gbps
-        bound_gbps = (rate_gbps * is_routed).sum() if len(rate_gbps) > 1 else first_gbps
-        if bound_gbps - protected_gbps <= max_cost_gbps:
-            return protected
-        gbps = np.where(is_flood, protected.carried_gbps[:-1], rate_gbps + margin_gbps.clip(max=0))
-        maximum = solve(self._maximum, gbps, static_gbps)
-        if (cost_gbps := _sum_useful_flows(maximum, rate_gbps) - protected_gbps) <= max_cost_gbps:
-            return protected
-        return protected.move_toward(maximum, 1 - max_cost_gbps / cost_gbps)
+        @cache
+        def solve_stage(stage: int) -> Flows:
+            gbps, solver, settings = stages[stage], self._solvers[stage], self.settings
+            tiers = self._build_tiers(gbps, rate_gbps, static_gbps, is_flood, stage == 0)
+            reserve_gbps = (burst_gbps * ~is_flood + stages[0] - gbps).sum(axis=0).clip(min=0)
+            tiers.append(Tier(settings.reserve_value, len(gbps), reserve_gbps))
+            solver.solution = solver.solution or self._solvers[0].solution
+            # In stage 0, interactive traffic exceeds its bound only instead of being dropped.
+            bound_cost = settings.reserve_value if stage else settings.class_factor**2 / 2
+            return solver.solve_tiers(tiers, share, traffic, bound_cost)
+
+        flows = _limit_cost(solve_stage(0), solve_stage, stages, [1], self.settings.priority_budget)
+        # The floors of idle slices displace claims.
+        floor = (
+            np.where(traffic.is_pooled, MIN_SHARE_FRACTION, 1)[:, None] * self._provisioned_share
+        )
+        total = np.maximum(self.compute_bids(flows, traffic)[:-1].sum(axis=0), floor).sum(axis=0)
+        idle_gbps = (total - 1).clip(min=0) @ traffic.capacity_gbps
+        budget = self.settings.budget - idle_gbps / (flows.carried_gbps[:-1].sum() + EPSILON_GBPS)
+        return _limit_cost(flows, solve_stage, stages, [*range(2, len(stages))], max(budget, 0.0))
 
     def compute_bids(self, flows: Flows, traffic: NetworkTraffic) -> FloatArray:
         """Return ``bid[row, slice, arc]``: the claims by class, and then the retained share."""
-        path_slice, slices = self.pair_slice[flows.pair], range(len(traffic.is_pooled))
-        bid = np.stack([flows.compute_load(1.0 * (path_slice == s)) for s in slices], axis=1)
-        bid /= np.where(traffic.capacity_gbps > 0, traffic.capacity_gbps, np.inf)
+        is_own = np.equal.outer(range(len(traffic.is_pooled)), self.pair_slice[flows.pair])
+        bid = np.stack([flows.compute_shares(row, traffic) for row in is_own], axis=1)
         retained_share = np.where(traffic.is_pooled[:, None], bid.sum(axis=0), 1.0)
         bid[-1] = np.minimum(retained_share, self._provisioned_share)
         return bid
 
-    def solve_static(
-        self, index: int, rate_gbps: FloatArray, peak_gbps: FloatArray, traffic: NetworkTraffic
-    ) -> Flows:
-        """Route the rates of slice ``index`` inside its provisioned shares."""
-        limit_gbps = self._provisioned_share[index] * traffic.capacity_gbps
-        tiers = self.build_tiers(rate_gbps, peak_gbps)
-        return self._static[index].solve_tiers(tiers, Limits(limit_gbps, traffic.drained_sites))
+    def _bound_rates(self, rate_gbps: FloatArray) -> tuple[FloatArray, BoolArray, FloatArray]:
+        """Limit what a slice sends from or to a site, and give that flood the lowest class.
 
-    def build_tiers(self, rate_gbps: FloatArray, peak_gbps: FloatArray) -> list[Tier]:
-        settings, count = self.settings, len(rate_gbps)
-        values = [*(settings.class_factor ** np.arange(count)[::-1]), settings.peak_value]
-        return list(map(Tier, values, range(count + 1), [*rate_gbps, peak_gbps]))
+        Also return, by pair, whether it floods, and the relative error of its rates. The errors of
+        a slice's pairs average out, except on the few arcs of a flooded site.
+        """
+        topology, router_slice = self._network.topology, self._network.router_slice
+        is_local = np.equal.outer(site := topology.router_site, range(topology.site_count))
+        arc_gbps = topology.compute_arc_capacity() * topology.is_long_haul
+        site_gbps = sum_by_index(topology.arc_head_site, arc_gbps, topology.site_count)
+        max_gbps = self.settings.flood_factor * site_gbps + EPSILON_GBPS
+        total_gbps = (rate_gbps := rate_gbps * ~is_local).cumsum(axis=0)  # with higher classes
+        sent = total_gbps.sum(axis=2) @ is_local / max_gbps  # [class, site]
+        received = self._is_member @ total_gbps / max_gbps  # [class, slice, site]
+        excess = np.maximum(sent[:, site, None], received[:, router_slice])
+        rate_gbps[-1] += (rate_gbps[:-1] * (excess[:-1] > 1)).sum(axis=0)
+        rate_gbps[:-1] *= excess[:-1] <= 1
+        rate_gbps = (rate_gbps / np.maximum(excess, 1.0)).reshape(len(rate_gbps), -1)
+        is_flooded = (sent[-1] > 1) | (received[-1] > 1).any(axis=0)
+        norm_gbps = np.sqrt(np.bincount(self.pair_slice, (rate_gbps**2).sum(axis=0)))
+        factor = norm_gbps / (np.bincount(self.pair_slice, rate_gbps.sum(axis=0)) + EPSILON_GBPS)
+        factor = np.where(is_flooded[site, None] | is_flooded, 1.0, factor[router_slice, None])
+        return rate_gbps, excess[-1].ravel() > 1, self.settings.reading_error * factor.ravel()
 
-    def _build_network_tiers(
+    def _list_stage_rates(
+        self, rate_gbps: FloatArray, error: FloatArray, fall_gbps: FloatArray
+    ) -> list[FloatArray]:
+        """The last rates are the least that the readings allow. Interactive traffic yields last."""
+        margin = (error - self.settings.tolerated_loss).clip(min=0)
+        low_gbps, high_gbps = (1 - error) * rate_gbps, (1 + margin) * rate_gbps
+        if len(rate_gbps) == 1:
+            return [high_gbps, high_gbps, low_gbps]
+        limits_gbps = np.outer(self.settings.interactive_margin, rate_gbps[0])
+        high_gbps[0] = rate_gbps[0] + fall_gbps[0].clip(*limits_gbps)
+        # A pair's lowest class uses the margins of its others while they are idle.
+        high_gbps[-1] -= np.minimum(high_gbps[-1], (high_gbps - rate_gbps)[:-1].sum(axis=0))
+        lower_gbps = np.minimum(low_gbps, high_gbps)[1:]
+        reduced = [np.vstack([high_gbps[0], lower_gbps]), np.vstack([rate_gbps[0], low_gbps[1:]])]
+        return [high_gbps, high_gbps, *reduced, low_gbps]
+
+    def _build_tiers(
         self,
+        stage_gbps: FloatArray,
         rate_gbps: FloatArray,
         static_gbps: FloatArray,
-        peak_gbps: FloatArray,
-        readings: BoundedRates,
+        is_flood: BoolArray,
         is_protected: bool,
     ) -> list[Tier]:
-        """A flood has the lowest priority, except for its part of ``static_gbps``."""
-        is_flood, margin_tiers = readings.is_flood, []
-        if len(rate_gbps) > 1:  # The margin of interactive traffic displaces none of its class.
-            margin_gbps = np.maximum(rate_gbps[0] - readings.rate_gbps[0], 0.0)
-            rate_gbps = np.vstack([rate_gbps[0] - margin_gbps, rate_gbps[1:]])
-            value = self.settings.margin_value * self.settings.class_factor**2
-            margin_tiers = [Tier(value, 0, margin_gbps * ~is_flood)]
-        guaranteed_gbps = np.minimum(static_gbps, rate_gbps)
-        excess_gbps = rate_gbps - guaranteed_gbps
-        excess_gbps[-1] += (excess_gbps[:-1] * is_flood).sum(axis=0)
-        excess_gbps[:-1] *= ~is_flood
-        tiers = self.build_tiers(excess_gbps, peak_gbps)
-        if not guaranteed_gbps.any():
-            return tiers + margin_tiers
-        factor = self.settings.guarantee_factor if is_protected else self.settings.tie_factor
-        min_value = tiers[0].value if self._priority is ClassPriority.SLICE else 0.0
-        return (
-            tiers
-            + margin_tiers
-            + [
-                Tier(factor * max(tier.value, min_value), tier.row, gbps)
-                for tier, gbps in zip(tiers[:-1], guaranteed_gbps, strict=True)
-            ]
-        )
+        """Inside a class: the guarantee, each pair up to the mean rate, the rest, and a last part.
 
-    def _compute_floor_cost(self, flows: Flows, traffic: NetworkTraffic) -> float:
-        claim = self.compute_bids(flows, traffic)[:-1].sum(axis=0)
-        idle = np.maximum(MIN_SHARE_FRACTION * self._provisioned_share - claim, 0.0)
-        return float(idle[traffic.is_pooled].sum(axis=0) @ (flows.price * traffic.capacity_gbps))
-
-    def _compute_pair_prices(self, flows: Flows, rate_gbps: FloatArray) -> FloatArray:
-        """Return, by pair, the throughput that other slices lose to 1 Gbps of its claim."""
-        paths, path_slice = flows.paths, self.pair_slice[flows.pair]
-        is_dropped = flows.carried_gbps[:-1].sum(axis=0) < (1 - _MIN_LOSS) * rate_gbps.sum(axis=0)
-        weights = (
-            1.0 * is_dropped[flows.pair] * (path_slice == s) for s in range(len(self._static))
-        )
-        has_drops = np.array([paths.compute_arc_load(row, len(flows.price)) > 0 for row in weights])
-        path_price = np.zeros(paths.path_count)
-        for index, has_only_own_drops in enumerate(has_drops & (has_drops.sum(axis=0) == 1)):
-            arc_price = flows.price * ~has_only_own_drops
-            path_price += paths.sum_along_paths(arc_price) * (path_slice == index)
-        pair_price = np.zeros(len(is_dropped))  # An unused claim leaves the costliest path idle.
-        is_used = flows.flow_gbps.sum(axis=0) >= _MIN_LOSS * flows.carried_gbps.sum(0)[flows.pair]
-        np.maximum.at(pair_price, flows.pair, path_price * is_used)
-        return pair_price
+        That is a flood, or the margin of interactive traffic, which displaces none of its class.
+        """
+        settings, tiers = self.settings, list[Tier]()
+        values = settings.class_factor ** np.arange(len(rate_gbps))[::-1]
+        min_value = values[0] if self._priority is ClassPriority.SLICE else 0.0
+        factor = settings.guarantee_factor if is_protected else settings.tie_factor
+        for row, (value, gbps) in enumerate(zip(values, stage_gbps, strict=True)):
+            base_gbps = np.minimum(gbps, rate_gbps[0]) if row == 0 < len(values) - 1 else gbps
+            rest_gbps = base_gbps * ~(is_flood & (row == len(values) - 1))
+            first_gbps = rest_gbps.clip(max=gbps.sum() / max(np.count_nonzero(gbps), 1))
+            ends_gbps = [np.minimum(static_gbps[row], base_gbps), first_gbps, rest_gbps, gbps]
+            widths_gbps = np.diff(np.maximum.accumulate(ends_gbps), axis=0, prepend=0)
+            factors = factor * max(min_value / value, 1), factor**0.5, 1, settings.margin_value
+            tiers += [Tier(f * value, row, w) for f, w in zip(factors, widths_gbps, strict=True)]
+        return tiers
 
 
-def _sum_useful_flows(flows: Flows, rate_gbps: FloatArray) -> float:
-    return float(np.minimum(flows.carried_gbps[:-1].sum(axis=0), rate_gbps.sum(axis=0)).sum())
+def _limit_cost(
+    flows: Flows,
+    solve_stage: Callable[[int], Flows],
+    stage_gbps: list[FloatArray],
+    stages: list[int],
+    budget: float,
+) -> Flows:
+    """Move toward ``stages`` in turn, until the last one's rates lose only the fraction ``budget``.
+
+    Of several stages, the last is only that reference, so interactive traffic is never discounted.
+    """
+    true_gbps = stage_gbps[stages[-1]].sum(axis=0)
+
+    def sum_carried(flows: Flows) -> float:
+        return float(np.minimum(flows.carried_gbps[:-1].sum(axis=0), true_gbps).sum())
+
+    has_path = np.bincount(flows.pair, minlength=len(true_gbps)) > 0
+    if sum_carried(flows) >= (1 - budget) * true_gbps @ has_path:
+        return flows
+    min_gbps = (1 - budget) * sum_carried(solve_stage(stages[-1]))
+    for stage in stages[:-1] or stages:
+        if (missing_gbps := min_gbps - sum_carried(flows)) > 0:
+            gain_gbps = sum_carried(solve_stage(stage)) - sum_carried(flows)
+            if gain_gbps > GAP_TOLERANCE * min_gbps:
+                flows = flows.move_toward(solve_stage(stage), min(missing_gbps / gain_gbps, 1.0))
+    return flows

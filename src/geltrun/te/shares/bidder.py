@@ -1,39 +1,39 @@
 """One relay's bids: when it solves the whole network, when it publishes, and what it recalls.
 
-A slice lends on some arcs because it expects to borrow on others. A fault can deny those loans, and
-its traffic can rise. So each job also checks the slice's rates against the shares in force.
+A transfer makes headends refit and controllers replan, so a bid is published only if its shares
+carry more than the present ones. A slice lends on some arcs because it expects to borrow on others.
+A fault can deny those loans, and its traffic can rise. So each job also checks the shares in force.
 """
 
 import logging
 import math
+from typing import NamedTuple
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.shares import ClassPriority
-from geltrun.model.topology import compute_utilization
-from geltrun.te.shares.allocation import NetworkTraffic, ShareAllocator
-from geltrun.te.shares.deadband import REPAIR_DEADBAND, TRAFFIC_DEADBAND, exceeds_deadband
+from geltrun.te.shares.allocation import ShareAllocator
 from geltrun.te.shares.division import divide_arcs
-from geltrun.te.shares.flows import Flows, FlowSolver, Limits
+from geltrun.te.shares.flows import Flows, FlowSolver
 from geltrun.te.shares.jobs import BidderConfig, BidJob, BidResult
-from geltrun.te.traffic_change import has_traffic_changed
+from geltrun.te.traffic_change import find_steps, has_traffic_changed
 
 logger = logging.getLogger(__name__)
 
 MAX_SOLVE_INTERVAL_S = 90.0
 PEAK_WINDOW_S = 150.0  # a peak is remembered for one to two of these
-TRANSFER_TIMEOUT_S = 3.0  # from a publication until its grants are expected
-MIN_REQUEST_INTERVAL_S = 1.0  # a request so soon after its own publication has the same cause
+# Shares are compared at this multiple of the traffic. New ones must gain a fraction of it, and a
+# fraction of what they still lose, since noise alone shows gains on full arcs.
+LOAD_FACTOR, MIN_GAIN, NOISE_FRACTION = 1.05, 0.001, 0.3
 # A loan is recalled once the load exceeds the share by these fractions of itself and of the arc.
-MIN_RECALLED_LOAD = 0.05
-MIN_RECALLED_SHARE = 0.002
+MIN_RECALLED_LOAD, MIN_RECALLED_SHARE = 0.05, 0.01
+MIN_SERVED_FRACTION = 0.85  # of its rate; with less, a pair's load does not follow its rate
 # A slice's loans are denied if it lacks this fraction of its traffic for the first duration. It
 # then retains its static load for the second, and for as long as any slice is not pooled.
-MAX_SHORTFALL = 0.01
-SHORTFALL_DURATION_S = 8.0
-DENIAL_DURATION_S = 300.0
+MAX_SHORTFALL, SHORTFALL_DURATION_S, DENIAL_DURATION_S = 0.01, 8.0, 300.0
+TRANSFER_TIMEOUT_S = 3.0  # from a publication until its grants are expected
 
 
 class BidSolver:
@@ -55,142 +55,141 @@ class BidSolver:
             return None
 
 
+class _Solution(NamedTuple):
+    job: BidJob
+    flows: Flows
+    bid: FloatArray  # [row, slice, arc]
+    own_share: FloatArray  # [arc], what the owners would grant this slice
+
+
 class SliceBidder:
     def __init__(self, config: BidderConfig, priority: ClassPriority) -> None:
-        network, index = config.network, config.slice_index
-        self.config = config
+        self.config, self._index, network = config, config.slice_index, config.network
+        self._provisioned_share = config.provisioned_share[self._index]
         self._allocator = allocator = ShareAllocator(network, config.provisioned_share, priority)
-        sites = np.flatnonzero(network.site_slice == index)
-        self._grant_solver = FlowSolver(network, sites, allocator.settings)
-        self._is_own = allocator.pair_slice == index
-        self._peaks: dict[int, FloatArray] = {}  # the maximum rates, by window
-        self._solved: NetworkTraffic | None = None
-        self._solved_at_s = self._published_at_s = self._denied_until_s = -math.inf
+        self._solver = FlowSolver(network, network.router_slice == self._index, allocator.settings)
+        self._is_own = allocator.pair_slice == self._index
+        self._peaks: dict[int, FloatArray] = {}  # by window
+        self._last_gbps: FloatArray | float = math.inf
+        self._solved: _Solution | None = None
+        self._published: _Solution
+        self._published_at_s = self._denied_until_s = -math.inf
         self._short_since_s = math.inf
-        self._flows: Flows  # of the published bid
-        self._published_gbps: FloatArray  # its rates
-        self._published_bid: FloatArray = np.zeros((0, 0, 0))  # [row, slice, arc]
-        self._recalled_share: FloatArray = 0 * config.provisioned_share[index]
-        self._static_share: FloatArray = self._recalled_share  # retained while its loans are denied
-        self._sent_bid: FloatArray = np.zeros((0, 0))
+        self._sent_bid: FloatArray = np.zeros(0)
+        self._recalled_share: FloatArray = 0 * self._provisioned_share
 
     def compute_bid(self, job: BidJob) -> BidResult:
-        traffic = NetworkTraffic(
-            job.rate_gbps,
-            self._update_peaks(job),
-            job.capacity_gbps,
-            job.drained_sites,
-            job.is_pooled,
+        traffic, now_s, old, peaks = job.traffic, job.time_s, self._solved, self._update_peaks(job)
+        is_repair = not old or any(
+            np.any(a != b) for a, b in zip(old.job.traffic[1:], traffic[1:], strict=True)
         )
-        age_s, is_repair = job.time_s - self._published_at_s, self._is_repair(traffic)
         if is_repair:
             self._short_since_s, self._denied_until_s = math.inf, -math.inf
-        is_request = (
-            not is_repair and age_s > TRANSFER_TIMEOUT_S and self._check_loans(job, traffic)
-        )
-        is_requested = job.is_requested and age_s > MIN_REQUEST_INTERVAL_S
-        if is_repair or is_request or is_requested or self._is_solve_due(traffic, job.time_s):
-            self._solved, self._solved_at_s = traffic, job.time_s
-            flows = self._allocator.allocate_flows(traffic)
+        age_s = now_s - self._published_at_s
+        is_request = not old or bool((old.job.traffic.is_pooled != traffic.is_pooled).any())
+        is_request |= not is_repair and age_s > TRANSFER_TIMEOUT_S and self._check_loans(job)
+        is_due, solved = is_request or job.is_requested, old
+        if not solved or is_repair or self._is_solve_due(solved.job, job, is_due):
+            flows = self._allocator.allocate_flows(traffic, peaks)
             bid = self._allocator.compute_bids(flows, traffic)
-            is_request |= not is_requested and self._exceeds_deadband(bid, job, is_repair)
-            if is_request or is_requested:
-                self._flows, self._published_gbps = flows, traffic.rate_gbps
-                self._published_bid, self._published_at_s = bid, job.time_s
-                self._recalled_share = 0 * self._recalled_share
-        if job.time_s > self._published_at_s:
+            share = divide_arcs(bid[:-1], bid[-1], self.config.provisioned_share)[self._index]
+            self._solved = solved = _Solution(job, flows, bid, share)
+            self._recalled_share = np.minimum(self._recalled_share, bid[-1, self._index])
+            is_request |= not is_due and self._is_short(
+                solved, self._published.own_share, MIN_GAIN, NOISE_FRACTION
+            )
+        if (is_request or is_due) and (not old or self._published is not solved):
+            self._published, self._published_at_s = solved, now_s
+            self._recalled_share *= 0
+        else:
             self._recall_loans(job)
-        index = self.config.slice_index
-        own_bid = self._published_bid[:, index].copy()
-        retained = own_bid[-1], self._recalled_share, self._static_share * self._is_denied(job)
-        own_bid[-1] = np.minimum(np.max(retained, axis=0), self.config.provisioned_share[index])
-        is_same = np.array_equal(own_bid, self._sent_bid) and not is_request
-        self._sent_bid = own_bid
-        return BidResult(self.config.bidder_id, None if is_same else own_bid, is_request)
-
-    def _is_repair(self, traffic: NetworkTraffic) -> bool:
-        return not (
-            (old := self._solved)
-            and np.array_equal(old.capacity_gbps, traffic.capacity_gbps)
-            and np.array_equal(old.is_pooled, traffic.is_pooled)
-            and old.drained_sites == traffic.drained_sites
-        )
+        bid = self._published.bid[:, self._index].copy()
+        bid[-1] = np.maximum(bid[-1], self._recalled_share)
+        has_fault = self._denied_until_s > -math.inf and not traffic.is_pooled.all()
+        if has_fault or now_s < self._denied_until_s:
+            static = self._solve_own(solved, self._provisioned_share, LOAD_FACTOR**2)
+            bid[-1] = np.maximum(bid[-1], static.compute_shares(1.0, traffic).sum(axis=0))
+        bid[-1] = np.minimum(bid[-1], self._provisioned_share)
+        is_same, self._sent_bid = np.array_equal(bid, self._sent_bid) and not is_request, bid
+        return BidResult(self.config.bidder_id, None if is_same else bid, is_request)
 
     def _update_peaks(self, job: BidJob) -> FloatArray:
-        window, rate_gbps = int(job.time_s // PEAK_WINDOW_S), job.rate_gbps
-        previous_gbps = self._peaks.get(window - 1, rate_gbps)
-        present_gbps = np.maximum(self._peaks.get(window, rate_gbps), rate_gbps)
-        self._peaks = {window: present_gbps, window - 1: previous_gbps}
+        """Return each rate's distance from its recent maximum, and from a recent burst.
+
+        A burst begins with a step, so a lasting fall leaves no reserve.
+        """
+        rate_gbps = job.traffic.rate_gbps.reshape(len(job.traffic.rate_gbps), -1)
+        has_risen = find_steps(np.minimum(self._last_gbps, rate_gbps), rate_gbps)
+        window, new_gbps = (
+            int(job.time_s // PEAK_WINDOW_S),
+            np.array([rate_gbps, rate_gbps * has_risen]),
+        )
+        self._peaks = {w: self._peaks.get(w, new_gbps) for w in (window - 1, window)}
+        self._peaks[window], self._last_gbps = np.maximum(self._peaks[window], new_gbps), rate_gbps
+        peak_gbps: FloatArray = np.maximum(*self._peaks.values())
+        peak_gbps[1] *= find_steps(rate_gbps, peak_gbps[1])
+        peak_gbps *= job.traffic.is_pooled[self._allocator.pair_slice]
+        return (peak_gbps - rate_gbps).clip(min=0)
+
+    def _is_solve_due(self, old: BidJob, job: BidJob, is_bid_due: bool) -> bool:
+        """Relays that solve the same series of inputs have the same solutions."""
+        old_gbps, new_gbps = old.traffic.rate_gbps, job.traffic.rate_gbps
+        is_member = np.equal.outer(
+            range(len(job.traffic.is_pooled)), self.config.network.router_slice
+        )
         return (
-            np.maximum(previous_gbps, present_gbps)
-            * job.is_pooled[self.config.network.site_slice, None]
+            job.time_s > old.time_s + MAX_SOLVE_INTERVAL_S
+            or (is_bid_due and not np.array_equal(old_gbps, new_gbps))
+            or any(has_traffic_changed(old_gbps[:, row], new_gbps[:, row]) for row in is_member)
         )
-
-    def _is_solve_due(self, traffic: NetworkTraffic, now_s: float) -> bool:
-        assert self._solved, "the first job is a repair"
-        old_gbps, site_slice = self._solved.rate_gbps, self.config.network.site_slice
-        return now_s > self._solved_at_s + MAX_SOLVE_INTERVAL_S or any(
-            has_traffic_changed(old_gbps[:, site_slice == s], traffic.rate_gbps[:, site_slice == s])
-            for s in np.flatnonzero(traffic.is_pooled)
-        )
-
-    def _exceeds_deadband(self, bid: FloatArray, job: BidJob, is_repair: bool) -> bool:
-        if not self._published_bid.size:
-            return True
-        present, config = self._published_bid.copy(), self.config
-        retained_share = present[-1, config.slice_index]
-        np.maximum(retained_share, self._recalled_share, out=retained_share)
-        deadband = REPAIR_DEADBAND if is_repair else TRAFFIC_DEADBAND
-        return exceeds_deadband(present, bid, config.provisioned_share, job.capacity_gbps, deadband)
 
     def _recall_loans(self, job: BidJob) -> None:
         """Take back what the published routes lack at the present rates. It needs no solve."""
-        carried_gbps, settings = self._flows.carried_gbps, self._allocator.settings
-        old_gbps = self._published_gbps.reshape(len(job.rate_gbps), -1)
-        growth = job.rate_gbps.reshape(old_gbps.shape) / (old_gbps + EPSILON_GBPS)
-        growth[carried_gbps[:-1] <= settings.min_carried_fraction * old_gbps] = 1.0
-        weight = np.vstack([growth * self._is_own, 0 * growth[0]]).take(self._flows.pair, axis=1)
-        load = compute_utilization(self._flows.compute_load(weight).sum(axis=0), job.capacity_gbps)
-        share = np.maximum(job.granted_share, self._published_bid[-1, self.config.slice_index])
-        is_short = load - share > MIN_RECALLED_LOAD * load + MIN_RECALLED_SHARE
+        old_job, flows, bid, _ = self._published
+        old_gbps, new_gbps = (e.traffic.rate_gbps.reshape(len(bid) - 1, -1) for e in (old_job, job))
+        is_served = flows.carried_gbps[:-1] > MIN_SERVED_FRACTION * old_gbps
+        growth = np.where(is_served, new_gbps / (old_gbps + EPSILON_GBPS), 1.0) * self._is_own
+        weight = np.vstack([growth, 0 * growth[0]]).take(flows.pair, axis=1)
+        load = flows.compute_shares(weight, job.traffic).sum(axis=0)
+        excess = load - np.maximum(job.granted_share, bid[-1, self._index])
+        is_short = excess > MIN_RECALLED_LOAD * load + MIN_RECALLED_SHARE
         self._recalled_share = np.maximum(self._recalled_share, load * is_short)
 
-    def _is_denied(self, job: BidJob) -> bool:
-        has_fault = self._denied_until_s > -math.inf and not job.is_pooled.all()
-        return has_fault or job.time_s < self._denied_until_s
+    def _solve_own(self, solution: _Solution, share: FloatArray, factor: float) -> Flows:
+        """Route ``factor`` times this slice's part of ``solution`` inside ``share``."""
+        rate_gbps = factor * solution.flows.carried_gbps[:, self._is_own]
+        rate_gbps[-2] += rate_gbps[-1]  # The reserve counts with the lowest class.
+        return self._solver.solve_classes(rate_gbps[:-1], share, solution.job.traffic)
 
-    def _check_loans(self, job: BidJob, traffic: NetworkTraffic) -> bool:
+    def _is_short(self, solution: _Solution, share: FloatArray, gain: float, noise: float) -> bool:
+        """Return whether the shares of ``solution`` would carry more than ``share``."""
+        claim = LOAD_FACTOR * solution.bid[:, self._index].cumsum(axis=0)
+        claim[-1] = np.maximum(claim[-2], solution.bid[-1, self._index])
+        unmet = np.maximum(np.minimum(solution.own_share, claim) - share, 0.0)
+        rate_gbps = solution.flows.carried_gbps[:, self._is_own].sum(axis=1).cumsum()
+        if (unmet @ solution.job.traffic.capacity_gbps <= gain * rate_gbps).all():
+            return False
+        old_gbps, new_gbps = (self._sum_carried(solution, e) for e in (share, solution.own_share))
+        lost_gbps = LOAD_FACTOR * np.delete(rate_gbps, -2) - new_gbps
+        return bool((new_gbps - old_gbps > gain * new_gbps + noise * lost_gbps).any())
+
+    def _sum_carried(self, solution: _Solution, share: FloatArray) -> FloatArray:
+        """Return the Gbps of each class with the higher ones."""
+        return np.cumsum(self._solve_own(solution, share, LOAD_FACTOR).carried_gbps.sum(axis=1))
+
+    def _check_loans(self, job: BidJob) -> bool:
         """Return whether the granted shares now carry less than both expected and provisioned.
 
         New bids of all slices end that, unless the cause is a fault.
         """
-        allocator, index, bid = self._allocator, self.config.slice_index, self._published_bid
-        rate_gbps = self._flows.carried_gbps[:-1, self._is_own]
-        max_gbps, is_denied = MAX_SHORTFALL * rate_gbps.sum(), self._is_denied(job)
-        expected_share = divide_arcs(bid[:-1], bid[-1], self.config.provisioned_share)[index]
-        needed_share = (1 + allocator.settings.reading_error) * bid[:-1, index].sum(axis=0)
-        unmet_share = np.maximum(np.minimum(expected_share, needed_share) - job.granted_share, 0.0)
-        if not is_denied and unmet_share @ job.capacity_gbps <= max_gbps:
-            self._short_since_s = math.inf
-            return False
-        error_gbps = allocator.settings.reading_error * rate_gbps.sum(axis=0)
-        static = allocator.solve_static(index, rate_gbps, error_gbps, traffic)
-        self._static_share = compute_utilization(
-            static.compute_load().sum(axis=0), job.capacity_gbps
+        now_s, solution, share = job.time_s, self._published, job.granted_share
+        is_short = now_s > self._denied_until_s and self._is_short(
+            solution, share, MAX_SHORTFALL, 0
         )
-        if is_denied:
-            return False
-        tiers = allocator.build_tiers(rate_gbps, error_gbps)
-        granted, expected = (
-            self._grant_solver.solve_tiers(
-                tiers, Limits(share * job.capacity_gbps, job.drained_sites)
-            )
-            for share in (job.granted_share, expected_share)
-        )
-        weight = np.append(np.ones(len(rate_gbps)), allocator.settings.peak_value)
-        gbps = [weight @ flows.carried_gbps.sum(axis=1) for flows in (granted, expected, static)]
-        is_short = gbps[0] < min(gbps[1:]) - max_gbps
-        self._short_since_s = min(self._short_since_s, job.time_s) if is_short else math.inf
-        if job.time_s > self._short_since_s + SHORTFALL_DURATION_S:
-            self._short_since_s, self._denied_until_s = math.inf, job.time_s + DENIAL_DURATION_S
-        return self._short_since_s == job.time_s
+        if is_short:
+            static_gbps = (1 - MAX_SHORTFALL) * self._sum_carried(solution, self._provisioned_share)
+            is_short = bool((self._sum_carried(solution, share) < static_gbps).any())
+        self._short_since_s = min(self._short_since_s, now_s) if is_short else math.inf
+        if now_s > self._short_since_s + SHORTFALL_DURATION_S:
+            self._short_since_s, self._denied_until_s = math.inf, now_s + DENIAL_DURATION_S
+        return self._short_since_s == now_s

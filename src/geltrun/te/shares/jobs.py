@@ -16,15 +16,21 @@ class BidderConfig(NamedTuple):
     provisioned_share: FloatArray  # [slice, arc]
 
 
+class NetworkTraffic(NamedTuple):
+    """What a relay knows. A slice that is not pooled keeps its provisioned shares."""
+
+    rate_gbps: FloatArray  # [class, router, site]; 0 for a slice that is not pooled
+    capacity_gbps: FloatArray  # [arc]
+    drained_sites: frozenset[int]
+    is_pooled: BoolArray  # [slice]
+
+
 class BidJob(NamedTuple):
     """Each job has all inputs, so a newer one replaces it."""
 
     config: BidderConfig
     time_s: float
-    rate_gbps: FloatArray  # [class, source, target], of all slices
-    capacity_gbps: FloatArray  # [arc]
-    drained_sites: frozenset[int]
-    is_pooled: BoolArray  # [slice], whether it lends what its rates do not need
+    traffic: NetworkTraffic
     granted_share: FloatArray  # [arc], this slice's shares in force
     is_requested: bool  # another slice has published a bid, which needs this one's to fit
 

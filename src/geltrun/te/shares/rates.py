@@ -9,7 +9,7 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE
-from geltrun.te.traffic_change import find_steps, smooth_rates
+from geltrun.te.traffic_change import find_router_steps, find_steps, smooth_rates
 
 # After a step, one regular reading can date from before it, and the next can include it.
 _STALE_READING_COUNT = 2
@@ -52,7 +52,7 @@ class ReportedRates:
         """Return whether any pair follows its short readings."""
         self._step_count += find_steps(self._short_gbps, reading_gbps)
         self._short_gbps = np.where(np.isnan(reading_gbps), self._short_gbps, reading_gbps)
-        has_step = find_steps(self.rate_gbps, reading_gbps) & ~self._is_fluctuating
+        has_step = find_router_steps(self.rate_gbps, reading_gbps) & ~self._is_fluctuating
         self._stale_count[has_step] = _STALE_READING_COUNT
         is_followed = self._stale_count > 0
         self.rate_gbps = smooth_rates(self.rate_gbps, np.where(is_followed, reading_gbps, np.nan))

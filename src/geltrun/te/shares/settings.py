@@ -17,18 +17,17 @@ class ShareRuleSettings:
     class_factor: float = 6.0  # a class is worth this many times the next one
     guarantee_factor: float = 3.0  # the same for traffic that provisioned shares would carry
     tie_factor: float = 1.4  # replaces it beyond the budget; below 2, so it yields to two full arcs
-    margin_value: float = 0.4  # of interactive traffic's, for its margin
-    peak_value: float = 0.3  # of capacity for a recent peak; below 1, so it displaces no traffic
+    margin_value: float = 0.4  # of its class's value, for an interactive margin and for a flood
+    reserve_value: float = 0.3  # below 1, so that a reserve displaces no traffic
 
     # The margins, and their budget.
     reading_error: float = 0.1  # of one pair's smoothed readings: two standard deviations
     tolerated_loss: float = 0.015  # of a slice's traffic; a smaller error gets no margin
+    slack: float = 0.01  # of each arc; it replaces the margins if no slice has any
+    scatter: float = 0.6  # of the error; so far, the higher classes keep their recent peak
     interactive_margin: tuple[float, float] = (0.15, 0.35)  # in this range, its recent peak
-    budget: float = 0.05  # of the maximum throughput; see ``allocation``
-    margin_budget: float = 0.7  # the part that margins may take of what the readings' error leaves
-    priority_budget: float = 0.4  # the same of the rest, for the guarantee and the latency bound
-    bias_fraction: float = 0.8  # of the readings' error, which lasts for a cycle
-    min_carried_fraction: float = 0.85  # of its reading; with less, a pair uses all of its claim
+    budget: float = 0.047  # of the maximum throughput, if the readings are too high by their error
+    priority_budget: float = 0.015  # the part for the guarantee and the latency bound
     flood_factor: float = 3.0  # a slice floods a site above this multiple of the site's capacity
 
     # The division of an arc.

@@ -6,9 +6,9 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
 from geltrun.model.shares import ClassPriority
 from geltrun.model.traffic import Demands
-from geltrun.te.shares.allocation import NetworkTraffic, ShareAllocator
+from geltrun.te.shares.allocation import ShareAllocator
 from geltrun.te.shares.division import divide_arcs
-from geltrun.te.shares.jobs import select_class_rows
+from geltrun.te.shares.jobs import NetworkTraffic, select_class_rows
 
 
 def compute_settled_shares(
@@ -25,7 +25,7 @@ def compute_settled_shares(
     rate_gbps = demands.to_dense(site_count, router_count).reshape(router_count, -1, site_count)
     rate_gbps = select_class_rows(rate_gbps.swapaxes(0, 1), network)
     is_pooled = np.ones(network.slice_count, bool)
-    traffic = NetworkTraffic(rate_gbps, rate_gbps, capacity_gbps, drained_sites, is_pooled)
+    traffic = NetworkTraffic(rate_gbps, capacity_gbps, drained_sites, is_pooled)
     allocator = ShareAllocator(network, provisioned_share, priority)
     bid = allocator.compute_bids(allocator.allocate_flows(traffic), traffic)
     return divide_arcs(bid[:-1], bid[-1], provisioned_share, held_share)
