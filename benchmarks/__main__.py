@@ -68,6 +68,7 @@ BENCHMARKS = {
     ),
     "share_guarantee": Arguments("", "--tables isolation --cases everything"),
     "share_protocol": Arguments("{deployment}", "{deployment} --workloads demo --depth 3"),
+    "share_settling": Arguments("{deployment}", "{deployment} --workloads demo --failures 1"),
     "simulated_day": Arguments("", "--workload demo --workers 1"),
     "solver_peers": Arguments("", "--workload demo --repeats 1 --methods clarabel"),
     "throughput": Arguments("", "demo"),

@@ -25,7 +25,7 @@ from geltrun.model.settings import LEASE_CYCLES
 from geltrun.solver.paths import compute_distances
 
 DEFAULT_WORKLOADS = "peak", "peak-1.3", "slice-shift-1.3", "longhaul"
-FAULT_KINDS = "none", "links", "controllers"
+FAULT_KINDS = "none", "links", "controllers", "unforecast"
 CYCLE_COUNT = LEASE_CYCLES + 2
 FAILURE_OFFSET_S = 140.0
 
@@ -78,7 +78,26 @@ def compute_attainable_bound(
 def build_case(name: str, seed: int, fault_kind: str, deployment: Deployment) -> Scenario:
     scenario = build_workload(name, seed, CYCLE_COUNT, deployment.network.site_slice)
     scenario = replace(scenario, faults=tuple(list_faults(scenario, fault_kind)))
+    if fault_kind == "unforecast":
+        classed = add_unforecast_traffic(assign_classes(scenario), deployment)
+        merged = replace(scenario, traffic=classed.traffic.merge_classes())
+        return classed if deployment.network.has_classes else merged
     return assign_classes(scenario) if deployment.network.has_classes else scenario
+
+
+def add_unforecast_traffic(scenario: Scenario, deployment: Deployment) -> Scenario:
+    """Slice 0 sends 1.3 times its traffic, all interactive. The others' bulk grows 2.5 times."""
+    traffic = scenario.traffic
+    is_first = deployment.network.site_slice[traffic.source] == 0
+    _, pair = np.unique([traffic.source, traffic.target], axis=1, return_inverse=True)
+    total_gbps = np.array([np.bincount(pair, row)[pair] for row in traffic.rate_gbps])
+    rate_gbps = np.where(
+        is_first,
+        1.3 * total_gbps * (traffic.pair_class == TrafficClass.INTERACTIVE),
+        traffic.rate_gbps * np.where(traffic.pair_class == TrafficClass.BULK, 2.5, 1.0),
+    )
+    traffic = replace(traffic, rate_gbps=rate_gbps.astype(traffic.rate_gbps.dtype))
+    return replace(scenario, traffic=traffic)
 
 
 def provision_workload(name: str, seed: int, has_classes: bool, worker_count: int) -> Deployment:

@@ -72,9 +72,12 @@ def compute_throughput(cycles: list[CycleSummary], reference: str) -> float:
     return compute_ratio(sum(cycle.delivered_gbps for cycle in cycles), reference_gbps)
 
 
-def list_windows(name: str) -> list[tuple[int, int | None]]:
+def list_windows(name: str, max_cycle_count: int | None = None) -> list[tuple[int, int | None]]:
     """Return the first cycle and the end of each window. None is the end of the workload."""
     cycle_count = WORKLOADS[name].cycle_count or 1
+    has_steps = getattr(WORKLOADS[name], "change", None) in (Change.STEP, Change.BURST)
+    if max_cycle_count and max_cycle_count < cycle_count and not has_steps:
+        return [(0, max_cycle_count)]
     length = max(MIN_WINDOW_CYCLES, math.ceil(cycle_count / MAX_WINDOW_COUNT))
     return list(itertools.pairwise([*range(0, cycle_count, length), None]))
 
@@ -198,7 +201,7 @@ def run_workloads(names: list[str], arguments: argparse.Namespace, root: Path) -
     results = parallel(
         delayed(run_window)(name, seed, window, design, paths[key])
         for (name, seed), key in cases.items()
-        for window in list_windows(name)
+        for window in list_windows(name, arguments.cycles)
     )
     groups = itertools.groupby(results, lambda result: (result.name, result.seed))
     return [merge_windows(list(windows)) for _, windows in groups]
@@ -210,6 +213,7 @@ def main(argv: Sequence[str] | None = None) -> None:
         "workloads", nargs="*", help=f"names or patterns; default: all but {OPTIONAL_WORKLOADS}"
     )
     parser.add_argument("--seeds", type=int, nargs="+", default=[101])
+    parser.add_argument("--cycles", type=int, help="at most; steps and bursts keep all of theirs")
     Design.add_arguments(parser)
     arguments = parser.parse_args(argv)
     names = []
