@@ -75,6 +75,8 @@ class ShareAllocator:
             return solver.solve_tiers(tiers, share, traffic, bound_cost)
 
         flows = _limit_cost(solve_stage(0), solve_stage, stages, [1], self.settings.priority_budget)
+        for gbps in stages[2:]:  # A pair with drops may well need all that is left to it.
+            gbps += (rate_gbps - np.maximum(gbps, flows.carried_gbps[:-1])).clip(min=0)
         # The floors of idle slices displace claims.
         floor = (
             np.where(traffic.is_pooled, MIN_SHARE_FRACTION, 1)[:, None] * self._provisioned_share
