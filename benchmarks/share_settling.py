@@ -1,7 +1,7 @@
 """Seconds from the failure of a large bundle to the last change of any router's shares.
 
-Only the share protocol is simulated, with the links' latencies. Each job of a relay takes the CPU
-time that it needs on this machine.
+Only the share protocol is simulated, with latencies that are scaled to the given longest round
+trip. Each job of a relay takes the CPU time that it needs on this machine.
 """
 
 import argparse
@@ -30,6 +30,13 @@ from geltrun.te.shares.worker import load_kernels
 START_S, INTERVAL_S, DURATION_S = 24.0, 10.0, 7.0
 
 
+def scale_latency(deployment: Deployment, round_trip_ms: float) -> Deployment:
+    topology = deployment.network.topology
+    factor = round_trip_ms / (2 * compute_sample_latency(topology).max())
+    topology = replace(topology, link_latency_ms=factor * topology.link_latency_ms)
+    return replace(deployment, network=replace(deployment.network, topology=topology))
+
+
 def measure_failures(name: str, seed: int, deployment: Deployment, count: int) -> dict[str, str]:
     def run_timed_job(network, site, job):
         start_s = time.process_time()
@@ -42,8 +49,9 @@ def measure_failures(name: str, seed: int, deployment: Deployment, count: int) -
         cluster.scheduler.call_later(delay_s, partial(receive_bid, speaker, agent, result))
 
     run_job, receive_bid = ShareNetwork.run_bid_job, TransitShareSpeaker._receive_bid
-    scenario = replace(build_workload(name, seed, 1, deployment.network.site_slice), faults=())
-    topology, settings = scenario.topology, ClusterSettings(share_mode=ShareMode.DYNAMIC)
+    topology, settings = deployment.network.topology, ClusterSettings(share_mode=ShareMode.DYNAMIC)
+    scenario = build_workload(name, seed, 1, deployment.network.site_slice)
+    scenario = replace(scenario, topology=topology)
     cluster = SimulatedCluster(
         scenario, deployment, settings, [], lambda _: print, Environment(), has_share_agents=True
     )
@@ -63,7 +71,6 @@ def measure_failures(name: str, seed: int, deployment: Deployment, count: int) -
             settled_s.append(max(cluster.share_network.changes[-1].time_s - failed_at_s, 0.0))
     return {
         "workload": name,
-        "longest round trip, ms": f"{2 * compute_sample_latency(topology).max():.0f}",
         "longest job, s": f"{max(durations_s):.2f}",
         "final shares after, s": ", ".join(f"{each:.2f}" for each in settled_s),
     }
@@ -75,9 +82,11 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--workloads", nargs="+", default=["peak", "peak-1.3"])
     parser.add_argument("--seed", type=int, default=101, help="that of the deployment")
     parser.add_argument("--failures", type=int, default=5, help="of the largest bundles, in turn")
+    parser.add_argument("--round-trip-ms", type=float, default=150.0)
     arguments = parser.parse_args(argv)
     load_kernels()
-    inputs = arguments.seed, read_deployment(arguments.deployment), arguments.failures
+    deployment = scale_latency(read_deployment(arguments.deployment), arguments.round_trip_ms)
+    inputs = arguments.seed, deployment, arguments.failures
     rows = [measure_failures(name, *inputs) for name in arguments.workloads]
     print(tabulate(rows, "keys", "github", disable_numparse=True))
 
