@@ -9,8 +9,9 @@ from checking.loan_invariants import LoanCluster
 from checking.loan_schedules import draw_network
 from geltrun.lab.simulation.environment import Environment
 from geltrun.model.messages import ShareRecord
-from geltrun.model.shares import RelayUpdate
-from geltrun.router.shares.flooded import RecordKind
+from geltrun.model.shares import GrantCopy, GrantRequest, RelayUpdate
+from geltrun.router.shares.flooded import FloodedValues, RecordKind
+from geltrun.router.shares.floor import REQUEST_TIMEOUT_S, FloorFallback
 from tests.router.shares.test_reactions import (
     LOAN_AT_S,
     STEP_AT_S,
@@ -238,3 +239,13 @@ def test_only_a_failure_between_two_groups_of_routers_lasts_at_least_a_second(li
     assert bool(database.link_state.down_links) == is_held
     ring.run_until(LOAN_AT_S + 1.2)
     assert not database.link_state.down_links
+
+
+def test_copies_for_an_earlier_request_do_not_defer_the_flooded_one():
+    fallback = FloorFallback(4, flooded := FloodedValues(4))
+    earlier, request = (GrantRequest(4, 1.0, fresh_at_s, ()) for fresh_at_s in (2.0, 9.0))
+    fallback.set_request(request, 10.0)
+    copy = GrantCopy((earlier,), np.zeros((2, 6)), np.zeros(12, "<u2"))
+    fallback.record_relay_copy(copy, 11.0)
+    fallback.flood_request(True, False, 10.0 + REQUEST_TIMEOUT_S)
+    assert RecordKind.REQUEST in flooded.unflooded

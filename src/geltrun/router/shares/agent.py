@@ -129,6 +129,7 @@ class ShareAgent:
         self._probed_links: frozenset[int] = frozenset()  # those that were down before it
         self._confirmed_cut_id = 0  # by this router
         self._resume_loans_at_s = self._rank_at_s = math.inf
+        self._copy_at_s = math.inf  # from then on, its copies tell when the leases end
         self.is_overloaded = False  # set by the caller
         self.advertisements: list[Advertisement] = []  # its own that the database lacks
         self._shares_change_at_s = -math.inf
@@ -217,7 +218,7 @@ class ShareAgent:
         was_on_floor = held.is_on_floor
         if update.copy:
             self._merge_copy(update.copy)
-            self._fallback.record_relay_copy(now_s)
+            self._fallback.record_relay_copy(update.copy, now_s)
         if update.sender == self._relay_site:
             self._reports.answered_at_s = update.sent_at_s
             self._reports.needs_reply |= update.needs_reply
@@ -377,7 +378,7 @@ class ShareAgent:
         site, started_at_s = self._config.site, self._resets.own_reset.time_s
         cut_ids = tuple(sorted(self._cuts.known_ids))
         self._request = GrantRequest(site, started_at_s, fresh_at_s, cut_ids)
-        self._reports.is_urgent = True
+        self._reports.is_urgent, self._copy_at_s = True, fresh_at_s
 
     def _find_limited_owners(self, now_s: float) -> BoolArray:
         is_limited = self._held.find_limited_owners(self._revocation.released_until_s, now_s)
@@ -396,6 +397,9 @@ class ShareAgent:
 
     def _flood_values(self, now_s: float) -> None:
         fallback, view, timing, site = self._fallback, self._view, self._timing, self._config.site
+        if now_s >= self._copy_at_s:
+            self._copy_at_s = math.inf
+            self._membership.repeat_answers()
         if now_s >= self._cuts.write_at_s:
             self._cuts.write_cut(self._config.network.topology, now_s)
         self._reports.is_urgent |= fallback.answer_requests(
@@ -500,7 +504,7 @@ class ShareAgent:
         )
 
     def _get_flooding_time(self) -> float:
-        return min(self._cuts.write_at_s, self._fallback.get_next_deadline())
+        return min(self._cuts.write_at_s, self._fallback.get_next_deadline(), self._copy_at_s)
 
     def _run_protocol(self, now_s: float) -> list[Envelope]:
         reports = self._reports

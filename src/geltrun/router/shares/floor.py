@@ -45,9 +45,9 @@ class FloorFallback:
             self._request_at_s = self._since_s + REQUEST_TIMEOUT_S
             self._check_at_s = self._since_s + QUIET_TIME_S + _CHECK_INTERVAL_S
 
-    def record_relay_copy(self, now_s: float) -> None:
-        """The relay has answered, so it will also send what it still lacks itself."""
-        if self._request:
+    def record_relay_copy(self, copy: GrantCopy, now_s: float) -> None:
+        """A relay that has the present request will also send what it still lacks itself."""
+        if self._request in copy.requests:
             self._request_at_s = max(self._request_at_s, now_s + 2 * REQUEST_TIMEOUT_S)
 
     def take_copies(self, now_s: float) -> list[GrantCopy]:
