@@ -49,7 +49,9 @@ class Router:
 
 
 class Model:
-    def __init__(self, seed: int, mutation: str = "") -> None:
+    def __init__(self, seed: int, mutation: str = "", has_member_copies: bool = False) -> None:
+        """With ``has_member_copies``, a relay on the floor also asks its members for a copy."""
+        self.has_member_copies = has_member_copies
         self.random, self.mutation = random.Random(seed), mutation
         self.sites = range(self.random.randint(3, 5))
         self.links = [frozenset((s, self.random.randrange(s))) for s in self.sites[1:]]
@@ -172,6 +174,9 @@ class Model:
         if site == 0:
             self.grant += 1
             self.messages.append((relay, self._receive_grant, self.grant, router.echo))
+        if site == relay and router.token and self.has_member_copies:
+            member = self.random.choice(self.members)
+            self.messages.append((member, self._receive_request, site, router.token))
         if site == relay:
             self.messages.append(
                 (0, self._receive_acknowledgment, site, *self._aggregate_rows(site))
@@ -218,6 +223,12 @@ class Model:
             cuts = self._list_cuts(site)
             self.messages.append((sender, self._receive_copy, relay.held, token, cuts))
 
+    def _receive_request(self, site: int, sender: int, token: int) -> None:
+        member = self.routers[site]
+        if not member.token and sender == self._find_relay(site):
+            cuts = self._list_cuts(site)
+            self.messages.append((sender, self._receive_copy, member.held, token, cuts))
+
     def _receive_copy(self, site: int, grant: int, token: int, cuts: set[Cut]) -> None:
         router = self.routers[site]
         if cuts != self._list_cuts(site) and self.mutation != "copy_from_before_cut":
@@ -247,7 +258,7 @@ class Model:
 
 
 def find_violating_seeds(mutation: str, seeds: range) -> list[int]:
-    return [seed for seed in seeds if Model(seed, mutation).find_violation()]
+    return [seed for seed in seeds if Model(seed, mutation, seed % 2 == 1).find_violation()]
 
 
 if __name__ == "__main__":

@@ -155,6 +155,7 @@ class MemberReport(Message, frozen=True):
     request: GrantRequest | None = None
     cut_id: int = 0  # of the cut that the sender confirms
     is_renewal: bool = True  # False if it only replies, or has new rates
+    copy: GrantCopy | None = None  # in answer to the relay's request
     answered_at_s: float = -math.inf  # the ``sent_at_s`` of the relay's last update
 
 
@@ -190,6 +191,7 @@ class RelayUpdate(Message, frozen=True):
     copy: GrantCopy | None = None  # while the receiver requests it
     held_fraction: tuple[float, ...] = ()  # by slice; see ``SliceClaims``
     needs_reply: bool = False
+    request: GrantRequest | None = None  # the relay's own
 
 
 ShareMessage = MemberReport | RelayReport | SliceClaims | RelayUpdate

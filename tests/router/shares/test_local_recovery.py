@@ -249,3 +249,15 @@ def test_copies_for_an_earlier_request_do_not_defer_the_flooded_one():
     fallback.record_relay_copy(copy, 11.0)
     fallback.flood_request(True, False, 10.0 + REQUEST_TIMEOUT_S)
     assert RecordKind.REQUEST in flooded.unflooded
+
+
+def test_a_relay_that_returns_leaves_the_floor_without_a_message_from_another_slice():
+    ring = start_loan()
+    ring.cluster.link_layer.set_paused(1, True)
+    ring.cluster.scheduler.run_until(LOAN_AT_S + 20)
+    ring.is_lost = lambda receiver, message: receiver % 2 != message.sender % 2
+    ring.cluster.link_layer.set_paused(1, False)
+    ring.cluster.scheduler.run_until(LOAN_AT_S + 21)
+    agent = ring.cluster.routers[1].sequencer.share_agent
+    assert agent._relay_site == 1 and agent._cuts.known_ids
+    assert ring.get_granted_share(1)[TOPOLOGY.arc_tail != 1].all()

@@ -125,6 +125,8 @@ class ShareAgent:
         self._membership = Membership(config.site, self._held, self._cuts)
         self._view = build_view(config, inputs.link_state)
         self._request: GrantRequest | None = None  # since the floor's last start
+        self._relay_request: GrantRequest | None = None  # in its relay's last update
+        self._answered_request: GrantRequest | None = None
         self._probe: GrantRequest | None = None  # since a failure that no share message follows
         self._probed_links: frozenset[int] = frozenset()  # those that were down before it
         self._confirmed_cut_id = 0  # by this router
@@ -160,6 +162,8 @@ class ShareAgent:
         if isinstance(message, RelayUpdate):
             self._receive_update(message, now_s)
             return
+        if isinstance(message, MemberReport) and message.copy:
+            self._merge_copy(message.copy, now_s)
         if not self._relay:  # The sender can hear before this router that it is the relay.
             self._relay = Relay(self._config, self._view, self._timing, self._membership, now_s)
             self._relay.record_resets(self._inputs.resets)
@@ -215,13 +219,15 @@ class ShareAgent:
 
     def _receive_update(self, update: RelayUpdate, now_s: float) -> None:
         held, view = self._held, self._view
-        was_on_floor = held.is_on_floor
         if update.copy:
-            self._merge_copy(update.copy)
+            self._merge_copy(update.copy, now_s)
             self._fallback.record_relay_copy(update.copy, now_s)
         if update.sender == self._relay_site:
             self._reports.answered_at_s = update.sent_at_s
             self._reports.needs_reply |= update.needs_reply
+            self._relay_request = update.request
+            self._reports.needs_reply |= self._can_answer_relay()
+        was_on_floor = held.is_on_floor
         held.merge_grants(update.grants, self._resets.accepted_digests, view.is_reachable, now_s)
         if (was_on_floor > held.is_on_floor).any():
             self._membership.repeat_answers()
@@ -230,12 +236,30 @@ class ShareAgent:
             self._confirm_cut(update.cut_id, now_s)
         self._shares_change_at_s = now_s
 
-    def _merge_copy(self, copy: GrantCopy) -> None:
+    def _merge_copy(self, copy: GrantCopy, now_s: float) -> None:
         """The answer to an earlier request covers only the floors that had started by then."""
-        own = self._request
+        own, state = self._request, self._held.get_floor_state()
         for request in copy.requests:
             if own and replace_fields(request, fresh_at_s=own.fresh_at_s) == own:
                 self._held.merge_copy(copy, request)
+        if state != self._held.get_floor_state():
+            self._membership.repeat_answers()
+            self._shares_change_at_s = now_s
+
+    def _can_answer_relay(self) -> bool:
+        """It answers each request once, and only with grants that it has."""
+        request, view = self._relay_request, self._view
+        if not request or request == self._answered_request:
+            return False
+        is_relay = request.site == self._relay_site != self._config.site
+        has_grants = bool((view.is_reachable > self._held.is_on_floor).any())
+        return is_relay and has_grants and self._membership.can_answer(request, view)
+
+    def _answer_relay(self, now_s: float) -> GrantCopy | None:
+        if not (self._relay_request and self._can_answer_relay()):
+            return None
+        self._answered_request = request = self._relay_request
+        return self._held.build_copy((request,), self._view.is_reachable, now_s)
 
     def _confirm_cut(self, cut_id: int, now_s: float) -> None:
         self._cuts.confirmed_id = cut_id
@@ -282,8 +306,7 @@ class ShareAgent:
         if inputs.mode_record != previous.mode_record:
             self._apply_mode_record(previous, now_s)
         for copy in self._fallback.take_copies(now_s):
-            self._merge_copy(copy)
-            self._membership.repeat_answers()
+            self._merge_copy(copy, now_s)
         self._update_advertisements(now_s)
 
     def _apply_resets(self, previous: Mapping[int, GrantReset], now_s: float) -> None:
@@ -295,7 +318,7 @@ class ShareAgent:
             self._held.void_loans(origin, resets[origin].time_s)
         self._revocation.discard_static_releases([e for e in origins if resets[e].is_dynamic])
         self._resets.set_resets(resets)
-        self._fallback.reset_at_s = now_s
+        self._fallback.changed_at_s = now_s
         if self._resets.is_superseded:
             self._restart(now_s)
         if self._relay:
@@ -349,7 +372,7 @@ class ShareAgent:
         )
         view = build_view(self._config, self._inputs.link_state, new_sites)
         if view.link_state != previous.link_state:
-            self._fallback.link_state_at_s = now_s
+            self._fallback.link_state_at_s = self._fallback.changed_at_s = now_s
             if not self._probe and view.link_state.down_links - previous.link_state.down_links:
                 self._probe = GrantRequest(self._config.site, -math.inf, now_s, ())
                 self._probed_links = previous.link_state.down_links
@@ -517,12 +540,15 @@ class ShareAgent:
                 self._view, self._revocation.revoked_until_s, now_s
             )
         envelopes: list[Envelope] = []
+        request = self._request
+        if request and not (self._held.is_on_floor & self._view.is_reachable).any():
+            request = None
         if relay := self._get_active_relay():
+            self._membership.set_own_request(request)
             envelopes = relay.advance(self.shares.granted_units, now_s)
         if now_s >= reports.get_next_deadline():
             self._shares_change_at_s, grant = now_s, self._owner.reservations.grant
             rate_gbps, is_urgent, is_renewal = reports.start_report(grant, now_s)
-            is_requesting = (self._held.is_on_floor & self._view.is_reachable).any()
             report = MemberReport(
                 self._config.site,
                 now_s,
@@ -531,7 +557,8 @@ class ShareAgent:
                 PackedArray.from_array(self._held.renew_leases(now_s)),
                 is_urgent,
                 started_at_s=self._resets.own_reset.time_s,
-                request=self._request if is_requesting else None,
+                request=request,
+                copy=self._answer_relay(now_s),
                 cut_id=self._confirmed_cut_id,
                 is_renewal=is_renewal,
                 answered_at_s=reports.answered_at_s,

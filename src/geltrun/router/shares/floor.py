@@ -29,7 +29,8 @@ class FloorFallback:
         self._request: GrantRequest | None = None  # while the floor limits this router
         self._since_s = self._answered_at_s = -math.inf
         self._request_at_s = self._check_at_s = math.inf
-        self.link_state_at_s = self.reset_at_s = -math.inf  # when each last changed
+        self.link_state_at_s = -math.inf  # its last change
+        self.changed_at_s = -math.inf  # likewise, of link state or the resets
         self._request_count = 0
         self._is_flooded_copy_received = False
         self._unanswered: dict[int, GrantRequest] = {}  # of other routers, by site
@@ -99,9 +100,9 @@ class FloorFallback:
         return is_answered and self._is_overdue(REVOCATION_TIMEOUT_S, is_overloaded, now_s)
 
     def _is_overdue(self, timeout_s: float, is_overloaded: bool, now_s: float) -> bool:
-        """A restarted owner grants only once all routers have started, so each reset defers it."""
+        """Messages are late while routers still start or return, so each change defers it."""
         end_s = self._since_s + OVERLOAD_FACTOR * timeout_s
         if not is_overloaded:
-            start_s = max(self._since_s, self.reset_at_s - _CHECK_INTERVAL_S)
+            start_s = max(self._since_s, self.changed_at_s - _CHECK_INTERVAL_S)
             end_s = min(end_s, start_s + timeout_s)
         return now_s + 1e-6 >= end_s

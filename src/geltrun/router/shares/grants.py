@@ -57,6 +57,10 @@ class HeldGrants:
         is_on_floor: BoolArray = self._time_s[_FRESH] > -math.inf
         return is_on_floor
 
+    def get_floor_state(self) -> bytes:
+        """Return a value that changes when a floor ends, or its end is limited."""
+        return bytes(self._time_s[_FLOOR_END].tobytes())
+
     def set_config(self, config: ShareConfig) -> bool:
         """End the loans whose owners assumed other provisioned shares. Return whether any did."""
         previous, site_count = self._config, config.network.topology.router_count

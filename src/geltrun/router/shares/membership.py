@@ -19,6 +19,9 @@ class Membership:
         self._relay_cut_ids: dict[int, int] = {}  # likewise
         self._requests: dict[int, GrantRequest] = {}  # by site
         self._unanswered: set[int] = set()
+        self._own_request: GrantRequest | None = None
+        self._unasked: set[int] = set()  # the members that have reported, and lack that
+        self._asked: set[int] = set()
 
     def record_report(self, report: MemberReport | RelayReport) -> None:
         sender = report.sender
@@ -26,6 +29,8 @@ class Membership:
             self._relay_cut_ids[sender] = report.cut_id
             return
         self._member_cut_ids[sender] = report.cut_id
+        if self._own_request and sender not in self._asked:
+            self._unasked.add(sender)
         previous = self._requests.pop(sender, None)
         if not report.request or sender == self._site:
             self._unanswered.discard(sender)
@@ -33,6 +38,12 @@ class Membership:
         self._requests[sender] = report.request
         if report.request != previous or report.is_renewal:  # A reply follows the answer.
             self._unanswered.add(sender)
+
+    def set_own_request(self, request: GrantRequest | None) -> None:
+        """A relay that has returned gets its copy from a member that has stayed."""
+        if request is not self._own_request:
+            self._own_request, self._asked = request, {self._site}
+            self._unasked = self._member_cut_ids.keys() - self._asked if request else set()
 
     def repeat_answers(self) -> None:
         """The relay has left the floor itself, and so has more to copy."""
@@ -45,7 +56,12 @@ class Membership:
         return is_reachable and self._cuts.has_cuts(request.cut_ids)
 
     def list_unanswered_sites(self, view: NetworkView) -> list[int]:
-        return [site for site in self._unanswered if self.can_answer(self._requests[site], view)]
+        """Also return those that lack the relay's own request."""
+        sites = {site for site in self._unanswered if self.can_answer(self._requests[site], view)}
+        is_reachable = view.is_reachable
+        return sorted(
+            sites.union(e for e in self._unasked if e < len(is_reachable) and is_reachable[e])
+        )
 
     def attach_copies(
         self, updates: list[tuple[int, RelayUpdate]], view: NetworkView, now_s: float
@@ -56,7 +72,9 @@ class Membership:
             if (request := self._requests.get(site)) and self.can_answer(request, view):
                 copy = self._held.build_copy((request,), view.is_reachable, now_s)
                 self._unanswered.discard(site)
-            envelopes.append((site, replace(update, copy=copy) if copy else update))
+            self._unasked.discard(site)
+            self._asked.add(site)
+            envelopes.append((site, replace(update, copy=copy, request=self._own_request)))
         return envelopes
 
     def get_challenges(self, view: NetworkView) -> FloatArray:
