@@ -222,11 +222,10 @@ class ShareAgent:
         if update.copy:
             self._merge_copy(update.copy, now_s)
             self._fallback.record_relay_copy(update.copy, now_s)
+        # A sender that is not yet its relay gets the reply once it is.
+        self._reports.answered_at_s, self._relay_request = update.sent_at_s, update.request
         if update.sender == self._relay_site:
-            self._reports.answered_at_s = update.sent_at_s
-            self._reports.needs_reply |= update.needs_reply
-            self._relay_request = update.request
-            self._reports.needs_reply |= self._can_answer_relay()
+            self._reports.needs_reply |= update.needs_reply or self._can_answer_relay()
         was_on_floor = held.is_on_floor
         held.merge_grants(update.grants, self._resets.accepted_digests, view.is_reachable, now_s)
         if (was_on_floor > held.is_on_floor).any():
@@ -435,9 +434,9 @@ class ShareAgent:
         is_limited = self._held.find_limited_owners(self._revocation.revoked_until_s, now_s)
         is_on_floor = (is_limited & view.is_reachable).any()
         is_stalled = fallback.is_stalled(self.is_overloaded, now_s) and (is_on_floor or self._probe)
-        if is_stalled and self._relay_site == site:
+        if is_stalled:
             # Restarted owners await the unreachable routers.
-            if is_on_floor and self._cuts.write_at_s < math.inf:
+            if is_on_floor and self._relay_site == site and self._cuts.write_at_s < math.inf:
                 self._cuts.write_cut(self._config.network.topology, now_s)
             elif fallback.is_revocation_due(*arguments):
                 logger.warning("the slice gets no grants; revoking all loans")

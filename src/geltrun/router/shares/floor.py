@@ -1,8 +1,8 @@
 """How a router leaves the floor (see ``grants``) while share messages are lost.
 
 It floods its request, and the first other router of its slice floods a copy of its grants. That
-costs two advertisements, and ends no loan. If that router has no grants either, the relay revokes
-the loans (see ``revocation``).
+costs two advertisements, and ends no loan. If that router has no grants either, it revokes the
+loans (see ``revocation``).
 
 A relay also floods a request if a link fails and no share message follows: its slice may have lent
 the only remaining route. A copy without any share message proves an outage, and it revokes too.

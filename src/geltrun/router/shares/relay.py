@@ -66,8 +66,9 @@ class Relay:
             self._tables.forget_updates()
         else:
             self._tables.forget_updates(np.flatnonzero(~previous_view.is_reachable).tolist())
-        for barrier in self._rounds.members, self._rounds.peers:
-            barrier.limit_senders(np.flatnonzero(view.is_reachable).tolist(), now_s)
+        self._rounds.members.limit_senders(np.flatnonzero(view.is_reachable).tolist(), now_s)
+        if view.relays != previous_view.relays:  # Reports may have gone to the previous relays.
+            self._rounds.peers.limit_senders((), now_s)
         self._rounds.record_news(now_s)
         self.lending.set_view(config, view, now_s)
 
