@@ -41,7 +41,7 @@ from geltrun.router.intent import IntentReplica, LoadConfig, refuse_migration
 from geltrun.router.lease import RouterRecord
 from geltrun.router.reconnection import ReconnectionDelay
 from geltrun.router.recovery import Recovery, StoreState
-from geltrun.router.shares.agent import ShareInputs
+from geltrun.router.shares.inputs import ShareInputs
 from geltrun.router.synchronization import Synchronizer
 
 # The advertisements that no controller reads.

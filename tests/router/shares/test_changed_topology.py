@@ -15,7 +15,8 @@ from geltrun.model.plan import NO_POLICIES, Allowance, Routing
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import MemberReport, ShareMode, decode_granted_share
 from geltrun.router.migration import build_forwarding_config
-from geltrun.router.shares.agent import ShareAgent, ShareInputs
+from geltrun.router.shares.agent import ShareAgent
+from geltrun.router.shares.inputs import ShareInputs
 from geltrun.te.shares.bidder import BidSolver
 from tests.topologies import build_topology
 

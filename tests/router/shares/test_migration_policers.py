@@ -10,7 +10,8 @@ from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.router.migration import build_forwarding_config
-from geltrun.router.shares.agent import ShareAgent, ShareInputs
+from geltrun.router.shares.agent import ShareAgent
+from geltrun.router.shares.inputs import ShareInputs
 
 DEPLOYMENTS = MigratingDeployment.from_deployment(build_contended_network(2, True)[1]).deployments
 OLD, NEW = (each.build_router_config(0) for each in DEPLOYMENTS.values())

@@ -23,7 +23,8 @@ from geltrun.model.flows import TrafficReading
 from geltrun.model.messages import Advertisement
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import Envelope, RouterShares, ShareMessage
-from geltrun.router.shares.agent import ShareAgent, ShareInputs
+from geltrun.router.shares.agent import ShareAgent
+from geltrun.router.shares.inputs import ShareInputs
 from geltrun.router.synchronization import Synchronizer
 from geltrun.te.shares.bidder import BidSolver
 from geltrun.te.shares.jobs import BidJob, BidResult

@@ -10,23 +10,15 @@ import math
 from collections.abc import Mapping
 from dataclasses import replace
 from functools import partial
-from typing import NamedTuple, cast
 
 import numpy as np
 from msgspec.structs import replace as replace_fields
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
-from geltrun.model.deployment import RouterConfig
 from geltrun.model.intent import (
-    SHARE_MODE_KEY,
-    IntentKey,
-    IntentKind,
-    IntentRecord,
     compute_repeat_step,
 )
-from geltrun.model.link_state import LinkState, LinkStateDatabase
-from geltrun.model.messages import Advertisement, FrozenShares, GrantReset, LoanRevocation
-from geltrun.model.migration import LoadedDeployments
+from geltrun.model.messages import Advertisement, GrantReset, LoanRevocation
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import (
     GRANT_TIME_STEP_S,
@@ -41,9 +33,10 @@ from geltrun.model.shares import (
     ShareMode,
 )
 from geltrun.router.shares.cuts import CutHistory
-from geltrun.router.shares.flooded import FloodedValues, ShareRecords
+from geltrun.router.shares.flooded import FloodedValues
 from geltrun.router.shares.floor import FloorFallback
 from geltrun.router.shares.grants import HeldGrants
+from geltrun.router.shares.inputs import ShareInputs
 from geltrun.router.shares.membership import Membership
 from geltrun.router.shares.owner import ShareOwner
 from geltrun.router.shares.relay import Relay
@@ -57,49 +50,6 @@ from geltrun.te.shares.jobs import BidJob, BidResult
 _FLOODED_INPUTS = "link_state", "revocations", "resets", "share_records", "own_down_links"
 
 logger = logging.getLogger(__name__)
-
-
-class ShareInputs(NamedTuple):
-    config: RouterConfig
-    selections: tuple[LoadedDeployments, ...]
-    link_state: LinkState
-    mode: ShareMode
-    mode_record: IntentRecord | None  # None if no operator has selected a mode
-    frozen_shares: FrozenShares  # this router's own
-    revocations: Mapping[int, LoanRevocation]
-    resets: Mapping[int, GrantReset]
-    share_records: ShareRecords
-    own_down_links: tuple[int, ...]  # as this router advertises them
-    intent_records: tuple[IntentRecord, ...]
-    is_synchronized: bool  # whether the router relies on its link state; else it sends nothing
-
-    @classmethod
-    def from_database(
-        cls,
-        config: RouterConfig,
-        settings: ClusterSettings,
-        database: LinkStateDatabase,
-        is_synchronized: bool,
-    ) -> "ShareInputs":
-        return cls(
-            config,
-            database.intent.selections,
-            database.link_state,
-            database.intent.share_mode or settings.share_mode,
-            cast(IntentRecord | None, database.advertisements.get(SHARE_MODE_KEY)),
-            database.get_frozen_shares(config.site),
-            database.revocations,
-            database.resets,
-            database.share_records,
-            database.get_link_advertisement(config.site).down_links,
-            database.command_records,
-            is_synchronized,
-        )
-
-
-def _is_frozen(inputs: ShareInputs) -> bool:
-    key = IntentKey(IntentKind.FREEZE, inputs.config.slice_index)
-    return any(record.key == key and record.is_set for record in inputs.intent_records)
 
 
 class ShareAgent:
@@ -125,8 +75,6 @@ class ShareAgent:
         self._membership = Membership(config.site, self._held, self._cuts)
         self._view = build_view(config, inputs.link_state)
         self._request: GrantRequest | None = None  # since the floor's last start
-        self._relay_request: GrantRequest | None = None  # in its relay's last update
-        self._answered_request: GrantRequest | None = None
         self._probe: GrantRequest | None = None  # since a failure that no share message follows
         self._probed_links: frozenset[int] = frozenset()  # those that were down before it
         self._confirmed_cut_id = 0  # by this router
@@ -223,9 +171,11 @@ class ShareAgent:
             self._merge_copy(update.copy, now_s)
             self._fallback.record_relay_copy(update.copy, now_s)
         # A sender that is not yet its relay gets the reply once it is.
-        self._reports.answered_at_s, self._relay_request = update.sent_at_s, update.request
+        self._reports.answered_at_s = update.sent_at_s
+        self._membership.relay_request = update.request
         if update.sender == self._relay_site:
-            self._reports.needs_reply |= update.needs_reply or self._can_answer_relay()
+            has_copy = self._membership.can_answer_relay(self._relay_site, view)
+            self._reports.needs_reply |= update.needs_reply or has_copy
         was_on_floor = held.is_on_floor
         held.merge_grants(update.grants, self._resets.accepted_digests, view.is_reachable, now_s)
         if (was_on_floor > held.is_on_floor).any():
@@ -244,21 +194,6 @@ class ShareAgent:
         if state != self._held.get_floor_state():
             self._membership.repeat_answers()
             self._shares_change_at_s = now_s
-
-    def _can_answer_relay(self) -> bool:
-        """It answers each request once, and only with grants that it has."""
-        request, view = self._relay_request, self._view
-        if not request or request == self._answered_request:
-            return False
-        is_relay = request.site == self._relay_site != self._config.site
-        has_grants = bool((view.is_reachable > self._held.is_on_floor).any())
-        return is_relay and has_grants and self._membership.can_answer(request, view)
-
-    def _answer_relay(self, now_s: float) -> GrantCopy | None:
-        if not (self._relay_request and self._can_answer_relay()):
-            return None
-        self._answered_request = request = self._relay_request
-        return self._held.build_copy((request,), self._view.is_reachable, now_s)
 
     def _confirm_cut(self, cut_id: int, now_s: float) -> None:
         self._cuts.confirmed_id = cut_id
@@ -289,8 +224,8 @@ class ShareAgent:
         if is_changed := inputs != previous._replace(**flooded):
             self._reports.is_urgent = True
             self._resets.set_intent(inputs.intent_records)
-            if self._relay and _is_frozen(inputs) != _is_frozen(previous):
-                self._relay.lending.set_frozen(_is_frozen(inputs))
+            if self._relay and inputs.is_frozen != previous.is_frozen:
+                self._relay.lending.set_frozen(inputs.is_frozen)
         is_changed |= inputs.link_state != previous.link_state
         if is_changed or (self._view.cut, self._view.relays) != (
             previous_view.cut,
@@ -557,7 +492,7 @@ class ShareAgent:
                 is_urgent,
                 started_at_s=self._resets.own_reset.time_s,
                 request=request,
-                copy=self._answer_relay(now_s),
+                copy=self._membership.answer_relay(self._relay_site, self._view, now_s),
                 cut_id=self._confirmed_cut_id,
                 is_renewal=is_renewal,
                 answered_at_s=reports.answered_at_s,

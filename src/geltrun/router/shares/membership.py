@@ -1,11 +1,18 @@
-"""What a relay does for the routers that leave and return: it confirms cuts, and copies grants."""
+"""What a slice does for the routers that leave and return: it confirms cuts, and copies grants."""
 
 import numpy as np
 from msgspec.structs import replace
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
-from geltrun.model.shares import Envelope, GrantRequest, MemberReport, RelayReport, RelayUpdate
+from geltrun.model.shares import (
+    Envelope,
+    GrantCopy,
+    GrantRequest,
+    MemberReport,
+    RelayReport,
+    RelayUpdate,
+)
 from geltrun.router.shares.cuts import CutHistory
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.timing import DETECTION_BOUND_S
@@ -22,6 +29,8 @@ class Membership:
         self._own_request: GrantRequest | None = None
         self._unasked: set[int] = set()  # the members that have reported, and lack that
         self._asked: set[int] = set()
+        self.relay_request: GrantRequest | None = None  # in the last update to this router
+        self._answered_request: GrantRequest | None = None
 
     def record_report(self, report: MemberReport | RelayReport) -> None:
         sender = report.sender
@@ -54,6 +63,24 @@ class Membership:
         is_reachable = request.site in range(len(view.is_reachable))
         is_reachable = is_reachable and bool(view.is_reachable[request.site])
         return is_reachable and self._cuts.has_cuts(request.cut_ids)
+
+    def can_answer_relay(self, relay_site: int, view: NetworkView) -> bool:
+        """A member answers each request of its relay once, and only if it has some grants."""
+        request = self.relay_request
+        if not request or request == self._answered_request:
+            return False
+        has_grants = bool((view.is_reachable > self._held.is_on_floor).any())
+        return (
+            request.site == relay_site != self._site
+            and has_grants
+            and self.can_answer(request, view)
+        )
+
+    def answer_relay(self, relay_site: int, view: NetworkView, now_s: float) -> GrantCopy | None:
+        if not (self.relay_request and self.can_answer_relay(relay_site, view)):
+            return None
+        self._answered_request = request = self.relay_request
+        return self._held.build_copy((request,), view.is_reachable, now_s)
 
     def list_unanswered_sites(self, view: NetworkView) -> list[int]:
         """Also return those that lack the relay's own request."""
