@@ -1,6 +1,6 @@
 # Starting a machine's routers together
 
-**Not merged.** The change is `experiments/pending/start-groups.diff`.
+**Not merged.** Commit c1ce8338 has the change as `experiments/pending/start-groups.diff`. [What replaced it](flooding-tree.md#a-restart-of-all-routers).
 
 When all 180 routers of `backbone` restart on 10 cores, they start over 1.6 to 7 s. The first ones find their neighbours missing, and flood the failure and the return of each link.
 The change makes a supervisor hold each loaded router until the others that are loading have loaded, for at most 4 s.

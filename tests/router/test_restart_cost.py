@@ -6,6 +6,7 @@ import pytest
 
 from geltrun.lab.simulation.flooding import LinkLayer, TransitSpeaker
 from geltrun.lab.simulation.scheduler import Scheduler
+from geltrun.model.messages import Generation, LinkAdvertisement, LinkStateUpdate
 from geltrun.model.settings import ClusterSettings
 from geltrun.router.synchronization import Synchronizer
 from tests.topologies import build_topology
@@ -76,6 +77,76 @@ def test_a_restart_costs_a_bounded_number_of_messages_per_bundle(
     messages_per_site = 8 if outage_s else 4
     bundle_count = network.topology.arc_count // 2
     assert network.message_count <= bundle_count + messages_per_site * site_count
+
+
+@pytest.mark.parametrize("site_count", [40, 160])
+def test_the_return_of_a_revoked_quarter_costs_a_bounded_number_of_messages_per_bundle(site_count):
+    network, region = CountedNetwork(site_count, (1, 2, 5, 11)), range(site_count // 4)
+    for site in region:
+        network.detach_speaker(site)
+    network.run_seconds(5)
+    generation = Generation(0, 1, 1000.0, tuple(region))
+    network.speakers[site_count // 2].originate_advertisements([generation])
+    network.run_seconds(15)
+    network.message_count = 0
+    for site in region:
+        network.start_routers([site])
+        network.run_seconds(1 / len(region))
+    network.run_seconds(1.5)
+    for speaker in network.speakers.values():
+        assert speaker.synchronizer.has_joined
+        assert not speaker.synchronizer.database.link_state.down_links
+    network.run_seconds(20)
+    assert network.message_count <= 12 * network.topology.arc_count // 2
+
+
+def test_only_the_routers_at_the_edge_of_a_cut_echo_a_generation():
+    network = CountedNetwork(30, (1, 2))
+    network.set_link_failure(20, True)
+    network.detach_speaker(SITE)
+    network.run_seconds(5)
+    network.speakers[0].originate_advertisements([Generation(0, 1, 1000.0, (SITE,))])
+    network.run_seconds(1)
+    database = network.speakers[0].synchronizer.database
+    assert database.get_link_advertisement(10).down_links == (20,)
+    origins = [site for site in range(30) if database.get_link_advertisement(site).generation_ids]
+    assert origins == [SITE - 2, SITE - 1, SITE + 1, SITE + 2]
+
+
+@pytest.mark.parametrize(
+    ("cpu_slowdown", "is_neighbour_starting", "expected_s"),
+    [(1.0, True, 1.0), (5.0, True, 5.0), (500.0, True, 10.0), (5.0, False, 1.0)],
+)
+def test_only_a_group_that_waits_for_cpus_waits_longer_for_its_members(
+    cpu_slowdown, is_neighbour_starting, expected_s
+):
+    topology = build_topology([(0, 1, 100, 1), (0, 2, 100, 1)])
+    synchronizer = Synchronizer(topology, 0, ClusterSettings(), is_first_start=False)
+    synchronizer.cpu_slowdown = cpu_slowdown
+    response = LinkStateUpdate(record_sequence=int(not is_neighbour_starting), clock_s=100.0)
+    synchronizer.record_response(1, response, 0.0, 100.0)
+    synchronizer.advance(100.0 + expected_s - 0.01)
+    assert synchronizer.is_starting
+    synchronizer.advance(100.0 + expected_s)
+    assert synchronizer.is_synchronized
+
+
+def test_a_response_can_end_the_wait_for_a_starting_neighbour():
+    topology = build_topology([(0, 1, 100, 1), (0, 2, 100, 1)])
+    synchronizer = Synchronizer(topology, 0, ClusterSettings(), is_first_start=False)
+    synchronizer.merge_advertisements([LinkAdvertisement(1, 1, (0,))])
+    starting = LinkStateUpdate(record_sequence=0, clock_s=100.0)
+    synchronized = LinkStateUpdate(clock_s=100.0)
+    synchronizer.record_update(2, starting, 100.0)
+    for neighbour, response in (1, synchronized), (2, starting):
+        synchronizer.record_response(neighbour, response, 0.0, 100.0)
+    synchronizer.advance(100.0)
+    synchronizer.merge_advertisements([LinkAdvertisement(1, 2, ())])
+    synchronizer.advance(100.0)
+    assert synchronizer.is_synchronized and not synchronizer.has_joined
+    synchronizer.record_response(2, synchronized, 0.0, 100.0)
+    synchronizer.advance(100.0)
+    assert synchronizer.has_joined
 
 
 def test_neighbours_that_restart_in_turn_do_not_wait_for_each_other():

@@ -15,7 +15,7 @@ import math
 from collections.abc import Collection, Iterable, Mapping
 
 from geltrun.model.link_state import LinkStateDatabase
-from geltrun.model.messages import Generation
+from geltrun.model.messages import Generation, LinkAdvertisement
 from geltrun.router.flooding import Backoff
 from geltrun.router.liveness import MAX_HOLD_TIME_S
 
@@ -142,6 +142,30 @@ class HealChecks:
             for each in (down_links - links, down_links | (links & self._down_links))
         )
         return [n for n in bundles if not was_reachable[n]] if is_reachable[sites].any() else ()
+
+
+def select_echoes(
+    database: LinkStateDatabase, entry: LinkAdvertisement, neighbours: Collection[int]
+) -> set[int]:
+    """Return the IDs of the generations that the origin of ``entry`` must echo.
+
+    They revoke it, or routers behind a cut that has one of its ``neighbours``. Those of ``entry``
+    stay for as long as it knows them.
+    """
+
+    def is_awaited(generation: Generation) -> bool:
+        is_reachable = database.find_reachable_routers(entry.origin)
+        sites = [site for site in generation.revoked_sites if site < len(is_reachable)]
+        is_cut_off = not (sites and is_reachable[sites].all())  # Version 0.5.0 names none.
+        return is_cut_off and not is_reachable[list(neighbours)].all()
+
+    return {
+        generation.generation_id
+        for generation in database.generations.values()
+        if generation.generation_id in entry.generation_ids
+        or entry.origin in generation.revoked_sites
+        or (neighbours and is_awaited(generation))
+    }
 
 
 def list_uninformed_sites(

@@ -42,7 +42,7 @@ from geltrun.model.topology import Topology
 from geltrun.router.bundles import find_bundles, find_partial_failures, find_unverified_links
 from geltrun.router.damping import FlapDamper
 from geltrun.router.flooding import Flooder
-from geltrun.router.heal_checks import HealChecks
+from geltrun.router.heal_checks import HealChecks, select_echoes
 from geltrun.router.heal_delay import HealDelay
 from geltrun.router.probes import Probes
 from geltrun.router.shares.hold_down import HoldDown
@@ -481,7 +481,9 @@ class Synchronizer:
             return
         else:  # It still forwards transit traffic, so it reports failures.
             down_links = down_links.union(entry.down_links)
-        generation_ids = self._select_echoes(entry) if self.is_synchronized else set()
+        generation_ids: set[int] = set()
+        if self.is_synchronized:
+            generation_ids = select_echoes(self.database, entry, self.bundles if down_links else ())
         if not (down_links or entry.down_links) and generation_ids.issubset(entry.generation_ids):
             generation_ids = set(entry.generation_ids)  # An old echo is harmless.
         expected = LinkAdvertisement(
@@ -494,25 +496,6 @@ class Synchronizer:
         )
         if entry != expected or was_starting:
             self.merge_advertisements([replace(expected, sequence=sequence)])
-
-    def _select_echoes(self, entry: LinkAdvertisement) -> set[int]:
-        """Return the IDs of the generations that revoke this router, or the routers behind a cut
-        that it borders. Those of ``entry`` stay for as long as the router knows them.
-        """
-        is_reachable = self.database.find_reachable_routers(self._site)
-
-        def is_awaited(generation: Generation) -> bool:
-            sites = [site for site in generation.revoked_sites if site < len(is_reachable)]
-            is_cut_off = not (sites and is_reachable[sites].all())  # Version 0.5.0 names none.
-            return is_cut_off and not is_reachable[list(self.bundles)].all()
-
-        return {
-            generation.generation_id
-            for generation in self.database.generations.values()
-            if generation.generation_id in entry.generation_ids
-            or self._site in generation.revoked_sites
-            or (self.down_links and is_awaited(generation))
-        }
 
     def _start_probes(self, has_new_release: bool, now_s: float) -> None:
         previous, links = self._known_down_links, self.database.link_state.down_links
