@@ -64,7 +64,8 @@ class SqliteStore:
         self._owners: list[str] = []
         self._write_count = self._marker_time_ns = 0
         self._format_version = FORMAT_VERSION
-        self._has_unused_marker = False
+        self._has_unused_marker, self._may_have_old_markers = False, True
+        self._markers = [MarkerFile(path, write_count) for write_count in range(2)]
         try:
             try:
                 self._open_for_writing()
@@ -99,10 +100,10 @@ class SqliteStore:
         return math.inf
 
     def has_copied_marker(self) -> bool:
-        return MarkerFile(self.path, self._write_count).is_copy()
+        return self._get_marker(self._write_count).is_copy()
 
     def invalidate_marker(self) -> None:
-        MarkerFile(self.path, self._write_count).delete_file()
+        self._get_marker(self._write_count).delete_file()
         self.marker = WriteMarker.INVALID
 
     def bind_owner(self, owner: str) -> None:
@@ -129,9 +130,9 @@ class SqliteStore:
     def _write_record(self, record: bytes, is_marked: bool = True) -> None:
         connection = self._connection or self._open_for_writing()
         write_count = self._write_count + 1
-        if not (self._has_unused_marker and MarkerFile(self.path, write_count).exists()):
+        if not (self._has_unused_marker and self._get_marker(write_count).exists()):
             self._renew_unused_marker()
-        marker_time_ns = MarkerFile(self.path, write_count).read_time() if is_marked else 0
+        marker_time_ns = self._get_marker(write_count).read_time() if is_marked else 0
         statement = "UPDATE state SET id = ?, checksum = ?, record = ?, marker_time_ns = ?"
         if self._record is None:
             statement = "REPLACE INTO state VALUES (?, ?, ?, ?)"
@@ -159,10 +160,14 @@ class SqliteStore:
     def _renew_unused_marker(self) -> None:
         """This invalidates every backup of the previous record."""
         self._has_unused_marker = False
-        if self._format_version == FORMAT_VERSION:
+        if self._format_version == FORMAT_VERSION and self._may_have_old_markers:
             delete_old_markers(self.path)
-        MarkerFile(self.path, self._write_count + 1).recreate_file()
+            self._may_have_old_markers = False
+        self._get_marker(self._write_count + 1).recreate_file()
         self._has_unused_marker = True
+
+    def _get_marker(self, write_count: int) -> MarkerFile:
+        return self._markers[write_count % 2]
 
     def _read_marker(self) -> WriteMarker:
         """This also converts a record of format 1."""
@@ -172,7 +177,7 @@ class SqliteStore:
                 self._write_record(record, is_verified)
             self._record = record
             return WriteMarker.EARLIER_BOOT if is_verified else WriteMarker.INVALID
-        if not MarkerFile(self.path, self._write_count).has_time(self._marker_time_ns):
+        if not self._get_marker(self._write_count).has_time(self._marker_time_ns):
             return WriteMarker.INVALID
         is_same_boot = self._read_count_file()[8:] == self._boot_id
         return WriteMarker.CURRENT_BOOT if is_same_boot else WriteMarker.EARLIER_BOOT
