@@ -29,3 +29,22 @@ transports, so authorization, pacing and the limits are written once. A server t
 - **gNMI reads still use gRPC**, since their point is the standard protocol.
 
 A cluster of 9 nodes of 0.5.0 and 11 new ones, with certificates, installed plans on every router and logged no warning. `status` of both versions reached all nodes.
+
+## What it gained
+
+36 routers, each on an address of its own with certificates, on two cores: 1,700 hellos per second. One run each, 20 s without a fault. The second row also has the other changes
+of [the plumbing](process-plumbing.md), and of the routers' logic.
+
+| | CPU per router and second | Threads | Changes of a link's status in the whole run |
+| --- | --- | --- | --- |
+| c1ce8338 | 51 ms, which saturated the cores | 24 | 108, all false |
+| 613446b6 | 20 ms | 5 | 0 |
+
+A hello now costs at most 0.4 ms for both ends, nearly all of it in building and reading the update. Under one supervisor, where the streams had avoided gRPC already, the gain was the
+threads: 17 of the routers' 370 CPU seconds and 10 of the controllers' 62. We had expected three times that.
+
+## What it costs
+
+- The bytes of gRPC clients, and the TLS handshakes of nodes, now pass through the event loop, as those of the metrics port always did.
+- A node of 0.5.0 sees one refused connection before each of ours. Under one supervisor, its streams use TCP until both ends are upgraded.
+- A call that overlaps another opens a second connection, which takes three round trips once. Four idle connections are kept.
