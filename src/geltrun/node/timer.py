@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 
 import uvloop
@@ -29,6 +30,12 @@ async def sleep_until(time_s: float) -> None:
     # The event loop's timers do not count a suspend of the machine.
     while (remaining_s := time_s - node_clock.read_time()) > 0:
         await asyncio.sleep(min(remaining_s, 1.0))
+
+
+async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            await event.wait()
 
 
 class DeadlineTimer:

@@ -11,7 +11,6 @@ import math
 import secrets
 import time
 from collections.abc import AsyncGenerator, Callable, Iterable
-from contextlib import suppress
 from dataclasses import replace
 
 import grpc
@@ -20,6 +19,7 @@ from geltrun.clock import node_clock
 from geltrun.model.errors import InputError
 from geltrun.model.messages import Advertisement, LinkStateUpdate
 from geltrun.node.peer_process import PeerProcess
+from geltrun.node.timer import wait_for_event
 from geltrun.protocols.rpc.streams import SYNCHRONIZATION_TIMEOUT_S, ForwardingClient
 from geltrun.router.liveness import Liveness
 from geltrun.router.synchronization import Synchronizer
@@ -132,13 +132,13 @@ class Adjacency:
             if is_synchronized.is_set() or self._synchronizer.awaits_clock(self.neighbour):
                 await asyncio.sleep(SYNCHRONIZATION_INTERVAL_S)
             else:
-                await _wait_for_event(is_synchronized, UNSYNCHRONIZED_INTERVAL_S)
+                await wait_for_event(is_synchronized, UNSYNCHRONIZED_INTERVAL_S)
 
     async def _send_request(self) -> None:
         self._unsent_request_id = secrets.randbelow(2**63) + 1
         self._is_request_closed.clear()
         self.send_advertisements()
-        await _wait_for_event(self._is_request_closed, SYNCHRONIZATION_TIMEOUT_S)
+        await wait_for_event(self._is_request_closed, SYNCHRONIZATION_TIMEOUT_S)
         self._open_request, self._unsent_request_id = (0, -math.inf), 0
 
     async def _call_peer(self, client: ForwardingClient) -> None:
@@ -198,9 +198,3 @@ class Adjacency:
 def _align_hello(interval_s: float) -> float:
     """Return a delay of up to ``interval_s``, so that a machine's hellos share their wake-ups."""
     return interval_s - time.monotonic() % (interval_s / 2) if interval_s < math.inf else math.inf
-
-
-async def _wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
-    with suppress(TimeoutError):
-        async with asyncio.timeout(timeout_s):
-            await event.wait()

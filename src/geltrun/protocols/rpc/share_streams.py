@@ -4,7 +4,7 @@ import asyncio
 import itertools
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
-from contextlib import nullcontext
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
 from typing import Any
 
@@ -16,6 +16,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.shares import ShareMessage
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.frames.connection import CallHeader
+from geltrun.node.timer import wait_for_event
 from geltrun.protocols.rpc.generated import shares_pb2
 from geltrun.protocols.rpc.share_codec import ShareDecoder, ShareEncoder
 from geltrun.protocols.rpc.share_messages import check_share_message
@@ -46,7 +47,7 @@ class ShareTransport:
             lambda: [
                 NodeId(Role.ROUTER, site) for site in range(get_network().topology.router_count)
             ],
-            lambda sender: nullcontext(partial(self._open_envelope, sender, ShareDecoder())),
+            self._open_stream,
         )
 
     def add_to_server(self, server: grpc.aio.Server) -> None:
@@ -76,6 +77,11 @@ class ShareTransport:
     def _build_envelope(self, message: ShareMessage, content: bytes) -> Message:
         return shares_pb2.ShareEnvelope(message=content)
 
+    def _open_stream(self, sender: int) -> AbstractContextManager[Callable[[Any], None]]:
+        if mailbox := self._mailboxes.get(sender):
+            mailbox.is_reopen_due.set()  # A router that has returned awaits the reply.
+        return nullcontext(partial(self._open_envelope, sender, ShareDecoder()))
+
     def _open_envelope(self, sender: int, decoder: ShareDecoder, envelope: Any) -> None:
         network, site = self._get_network(), self._context.node.index
         message = decoder.decode_message(envelope.message)
@@ -96,9 +102,10 @@ class ShareTransport:
         metadata = ((SENDER_METADATA_KEY, str(self._context.node)),)
         header = CallHeader(f"/{_SERVICE_NAME}/StreamLoans", metadata)
         while time.monotonic() < mailbox.filled_at_s + RETRY_TIMEOUT_S:
+            mailbox.is_reopen_due.clear()
             source = partial(self._generate_envelopes, mailbox)
             await self._context.open_channel(node).send_stream(header, source)
-            await asyncio.sleep(REOPEN_DELAY_S)
+            await wait_for_event(mailbox.is_reopen_due, REOPEN_DELAY_S)
             await self._reload_address(node)
         del self._mailboxes[receiver]
 
@@ -111,6 +118,7 @@ class _Mailbox:
     def __init__(self) -> None:
         self.messages: dict[type, ShareMessage] = {}
         self.has_messages = asyncio.Event()
+        self.is_reopen_due = asyncio.Event()
         self.filled_at_s = 0.0  # on the monotonic clock
 
     def take_message(self) -> ShareMessage:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection, Iterator
-from contextlib import AbstractContextManager, aclosing, contextmanager, suppress
+from contextlib import AbstractContextManager, aclosing, contextmanager
 from dataclasses import dataclass
 from typing import Any, TypeVar, cast
 
@@ -18,6 +18,7 @@ from geltrun.node.context import Call, NodeContext
 from geltrun.node.frames.channel import NodeChannel
 from geltrun.node.frames.connection import CallHeader
 from geltrun.node.frames.server import FrameCall, FrameReceiver
+from geltrun.node.timer import wait_for_event
 from geltrun.protocols.rpc.forwarding_messages import (
     decode_link_state,
     encode_conditions,
@@ -86,9 +87,7 @@ class ForwardingClient:
             await self._run_stream(method_name, source, encode)
             has_failed = read_time() < opened_at_s + self.max_reopen_delay_s
             delay_s = min(max(2 * delay_s * has_failed, REOPEN_DELAY_S), self.max_reopen_delay_s)
-            with suppress(TimeoutError):
-                async with asyncio.timeout(delay_s):
-                    await is_reopen_due.wait()
+            await wait_for_event(is_reopen_due, delay_s)
 
     async def _run_stream(
         self, method_name: str, source: ValueSource[Value], encode: Callable[[Value], Message]
