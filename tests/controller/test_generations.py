@@ -331,11 +331,6 @@ def test_isolated_router_that_returns_with_a_forgotten_generation_stops_no_other
     run_seconds(cluster, 5)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a cut-off router keeps its own slice's generation, which then stops a revoked router",
-)
 def test_cut_off_router_of_the_same_slice_revives_no_forgotten_generation():
     cluster = start_cluster()
     for site in 3, 4:
@@ -354,6 +349,21 @@ def test_cut_off_router_of_the_same_slice_revives_no_forgotten_generation():
     set_links_failed(cluster, links, False)
     run_seconds(cluster, 5)
     assert cluster.routers[4].core.admits_traffic
+
+
+def test_revoked_router_that_discards_its_generation_stays_revoked():
+    cluster = start_cluster()
+    cluster.stop_router(4)
+    run_seconds(cluster, 5)
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    cluster.start_router(4)
+    for is_failed in False, True, False:
+        set_links_failed(cluster, [get_link(4, hub) for hub in (0, 1)], is_failed)
+        run_seconds(cluster, 5)
+        assert list_kinds(cluster, [2, 3, 4]) == ["plan", "plan", "empty"]
+    cluster.start_controller(cluster.machines[CONTROLLER])
+    run_seconds(cluster, 5)
+    assert list_kinds(cluster, [2, 3, 4]) == ["plan"] * 3
 
 
 def test_member_that_returns_with_an_expired_plan_stops_no_other():

@@ -348,6 +348,7 @@ class ControlState:
             self._recovery.distrust_image(self._witnesses.heard_lost_sequence, was_starting, now_s)
         self._witnesses.announce_lost_sequence(self._recovery.lost_sequence, synchronizer.bundles)
         self._follow_intent()
+        synchronizer.is_member = self._record.is_member(self._generation)
         synchronizer.advance(now_s)
         for link in sorted(synchronizer.down_links ^ down_links):
             self._log(events.LinkStatusChanged(now_s, link, link in down_links))

@@ -15,6 +15,7 @@ interruption of an adjacency, the router relies on it only once a synchronized n
   neighbours have flooded them. The routers behind that bundle may already use the new shares.
 - A router whose links are all down, or that starts over, discards the generations of other slices,
   as a restart would. Their members may be gone, and responses restore those that others know.
+  When its last link fails, it also discards its own slice's, unless it is a member.
 
 The states of the router, and of each adjacency::
 
@@ -90,7 +91,8 @@ class Synchronizer:
         self.down_links: frozenset[int] = frozenset()  # this router's own, as advertised
         self.up_neighbours = list(self.bundles)  # those with a link that is up, or about to be
         self.written_at_s = -math.inf  # a lower bound of the time of the router's last write
-        self.slice_index: int | None = None  # whose generation the router never discards
+        self.slice_index: int | None = None  # whose generation the router may need to echo
+        self.is_member = True  # of that generation
         self._site = site
         self._has_live_link = False  # up at both ends, at the last ``advance``
         self._discards_generations = False  # until the next response
@@ -451,11 +453,11 @@ class Synchronizer:
             and not links.issubset(self.database.get_link_advertisement(neighbour).down_links)
             for neighbour, links in self.bundles.items()
         )
-        if had_live_link and not (self._has_live_link or self.is_starting):
+        if is_cut_off := had_live_link and not (self._has_live_link or self.is_starting):
             self._adjacencies = dict.fromkeys(self.bundles, AdjacencyState.DOWN)
             self._discards_generations = True
         for generation in list(self.database.generations.values()):
-            if self._is_discarded(generation):
+            if self._is_discarded(generation) or (is_cut_off and not self.is_member):
                 self.database.discard_generation(generation)
                 self.flooder.discard_advertisement(generation.key)
                 for neighbour in self.bundles:
