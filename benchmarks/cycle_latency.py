@@ -2,9 +2,9 @@
 
     python benchmarks/cycle_latency.py DIRECTORY [--executable GELTRUN] [--seed N]
 
-It imports nothing from geltrun, so it can measure any release since 0.5.0. It runs four cycles
-of 15 s of `backbone`, and then one in which the largest bundle fails. It reuses DIRECTORY's inputs.
-Nothing else may run on its cores.
+It imports nothing from geltrun, so it can measure any release since 0.5.0. It runs one cycle
+of 15 s of `backbone` in which the largest bundle fails, and then four without faults.
+It reuses DIRECTORY's inputs. Nothing else may run on its cores.
 """
 
 import argparse
@@ -18,7 +18,8 @@ from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
-CYCLE_COUNT, CYCLE_S = 4, 15
+CYCLE_COUNTS = {"failure": 1, "steady": 4}  # by run
+CYCLE_S = 15
 FAILURE_OFFSET_S = 200  # in scenario seconds, of 300
 
 
@@ -76,22 +77,17 @@ def run_scenario(executable: str, directory: Path, name: str, cycle_count: int) 
     }
 
 
-def print_measurements(executable: str, directory: Path) -> None:
-    steady = run_scenario(executable, directory, "steady", CYCLE_COUNT)
-    failure = run_scenario(executable, directory, "failure", 1)
-    violation_count = sum(
-        promise["status"] == "violated"
-        for report in (steady, failure)
-        for promise in report["promises"].values()
-    )
-    print(f"violated promises {violation_count}")
-    print(f"throughput of central {steady['throughput_vs_central']:.4f}")
-    print(f"CPU time of the nodes {steady['node_cpu_s']:.0f} s")
-    print(f"CPU time of the run {steady['cpu_s']:.0f} s")
-    replan_s = failure["link_failures"][0]["last_acknowledgment_s"]
-    print(f"failure to last acknowledgment {replan_s:.3f} s")
-    print(f"cycle p50 {steady['cycle_latency_s']['p50']:.3f} s")
-    print(f"cycle p99 {steady['cycle_latency_s']['p99']:.3f} s")
+def print_measurements(executable: str, directory: Path, name: str) -> None:
+    report = run_scenario(executable, directory, name, CYCLE_COUNTS[name])
+    statuses = [promise["status"] for promise in report["promises"].values()]
+    print(f"{name}: violated promises {statuses.count('violated')}")
+    print(f"{name}: throughput of central {report['throughput_vs_central']:.4f}")
+    print(f"{name}: CPU time of the nodes {report['node_cpu_s']:.0f} s")
+    print(f"{name}: CPU time of the run {report['cpu_s']:.0f} s")
+    for failure in report["link_failures"]:
+        print(f"{name}: failure to last acknowledgment {failure['last_acknowledgment_s']:.3f} s")
+    for percentile in "p50", "p99":
+        print(f"{name}: cycle {percentile} {report['cycle_latency_s'][percentile]:.3f} s")
 
 
 def main() -> None:
@@ -102,13 +98,14 @@ def main() -> None:
     parser.add_argument("--executable", default=str(Path(sys.executable).with_name("geltrun")))
     parser.add_argument("--seed", type=int, default=7311)
     parser.add_argument("--preset", default="backbone")
+    parser.add_argument("--runs", nargs="+", choices=CYCLE_COUNTS, default=list(CYCLE_COUNTS))
     parser.add_argument("--prepare-only", action="store_true", help="only create the inputs")
     options = parser.parse_args()
     if not (options.directory / "demo-run").exists():
         options.directory.mkdir(parents=True, exist_ok=True)
         prepare_scenarios(options.executable, options.directory, options.seed, options.preset)
-    if not options.prepare_only:
-        print_measurements(options.executable, options.directory)
+    for name in [] if options.prepare_only else options.runs:
+        print_measurements(options.executable, options.directory, name)
 
 
 if __name__ == "__main__":
