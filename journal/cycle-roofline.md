@@ -7,7 +7,7 @@ A run of four cycles has 32 samples, so its p99 is its slowest rollout, which is
 
 ## The stages
 
-A slice has about 23 routers, and a plan about 25 kB. "Before" is CPU time at c1ce8338 or just after it, from the profiles of single runs on 10 busy cores (seed 8123).
+A slice has about 23 routers, and a plan about 29 kB. "Before" is CPU time at c1ce8338 or just after it, from the profiles of single runs on 10 busy cores (seed 8123).
 Each wake-up runs with cold caches, 5 to 10 times slower than in a loop. **The floors are estimates**, for this language and one process per node.
 
 | Stage | Runs | Before | Floor | The floor is |
@@ -15,9 +15,9 @@ Each wake-up runs with cold caches, 5 to 10 times slower than in a loop. **The f
 | Reads | once | not in the latency | | The feed holds an early request |
 | Estimate | once; 13 times in cycle 0 | 3 ms, and 3 to 10 ms for the gain | 1 ms | A few passes over 3,700 pairs |
 | Solve | once | 22 ms warm, 30 to 39 ms cold | 12 ms | [The solver's own roofline](../docs/benchmarks/solver.md) |
-| Grants, encoding, digest, log | per plan, serially in the controller | 0.5 ms | 0.1 ms | Three passes over 25 kB |
+| Grants, encoding, digest, log | per plan, serially in the controller | 0.5 ms | 0.1 ms | Three passes over 29 kB |
 | Transport and decoding of the reply | likewise | 1 ms, and 2.6 ms in gRPC's threads | 0.1 ms | Two system calls |
-| Transport, decoding and validation | per plan, in its router | 3 ms, of which validation is 0.7 | 0.3 ms | One wake-up, and one pass over 2,500 segments |
+| Transport, decoding and validation | per plan, in its router | 3 ms, of which validation is 0.7 | 0.3 ms | One wake-up, and one pass over 2,900 segments |
 | Store and event log | likewise | 5 ms per write; 2.3 writes per plan | 1 ms | One fsync of each |
 | Refit | likewise | 2 ms | 0.25 ms | 34 passes over the segments |
 | Witnesses | likewise | 13 messages, 4 ms | 4 messages, 0.6 ms | Two wake-ups of each witness, and one of the router |

@@ -38,3 +38,24 @@ from all routers of the slice exclude that, and the controller's fence is what c
 the flows from those neighbours. The two sets differ only while a router starts, and `share` has always used the blocked links. The earlier rule reported traffic that could not arrive.
 
 `is_admitting` trusted a router whose safe allowance is empty in a loaded deployment. It now also requires the allowance of a plan in force there. What remains is a router that no plan entitles to anything.
+
+## A second attempt
+
+Two of these faults were then fixed.
+
+- **A frozen slice makes room for a resumed plan.** The others' frozen allowances shrink in proportion on the arcs where the stored plan would not fit. They do not grow back before the freeze ends.
+- **A router discards its own slice's generation when it is cut off, unless it is a member.** Its quarantine is in its record, so it stays revoked. The first version also discarded
+  a generation that arrived later. That broke the revocation of a router whose links are down only at its own end, since it is then the one that must echo.
+
+These designs were worked out for the others, and rejected without being built.
+
+| Fault | Design | Problem |
+| --- | --- | --- |
+| A group that was cut off revives a generation | A router discards it when it reaches no member | Two routers that have just relearnt it can connect a revoked router before it floods. |
+| The same | A plan whose quorum was all routers outranks lower generations | Election IDs can lead the clock, so a later generation can be lower, and would then revoke nothing. |
+| No plans while most routers cannot write | A generation that revokes nobody, joined in memory | A restart without a controller then stops routers that now keep their traffic. No echo shows that their neighbours know it. |
+| The same | Plans within the safe allowance | They are safe, but carry hardly more than the safe plan. |
+| A full disk reserves an idle router's safe allowance | A limit that is flooded, and so outlives a restart | It needs the evidence of a revocation, but there is no cut whose ends could give it. |
+| A lost store on a full disk | An unacknowledged plan in memory | A failed write may still be stored, so no reservation could ever be released. |
+| A late first start | Routers flood that they are empty, and all start their safe plans | That equals the loss of all disks, after which `recovery` forbids the safe plan. |
+| Over 60 plans in a cycle | One phase per replan | Swaps every 5 s need 60 replans and the cycle's own. |
