@@ -99,8 +99,6 @@ async def _fetch_guard(
     loaded_ids |= {router.status.deployment_id for router in router_states}
     for each in loaded_ids - deployments.keys():
         deployments[each] = read_deployment(client.catalog.get_directory(each))
-    for deployment in deployments.values():
-        deployment.network.topology.check_one_router_per_site("the prediction of a change's loss")
     snapshot = Snapshot(deployments, client.settings, routers, (), {})
     served_sites: set[int] = set()
     plans: dict[int, ControllerPlan] = {}

@@ -1,26 +1,22 @@
 """The line that ``geltrun run`` prints after each cycle, from what the nodes have logged."""
 
-import itertools
-
 import numpy as np
 
 from geltrun.model.deployment import Network
 from geltrun.model.events import (
     FaultChanged,
     ForwardingChanged,
-    IngressChanged,
     LinkLoadChanged,
     RolloutFinished,
 )
 from geltrun.model.formatting import format_number
-from geltrun.model.ingress import IngressTimeline
-from geltrun.model.node import NodeId, Role
+from geltrun.model.node import Role
 from geltrun.model.plan import PolicyTable
 from geltrun.model.scenario import Scenario
 from geltrun.model.topology import compute_utilization
 from geltrun.node.inventory import list_nodes
 from geltrun.ops.history.faults import ROUTER_FAULTS
-from geltrun.ops.history.ingress import build_ingress_timeline
+from geltrun.ops.history.ingress import read_ingress_timeline
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory
 
@@ -37,7 +33,7 @@ def print_cycle_line(
     tables: dict[int, PolicyTable] = {}
     loads: dict[int, LinkLoadChanged] = {}
     latency_s: dict[int, float] = {}
-    ingress = _read_ingress(directory, network)
+    ingress = read_ingress_timeline(directory, scenario)
     stopped_sites = _find_stopped_sites(directory, settings.compute_settled_time(cycle))
     for node in list_nodes(network, scenario.controllers_per_slice):
         if node.role is Role.ROUTER and node.index in stopped_sites:
@@ -72,12 +68,6 @@ def print_cycle_line(
         sep="  ",
         flush=True,
     )
-
-
-def _read_ingress(directory: RunDirectory, network: Network) -> IngressTimeline:
-    nodes = (NodeId(Role.REPLAYER, index) for index in range(network.slice_count))
-    logs = (read_events(directory.get_event_log_path(node), [IngressChanged]) for node in nodes)
-    return build_ingress_timeline(network.topology, itertools.chain(*logs))
 
 
 def _find_stopped_sites(directory: RunDirectory, time_s: float) -> set[int]:

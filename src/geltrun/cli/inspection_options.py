@@ -99,8 +99,8 @@ def take_snapshot(
     async def poll_once() -> Snapshot:
         topology = cluster.network.topology
         # A name that this deployment lacks may be of a site that a migration has added.
-        are_known = set(site_names) <= set(topology.site_names)
-        sites = set(map(topology.get_site_index, site_names)) if are_known else ()
+        are_known = set(site_names) <= set(topology.router_names)
+        sites = set(map(topology.get_router_index, site_names)) if are_known else ()
         async with open_poller(cluster, arguments.timeout, sites) as poller:
             snapshot = await poller.poll_snapshot()
         if snapshot.routers and snapshot.unreachable_sites:
@@ -111,7 +111,6 @@ def take_snapshot(
                 )
         return snapshot
 
-    cluster.network.topology.check_one_router_per_site(f"geltrun {arguments.command}")
     if is_live(cluster, arguments):
         return asyncio.run(poll_once())
     if cluster.can_restart and arguments.cycle is None and arguments.time is None:

@@ -16,6 +16,7 @@ SUBJECTS = {
     "find": (["text"], "routers, links and demands by part of a name"),
 }
 TEXT_HELP = "part of one or two site names, a circuit ID or a group"
+NAME_HELP = "a router's name; the target of a demand is a site"
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -24,19 +25,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     for subject, (argument_names, summary) in SUBJECTS.items():
         subparser = subparsers.add_parser(subject, help=summary)
         for name in argument_names:
-            subparser.add_argument(name, help=TEXT_HELP if name == "text" else "a site's name")
+            subparser.add_argument(name, help=TEXT_HELP if name == "text" else NAME_HELP)
         inspection_options.add_view_arguments(subparser)
 
 
 def run_command(arguments: argparse.Namespace) -> None:
     cluster, subject = inspection_options.read_cluster(arguments), arguments.subject
     names = [getattr(arguments, name) for name in SUBJECTS[subject][0]]
-    snapshot = take_snapshot(cluster, arguments, names if subject == "demand" else ())
+    snapshot = take_snapshot(cluster, arguments, names[:1] if subject == "demand" else ())
     if subject == "demand" and snapshot.is_live:
         # The headend knows the paths, and the routers along them know the links' loads.
-        source, target = map(snapshot.topology.get_site_index, names)
+        source = snapshot.topology.get_router_index(names[0])
+        target = snapshot.topology.get_site_index(names[1])
         paths = describe_demand(snapshot, source, target).paths
-        site_names = set(names).union(*(path.sites for path in paths))
+        site_names = set(names[:1]).union(*(path.sites for path in paths))
         snapshot = take_snapshot(cluster, arguments, site_names)
         # The cause of a loss also depends on other paths, and on the slice's other routers.
         if describe_demand(snapshot, source, target).limited_by is not Cause.NONE:

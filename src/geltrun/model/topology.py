@@ -247,10 +247,14 @@ class Topology:
         return self.site_names.index(site_name)
 
     def get_router_index(self, router_name: str) -> int:
-        if router_name not in self.router_names:
-            noun = "router" if self.has_routers else "site"
-            raise InputError(f"{noun} {router_name!r} is not in the topology")
-        return self.router_names.index(router_name)
+        if router_name in self.router_names:
+            return self.router_names.index(router_name)
+        if router_name in self.site_names:
+            routers = self.find_site_routers(self.get_site_index(router_name))
+            names = ", ".join(self.router_names[router] for router in routers)
+            raise InputError(f"{router_name!r} is a site; expected one of its routers: {names}")
+        noun = "router" if self.has_routers else "site"
+        raise InputError(f"{noun} {router_name!r} is not in the topology")
 
     def find_site_routers(self, site: int) -> list[int]:
         return np.flatnonzero(self.router_site == site).tolist()

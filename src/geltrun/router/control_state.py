@@ -294,14 +294,13 @@ class ControlState:
     def get_operational_state(self) -> OperationalState:
         config, forwarding, synchronizer = self.config, self.forwarding, self.synchronizer
         plan, bundles = forwarding.get_leased_plan(), synchronizer.bundles.items()
-        sending_sites = frozenset(
-            self._database.topology.arc_tail[self.policies.paths.arc].tolist()
-        )
+        topology, paths = self._database.topology, self.policies.paths
+        used_routers = self._drains.list_used_routers(topology, config.site, paths)
         state = OperationalState(
             selection=self._intent.loaded,
             has_foreign_lease=plan is not None and plan.deployment_id != config.deployment_id,
             avoided_links=forwarding.get_avoided_links(),
-            transit_sites=sending_sites - {config.site} - forwarding.get_avoided_sites(),
+            transit_sites=used_routers - forwarding.get_avoided_sites(),
             records=self._intent.saved_records,
             boot_nonce=self._boot_nonce,
             live_neighbours=frozenset(

@@ -13,20 +13,11 @@ from dataclasses import replace
 from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, OperationalState
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import Refusal
+from geltrun.model.path_constraints import PathConstraints
+from geltrun.model.paths import PathSet
 from geltrun.model.plan import Plan
 from geltrun.model.topology import Topology
 from geltrun.router.validation import RefusalError
-
-
-def _include_plan(state: OperationalState, plan: Plan, topology: Topology) -> OperationalState:
-    """Return ``state`` without the drains that ``plan``, which is for ``topology``, would undo."""
-    used_links = {link for link in state.avoided_links if link < topology.link_count}
-    sending_sites = set(topology.arc_tail[plan.routing.policies.paths.arc].tolist())
-    return replace(
-        state,
-        avoided_links=state.avoided_links - used_links.difference(plan.drained_links),
-        transit_sites=state.transit_sites | (sending_sites - {plan.headend}),
-    )
 
 
 class DrainFilter:
@@ -47,7 +38,7 @@ class DrainFilter:
         self._pending_plan = plan, topology
 
     def _check_drains(self, plan: Plan, topology: Topology, state: OperationalState) -> None:
-        next_state, intent = _include_plan(state, plan, topology), self._database.intent
+        next_state, intent = self._include_plan(state, plan, topology), self._database.intent
         links = (state.avoided_links - next_state.avoided_links) & intent.drained_links
         sites = (next_state.transit_sites - state.transit_sites) & intent.drained_sites
         records = self._database.intent_records
@@ -70,4 +61,21 @@ class DrainFilter:
         self._pending_plan = None
 
     def include_pending_plan(self, state: OperationalState) -> OperationalState:
-        return _include_plan(state, *self._pending_plan) if self._pending_plan else state
+        return self._include_plan(state, *self._pending_plan) if self._pending_plan else state
+
+    def list_used_routers(self, topology: Topology, headend: int, paths: PathSet) -> frozenset[int]:
+        """Return ``OperationalState.transit_sites`` for ``paths``."""
+        constraints = PathConstraints(None, self._database.intent.drained_sites)
+        return constraints.list_used_routers(topology, headend, paths)
+
+    def _include_plan(
+        self, state: OperationalState, plan: Plan, topology: Topology
+    ) -> OperationalState:
+        """Return ``state`` without the drains that ``plan``, for ``topology``, would undo."""
+        used_links = {link for link in state.avoided_links if link < topology.link_count}
+        used_routers = self.list_used_routers(topology, plan.headend, plan.routing.policies.paths)
+        return replace(
+            state,
+            avoided_links=state.avoided_links - used_links.difference(plan.drained_links),
+            transit_sites=state.transit_sites | used_routers,
+        )

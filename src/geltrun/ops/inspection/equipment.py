@@ -26,6 +26,7 @@ from geltrun.ops.inspection.status import (
 @dataclass(frozen=True)
 class RouterDetail:
     site: str
+    router: str | None  # None without routers.csv
     node: str
     slice: int
     deployment_id: str
@@ -76,13 +77,16 @@ View = RouterDetail | LinkDetail | DemandDetail
 def describe_subject(
     snapshot: Snapshot, subject: str, site_names: Sequence[str], row_count: int
 ) -> View:
-    match subject, list(map(snapshot.topology.get_router_index, site_names)):
-        case "router", [site]:
-            return describe_router(snapshot, site, row_count)
-        case "link", [_, _]:
-            return describe_link(snapshot, snapshot.topology.find_arc(*site_names), row_count)
+    """A demand's target is a site. Every other name is that of a router."""
+    topology = snapshot.topology
+    match subject, site_names:
+        case "router", [name]:
+            return describe_router(snapshot, topology.get_router_index(name), row_count)
+        case "link", [source, target]:
+            return describe_link(snapshot, topology.find_arc(source, target), row_count)
         case "demand", [source, target]:
-            return describe_demand(snapshot, source, target)
+            pair = topology.get_router_index(source), topology.get_site_index(target)
+            return describe_demand(snapshot, *pair)
     raise InputError(
         f"show is {subject!r} with {len(site_names)} sites;"
         " expected router with 1, or link or demand with 2"
@@ -91,8 +95,10 @@ def describe_subject(
 
 def describe_router(snapshot: Snapshot, site: int, row_count: int) -> RouterDetail:
     network, router = snapshot.network, snapshot.get_router(site)
+    topology = network.topology
     return RouterDetail(
-        network.topology.router_names[site],
+        topology.site_names[topology.router_site[site]],
+        topology.router_names[site] if topology.has_routers else None,
         str(NodeId(Role.ROUTER, site)),
         int(network.site_slice[site]),
         router.deployment_id,
@@ -138,7 +144,7 @@ def _list_flows(snapshot: Snapshot, arc: int) -> list[FlowRow]:
             rows += [
                 FlowRow(
                     names[site],
-                    names[policies.endpoint[policy]],
+                    snapshot.topology.site_names[policies.endpoint[policy]],
                     float(flow_gbps[policy]),
                     policies.get_class_name(policy),
                 )

@@ -293,7 +293,7 @@ def _build_snapshot(
             state.status.safe_at_s,
             state.policies,
             state.allowance,
-            omit_self_demand(offered_gbps, state.status.site),
+            omit_self_demand(offered_gbps, topology, state.status.site),
             decode_granted_share(units, topology.arc_count)
             if (units := state.status.granted_units)
             else None,

@@ -307,7 +307,7 @@ class Recording:
             next((p.safe_at_s for p in reversed(plans) if p.version == sample.version), np.nan),
             sample.policies,
             None,
-            omit_self_demand(resize_with_zeros(offered_gbps, topology.site_count), site),
+            omit_self_demand(resize_with_zeros(offered_gbps, topology.site_count), topology, site),
             share_mode=grants.mode,
             ungranted_arc_count=grants.ungranted_arc_count,
         )
@@ -315,7 +315,7 @@ class Recording:
     def _find_emulated_rates(self, site: int, snapshot: Snapshot) -> FloatArray:
         for stale in self._stale_traffic.get(site, ()):
             if self.scenario and stale.start_s <= snapshot.time_s < stale.end_s:
-                return self.scenario.select_site_rates(site, stale.rate_gbps)
+                return self.traffic.select_router_rates(site, stale.rate_gbps, stale.start_s)
         return self.traffic.find_rates(site, snapshot)
 
     @cached_property

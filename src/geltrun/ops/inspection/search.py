@@ -69,16 +69,20 @@ def _match_words(network: Network, words: list[str], row_count: int) -> list[Mat
     sites = [match for match in named_matches if match.alias is None]
     arcs = set(map(network.topology.get_arc_routers, range(network.topology.arc_count)))
 
-    def list_pairs() -> Iterator[tuple[str, ...]]:
+    targets = [Match("router", (name,)) for name in network.topology.site_names]
+    router_sites = (targets[site].sites for site in network.topology.router_site)
+    own_sites = dict(zip(network.topology.router_names, router_sites, strict=True))
+
+    def list_pairs(targets: list[Match]) -> Iterator[tuple[str, ...]]:
         for index in range(len(words), 0, -1):
-            ends = _select_matches(sites, words[:index]), _select_matches(sites, words[index:])
-            yield from (a.sites + b.sites for a, b in itertools.product(*ends) if a is not b)
+            ends = _select_matches(sites, words[:index]), _select_matches(targets, words[index:])
+            yield from (a.sites + b.sites for a, b in itertools.product(*ends) if a != b)
 
     groups = (
         _select_matches(sites, words),
         _select_matches([match for match in named_matches if match.alias], words),
-        (Match("link", pair) for pair in list_pairs() if pair in arcs),
-        (Match("demand", pair) for pair in list_pairs()),
+        (Match("link", pair) for pair in list_pairs(sites) if pair in arcs),
+        (Match("demand", pair) for pair in list_pairs(targets) if own_sites[pair[0]] != pair[1:]),
     )
     matches = (match for group in groups for match in itertools.islice(group, row_count))
     return list(dict.fromkeys(matches))

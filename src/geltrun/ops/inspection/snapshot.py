@@ -187,6 +187,7 @@ class Snapshot:
         return compute_utilization(self.load_gbps, self.in_service_gbps)
 
 
-def omit_self_demand(offered_gbps: FloatArray, site: int) -> FloatArray:
+def omit_self_demand(offered_gbps: FloatArray, topology: Topology, router: int) -> FloatArray:
     """A site's traffic to itself does not enter the backbone, so no view counts it."""
+    site = topology.router_site[router] if topology.has_routers else router
     return np.where(np.arange(offered_gbps.shape[-1]) == site, 0.0, offered_gbps)

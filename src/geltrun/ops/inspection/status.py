@@ -75,7 +75,7 @@ class ClassRow:
 @dataclass(frozen=True)
 class NodeError:
     node: str
-    site: str | None
+    site: str | None  # the router's name
     error: str
 
 
@@ -95,7 +95,8 @@ class ClusterStatus:
     max_utilization: float | None
     down_links: list[int]
     drained_links: list[int]
-    drained_sites: list[str]
+    drained_sites: list[str]  # all of whose routers are drained
+    drained_routers: list[str] | None  # None without routers.csv
     frozen_slices: list[int]
     classes: list[ClassRow] | None
     slices: list[SliceRow]
@@ -117,6 +118,8 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
     arcs = arcs[~np.isnan(snapshot.utilization[arcs])]
     down_links = snapshot.link_state.down_links - network.topology.retired_links
     unusable_links = down_links | snapshot.link_state.drained_links - network.topology.retired_links
+    topology, drained_routers = network.topology, sorted(snapshot.link_state.drained_sites)
+    is_in_transit = topology.find_sites_with(~np.isin(np.arange(len(names)), drained_routers))
     routers = snapshot.reached_routers.values()
     errors = {
         node: NodeError(str(node), router_names.get(node), error)
@@ -140,7 +143,8 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
         max_utilization=float(snapshot.utilization[arcs].max()) if len(arcs) else None,
         down_links=sorted(down_links),
         drained_links=sorted(snapshot.link_state.drained_links),
-        drained_sites=[names[site] for site in sorted(snapshot.link_state.drained_sites)],
+        drained_sites=[topology.site_names[site] for site in np.flatnonzero(~is_in_transit)],
+        drained_routers=[names[each] for each in drained_routers] if topology.has_routers else None,
         frozen_slices=sorted(snapshot.frozen_slices),
         classes=describe_classes(snapshot.routers.values()),
         slices=slices,
@@ -215,7 +219,7 @@ def list_limited_demands(
         rows += [
             DemandRow(
                 names[source],
-                names[target],
+                snapshot.topology.site_names[target],
                 float(offered_gbps[index, target]),
                 float(admitted_gbps[index, target]),
                 float(limited_gbps[index, target]),

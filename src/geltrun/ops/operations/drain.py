@@ -35,7 +35,9 @@ from geltrun.ops.operations.commands import (
     write_flags,
 )
 
-_DRAIN_KINDS = IntentKind.LINK_DRAIN, IntentKind.SITE_DRAIN
+_DRAIN_KINDS = IntentKind.LINK_DRAIN, IntentKind.SITE_DRAIN, IntentKind.ROUTER_DRAIN
+# Of a drained router's rate before the command. Its readings may lag behind the traffic.
+MAX_INGRESS_FRACTION = 1e-3
 
 
 def get_largest_topology(networks: Mapping[str, Network]) -> Topology:
@@ -57,23 +59,50 @@ def write_drains(
     links: Collection[int],
     sites: Collection[int],
     version: Version,
+    routers: Collection[int] = (),
 ) -> Command[tuple[IntentRecord, ...]]:
-    """A drain that another command has enforced, even since ``states``, stays enforced."""
+    """``sites`` has the routers of the drained sites, and ``routers`` those that also withdraw.
+
+    A drain that another command has enforced, even since ``states``, stays enforced.
+    """
 
     def get_step(key: IntentKey) -> int:
         checksum = _compute_name_checksum(topology, key)
         return -checksum if key in enforced_keys else checksum
 
     intent = collect_intent({**states, **(yield from read_states(states.keys()))})
-    enforced_keys = _list_keys(intent.enforced_links, intent.enforced_sites)
-    keys = _list_keys(links, sites)
+    enforced_keys = _list_keys(intent.enforced_links, *[intent.enforced_sites] * 2)
+    keys = _list_keys(links, sites, routers)
     return (yield from write_flags(states, keys, True, version, get_step))
 
 
 def write_undrains(
-    states: States, links: Collection[int], sites: Collection[int], version: Version
+    states: States,
+    links: Collection[int],
+    sites: Collection[int],
+    version: Version,
+    routers: Collection[int] = (),
 ) -> Command[None]:
-    yield from write_flags(states, _list_keys(links, sites), False, version)
+    yield from write_flags(states, _list_keys(links, sites, routers), False, version)
+
+
+async def wait_until_withdrawn(client: OperatorClient, routers: Collection[int]) -> None:
+    """Return once no traffic enters at those of ``routers`` that respond."""
+    first_gbps: dict[int, float] = {}
+    try:
+        async with asyncio.timeout(client.timeout_s):
+            while routers:
+                states = await client.fetch_router_states(routers)
+                rates_gbps = {e.status.site: float(e.offered_gbps.sum()) for e in states}
+                first_gbps = rates_gbps | first_gbps
+                routers = [
+                    router
+                    for router, gbps in rates_gbps.items()
+                    if gbps > MAX_INGRESS_FRACTION * first_gbps[router]
+                ]
+                await asyncio.sleep(RETRY_DELAY_S * bool(routers))
+    except TimeoutError:
+        raise RunError(f"traffic still enters at {format_routers(routers)}") from None
 
 
 def find_inherited_drains(states: States, source: Topology, target: Topology) -> Intent:
@@ -106,7 +135,10 @@ def _reassign_drains(
     latest = collect_records(states)
     records: list[IntentRecord] = []
     sizes = get_topology_size(source), get_topology_size(target), (MAX_LINK_COUNT, MAX_SITE_COUNT)
-    for kind, source_count, target_count, max_count in zip(_DRAIN_KINDS, *sizes, strict=True):
+    for kind in _DRAIN_KINDS:
+        source_count, target_count, max_count = (
+            e[kind is not IntentKind.LINK_DRAIN] for e in sizes
+        )
         added_keys = (IntentKey(kind, index) for index in range(source_count, target_count))
         keys_by_checksum = {_compute_name_checksum(target, key): key for key in added_keys}
         checksums = {
@@ -242,6 +274,6 @@ def _compute_name_checksum(topology: Topology, key: IntentKey) -> int:
     return zlib.crc32("\n".join(names).encode()) % MAX_STEP + 1
 
 
-def _list_keys(links: Collection[int], sites: Collection[int]) -> list[IntentKey]:
-    targets_by_kind = zip(_DRAIN_KINDS, (links, sites), strict=True)
+def _list_keys(*targets_of_kinds: Collection[int]) -> list[IntentKey]:
+    targets_by_kind = zip(_DRAIN_KINDS, targets_of_kinds, strict=True)
     return [IntentKey(kind, target) for kind, targets in targets_by_kind for target in targets]

@@ -53,7 +53,7 @@ class _Outcome(NamedTuple):
 
 @dataclass(frozen=True, eq=False)
 class Change:
-    """A drain of ``links`` and ``sites``, a freeze, or a migration from a source to a target."""
+    """A drain of ``links`` and of the routers in ``sites``, a freeze, or a migration."""
 
     links: frozenset[int] = frozenset()
     sites: frozenset[int] = frozenset()
@@ -61,6 +61,7 @@ class Change:
     migration: tuple[Deployment, Deployment] | None = None
     migrated_sites: frozenset[int] = frozenset()  # whose slices already run the target
     deferred_slices: frozenset[int] = frozenset()  # they stay prepared after the command
+    withdrawn_routers: frozenset[int] = frozenset()  # those of ``sites`` whose own traffic moves
 
     @property
     def removed_links(self) -> frozenset[int]:
@@ -114,7 +115,7 @@ class Guard:
         intent = self.snapshot.intent
         own_ids = (each.deployment_id for each in self.change.migration or ())
         flags = intent.drained_links, intent.drained_sites, intent.frozen_slices, intent.share_mode
-        return flags, {*list_loaded_ids(self.states), *own_ids}
+        return flags, intent.withdrawn_routers, {*list_loaded_ids(self.states), *own_ids}
 
     def predict_loss(self) -> Loss:
         """Return the change's own loss with the present faults, in its worst outcome."""
@@ -266,7 +267,11 @@ class Guard:
         """In an open migration, the drain applies to both deployments and the prepared shares."""
         change, start, deployments = self.change, self._start_intent, self.snapshot.deployments
         # An attempt that lost its turn can have left the drain in force.
-        added = change.links - start.drained_links, change.sites - start.drained_sites
+        added = (
+            change.links - start.drained_links,
+            change.sites - start.drained_sites,
+            change.withdrawn_routers - start.withdrawn_routers,
+        )
         models = {
             each: self.snapshot.build_model(each, faults).remove_drains(*added)
             for each in list_loaded_ids(self.states)
@@ -282,7 +287,7 @@ class Guard:
         outcomes = {
             each: _Outcome(
                 each,
-                each.add_drains(change.links, change.sites),
+                each.add_drains(change.links, change.sites, change.withdrawn_routers),
                 context.format(each.deployment.deployment_id),
                 self._build_start_model(each, faults),
             )
@@ -300,8 +305,10 @@ class Guard:
         topologies = source.network.topology, target.network.topology
         ended = find_inherited_drains(states, *topologies)
         moved = find_returning_drains(states, *topologies)
-        after = after.remove_drains(ended.drained_links, ended.drained_sites)
-        after = after.add_drains(moved.drained_links, moved.drained_sites)
+        after = after.remove_drains(
+            ended.drained_links, ended.drained_sites, ended.withdrawn_routers
+        )
+        after = after.add_drains(moved.drained_links, moved.drained_sites, moved.withdrawn_routers)
         is_prepared = all(e.selection.is_ready_for(target.deployment_id) for e in states.values())
         if not is_prepared:  # An added link is down until both of its routers have loaded it.
             after = after.heal_links(range(*(each.link_count for each in topologies)))
@@ -342,6 +349,8 @@ class Guard:
             model = self.snapshot.build_model(start_ids[0], faults)
         state = model.link_state
         model = model.remove_drains(
-            state.drained_links - start.drained_links, state.drained_sites - start.drained_sites
+            state.drained_links - start.drained_links,
+            state.drained_sites - start.drained_sites,
+            state.withdrawn_routers - start.withdrawn_routers,
         )
         return None if model is before else model

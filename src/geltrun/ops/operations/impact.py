@@ -18,8 +18,10 @@ from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
+from geltrun.model.ingress import compute_ingress_fractions, find_routers_in_service
 from geltrun.model.limits import MAX_SITE_COUNT
 from geltrun.model.link_state import LinkState
+from geltrun.model.path_constraints import NOT_DRAINED, PathConstraints
 from geltrun.model.plan import Routing
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.shares import ShareMode
@@ -46,7 +48,8 @@ class Reaction(Enum):
 
 @dataclass(frozen=True, eq=False)
 class Headend:
-    offered_gbps: FloatArray  # [class, site], without the traffic to its own site
+    # [class, site]: its part of its site's traffic to other sites, with every router in service.
+    offered_gbps: FloatArray
     reaction: Reaction
     # Of its last plan, with the allowance as a fraction of its slice's share; None if unknown.
     routing: Routing | None
@@ -73,21 +76,48 @@ class ClusterModel:
         unusable_links = self.link_state.down_links | self.link_state.drained_links
         return self.deployment.network.topology.fail_links(unusable_links)
 
-    def add_drains(self, links: Collection[int], sites: Collection[int]) -> "ClusterModel":
+    @cached_property
+    def is_in_service(self) -> BoolArray:
+        """[router]. Traffic is offered to a site's only router even if that has no link."""
+        topology, withdrawn_routers = self.usable_topology, self.link_state.withdrawn_routers
+        if topology.has_routers:
+            return find_routers_in_service(topology, (), withdrawn_routers)
+        return ~np.isin(np.arange(topology.router_count), list(withdrawn_routers))
+
+    @cached_property
+    def offered_gbps(self) -> dict[int, FloatArray]:
+        """By router of ``headends``, the ``[class, site]`` that enters there."""
+        topology = self.deployment.network.topology
+        scale = compute_ingress_fractions(topology, self.is_in_service)
+        scale *= topology.site_router_count[topology.router_site]
+        return {
+            router: each.offered_gbps * (scale[router] if router < len(scale) else 1.0)
+            for router, each in self.headends.items()
+        }
+
+    def add_drains(
+        self, links: Collection[int], sites: Collection[int], withdrawn: Collection[int] = ()
+    ) -> "ClusterModel":
         """Ignore the links and sites that only another deployment has."""
         topology, state = self.deployment.network.topology, self.link_state
         link_state = replace(
             state,
             drained_links=state.drained_links.union(e for e in links if e < topology.link_count),
             drained_sites=state.drained_sites.union(e for e in sites if e < topology.router_count),
+            withdrawn_routers=state.withdrawn_routers.union(
+                e for e in withdrawn if e < topology.router_count
+            ),
         )
         return self if link_state == state else replace(self, link_state=link_state)
 
-    def remove_drains(self, links: Collection[int], sites: Collection[int]) -> "ClusterModel":
+    def remove_drains(
+        self, links: Collection[int], sites: Collection[int], withdrawn: Collection[int] = ()
+    ) -> "ClusterModel":
         link_state = replace(
             self.link_state,
             drained_links=self.link_state.drained_links.difference(links),
             drained_sites=self.link_state.drained_sites.difference(sites),
+            withdrawn_routers=self.link_state.withdrawn_routers.difference(withdrawn),
         )
         return self if link_state == self.link_state else replace(self, link_state=link_state)
 
@@ -149,11 +179,12 @@ class ClusterModel:
             deployment,
             share_mode=share_mode,
             drained_sites=drained_sites,
+            withdrawn_routers=self.link_state.withdrawn_routers,
             held_share=self.held_share,
             class_priority=self.settings.class_priority,
         )
         routing = predictor.predict_baseline(self.usable_topology)
-        delivered_gbps = np.zeros((routing.topology.site_count, CLASS_COUNT))
+        delivered_gbps = np.zeros((routing.topology.router_count, CLASS_COUNT))
         np.add.at(delivered_gbps, (demands.source, demands.pair_class), routing.carried_gbps)
         for site in self.headends.keys() & range(len(delivered_gbps)):
             if self.prepared_models and site in self.prepared_models:
@@ -162,14 +193,14 @@ class ClusterModel:
                 delivered_gbps[site] = self._fit_headend(site, routing.topology, routing.share)
             elif not deployment.network.has_classes:
                 is_source = demands.source == site
-                offered_gbps = self.headends[site].offered_gbps[:, demands.target[is_source]]
+                offered_gbps = self.offered_gbps[site][:, demands.target[is_source]]
                 delivered_gbps[site] = _divide_by_class(
                     routing.carried_gbps[is_source], offered_gbps
                 )
         return delivered_gbps
 
     def find_routed_pairs(self) -> BoolArray:
-        """Return ``[source, target]``: whether the pair's traffic has a path."""
+        """Return ``[source site, target site]``: whether all of the pair's traffic has a path."""
         topology, max_depth = self.usable_topology, self.deployment.network.max_segment_depth
         is_routed = find_connected_pairs(topology, self.link_state.drained_sites, max_depth)
         for site, headend in self.headends.items():
@@ -181,7 +212,12 @@ class ClusterModel:
                 is_routed[site] &= is_idle | np.isin(
                     targets, routing.policies.endpoint[live_policies]
                 )
-        return is_routed
+        is_site_routed = np.repeat(
+            topology.find_sites_with(self.is_in_service)[:, None], topology.site_count, 1
+        )
+        routers = np.flatnonzero(self.is_in_service)
+        np.logical_and.at(is_site_routed, topology.router_site[routers], is_routed[routers])
+        return is_site_routed
 
     def _find_plan_routing(self, site: int) -> Routing | None:
         """Return None for the safe plan, which also stands for a controller's candidate paths."""
@@ -205,16 +241,17 @@ class ClusterModel:
         network, routing = headend.network or self.deployment.network, self._find_plan_routing(site)
         if routing is None:
             network, routing = self.deployment.network, self.deployment.safe_routings[site]
-            avoided_sites = list(self.link_state.drained_sites - {site})
+            constraints = PathConstraints(None, self.link_state.drained_sites)
+            avoided_sites = list(constraints.list_avoided_routers(topology, site))
             capacity_gbps[np.isin(topology.arc_tail, avoided_sites)] = 0.0
         return network, routing, resize_with_zeros(capacity_gbps, network.topology.arc_count)
 
     def _build_demands(self) -> Demands:
         network = self.deployment.network
-        site_count = network.topology.site_count
-        rate_gbps = np.zeros((site_count, site_count, CLASS_COUNT))
-        for site in self.headends.keys() & range(site_count):
-            rate_gbps[site] = resize_with_zeros(self.headends[site].offered_gbps, site_count).T
+        router_count, site_count = network.topology.router_count, network.topology.site_count
+        rate_gbps = np.zeros((router_count, site_count, CLASS_COUNT))
+        for router in self.headends.keys() & range(router_count):
+            rate_gbps[router] = resize_with_zeros(self.offered_gbps[router], site_count).T
         if not network.has_classes:
             rate_gbps = rate_gbps.sum(axis=2, keepdims=True)
         source, target, pair_class = np.array(np.nonzero(rate_gbps), np.int32)
@@ -223,7 +260,7 @@ class ClusterModel:
 
     def _fit_headend(self, site: int, topology: Topology, share: FloatArray) -> FloatArray:
         """Return what a router without a new plan admits of each class under ``share``."""
-        deployment, headend = self.deployment, self.headends[site]
+        deployment = self.deployment
         network, routing, capacity_gbps = self._select_routing(site, topology)
         index, routing_share = deployment.network.site_slice[site], np.ones(len(capacity_gbps))
         allowance, target = routing.allowance, self.other_deployment
@@ -236,7 +273,7 @@ class ClusterModel:
         budget_gbps = allowance.to_dense(len(capacity_gbps)) * capacity_gbps
         if self.settings.mode is not Mode.BUDGETED:
             budget_gbps = np.where(capacity_gbps > 0, np.inf, 0.0)
-        offered_gbps = resize_with_zeros(headend.offered_gbps, network.topology.site_count)
+        offered_gbps = resize_with_zeros(self.offered_gbps[site], network.topology.site_count)
         policies = fit_policies(routing.policies, budget_gbps, offered_gbps, network)
         admitted_gbps = policies.paths.sum_by_demand(policies.compute_path_flow(offered_gbps))
         if not policies.has_classes:
@@ -283,7 +320,7 @@ class Loss:
 
         The routers of ``unchanged_sites`` already run the change, so they lose nothing more.
         """
-        rates_gbps = (each.offered_gbps.sum(axis=1) for each in variants[0][0].headends.values())
+        rates_gbps = (each.sum(axis=1) for each in variants[0][0].offered_gbps.values())
         offered_gbps = sum(rates_gbps, np.zeros(CLASS_COUNT))
         site_slice = max((each.deployment.network.site_slice for each in variants[0]), key=len)
         delivered_gbps = np.array(  # [variant, before or after, class, site]
@@ -326,15 +363,20 @@ class Loss:
 def find_connected_pairs(
     topology: Topology, drained_sites: Collection[int], max_hop_count: int = MAX_SITE_COUNT
 ) -> BoolArray:
-    """Return ``[source, target]``: whether a path within ``max_hop_count`` avoids drained sites."""
-    site_count, is_live = topology.router_count, topology.compute_arc_capacity() > 0
-    # A drained site sends from a second vertex, which no arc enters.
-    sender = np.arange(site_count)
-    sender[list(drained_sites)] += site_count
-    arcs = sender[topology.arc_tail[is_live]], topology.arc_head[is_live]
-    graph = csr_array((np.ones(is_live.sum()), arcs), (2 * site_count, 2 * site_count))
-    hop_count = shortest_path(graph, "D", unweighted=True, indices=sender)[:, :site_count]
-    is_connected: BoolArray = (hop_count <= max_hop_count) | np.eye(site_count, dtype=bool)
+    """Return ``[router, site]``: whether a path within ``max_hop_count`` obeys the drains."""
+    count, is_live = topology.router_count, topology.compute_arc_capacity() > 0
+    constraints = PathConstraints(None, frozenset(drained_sites))
+    group = constraints.compute_drain_groups(topology)
+    # A drained router sends from a second vertex, which only the routers of its group enter.
+    sender = np.arange(count) + count * (group != NOT_DRAINED)
+    tail, head = topology.arc_tail[is_live], topology.arc_head[is_live]
+    arcs = sender[tail], np.where(group[tail] == group[head], sender[head], head)
+    graph = csr_array((np.ones(is_live.sum()), arcs), (2 * count, 2 * count))
+    hop_count = shortest_path(graph, "D", unweighted=True, indices=sender)[:, :count]
+    is_reached = (hop_count <= max_hop_count) & constraints.find_egress_routers(topology)
+    is_connected = np.zeros((count, topology.site_count), bool)
+    np.logical_or.at(is_connected.T, topology.router_site, is_reached.T)
+    is_connected[np.arange(count), topology.router_site] = True
     return is_connected
 
 
@@ -343,9 +385,10 @@ def check_connectivity(before: ClusterModel, after: ClusterModel, context: str =
     was_connected, is_connected = before.find_routed_pairs(), after.find_routed_pairs()
     common = slice(min(len(was_connected), len(is_connected)))
     is_lost = was_connected[common, common] & ~is_connected[common, common]
+    np.fill_diagonal(is_lost, False)
     lost_count = (is_lost | is_lost.T).sum(axis=1)
     if lost_count.any():
-        site_name = before.deployment.network.topology.router_names[lost_count.argmax()]
+        site_name = before.deployment.network.topology.site_names[lost_count.argmax()]
         raise InputError(
             f"{context}this would cut off site {site_name!r} from {lost_count.max()} sites, "
             f"and {lost_count.sum() // 2} pairs of sites in all"

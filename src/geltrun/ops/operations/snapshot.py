@@ -12,9 +12,10 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.deployment import Deployment, Network
+from geltrun.model.ingress import find_routers_in_service
 from geltrun.model.intent import Intent
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import RouterState
@@ -228,15 +229,37 @@ class Snapshot:
             is_expired=state is not None or site in self.stopped_sites,
         )
 
+    @cached_property
+    def _is_in_service(self) -> BoolArray:
+        """[router]"""
+        self._database.set_topology(topology := self.network.topology)
+        state = self._database.link_state
+        unusable_links = state.down_links | state.drained_links
+        unusable_links |= find_router_links(topology, self.stopped_sites)
+        return find_routers_in_service(topology, unusable_links, state.withdrawn_routers)
+
     def _find_offered_rates(self, site: int) -> FloatArray:
-        """A router that is silent, or has measured nothing since its start, has its forecast."""
-        site_count, state = self.network.topology.site_count, self.routers.get(site)
-        offered_gbps = np.zeros((CLASS_COUNT, site_count))
-        if state and (state.offered_gbps.any() or state.offered_byte_count.any()):
-            classes = slice(None) if state.offered_gbps.ndim == 2 else TrafficClass.DEFAULT
-            offered_gbps[classes] = resize_with_zeros(state.offered_gbps, site_count)
-            offered_gbps[:, site] = 0.0
-            return offered_gbps
+        """Return ``Headend.offered_gbps``, from what the routers of the same site measure.
+
+        If they are silent, or have measured nothing since their start, it is the forecast.
+        """
+        topology, state = self.network.topology, self.routers.get(site)
+        members = topology.find_site_routers(topology.router_site[site])
+        offered_gbps = np.zeros((CLASS_COUNT, topology.site_count))
+        measured_states = [
+            each
+            for each in filter(None, map(self.routers.get, members))
+            if each.offered_gbps.any() or each.offered_byte_count.any()
+        ]
+        for each in measured_states:
+            classes = slice(None) if each.offered_gbps.ndim == 2 else TrafficClass.DEFAULT
+            offered_gbps[classes] += resize_with_zeros(each.offered_gbps, topology.site_count)
+        if measured_states:
+            offered_gbps[:, topology.router_site[site]] = 0.0
+            # A silent router that is in service carries as much as each of the others.
+            silent_count = sum(self._is_in_service[e] for e in members if e not in self.routers)
+            active_count = max(sum(each.offered_gbps.any() for each in measured_states), 1)
+            return np.asarray(offered_gbps * (1 + silent_count / active_count) / len(members))
         active_id = (state or next(iter(self.routers.values()))).status.deployment_id
         demands = self.deployments[active_id].planning_model.build_estimate().demands
         demands = demands.select_pairs(demands.source == site)
