@@ -40,8 +40,6 @@ So the fit is within a factor of two to four of its floor. Under `perf` it is fl
 The last row includes 40% fewer changes of shares from other work. One refit per step, budgets on the router's own arcs, and reusing the first phase's
 validation, digests and fitter were not timed alone.
 
-BENCH
-
 ## When to refit
 
 `Forwarding.update` only records its inputs, and the step's end fits once. A new routing is still fitted at once, because the log must show it next to its plan.
@@ -93,6 +91,6 @@ A refit that changes no flow starts no generation.
 
 - An update still has all flows of its arc. Its cost is the wake-up and a dozen calls, not its 5 kB, and a new generation changes every flow of its headend.
 - The data plane yields only by its backoff. Without its sockets it was 5 to 6% of the routers' time in two storms, but 16% in a quiet period with moving shares.
-- Its handling of link state, and the first capacity of a plan after a change of its links, still pass over all arcs. Nothing was measured at 1,000 routers.
+- Two things still pass over all arcs: the capacities after a change of the router's own paths' links, and the data plane's search for cut-off headends when its tree loses a link. Nothing was measured at 1,000 routers.
 - A table's log record takes 0.1 ms and 0.8 kB as a refit, and 0.26 ms and 3.2 kB with its paths. That is 2 ms per cycle, so we kept the format. Fewer tables took a router's tables from 26 to 18 kB per cycle.
 - In `simulate`, refits fell from 6.5 to 2.1 CPU s per cycle. A day is bound by the serial simulation of the shares, which took 10 s per cycle around failures.

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from geltrun.lab.dataplane.counters import ByteCounters
+from geltrun.lab.dataplane.spanning_tree import UpstreamRouters
 from geltrun.model.classes import TrafficClass
 from geltrun.model.policer import police_load
 from geltrun.model.settings import Mode
@@ -278,6 +279,22 @@ def test_the_flows_of_a_cut_off_headend_are_not_added_to_those_that_replace_them
     network.send_traffic([6, 7], 100)
     network.run_for(10)
     assert network.get_peak_load(6, 7) == 100
+
+
+def test_the_search_for_cut_off_routers_is_skipped_only_if_it_would_find_none():
+    rng = np.random.default_rng(1)
+    topology = build_topology([(*rng.choice(8, 2, replace=False), 100, 1) for _ in range(20)])
+    capacity_gbps = topology.compute_link_capacity() * (rng.random((20, 2)) > 0.1)
+    topology = topology.replace_capacity(capacity_gbps)
+    upstream, is_down, previous, cut_count = UpstreamRouters(0), np.zeros(20, bool), set(), 0
+    for _ in range(2000):
+        is_down[rng.integers(20)] = rng.random() < 0.3
+        down_links = np.flatnonzero(is_down).tolist()
+        is_usable = topology.compute_arc_capacity(down_links)[np.arange(topology.arc_count) ^ 1] > 0
+        expected = set(np.flatnonzero(~topology.find_reachable_routers([0], is_usable)))
+        assert upstream.find_new_cuts(topology, down_links) == expected - previous
+        previous, cut_count = expected, cut_count + len(expected - previous)
+    assert cut_count > 20
 
 
 def test_a_cut_hides_no_overload_by_connected_headends():

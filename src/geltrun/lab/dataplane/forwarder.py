@@ -40,6 +40,7 @@ from geltrun.lab.dataplane.links import (
 )
 from geltrun.lab.dataplane.pacing import URGENT_STEP_INTERVAL_S, StepPacer
 from geltrun.lab.dataplane.renewals import REQUEST_INTERVAL_S, REQUEST_MARGIN_S, RenewalTree
+from geltrun.lab.dataplane.spanning_tree import UpstreamRouters
 from geltrun.model.arrays import (
     BoolArray,
     FloatArray,
@@ -75,7 +76,7 @@ class Forwarder:
         self._settings = settings
         self._log = log
         self._down_links: Collection[int] = ()
-        self._disconnected_sites: frozenset[int] = frozenset()
+        self._upstream = UpstreamRouters(config.site)
         self._load_ports(config)
         topology, port_count = self._topology, self._port_count
 
@@ -177,14 +178,8 @@ class Forwarder:
 
         If such a headend returns with the same generation, its neighbour's vector clock renews it.
         """
-        topology, previous_sites = self._topology, self._disconnected_sites
-        down_links = [link for link in down_links if 0 <= link < topology.link_count]
-        is_live = topology.compute_arc_capacity(down_links) > 0
-        self._renewals.set_live_arcs(is_live)
-        is_reverse_live = is_live.reshape(-1, 2)[:, ::-1].ravel()
-        is_connected = topology.find_reachable_routers([self._config.site], is_reverse_live)
-        self._disconnected_sites = frozenset(np.flatnonzero(~is_connected).tolist())
-        if new_sites := list(self._disconnected_sites - previous_sites):
+        self._renewals.set_down_links(down_links)
+        if new_sites := list(self._upstream.find_new_cuts(self._topology, down_links)):
             header = Flows.from_parts([*self._received.values(), *self._sent]).header
             header = header[np.isin(header["headend"], new_sites)]
             next_generation = np.zeros_like(self._min_generation)
@@ -197,9 +192,11 @@ class Forwarder:
         link_bundle = self._topology.link_bundle
         # An advertisement can name links that only a later deployment has.
         bundles = [link_bundle[link] for link in failed_links if 0 <= link < len(link_bundle)]
-        self._urgent_until_s.reshape(-1, 2)[bundles] = now_s + URGENT_DURATION_S
-        self._max_urgent_until_s = self._urgent_until_s.max(initial=-math.inf)
-        self._pacer.request_step(now_s, any(self._is_urgent(sent, now_s) for sent in self._sent))
+        if bundles:
+            self._max_urgent_until_s = now_s + URGENT_DURATION_S
+            self._urgent_until_s.reshape(-1, 2)[bundles] = self._max_urgent_until_s
+            if any(self._is_urgent(sent, now_s) for sent in self._sent):
+                self._pacer.request_step(now_s, is_urgent=True)
 
     def get_vector_clock(self) -> IntArray:
         """Return ``min_generation[site]``, with the current generation of this headend."""

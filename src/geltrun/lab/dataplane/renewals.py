@@ -8,10 +8,12 @@ Only a headend extends its own lease, so a lost message can make flows expire ea
 """
 
 import math
+from collections.abc import Collection
 from typing import Any
 
 import numpy as np
 
+from geltrun.lab.dataplane.spanning_tree import find_tree_arcs
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
 from geltrun.model.flows import FlowLeases, LeaseKind
 from geltrun.model.topology import Topology
@@ -31,17 +33,19 @@ class RenewalTree:
         self._announced = FlowLeases(no_generation, no_expiry_s, LeaseKind.ANNOUNCEMENT)
         self._ascend_at_s = self._descend_at_s = self._answer_at_s = math.inf
         self._requested_at_s: dict[int, float] = {}  # by neighbour: of its last request
+        self._down_links: Collection[int] = ()
+        self._parent: IntArray | None = None  # [router], computed when it is needed
         self.set_topology(topology)
 
     def set_topology(self, topology: Topology) -> None:
         self._topology, self._requested_at_s = topology, {}
         self._known = _resize_leases(self._known, topology.router_count)
         self._announced = _resize_leases(self._announced, topology.router_count)
-        self.set_live_arcs(topology.compute_arc_capacity() > 0)
+        self._parent = None
 
-    def set_live_arcs(self, is_live: BoolArray) -> None:
-        self._is_live = is_live
-        self._parent: IntArray | None = None  # [router], computed when it is needed
+    def set_down_links(self, down_links: Collection[int]) -> None:
+        self._down_links = down_links
+        self._parent = None
 
     def renew_lease(self, generation: int, expires_at_s: float, now_s: float) -> None:
         """Extend the lease of this headend's flows of ``generation``."""
@@ -80,7 +84,7 @@ class RenewalTree:
         if now_s < self.get_next_deadline():
             return {}
         if self._parent is None:
-            self._parent = _build_tree(self._topology, self._is_live, self._router)
+            self._parent = _build_tree(self._topology, self._down_links, self._router)
         parent, messages = int(self._parent[self._router]), {}
         if now_s >= self._descend_at_s:
             self._descend_at_s = math.inf
@@ -111,17 +115,12 @@ class RenewalTree:
         return [router for router, time_s in requests if 0 <= now_s - time_s < REQUEST_MARGIN_S]
 
 
-def _build_tree(topology: Topology, is_live: BoolArray, router: int) -> IntArray:
+def _build_tree(topology: Topology, down_links: Collection[int], router: int) -> IntArray:
     """Return each router's parent, or -1. The root is the first router that ``router`` reaches."""
-    is_live = is_live.reshape(-1, 2).any(axis=1).repeat(2)
-    tail, head = topology.arc_tail[is_live], topology.arc_head[is_live]
-    is_reached = np.zeros(topology.router_count, bool)
-    is_reached[topology.find_reachable_routers([router], is_live).argmax()] = True
-    parent = np.full(topology.router_count, -1)
-    while (is_leaving := is_reached[tail] & ~is_reached[head]).any():
-        np.maximum.at(parent, head[is_leaving], tail[is_leaving])
-        is_reached[head[is_leaving]] = True
-    return parent
+    is_live = topology.find_connecting_arcs([e for e in down_links if 0 <= e < topology.link_count])
+    root = int(topology.find_reachable_routers([router], is_live).argmax())
+    tree_arc = find_tree_arcs(topology, root, is_live)
+    return np.append(topology.arc_tail, -1)[tree_arc]
 
 
 def _find_later_leases(leases: FlowLeases, other: FlowLeases) -> BoolArray:
