@@ -1,6 +1,7 @@
 """Calls between nodes over the framed transport, and its fallback to gRPC."""
 
 import asyncio
+import time
 from contextlib import asynccontextmanager
 from dataclasses import replace
 
@@ -251,3 +252,42 @@ async def test_only_a_call_that_waits_for_its_server_outlasts_an_outage(tmp_path
         assert await find_code(channel, "Router/GetTime") is grpc.StatusCode.UNAVAILABLE
         async with cluster._build_context("router-0").serve(router.add_to_server):
             assert await call == 1
+
+
+@run_in_event_loop
+async def test_parallel_large_requests_are_paced_and_delay_no_other_caller(tmp_path):
+    large = control_pb2.RouterState(policer_share=bytes(10**7)).SerializeToString()
+    cluster, router = LoopbackCluster(tmp_path, []), EchoRouter()
+    async with (
+        cluster._build_context("router-0").serve(router.add_to_server),
+        cluster._build_context("controller-0").open_channel(ROUTER) as busy_channel,
+        cluster._build_context("replayer-0").open_channel(ROUTER) as channel,
+    ):
+        start_s = time.monotonic()
+        calls = asyncio.gather(
+            *(find_code(busy_channel, "Router/GetTime", large) for _ in range(21))
+        )
+        assert await find_code(channel, "Router/GetTime") is grpc.StatusCode.OK
+        assert not calls.done()
+        assert set(await calls) == {grpc.StatusCode.OK}
+        assert time.monotonic() - start_s > 4
+
+
+@run_in_event_loop
+async def test_one_caller_cannot_hold_all_calls_of_a_router(tmp_path, monkeypatch):
+    async def open_stream():
+        calls.append(bind_bytes(channel, "Router/WatchStatus")(b"", wait_for_ready=True))
+        await anext(calls[-1])
+
+    monkeypatch.setattr(context_module, "MAX_CALLS_PER_NODE", 10)
+    async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
+        calls, channel = [], cluster._build_context("controller-0").open_channel(ROUTER)
+        for _ in range(10):
+            await open_stream()
+        with pytest.raises(grpc.aio.AioRpcError, match="RESOURCE_EXHAUSTED"):
+            await open_stream()
+        await calls[0].aclose()
+        while await find_code(channel, "Router/WatchStatus") is not grpc.StatusCode.OK:
+            await asyncio.sleep(0.02)
+        for call in calls:
+            await call.aclose()
