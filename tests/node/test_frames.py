@@ -1,6 +1,7 @@
 """Calls between nodes over the framed transport, and its fallback to gRPC."""
 
 import asyncio
+import socket
 import time
 from contextlib import asynccontextmanager
 from dataclasses import replace
@@ -17,6 +18,7 @@ from geltrun.node.frames import channel as channel_module
 from geltrun.node.frames.channel import NodeChannel
 from geltrun.node.frames.connection import CallHeader
 from geltrun.node.frames.grpc_relay import GrpcRelay
+from geltrun.node.frames.sockets import connect_tcp
 from geltrun.node.transport import OBSERVER, OPERATOR, read_credentials
 from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.protocols.rpc.generated import control_pb2, control_pb2_grpc
@@ -211,7 +213,7 @@ async def test_calls_in_sequence_share_a_connection(tmp_path, monkeypatch, has_t
         addresses.append(address)
         return await connect_tcp(*address)
 
-    addresses, connect_tcp = [], channel_module.connect_tcp
+    addresses = []
     monkeypatch.setattr(channel_module, "connect_tcp", count_connection)
     cluster, router = LoopbackCluster(tmp_path, [], has_unix_streams=not has_tls), EchoRouter()
     async with (
@@ -291,3 +293,16 @@ async def test_one_caller_cannot_hold_all_calls_of_a_router(tmp_path, monkeypatc
             await asyncio.sleep(0.02)
         for call in calls:
             await call.aclose()
+
+
+@run_in_event_loop
+async def test_a_host_is_reached_although_its_first_address_is_silent(monkeypatch):
+    with (
+        socket.create_server(("127.0.0.1", 0), backlog=0) as silent,
+        socket.create_connection(silent.getsockname()),  # The full backlog drops the next SYN.
+        socket.create_server(("127.0.0.1", 0)) as server,
+    ):
+        infos = [(socket.AF_INET, 0, 0, "", each.getsockname()) for each in (silent, server)]
+        monkeypatch.setattr(socket, "getaddrinfo", lambda *_: infos)
+        with await connect_tcp("router.test", 7000) as stream:
+            assert stream.getpeername() == server.getsockname()

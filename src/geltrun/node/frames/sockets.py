@@ -19,6 +19,7 @@ from geltrun.node.transport import Credentials
 
 LISTEN_BACKLOG = 4096
 ACCEPT_RETRY_DELAY_S = 0.5
+ADDRESS_TIMEOUT_S = 1.5  # unless it is a host's last address; it allows one repeated SYN
 MAX_SOCKET_PATH_BYTES = 107
 PEER_CREDENTIALS = struct.Struct("iII")  # struct ucred: process, user and group ID
 # The kernel ends a silent connection after 20 s, without waking the process.
@@ -93,7 +94,8 @@ async def connect_tcp(host: str, port: int) -> socket.socket:
         try:
             with close_on_error(create_socket(family)) as stream:
                 if stream.connect_ex(address) == errno.EINPROGRESS:
-                    await _wait_until_ready(stream, is_write=True)
+                    async with asyncio.timeout(ADDRESS_TIMEOUT_S if addresses else None):
+                        await _wait_until_ready(stream, is_write=True)
                 if code := stream.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
                     raise OSError(code, os.strerror(code))
                 stream.getpeername()  # It raises if ``connect_ex`` has failed at once.
