@@ -38,7 +38,7 @@ Not measured alone:
 - **Niceness follows the work.** A hub that was also a relay had got 0.28 CPU seconds in 4 s of a storm, while all waited for it. Relays and their standbys now run at 2, and hubs at down to 6.
 - **A machine's hellos are sent on one grid,** so a router sends and receives them in a few wake-ups.
 - **A controller keeps its freed arrays.** Controllers and replayers of 0.5.0 had 670 page faults per second each.
-- **`run` reads the logs and the memory sizes away from a cycle's start,** and waits 0.02 CPU seconds per arc for the connections instead of 0.05.
+- **`run` reads the logs and the memory sizes away from a cycle's start,** and allows the nodes of `backbone` 55 CPU seconds to connect instead of 85.
 - **One call per channel reconnects** to a stopped router, not each pending one.
 
 ## What did not help

@@ -13,6 +13,7 @@ import psutil
 from geltrun.clock import node_clock
 from geltrun.lab.supervisor.machine import supervise_nodes
 from geltrun.model.node import NodeId, Role
+from geltrun.model.topology import Topology
 from geltrun.node.entry import NodeOptions
 from geltrun.node.frames.sockets import raise_descriptor_limit
 from geltrun.node.inventory import Inventory, InventoryEntry, list_nodes
@@ -23,7 +24,8 @@ from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory, wri
 MIN_CONNECT_TIME_S = 1.5
 # CPU time of all nodes to start serving, connect, fence the routers and propagate the first flows.
 CONNECT_CPU_S = 2.0
-CONNECT_CPU_S_PER_ARC = 0.02
+CONNECT_CPU_S_PER_ROUTER = 0.15
+CONNECT_CPU_S_PER_ARC = 0.015
 # Memory is sampled this long before each cycle's end. It locks the nodes' page tables, which would
 # delay the next rollout.
 QUIET_CYCLES = 0.25
@@ -46,7 +48,7 @@ async def run_local_cluster(
     manifest, network = directory.read_manifest(), read_network(directory.deployment_directory)
 
     def set_epoch(router_load_s: float) -> None:
-        connect_time_s = _estimate_connect_time(network.topology.arc_count, router_load_s)
+        connect_time_s = _estimate_connect_time(network.topology, router_load_s)
         epoch_s = node_clock.read_time() + connect_time_s + 2 * manifest.settings.clock_error_s
         settings = replace(manifest.settings, epoch_s=epoch_s)
         directory.write_manifest(replace(manifest, settings=settings))
@@ -73,12 +75,13 @@ async def run_local_cluster(
     write_json(usage, directory.resource_usage_path)
 
 
-def _estimate_connect_time(arc_count: int, router_load_s: float) -> float:
+def _estimate_connect_time(topology: Topology, router_load_s: float) -> float:
     """Return how long the loaded nodes need before cycle 0, on their part of this machine."""
     # The load average also counts threads that wait for other cores than this process may use.
     load_per_core = min(os.getloadavg()[0] / (os.cpu_count() or 1), 1.0)
     core_count = len(os.sched_getaffinity(0)) / (1 + load_per_core)
-    cpu_s = CONNECT_CPU_S + CONNECT_CPU_S_PER_ARC * arc_count
+    cpu_s = CONNECT_CPU_S + CONNECT_CPU_S_PER_ROUTER * topology.router_count
+    cpu_s += CONNECT_CPU_S_PER_ARC * topology.arc_count
     return MIN_CONNECT_TIME_S + max(router_load_s, cpu_s / core_count)
 
 
