@@ -59,3 +59,8 @@ These designs were worked out for the others, and rejected without being built.
 | A lost store on a full disk | An unacknowledged plan in memory | A failed write may still be stored, so no reservation could ever be released. |
 | A late first start | Routers flood that they are empty, and all start their safe plans | That equals the loss of all disks, after which `recovery` forbids the safe plan. |
 | Over 60 plans in a cycle | One phase per replan | Swaps every 5 s need 60 replans and the cycle's own. |
+
+## A router without circuits blocked every generation
+
+A running router without circuits is a member, but it adopted an announcement only with an adjacency, as evidence that its clock had not stopped. The leader then took the
+generation for forgotten, and campaigned again every 3 s without end. A revoked router that returned got no plan, and a cycle carried 78% of central. Such a router now needs no adjacency.

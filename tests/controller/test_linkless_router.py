@@ -23,7 +23,6 @@ TOPOLOGY = replace(
 TRAFFIC = TrafficSeries(np.int32([0, 1]), np.int32([1, 2]), np.full((3, 2), 10.0), 0.0, 300.0)
 
 
-@pytest.mark.xfail(strict=True, reason="the controller campaigns without end")
 def test_a_resumed_router_admits_traffic_beside_a_router_without_links():
     pause = Fault(FaultKind.ROUTER_PAUSE, 1, 0, 0, offset_s=20.0, end_offset_s=60.0)
     scenario, settings = Scenario(TOPOLOGY, TRAFFIC, TRAFFIC, 1, faults=(pause,)), ClusterSettings()

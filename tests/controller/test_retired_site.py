@@ -48,3 +48,20 @@ def test_its_router_gets_plans_and_may_be_switched_off(site_slice, instance_coun
     require_current_plans(cluster, range(1, 4), 3)
     cluster.link_layer.set_link_failure(0, False)  # A starting router needs a neighbour.
     require_current_plans(cluster, range(4), 4)
+
+
+def test_its_router_joins_a_generation_without_a_signal():
+    settings = ProvisionSettings(1, training_sample_count=0, worker_count=1)
+    scenario, events = Scenario(TOPOLOGY, TRAFFIC, TRAFFIC, 1), []
+    deployment = provision_deployment(TOPOLOGY, TRAFFIC, settings)
+    cluster = SimulatedCluster(
+        scenario, deployment, SETTINGS, [0], lambda _: events.append, Environment()
+    )
+    cluster.start_nodes()
+    cluster.link_layer.set_link_failure(0, True)
+    require_current_plans(cluster, range(4), 0)
+    cluster.stop_router(3)
+    require_current_plans(cluster, range(3), 1)
+    assert {event.sites for event in events if isinstance(event, RoutersRevoked)} == {(3,)}
+    cluster.start_router(3)
+    require_current_plans(cluster, range(4), 2)

@@ -148,8 +148,11 @@ class Router(ControlState):
             if request.generation != self._generation:  # Flooding can overtake an announcement.
                 validate_fence(request, self.settings, self._now_s)
             record.check_fence(request, self.settings, self._now_s)
-            # A stopped clock makes an old announcement seem recent.
-            is_recent = self._now_s < request.announce_until_s and self.synchronizer.has_adjacency
+            # A stopped clock makes an old announcement seem recent. But a router without circuits
+            # may never have a neighbour, and it is a member while it runs.
+            is_linked = self.config.site in self.config.network.topology.linked_routers
+            has_current_clock = self.synchronizer.has_adjacency or not is_linked
+            is_recent = self._now_s < request.announce_until_s and has_current_clock
             if request.generation and is_recent:
                 self.receive_advertisements([request.generation], self._now_s)
             if request.generation != self._generation:
