@@ -41,10 +41,10 @@ The factor 3 that began with an overload is gone too. It held for 8 s after the 
 
 ## A restart of all routers
 
-| Rule for the end of a start | Starts that ended with a link down | 99% after |
+| Rule for the end of a start | Routers that took a link down | 99% after |
 | --- | --- | --- |
-| 1 s after the last response | about 175 | 41 s |
-| That, times the starting neighbours' round trip over 30 ms | about 165 | over 34 s |
+| 1 s after the last response | 179 | 41 s |
+| That, times the starting neighbours' round trip over 30 ms | 163 | over 34 s |
 | That, times the router's own wait for a CPU over its run time | 4 | 20 s |
 
 The last row also has a supervisor that starts nodes concurrently, which cut the spread of the starts from 8 to 4.5 s.
