@@ -56,6 +56,7 @@ The kernel's `schedstat` has neither problem. On an idle machine the factor is 1
 - Advertisements stay bytes: a message is parsed as one whose fields are `bytes`, and each is looked up in the cache. Decoding and encoding them had taken 9% of a router's time in a return.
 - The database updates its down links per origin, and keeps the same object while they do not change. An echo therefore causes no refit, and reachability is computed once per change.
 - A starting router asked each starting neighbour again every 0.1 s. It now waits for the neighbour's update.
+- A hello that was slowed on purpose counted as late, so the hold time stayed long for 35 s after an overload. Now only the excess counts, and the long hold time lasts 6 s more, since the ends change their interval at different times.
 - The tree's root was also a relay and the largest hub. It got 0.28 s of CPU time in 4 s, and held its links down for 2 s. The supervisor now gives such routers a larger share.
 
 ## Not built, and wrong guesses
@@ -63,5 +64,4 @@ The kernel's `schedstat` has neither problem. On an idle machine the factor is 1
 - **Digests.** A database costs a fraction of a millisecond as bytes, less than the round trip of a digest.
 - **Acknowledgments on the tree instead of the repair.** Starved routers would miss them, and cause a full flood when it hurts most.
 - **Outer ends that leave the wait for echoes to the returning end.** It saves one flood, but each end must then know that the other has not skipped the wait too, across restarts.
-- **Not counting slow hellos as late ones,** so that a pause is detected sooner after an overload. The ends change their interval at different times, and that margin covers the difference.
 - The replay first showed a link at 152% for 0.4 s when a paused region resumed. It had sent the old flows over bundles that the neighbours still blocked.

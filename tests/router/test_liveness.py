@@ -109,6 +109,22 @@ def test_an_overload_slows_the_hellos_of_both_ends_and_expires_neither():
         assert not liveness.is_alive
 
 
+@pytest.mark.parametrize("overload_end_s", [20.0, 20.7, 21.4, 21.95])
+def test_a_pause_is_detected_promptly_from_ten_seconds_after_an_overload(overload_end_s):
+    ends, send_at_s = [connect_neighbour(HELLO_INTERVAL_S) for _ in range(2)], [0.0, 0.1]
+    for now_s in (step / 20 for step in range(round(20 * (overload_end_s + 10)))):
+        ends[0].is_overloaded = 5 <= now_s < overload_end_s
+        for index, (sender, receiver) in enumerate([ends, ends[::-1]]):
+            if now_s >= send_at_s[index] - 1e-9:
+                send_at_s[index] = now_s + sender.get_hello_interval()
+                receiver.record_message(now_s, sender.is_overloaded)
+            receiver.advance(0.05, now_s)
+            assert receiver.is_alive, now_s
+    for liveness in ends:
+        liveness.advance(PAUSE_DETECTION_DELAY_S, overload_end_s + 10)
+        assert not liveness.is_alive
+
+
 def test_an_overload_raises_the_hold_time_before_the_next_hello():
     liveness = connect_neighbour(HELLO_INTERVAL_S)
     liveness.is_overloaded = True

@@ -50,6 +50,7 @@ class Liveness:
         self._expects_hellos = self.is_overloaded = self._is_neighbour_overloaded = False
         self._silence_s, self._hold_time_s = 0.0, INITIAL_HOLD_TIME_S
         self._peak_silence_s = 0.0  # between the hellos of this connection, with decay
+        self._slow_remaining_s = 0.0  # for this long, a hello may still have the longer interval
         self._stop: object = None  # of its process, at the last poll
         self._is_stopped = False  # at two polls, without running in between
 
@@ -99,13 +100,23 @@ class Liveness:
         max_interval_s = MAX_HOLD_TIME_S if sends_rare_hellos else LOCAL_HELLO_INTERVAL_S
         self.heard_at_s, self._expects_hellos = now_s, self.hello_interval_s <= max_interval_s
         if self._is_connected() and self._expects_hellos:
-            min_hold_time_s = DETECTION_MULTIPLIER * self.get_hello_interval()
+            interval_s = self.get_hello_interval()
+            if self._slow_remaining_s > 0:
+                interval_s = max(interval_s, OVERLOADED_HELLO_INTERVAL_S)
+            min_hold_time_s = DETECTION_MULTIPLIER * interval_s
             min_hold_time_s += min(self.round_trip_s, MAX_RETRANSMISSION_S)
-            self._peak_silence_s = max(HOLD_TIME_DECAY * self._peak_silence_s, self._silence_s)
-            hold_time_s = max(min_hold_time_s, 2 * self._peak_silence_s, HOLD_TIME_S * is_first)
+            slowdown_s = interval_s - self.hello_interval_s  # That part of a silence is not late.
+            silence_s = self._silence_s - slowdown_s
+            self._peak_silence_s = max(HOLD_TIME_DECAY * self._peak_silence_s, silence_s)
+            late_hold_time_s = 2 * (self._peak_silence_s + slowdown_s)
+            hold_time_s = max(min_hold_time_s, late_hold_time_s, HOLD_TIME_S * is_first)
             self._silence_s, self._hold_time_s = 0.0, min(hold_time_s, MAX_HOLD_TIME_S)
 
     def advance(self, elapsed_s: float, now_s: float) -> None:
+        self._slow_remaining_s -= elapsed_s
+        if self.is_overloaded or self._is_neighbour_overloaded:
+            # One hello tells the other end that the overload is over, and its next one is late too.
+            self._slow_remaining_s = DETECTION_MULTIPLIER * OVERLOADED_HELLO_INTERVAL_S
         if self.is_overloaded and self.is_alive and self._expects_hellos and self._is_connected():
             # The hello that would raise the hold time may be waiting in this router's own queue.
             min_hold_time_s = DETECTION_MULTIPLIER * OVERLOADED_HELLO_INTERVAL_S
