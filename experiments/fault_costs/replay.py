@@ -52,7 +52,7 @@ def list_outages(
                 ]
                 end_s = min((time_s for time_s in starts_s if time_s >= end_s), default=math.inf)
             else:
-                outages += list_blocked_bundles(network, site, end_s, logs)
+                outages += list_blocked_bundles(network, site, start_s, end_s, logs)
             outages.append((start_s, end_s, "site", site))
     for phase in schedule["phases"]:
         outages += [
@@ -61,7 +61,9 @@ def list_outages(
     return outages
 
 
-def list_blocked_bundles(network: Network, site: int, resumed_at_s: float, logs: dict) -> list:
+def list_blocked_bundles(
+    network: Network, site: int, paused_at_s: float, resumed_at_s: float, logs: dict
+) -> list:
     """A neighbour that has detected a pause accepts no traffic until it advertises a link as up."""
     outages = []
     for arc in np.flatnonzero(network.arc_tail == site).tolist():
@@ -69,6 +71,7 @@ def list_blocked_bundles(network: Network, site: int, resumed_at_s: float, logs:
             record
             for record in logs[f"router-{network.arc_head[arc]}"]
             if record["message"] == "LinkStatusChanged"
+            and record["offset_s"] >= paused_at_s
             and record["link"] in network.bundle_links[arc // 2]
         ]
         is_up = {each["link"]: each["is_up"] for each in changes if each["offset_s"] < resumed_at_s}

@@ -21,7 +21,7 @@ from queue import SimpleQueue
 # event before the next needs the clusters that have one event of a region.
 CLUSTERS = {
     "events": (
-        "router-outage:10 region-outage:20 region-pause:20 region-cut:20 full-restart:35",
+        "router-outage:10 region-pause:20 region-outage:20 region-cut:20 full-restart:35",
         30,
     ),
     "rolling": ("rolling-restart:10", 60),
