@@ -107,7 +107,8 @@ def build_context(options: NodeOptions, site: int) -> NodeContext:
     node, root = NodeId(Role.ROUTER, site), options.directory.root
     connector = Connector.from_directory(options.directory, str(node))
     address = options.inventory.get_entry(node).address
-    return NodeContext(node, ClusterSettings(), root, root, None, connector, address)
+    directories = options.directory.deployment_directory, root
+    return NodeContext(node, ClusterSettings(), *directories, None, connector, address)
 
 
 def list_peer_sites(network: Network, relay_site: int) -> set[int]:
@@ -161,8 +162,9 @@ async def measure_router(
     min_generation, has_update, rows = np.zeros(topology.site_count, int), asyncio.Event(), []
     async with AsyncExitStack() as stack:
         sites = topology.arc_tail[arcs].tolist()
+        tasks = await stack.enter_async_context(asyncio.TaskGroup())
         for site, peer in peers.items():
-            stack.callback(asyncio.create_task(peer.run_forever()).cancel)
+            stack.callback(tasks.create_task(peer.run_forever()).cancel)
             if site not in sites:
                 context = build_context(options, site)
                 await stack.enter_async_context(context.serve(peer.service.add_to_server))
