@@ -40,6 +40,8 @@ So the fit is within a factor of two to four of its floor. Under `perf` it is fl
 The last row includes 40% fewer changes of shares from other work. One refit per step, budgets on the router's own arcs, and reusing the first phase's
 validation, digests and fitter were not timed alone.
 
+No alternating runs of processes isolate these changes. 300 mixed fault schedules from seed 41000 had no violation.
+
 ## When to refit
 
 `Forwarding.update` only records its inputs, and the step's end fits once. A new routing is still fitted at once, because the log must show it next to its plan.
@@ -85,7 +87,8 @@ which is less than the margin for resending. So each renewal resent every flow.
 - **A tree, and resending when a headend misses its own renewal** failed a test: a break below the root starves other routers, of which the headend hears nothing.
 - **A tree, and requests upstream 6 s before an expiry** is what we kept. As before, lateness can only end a lease early.
 
-A refit that changes no flow starts no generation.
+A refit that changes no flow starts no generation. In a run of `demo` as processes for 120 s, every flow that expired had already been replaced.
+There the tree's messages were about as many as the remaining flow updates, since the shares kept moving.
 
 ## Left open
 
