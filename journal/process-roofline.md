@@ -2,9 +2,9 @@
 
 `geltrun run` of `backbone` (seed 8123, four cycles of 15 s) at c1ce8338, on 10 cores of a busy 32-core VM. One run, with the profiler attached:
 
-    python -m benchmarks.process_profile record profile -- geltrun run SCENARIO --deployment DEPLOYMENT --cycles 4 --cycle-seconds 15 --output run
-    python -m benchmarks.process_profile show profile run
-    python -m benchmarks.process_profile show profile run --role router --period 0:60
+    python -m experiments.process_profile record profile -- geltrun run SCENARIO --deployment DEPLOYMENT --cycles 4 --cycle-seconds 15 --output run
+    python -m experiments.process_profile show profile run
+    python -m experiments.process_profile show profile run --role router --period 0:60
 
 The shell had `PYTHONDONTWRITEBYTECODE=1`, so every new interpreter compiled its imports. That is about 1.1 s for each of 31 processes, which an installation by pip does not pay.
 

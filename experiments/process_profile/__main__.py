@@ -1,8 +1,8 @@
 """Records and prints the CPU time of a command's processes, by role, thread and function.
 
-    python -m benchmarks.process_profile record PROFILE -- geltrun run SCENARIO --output RUN
-    python -m benchmarks.process_profile show PROFILE RUN
-    python -m benchmarks.process_profile show PROFILE RUN --role router --period 15:30
+    python -m experiments.process_profile record PROFILE -- geltrun run SCENARIO --output RUN
+    python -m experiments.process_profile show PROFILE RUN
+    python -m experiments.process_profile show PROFILE RUN --role router --period 15:30
 
 Times are in seconds since the start of cycle 0. A process's last polling interval is not counted.
 """
