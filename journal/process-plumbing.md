@@ -52,3 +52,26 @@ Not measured alone:
 - **Skipping the publication of an idle poll** would save about 5% of a router's time. The core does not say whether it has changed, and a missed change leaves the data plane stale. Not built.
 
 A sample of the machine code has 69% in the interpreter, 12% in the kernel and 8% in numpy. What remains is the number of messages and timers of each protocol.
+
+## Where it stands
+
+The run of [the roofline](process-roofline.md), on the same 10 busy cores, with all changes of that day up to ea9bc16f: **271 CPU seconds instead of 522**, against a floor of 106 and a goal of 130.
+About 30 of the difference are cached bytecode, which the first run lacked. Routers took 195, controllers 26, solvers 20, the command and its report 21, and replayers 9.
+The cycle's p99 was 1.9 s instead of 3.2 s, and between 1.2 and 2.1 s in the runs in between.
+
+## A thousand routers on ten cores
+
+One cycle of 60 s. Ten cores are a third of the intended machine, so these runs show limits, not the targets.
+
+| | `fleet`, whose slices did not lend yet | `growth` |
+| --- | --- | --- |
+| Memory of all nodes | 26.6 GiB (PSS) | about 39 GiB before cycle 0, by `free`; later not known |
+| CPU time before cycle 0 | 490 s in 58 s | 854 s in 94 s |
+| CPU time of cycle 0 | 428 s, of which the last 25 s took 4.3 cores | 605 s, which is all that it could get |
+| Throughput; promises | 97.4% of central; none violated | 76% of the offered traffic at the cycle's end; interrupted before its report |
+| Rollouts | up to 16 s | 29 of 32 slices had finished one |
+
+- The solvers' server crashed in `select`, which takes no descriptor above 1,023. It uses `poll` now.
+- Under 100 runnable routers per core, those that had started delayed the others by up to 35 s. The time before cycle 0 now also counts the routers.
+- Each router has 6 threads until a gRPC client connects, and 25 afterwards. `status`, the web page and the operator's commands therefore use frames too.
+- A start is linear in the network's size, and so quadratic for a machine, in the inventory, the manifest's checksums and the search for relays. Together they are about 20 ms per router.
