@@ -5,6 +5,22 @@
 The targets are a warm step of 0.15 s on `fleet`, and on `backbone` one that is 70 times faster than the best free solver's central
 solve, which means about 14 ms. The first step with routers took 0.16 to 0.36 s, and `backbone`'s 26 to 50 ms, by seed and machine.
 
+## The result
+
+**Both targets are missed.** CPU seconds of a warm step: the medians of three alternating runs, on a machine with a load average of 150.
+
+| Workload, seed | c1ce8338 | Now |
+| --- | --- | --- |
+| `peak-1.3`, 101 | 0.042, 0.042, 0.033 | 0.039, 0.037, 0.036 |
+| `peak-1.3`, 102 | 0.048, 0.049, 0.039 | 0.034, 0.031, 0.028 |
+| `peak-1.3`, 103 | 0.029, 0.030, 0.024 | 0.029, 0.027, 0.025 |
+| `fleet`, 101 | | 0.32, 0.31, 0.23 |
+| `fleet`, 102 | | 0.28, 0.31, 0.26 |
+
+Against HiGHS `hipdlp`, the step is 34 times faster on seed 101 and 25 times on seed 102. On an idle machine, the first half of the changes below took
+`fleet` (seed 101) from 0.35 to 0.37 s down to 0.28 to 0.30 s (aafc04d5 against 4bab7c10, three alternating runs); the second half was not timed there.
+Seed 1, on which we tuned, takes 0.13 to 0.16 s, because its slice needs one round of new paths where seed 101 needs four.
+
 ## The roofline
 
 A slice of `fleet` has 22,000 pairs, and its plans 130,000 paths with 700,000 hops and 190,000 allowance entries. That is 6 times the

@@ -37,7 +37,7 @@ Single runs, without the protocol. *Stale* is the admitted part of the next cycl
 
 The second solve reserves 97% and 82% of what the two slices' routers request, and so does the optimum over all paths. The
 remainder is physical: two routers whose site's links are 70% full cannot both hold room for all of its traffic.
-Scaling the rates buys its lower loss with throughput at all times, so we rejected it.
+The reserve takes spare budget from bursts, which costs 0.05 points of the stale figure. Scaling the rates buys its lower loss with throughput at all times, so we rejected it.
 
 Safe plans gain little from the reserve: 28.4% in place of 29.4%. They are planned for 1.1 times a forecast with wide errors, and real traffic has used the spare budget.
 
@@ -55,6 +55,7 @@ around any one router. More backups (45.1%) or four times their part of the spar
 - **The limits.** We had assumed that allowance was enough. But a headend meters a second late, and the reserve on its detours is no rate limit until it refits.
   It now scales its measured rates when link state shows a sibling leaving. In `benchmarks.router_maintenance` (`demo` on 32 routers, seed 7, simulated, static shares) a drain
   and undrain fell from 0.153 to 0.083 s of the router's ingress traffic. The rest is the first phase of the two rollouts.
+  With dynamic shares it is 0.033 s (worst 0.16); a drained router's reboot adds 0.001 s, and an unplanned loss costs 1.15 s.
 
 ## Whole-network solves
 
@@ -67,6 +68,9 @@ A relay needs only arc loads, so one sibling can stand for all in a small pair (
 | 4 | 30,843 | 1.5 | 0.54 | 99.99% | |
 
 Path searches from all 1,000 routers are now 44% of it. Provisioning takes under a minute without concentration, so it does not use it.
+
+In one simulation of three cycles at the peak (seed 102), `fleet` delivers 99.92% of the optimum, and 99.87% in its worst cycle. An earlier run gave 99.61%: the relays
+still built square matrices of rates, refused each other's claims without a message, and so kept static shares.
 
 ## What else we tried
 
