@@ -74,6 +74,22 @@ Both need a router that restarts alone. `tests/router/shares/test_forgotten_reco
 
 The random schedules had found neither. `experiments/shares/split_sides.py` draws such steps, but found neither in its first 27 schedules on c1ce8338.
 
+## Fault schedules
+
+| Schedules | Count | Violations |
+| --- | --- | --- |
+| `--loans`, from 9100000 and 9110000 | 350 | none |
+| `--loans` with migrations, or with partitions, pauses and outages | 150 | none |
+| `split_sides`, `restarted_sides` | 120 | none |
+| `--shares`, from 9101000 and 9111000 | 120 | one of `clock`, 3.4 s into seed 9101032; not traced |
+| `--shares` with only the faults of share channels, from 9102000 | 100 | one of `floor`: copies for an old request deferred the flooded one. Fixed |
+| The same with `crash mass_reboot router_pause`, on the last code | 40 | four of `floor`, one of `progress`. c1ce8338 has one of `floor` in 25 |
+
+Some ran before the last changes. None exceeded a share. The last row is open. The three that were traced restart routers beside a dead one, and delay each share message by 0.4 s.
+Their links come up 1 to 4 s after the start, and the floor may then last 3.8 s, which exceeds the deadline of 5 s.
+
+The drill `partitions` (seed 211) on two cores revoked no loans in one run, and its worst cycle carried 98.0% of central. It had revoked them at each heal, and carried 91.9 to 93.8%.
+
 ## Wrong guesses
 
 - A reply to an update carried the member's request, and the relay answered each request with an update. After a restart of all routers that loop sent 1,500 messages per second.
