@@ -29,9 +29,9 @@ CLUSTERS = {
     "pause": ("region-pause:45", 30),
     "cut": ("region-cut:45", 30),
     "restart": ("full-restart:45", 30),
-    "long-outages": ("router-outage:15 region-outage:90", 30),
-    "long-pause": ("region-pause:135", 30),
-    "long-cut": ("region-cut:135", 30),
+    "long-outages": ("router-outage:15 region-outage:150", 30),
+    "long-pause": ("region-pause:195", 30),
+    "long-cut": ("region-cut:195", 30),
     "long-restart": ("full-restart:165", 30),
 }
 WARM_UP_S = 15
