@@ -59,9 +59,19 @@ The kernel's `schedstat` has neither problem. On an idle machine the factor is 1
 - A hello that was slowed on purpose counted as late, so the hold time stayed long for 35 s after an overload. Now only the excess counts, and the long hold time lasts 6 s more, since the ends change their interval at different times.
 - The tree's root was also a relay and the largest hub. It got 0.28 s of CPU time in 4 s, and held its links down for 2 s. The supervisor now gives such routers a larger share.
 
+## On 4 cores, and on two hosts
+
+Every event ended in full recovery on 4 cores: a region's return after 99 s (with the profiler), its resumption after 46 s, a heal after 74 s and a restart of all after 74 s. No outage had recovered in its 20 s.
+In a return, the median router got 10 ms of CPU time per second, and its timers were 2 s late. The last links took over a minute to come up, and the share protocol flooded 500 requests and a revocation meanwhile.
+Relays and hubs have a higher priority, so their timers are probably on time. They would then flood at the full rate to neighbours that cannot keep up. Pacing by the neighbours' overload is the next thing to try.
+
+With two hosts, a pause 6 s after a return's recovery took 12 s. A third of the neighbours that had to notice it did so only after 4 to 8 s, probably since they still used slow hellos. Starved routers also caused about ten false timeouts per return,
+since an overload is detected after 2 s and the hold time is 0.6 s.
+
 ## Not built, and wrong guesses
 
 - **Digests.** A database costs a fraction of a millisecond as bytes, less than the round trip of a digest.
 - **Acknowledgments on the tree instead of the repair.** Starved routers would miss them, and cause a full flood when it hurts most.
 - **Outer ends that leave the wait for echoes to the returning end.** It saves one flood, but each end must then know that the other has not skipped the wait too, across restarts.
 - The replay first showed a link at 152% for 0.4 s when a paused region resumed. It had sent the old flows over bundles that the neighbours still blocked.
+  The first fix read the link failures of an earlier process too, so a pause after an outage seemed never to recover. The polled rates showed that.
