@@ -47,6 +47,11 @@ That changes no site's total, and keeps a controller's fault from reaching other
 
 One second of an unplanned loss is the move's delay. [The benchmark's page](../docs/benchmarks/routers.md) has the figures on processes.
 
+On `fleet`, the cycle in which the largest conduit fails carried 98.92% of the optimum while a shape error kept the slices from lending (cycles of 300 s), and 99.75% with lending (120 s).
+
+On processes, the routers' counters showed five to ten times the replay's loss for an unplanned failure. The cause is the data plane's pacing: on 32 processes the counters fell from
+5.1 and 4.4 s to 1.5 and 1.7 s with `MAX_STEP_INTERVAL_S` at 0.05, while the replay stayed at 1.2 to 1.3 s.
+
 ## Checks
 
 - Without `routers.csv`, the demo with classes, three rows per cycle and five faults gave the same trace, bit for bit, just before and after the emulator changed.
