@@ -51,8 +51,10 @@ class ShareAllocator:
         rows = concentrate_rates(self._network.topology, traffic.capacity_gbps, np.vstack([*rows]))
         rate_gbps, is_flood, error = self._bound_rates(rows[: len(traffic.rate_gbps)])
         _, fall_gbps, burst_gbps = rows.reshape(3, *rate_gbps.shape)
-        # The higher classes keep the scatter of their readings, so that noise drops none of them.
-        rate_gbps[:-1] += np.minimum(fall_gbps, self.settings.scatter * error * rate_gbps)[:-1]
+        # The higher classes keep the scatter of their readings, and beside a flood all classes do.
+        scatter_gbps = np.minimum(fall_gbps, self.settings.scatter * error * rate_gbps)
+        scatter_gbps[-1] *= is_flood.any()
+        rate_gbps += scatter_gbps
         stages = self._list_stage_rates(rate_gbps, error, fall_gbps)
         static_gbps = np.zeros_like(rate_gbps)
         for index in np.flatnonzero(traffic.is_pooled).tolist():
