@@ -1,5 +1,7 @@
 # Claims from one whole-network solve in each relay
 
+**Partly replaced:** [the budget of the margins and the deadband](one-budget-for-protections.md).
+
 ## The problem
 
 In 0.5.0 the slices agreed through up to 150 synchronous rounds of prices over a second, logit routing model. The rounds ran on the
