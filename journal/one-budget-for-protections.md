@@ -48,4 +48,4 @@ Over half of that gap is the controllers' estimates and lag. Two of 1,000 random
 - **A frozen slice does not bid its frozen paths.** Those come from its controller, and become the safe plan's if that controller is killed. Other slices' forwarding would then change, against promise 1.
   The relay's own routes are no substitute, because a headend's allowance is a fixed fraction of the share on the plan's arcs. So `FrozenShares` stays. This is an argument; it was not built.
 - **A slice without a controller** on a narrow detour, and swaps inside a slice, are unchanged. Both depend on the plan's allowances, which the rule must not know.
-- The rule has about 910 lines, against 1,089 before and 1,493 in 0.5.0. The aim was 746.
+- The rule has 920 lines, against 1,089 before and 1,493 in 0.5.0. The aim was 746.
