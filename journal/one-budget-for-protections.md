@@ -41,7 +41,9 @@ The first percentile, with one solve and the real planner (throughput of offered
 ## On other seeds
 
 [The benchmarks](../docs/benchmarks/throughput.md) have the figures. All five overloaded rows that were compared gained 0.03 to 0.38 points, but none halved its gap, and `heavy-drift-1.3` stays at 98.4%.
-Over half of that gap is the controllers' estimates and lag. Two of 1,000 random networks, both with classes, have a cycle under 95%. `demo-step` on seed 101 settles in 35 s (0.5.0: 38 s), which was not traced.
+Over half of that gap is the controllers' estimates and lag. Two of 1,000 random networks, both with classes, had a cycle under 95%, and neither had at c1ce8338.
+In both, the later stages still had a protection, so the budget missed its cost: a small cost of the latency bound (40967: 93.8 to 98.6%), and the first tier (40824: 94.5 to 95.3%; 97.3% at c1ce8338).
+The other figures predate that fix. `demo-step` on seed 101 settles in 35 s (0.5.0: 38 s), which was not traced.
 
 ## Not done
 

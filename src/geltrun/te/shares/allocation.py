@@ -73,7 +73,7 @@ class ShareAllocator:
             tiers.append(Tier(settings.reserve_value, len(gbps), reserve_gbps))
             solver.solution = solver.solution or self._solvers[0].solution
             # In stage 0, interactive traffic exceeds its bound only instead of being dropped.
-            bound_cost = settings.reserve_value if stage else settings.class_factor**2 / 2
+            bound_cost = 0.0 if stage else settings.class_factor**2 / 2
             return solver.solve_tiers(tiers, share, traffic, bound_cost)
 
         flows = _limit_cost(solve_stage(0), solve_stage, stages, [1], self.settings.priority_budget)
@@ -152,13 +152,14 @@ class ShareAllocator:
         values = settings.class_factor ** np.arange(len(rate_gbps))[::-1]
         min_value = values[0] if self._priority is ClassPriority.SLICE else 0.0
         factor = settings.guarantee_factor if is_protected else settings.tie_factor
+        first_factor = factor**0.5 if is_protected else 1.0
         for row, (value, gbps) in enumerate(zip(values, stage_gbps, strict=True)):
             base_gbps = np.minimum(gbps, rate_gbps[0]) if row == 0 < len(values) - 1 else gbps
             rest_gbps = base_gbps * ~(is_flood & (row == len(values) - 1))
             first_gbps = rest_gbps.clip(max=gbps.sum() / max(np.count_nonzero(gbps), 1))
             ends_gbps = [np.minimum(static_gbps[row], base_gbps), first_gbps, rest_gbps, gbps]
             widths_gbps = np.diff(np.maximum.accumulate(ends_gbps), axis=0, prepend=0)
-            factors = factor * max(min_value / value, 1), factor**0.5, 1, settings.margin_value
+            factors = factor * max(min_value / value, 1), first_factor, 1, settings.margin_value
             tiers += [Tier(f * value, row, w) for f, w in zip(factors, widths_gbps, strict=True)]
         return tiers
 
