@@ -55,6 +55,7 @@ The kernel's `schedstat` has neither problem. On an idle machine the factor is 1
 
 - Advertisements stay bytes: a message is parsed as one whose fields are `bytes`, and each is looked up in the cache. Decoding and encoding them had taken 9% of a router's time in a return.
 - The database updates its down links per origin, and keeps the same object while they do not change. An echo therefore causes no refit, and reachability is computed once per change.
+- An echo that arrived just before a heal began to wait for it stayed unmerged for 4 s, which a fault schedule showed (seed 9102023). Waiting now also promotes what has already arrived.
 - A starting router asked each starting neighbour again every 0.1 s. It now waits for the neighbour's update.
 - A hello that was slowed on purpose counted as late, so the hold time stayed long for 35 s after an overload. Now only the excess counts, and the long hold time lasts 6 s more, since the ends change their interval at different times.
 - The tree's root was also a relay and the largest hub. It got 0.28 s of CPU time in 4 s, and held its links down for 2 s. The supervisor now gives such routers a larger share.

@@ -35,14 +35,20 @@ async def test_only_a_neighbour_of_version_0_5_is_synchronized_by_a_call(
         update = build_update(adjacency)
         if adjacency._synchronizer._site != 1 or not has_old_router:
             return update
-        adjacency._responds_in_stream = False
         return replace(update, request_id=0, response_id=0, responds_in_stream=False)
+
+    def record_update_as_old_router(adjacency, update, stream):
+        is_old = has_old_router and adjacency._synchronizer._site == 1
+        update = replace(update, responds_in_stream=False) if is_old else update
+        return record_update(adjacency, update, stream)
 
     async def count_call(client, update):
         calls.append(update)
         return await synchronize_database(client, update)
 
     build_update, calls = Adjacency._build_update, []
+    record_update = Adjacency.record_update
+    monkeypatch.setattr(Adjacency, "record_update", record_update_as_old_router)
     synchronize_database = ForwardingClient.synchronize_database
     monkeypatch.setattr(Adjacency, "_build_update", build_update_as_old_router)
     monkeypatch.setattr(ForwardingClient, "synchronize_database", count_call)

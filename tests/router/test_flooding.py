@@ -143,6 +143,16 @@ def test_in_a_storm_only_the_root_starts_batches_down_the_tree():
     assert count_updates(1, sender=0, receiver=6) == 1000
 
 
+def test_a_latent_advertisement_is_merged_once_a_heal_awaits_it():
+    flooder, _ = build_flooder()
+    flooder.merge_advertisements([LinkAdvertisement(1, 1, (2,))])
+    flooder.receive_advertisements(2, [echo := LinkAdvertisement(2, 1, (2,), (7,))], 100.0)
+    assert not flooder.take_batch(101.0)
+    flooder.awaits_advertisements = True
+    assert flooder.take_batch(101.0) == [echo]
+    assert flooder.get_merge_deadline() == math.inf
+
+
 def test_an_echo_is_sent_only_over_the_tree():
     flooder, _ = build_flooder(MESH, 1)
     flooder.merge_advertisements([echo := LinkAdvertisement(1, 1, (), (7,))])

@@ -155,8 +155,6 @@ class Flooder:
                 priority = self._queue_advertisement(advertisement)
                 self._unmerged[key] = advertisement
                 self._informants.add(sender)
-                if self.awaits_advertisements:
-                    priority = max(priority, Priority.NORMAL)
                 self._schedule_merge(priority, now_s)
             if (queued := backlog.get(key)) is advertisement or queued == advertisement:
                 del backlog[key]
@@ -170,7 +168,8 @@ class Flooder:
         return min(self.get_merge_deadline(), self.get_send_deadline())
 
     def get_merge_deadline(self) -> float:
-        if self._merge_priority <= Priority.DEFERRED:
+        is_awaited = self.awaits_advertisements and self._merge_priority is not Priority.NONE
+        if self._merge_priority <= Priority.DEFERRED and not is_awaited:
             return min(self._quiet_at_s, self._deferred_until_s)
         is_urgent = self._merge_priority is Priority.URGENT
         return -math.inf if is_urgent else self._merge_backoff.ready_at_s
