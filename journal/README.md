@@ -8,6 +8,8 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Shares and provisioning
 
+- [One budget for a bid's protections, and publication by gain](one-budget-for-protections.md)
+- [Moving shares in rounds](share-rounds.md)
 - [Claims from one whole-network solve in each relay](independent-claims.md)
 - [Share recovery that concerns only the routers involved](local-share-recovery.md)
 - [The share rule: logit claims over all walks](share-rule.md) (reversed)
@@ -25,6 +27,9 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Planner and headend
 
+- [Planning for several routers per site](room-for-siblings.md)
+- [The planning step's roofline, on `backbone` and `fleet`](planning-step-roofline.md)
+- [A router's refit and data plane against their roofline](refit-roofline.md)
 - [One limit on the cost of priorities](one-limit-on-priorities.md)
 - [Allowances and hedging](allowances-and-hedging.md) (partly reversed)
 - [Dividing allowances on sampled demands](sampled-allowances.md) (reversed except for safe plans)
@@ -51,6 +56,12 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Rollout and recovery
 
+- [One flooding tree, and groups that return at once](flooding-tree.md)
+- [Less traffic between controllers and routers](controller-traffic.md)
+- [The roofline of a cycle](cycle-roofline.md)
+- [Where a cluster of processes spends its CPU time](process-roofline.md)
+- [One light transport between nodes](framed-transport.md)
+- [Fewer wake-ups, and a faster start](process-plumbing.md)
 - [Flooding that does not collapse when routers return](flooding.md)
 - [Controllers that do less under overload](recovery-of-controllers.md)
 - [Recovery on four cores](recovery-on-four-cores.md)
@@ -74,6 +85,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Operations
 
+- [Importing and draining single routers](operating-routers.md)
 - [One rule for the guard](one-rule-for-the-guard.md)
 - [The policers of an open migration](policers-of-an-open-migration.md)
 - [Release a detour before a drain's traffic moves](detours-before-drains.md)
@@ -104,6 +116,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Emulation and evaluation
 
+- [Several routers per site: the model and the emulator](several-routers-per-site.md)
 - [Verdicts from recorded facts](verdicts-from-recorded-facts.md)
 - [One numbering of links for a whole run](run-numbering.md)
 - [Scenario generator](scenario-generator.md)
