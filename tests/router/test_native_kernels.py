@@ -84,6 +84,24 @@ def test_a_damaged_cache_entry_is_compiled_again(monkeypatch, tmp_path, length):
     assert loader._read_object_file() == content
 
 
+def test_an_entry_of_other_sources_is_a_miss_under_any_name(monkeypatch, tmp_path):
+    monkeypatch.setattr(loader, "_list_cache_paths", lambda: [tmp_path / "entry.o"])
+    with monkeypatch.context() as patch:
+        patch.setattr(loader, "_compute_file_name", lambda: "other.o")
+        loader._write_object_file(tmp_path / "entry.o", b"other code")
+    assert loader._read_object_file() is None
+
+
+def test_the_compiler_has_the_callers_modules_and_may_print(monkeypatch, tmp_path):
+    """Printed text in an object file would crash every router that links it."""
+    marker_path = tmp_path / "imported"
+    program = f"print('text', flush=True); open({str(marker_path)!r}, 'w').close()"
+    (tmp_path / "sitecustomize.py").write_text(program)
+    monkeypatch.syspath_prepend(tmp_path)
+    assert loader._run_compiler().startswith(b"\x7fELF")
+    assert marker_path.exists()
+
+
 def test_a_failed_compilation_is_only_a_warning(monkeypatch, tmp_path, caplog):
     monkeypatch.setattr(loader, "_list_cache_paths", lambda: [tmp_path / "entry.o"])
     monkeypatch.setattr(loader, "COMPILER_MODULE", "geltrun.absent")

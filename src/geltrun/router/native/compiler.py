@@ -4,6 +4,7 @@ import inspect
 import sys
 from collections.abc import Callable
 from functools import wraps
+from pathlib import Path
 from typing import Any, NamedTuple
 
 import llvmlite.binding as llvm
@@ -266,4 +267,4 @@ def _optimize_program(program: Any) -> bytes:
 
 
 if __name__ == "__main__":
-    sys.stdout.buffer.write(compile_kernels())
+    Path(sys.argv[1]).write_bytes(compile_kernels())

@@ -63,9 +63,12 @@ def load_kernels() -> bool:
 
 
 def _run_compiler() -> bytes:
-    command, environment = [sys.executable, "-P", "-m", COMPILER_MODULE], os.environ.copy()
-    environment |= COMPILER_ENVIRONMENT
-    return subprocess.run(command, env=environment, capture_output=True, check=True).stdout
+    """The child must import the sources that name the entry. Any module may print to its stdout."""
+    environment = os.environ | COMPILER_ENVIRONMENT | {"PYTHONPATH": os.pathsep.join(sys.path)}
+    with tempfile.NamedTemporaryFile() as object_file:
+        command = [sys.executable, "-P", "-m", COMPILER_MODULE, object_file.name]
+        subprocess.run(command, env=environment, capture_output=True, check=True)
+        return object_file.read()
 
 
 def _release_linker_pages() -> None:
@@ -106,15 +109,19 @@ def _find_writable_path() -> Path | None:
 
 
 def _read_object_file() -> bytes | None:
-    """A damaged or incomplete file is a miss."""
+    """A damaged or incomplete file is a miss, and so is one compiled from other sources."""
     for path in _list_cache_paths():
         with suppress(OSError):
             entry = path.read_bytes()
             checksum, content = entry[:_CHECKSUM_BYTES], entry[_CHECKSUM_BYTES:]
-            if hashlib.sha256(content).digest() == checksum:
+            if _compute_checksum(content) == checksum:
                 return content
     return None
 
 
 def _write_object_file(path: Path, content: bytes) -> None:
-    path.write_bytes(hashlib.sha256(content).digest() + content)
+    path.write_bytes(_compute_checksum(content) + content)
+
+
+def _compute_checksum(content: bytes) -> bytes:
+    return hashlib.sha256(_compute_file_name().encode() + content).digest()
