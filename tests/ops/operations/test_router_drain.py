@@ -3,24 +3,32 @@
 import json
 import os
 import signal
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from dataclasses import replace
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from geltrun.cli.main import main
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
+from geltrun.model.errors import InputError
 from geltrun.model.events import RouterStarted
+from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Scenario
+from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Routers
 from geltrun.model.traffic import TrafficSeries
 from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.scenario import write_scenario
+from geltrun.ops.operations.guard import Change, Guard
 from geltrun.ops.operations.impact import find_connected_pairs
+from geltrun.ops.operations.snapshot import Snapshot
 from geltrun.storage.deployment import read_network
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from tests.commands import list_events, read_process_ids, start_command, wait_until
 from tests.ops.operations.test_commands import run_command
+from tests.scripted_routers import ScriptedRouters
 from tests.topologies import build_topology
 
 ROUTER_NAMES = "a1", "a2", "b1", "b2", "c1", "c2"
@@ -109,6 +117,65 @@ def test_a_drained_site_keeps_its_own_traffic(cluster, read_view):
     assert "one of its routers: c1, c2" in run_command(
         "drain", cluster, "--router", "c", expected_status=2
     )
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_the_drains_of_a_site_and_of_its_router_are_refused_together(cluster, read_view, order):
+    first, second = [("--site", "c"), ("--router", "c2")][::order]
+    run_command("drain", cluster, *first)
+    try:
+        assert "router 'c2' would still" in run_command(
+            "drain", cluster, *second, expected_status=2
+        )
+    finally:
+        for options in first, second:
+            run_command("undrain", cluster, *options)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="paths cannot tell a site's drain from a router's"
+)
+def test_no_path_ends_at_a_drained_router_of_a_drained_site(cluster, read_view):
+    drains = ("--site", "c"), ("--router", "c2")
+    try:
+        for options in drains:
+            run_command("drain", cluster, *options, "--force")
+        paths = read_view("show", "demand", "a2", "c")["paths"]
+    finally:
+        for options in drains:
+            run_command("undrain", cluster, *options)
+    assert all("c2" not in path["sites"] for path in paths)
+
+
+@pytest.mark.parametrize("kind", [ForwardingKind.SAFE, ForwardingKind.EMPTY])
+def test_a_drain_is_refused_if_the_sibling_admits_no_traffic(kind):
+    def build_router_state(router):
+        return SimpleNamespace(
+            status=SimpleNamespace(
+                deployment_id="old",
+                advertisements=(),
+                kind=kind if router == 2 else ForwardingKind.SAFE,
+                safe_at_s=0.0,
+                granted_units=b"",
+            ),
+            time_s=0.0,
+            offered_gbps=np.full(3, PAIR_GBPS * {2: 0, 3: 1}.get(router, 0.5)),
+            offered_byte_count=np.ones(3),
+            expired_routing=None,
+        )
+
+    source, target = np.array(np.nonzero(1 - np.eye(3)), np.int32)
+    history = TrafficSeries(source, target, np.full((1, 6), PAIR_GBPS), 0.0, 300.0)
+    settings = ProvisionSettings(slice_count=1, training_sample_count=0, worker_count=1)
+    deployment = provision_deployment(build_ladder(), history, settings)
+    deployments = {"old": replace(deployment, deployment_id="old")}
+    routers = {router: build_router_state(router) for router in range(6)}
+    snapshot = Snapshot(deployments, ClusterSettings(), routers, range(6), {})
+    change = Change(sites=frozenset([3]), withdrawn_routers=frozenset([3]))
+    states = ScriptedRouters(6, "old").states
+    refusal = pytest.raises(InputError, match="to router-2, which is empty")
+    with refusal if kind is ForwardingKind.EMPTY else nullcontext():
+        Guard(change, states, states, snapshot).check_change()
 
 
 def test_a_drained_router_is_no_egress_and_a_drained_site_relays_its_own_traffic():

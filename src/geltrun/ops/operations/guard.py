@@ -22,6 +22,7 @@ from geltrun.model.arrays import resize_with_zeros
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.intent import Intent
+from geltrun.model.plan import ForwardingKind
 from geltrun.model.shares import ShareMode
 from geltrun.ops.operations.commands import States, collect_intent, format_routers
 from geltrun.ops.operations.drain import find_inherited_drains, find_returning_drains
@@ -133,6 +134,7 @@ class Guard:
             check_bound(self._transient_faults, frozenset())
         if self.change.is_reduction:
             self._check_known_plans()
+            self._check_siblings()
             # The first search needs no solver, and quickly refuses too many stopped routers.
             self._search_faults(self._check_connectivity, lambda e: e.find_routed_pairs().sum())
             self._search_faults(self._check_loss, lambda each: each.delivered_gbps.sum())
@@ -162,6 +164,27 @@ class Guard:
                     f"the frozen plan of {format_routers(unknown_sites)} is unknown, since neither "
                     f"the router nor controller-{index} reports it; start both, or leave slice "
                     f"{index} unfrozen"
+                )
+
+    def _check_siblings(self) -> None:
+        """The predictions assume that a drained router's siblings take all of its traffic."""
+        snapshot, change, topology = self.snapshot, self.change, self.snapshot.network.topology
+        withdrawn = snapshot.intent.withdrawn_routers | change.withdrawn_routers
+        drained = snapshot.intent.drained_sites | change.sites
+        empty = {e for e, s in snapshot.routers.items() if s.status.kind is ForwardingKind.EMPTY}
+        for site in sorted({int(topology.router_site[router]) for router in change.sites}):
+            members = set(topology.find_site_routers(site))
+            if members & withdrawn and members - withdrawn and members <= drained:
+                raise InputError(
+                    f"router {topology.router_names[min(members & withdrawn)]!r} would still "
+                    f"receive and relay the traffic of site {topology.site_names[site]!r}, since "
+                    "all routers of that site would be drained"
+                )
+            siblings = members - withdrawn - snapshot.stopped_sites
+            if members & change.withdrawn_routers - empty and siblings and siblings <= empty:
+                raise InputError(
+                    f"this would move the traffic of site {topology.site_names[site]!r} to "
+                    f"{format_routers(siblings)}, which is empty and admits none"
                 )
 
     def _search_faults(
