@@ -24,6 +24,7 @@ CLUSTERS = {
         "router-outage:10 region-pause:20 region-outage:20 region-cut:20 full-restart:35",
         30,
     ),
+    "pause-after-outage": ("region-outage:20 region-pause:20", 30),
     "rolling": ("rolling-restart:10", 60),
     "outages": ("router-outage:25 region-outage:20", 30),
     "pause": ("region-pause:45", 30),

@@ -39,11 +39,14 @@ def test_grants_that_are_4_seconds_late_end_no_loan_of_another_owner(
     assert not ring.cluster.routers[1].synchronizer.database.revocations
 
 
-def test_a_copy_ends_the_floor_on_the_arcs_of_an_owner_that_returns_later(monkeypatch):
-    # The revocation that follows a failure in an outage would end the floor too.
-    monkeypatch.setattr(ShareAgent, "_needs_loans_back", lambda *_: False)
-    ring = start_loan(lambda *_: True)
-    expected_share = np.minimum(ring.get_granted_share(3), provision_ring().share[1])
+@pytest.mark.parametrize("may_revoke", [False, True])
+def test_a_copy_ends_the_floor_on_the_arcs_of_an_owner_that_returns_later(monkeypatch, may_revoke):
+    """The revocation that follows a failure in an outage ends the floor too, and every loan."""
+    if not may_revoke:
+        monkeypatch.setattr(ShareAgent, "_needs_loans_back", lambda *_: False)
+    ring, expected_share = start_loan(lambda *_: True), provision_ring().share[1]
+    if not may_revoke:
+        expected_share = np.minimum(ring.get_granted_share(3), expected_share)
     for time_s, has_failed in (LOAN_AT_S + 8, True), (LOAN_AT_S + 10, False):
         for link in 5, 0:
             ring.cluster.link_layer.set_link_failure(link, has_failed)

@@ -62,9 +62,11 @@ def test_a_rare_schedule_keeps_every_invariant(seed, kinds):
     ("plant_bug", "seed", "kinds", "invariant"),
     [
         (planted_bugs.omit_floor_after_cut, 12, PARTITIONS, "division|policer"),
+        (planted_bugs.release_leases_at_once, 0, ["mode_change"], "division|policer"),
         (planted_bugs.release_leases_at_once, 1, ["mode_change"], "division|policer"),
         (planted_bugs.release_leases_before_their_owners, 0, ["mode_change"], "policer"),
         (planted_bugs.borrow_despite_revocation, 0, ["mode_change"], "division|policer"),
+        (planted_bugs.keep_cut_after_return, 10, PARTITIONS, "division|policer"),
         (planted_bugs.copy_grants_without_leases, 0, OUTAGE, "policer"),
         (planted_bugs.omit_flooded_requests, 0, OUTAGE, "provisioned"),
         (planted_bugs.police_a_revocation_at_once, 3, ["mode_change"], "policer"),
