@@ -16,7 +16,7 @@ from geltrun.node import context as context_module
 from geltrun.node.certificates import issue_certificates
 from geltrun.node.frames import channel as channel_module
 from geltrun.node.frames.channel import NodeChannel
-from geltrun.node.frames.connection import CallHeader
+from geltrun.node.frames.connection import FRAME_HEADER, PREFACE, CallHeader, FrameKind
 from geltrun.node.frames.grpc_relay import GrpcRelay
 from geltrun.node.frames.sockets import connect_tcp
 from geltrun.node.transport import OBSERVER, OPERATOR, read_credentials
@@ -273,6 +273,17 @@ async def test_parallel_large_requests_are_paced_and_delay_no_other_caller(tmp_p
         assert not calls.done()
         assert set(await calls) == {grpc.StatusCode.OK}
         assert time.monotonic() - start_s > 4
+
+
+@run_in_event_loop
+async def test_a_message_outside_a_call_is_refused_before_it_is_buffered(tmp_path):
+    """It has no caller, so neither the pacing nor the limit of unread requests applies to it."""
+    cluster = LoopbackCluster(tmp_path, [], has_unix_streams=True)
+    async with cluster._build_context("router-0").serve(EchoRouter().add_to_server):
+        reader, writer = await asyncio.open_connection(*cluster.get_address("router-0").split(":"))
+        writer.write(PREFACE + FRAME_HEADER.pack(MAX_MESSAGE_BYTES, FrameKind.MESSAGE))
+        assert b"expected at most" in await asyncio.wait_for(reader.read(), TIMEOUT_S / 3)
+        writer.close()
 
 
 @run_in_event_loop

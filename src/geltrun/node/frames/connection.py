@@ -75,6 +75,7 @@ class Connection:
     def __init__(self, stream: socket.socket) -> None:
         self.is_closed = False
         self.on_close: Callable[[], object] = lambda: None  # called if the peer closes it
+        self.max_message_bytes = MAX_MESSAGE_BYTES
         self._socket, self._descriptor = stream, stream.fileno()
         self._loop = asyncio.get_running_loop()
         self._buffer = bytearray()
@@ -164,7 +165,8 @@ class Connection:
         try:
             while self._handle_frame and len(buffer) >= FRAME_HEADER.size:
                 length, kind = FRAME_HEADER.unpack_from(buffer)
-                limit = MAX_MESSAGE_BYTES if kind == FrameKind.MESSAGE else MAX_CALL_HEADER_BYTES
+                is_message = kind == FrameKind.MESSAGE
+                limit = self.max_message_bytes if is_message else MAX_CALL_HEADER_BYTES
                 if length > limit:
                     raise FrameSizeError(f"a frame has {length} bytes; expected at most {limit}")
                 if len(buffer) < (end := FRAME_HEADER.size + length):

@@ -14,6 +14,7 @@ import msgspec
 from google.protobuf.message import DecodeError
 
 from geltrun.model.errors import InputError, shorten_message
+from geltrun.model.limits import MAX_MESSAGE_BYTES
 from geltrun.node.call_errors import ReadRequest, RequestError, wrap_handler
 from geltrun.node.frames.connection import (
     PREFACE,
@@ -160,8 +161,10 @@ class FrameServer:
             connection.on_close = task.cancel
             try:
                 while True:
+                    connection.max_message_bytes = 0  # No caller's limits apply between calls.
                     kind, content = await connection.read_frame()
                     _check_kind(kind, FrameKind.CALL)
+                    connection.max_message_bytes = MAX_MESSAGE_BYTES
                     header = msgspec.msgpack.decode(content, type=CallHeader)
                     try:
                         caller = caller or identify_caller(dict(header.metadata))
