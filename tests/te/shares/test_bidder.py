@@ -1,0 +1,24 @@
+"""When a relay publishes a bid."""
+
+import numpy as np
+import pytest
+
+from geltrun.model.shares import ClassPriority
+from geltrun.te.shares.bidder import MAX_SOLVE_INTERVAL_S, SliceBidder
+from tests.router.shares.test_solver_process import build_job
+
+
+@pytest.mark.parametrize(("rate_gbps", "is_published"), [(41, False), (20, False), (150, True)])
+def test_a_bid_is_published_only_if_its_shares_carry_more(rate_gbps, is_published):
+    def compute_bid(time_s, pair_gbps):
+        rates_gbps = np.zeros((1, 6, 6))
+        rates_gbps[0, [1, 2], 3] = 10, pair_gbps
+        traffic = job.traffic._replace(rate_gbps=rates_gbps)
+        return bidder.compute_bid(job._replace(time_s=time_s, traffic=traffic))
+
+    job = build_job(1.0)
+    bidder = SliceBidder(job.config, ClassPriority.NETWORK)
+    assert compute_bid(0.0, 40).is_request
+    job = job._replace(granted_share=bidder._published.own_share)
+    result = compute_bid(MAX_SOLVE_INTERVAL_S + 1, rate_gbps)
+    assert (result.is_request, result.bid is not None) == (is_published, is_published)
