@@ -31,7 +31,7 @@ assertion ran on the new code. Renamed members and changed signatures are left o
 
 ## Bugs in the new code
 
-Each was reproduced before its fix.
+Each was reproduced before its fix, except the import of another copy of the package. Of the drain beside an empty sibling, the approval was reproduced, and not the loss.
 
 | Bug | Fix |
 | --- | --- |
@@ -52,4 +52,4 @@ Each was reproduced before its fix.
 
 The router had never admitted traffic since its return. Its first plan had an allowance of 6e-17 on one arc, a rounding error that the check counts as admitting, and its second had 0.
 The controller lacked the report of another router, and so had nothing to grant it for a lease. The loss is real all the same: the router announced itself as ready, and attracted
-half of its site's traffic for over 40 s. `IngressAnnouncement` does not consider the allowance. The check is unchanged.
+half of its site's traffic, while its next plans had almost no allowance for 40 s. `IngressAnnouncement` does not consider the allowance. The check is unchanged.
