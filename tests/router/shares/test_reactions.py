@@ -188,6 +188,17 @@ def test_a_slice_that_reboots_in_an_outage_revokes_the_loans_to_leave_the_floor(
     assert all(has_provisioned_shares(ring, site) for site in range(6))
 
 
+@pytest.mark.parametrize(("settling_s", "deadline_s"), [(0.0, 3.7), (3.0, 4.5)])
+def test_a_revocation_leaves_time_for_a_slow_start(settling_s, deadline_s):
+    """The floor must end within 5 s. A start can take 1.3 s, or 3 s after a skipped step."""
+    ring = start_loan(lambda *_: True)
+    for site in 1, 3, 5:
+        restart_router(ring, site)
+        ring.cluster.routers[site].core._intent.settle_at_s = LOAN_AT_S + settling_s
+    ring.run_until(LOAN_AT_S + deadline_s)
+    assert all(has_provisioned_shares(ring, site) for site in range(6))
+
+
 def test_a_revocation_waits_for_a_borrower_that_hears_of_it_late():
     ring = start_loan(lambda *_: True)
     borrower, owner = ring.cluster.routers[2], ring.cluster.routers[0]

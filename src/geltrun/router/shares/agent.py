@@ -75,6 +75,7 @@ class ShareAgent:
         self._membership = Membership(config.site, self._held, self._cuts)
         self._view = build_view(config, inputs.link_state)
         self._request: GrantRequest | None = None  # since the floor's last start
+        self._floor_at_s = now_s  # the time of that start
         self._probe: GrantRequest | None = None  # since a failure that no share message follows
         self._probed_links: frozenset[int] = frozenset()  # those that were down before it
         self._confirmed_cut_id = 0  # by this router
@@ -335,7 +336,7 @@ class ShareAgent:
         site, started_at_s = self._config.site, self._resets.own_reset.time_s
         cut_ids = tuple(sorted(self._cuts.known_ids))
         self._request = GrantRequest(site, started_at_s, fresh_at_s, cut_ids)
-        self._reports.is_urgent, self._copy_at_s = True, fresh_at_s
+        self._reports.is_urgent, self._copy_at_s, self._floor_at_s = True, fresh_at_s, now_s
 
     def _find_limited_owners(self, now_s: float) -> BoolArray:
         is_limited = self._held.find_limited_owners(self._revocation.released_until_s, now_s)
@@ -395,7 +396,9 @@ class ShareAgent:
             self._held.expire_floor(self._view.is_reachable, now_s)
             request = self._request if self._find_limited_owners(now_s).any() else request
             self._request = self._request if self._held.is_on_floor.any() else None
-        self._fallback.set_request(request if self._is_active else None, now_s)
+        # The floor's timeouts also run while the router waits after a skipped migration step.
+        since_s = now_s if request is self._probe else self._floor_at_s
+        self._fallback.set_request(request if self._is_active else None, since_s)
 
     def _update_shares(self, now_s: float) -> None:
         if now_s < self._shares_change_at_s:

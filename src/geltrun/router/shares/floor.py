@@ -15,7 +15,8 @@ from geltrun.model.shares import GrantCopy, GrantRequest
 from geltrun.router.shares.flooded import FloodedValues, RecordKind
 
 REQUEST_TIMEOUT_S = 1.5  # it doubles with each flooded request after the third
-REVOCATION_TIMEOUT_S = 3.5
+# A start can take 1.3 s before it, and the revocation 0.6 s. The floor must end within 5 s.
+REVOCATION_TIMEOUT_S = 3.0
 # A router that is short of CPU time expects late messages, and waits this many times as long.
 OVERLOAD_FACTOR = 4
 # While link state changes, routers are still returning, and grants are expected to be late.
@@ -39,9 +40,10 @@ class FloorFallback:
     def get_next_deadline(self) -> float:
         return min(self._request_at_s, self._check_at_s, self._answer_at_s)
 
-    def set_request(self, request: GrantRequest | None, now_s: float) -> None:
+    def set_request(self, request: GrantRequest | None, since_s: float) -> None:
+        """The timeouts of a new ``request`` count from ``since_s``."""
         if request != self._request:
-            self._request, self._since_s = request, now_s if request else math.inf
+            self._request, self._since_s = request, since_s if request else math.inf
             self._request_count, self._is_flooded_copy_received = 0, False
             self._request_at_s = self._since_s + REQUEST_TIMEOUT_S
             self._check_at_s = self._since_s + QUIET_TIME_S + _CHECK_INTERVAL_S
@@ -80,7 +82,7 @@ class FloorFallback:
     def flood_request(self, has_responder: bool, is_overloaded: bool, now_s: float) -> None:
         if now_s >= self._request_at_s:
             self._request_at_s = now_s + _CHECK_INTERVAL_S
-            if has_responder and self._is_overdue(REQUEST_TIMEOUT_S, is_overloaded, now_s):
+            if has_responder and self._is_request_due(is_overloaded, now_s):
                 self._request_at_s = now_s + REQUEST_TIMEOUT_S * 2 ** max(
                     self._request_count - 1, 0
                 )
@@ -92,17 +94,25 @@ class FloorFallback:
         if now_s < self._check_at_s:
             return False
         self._check_at_s = now_s + _CHECK_INTERVAL_S
+        if now_s < (revoke_at_s := self._get_revocation_time(is_overloaded)):
+            self._check_at_s = min(self._check_at_s, revoke_at_s)
         quiet_s = QUIET_TIME_S * (OVERLOAD_FACTOR if is_overloaded else 1)
         return now_s >= max(self.link_state_at_s, self._since_s) + quiet_s
 
     def is_revocation_due(self, has_responder: bool, is_overloaded: bool, now_s: float) -> bool:
         is_answered = self._is_flooded_copy_received or not has_responder
-        return is_answered and self._is_overdue(REVOCATION_TIMEOUT_S, is_overloaded, now_s)
+        return is_answered and now_s >= self._get_revocation_time(is_overloaded)
 
-    def _is_overdue(self, timeout_s: float, is_overloaded: bool, now_s: float) -> bool:
+    def _get_revocation_time(self, is_overloaded: bool) -> float:
+        """Each change defers it, as it does the request, but at most to an overloaded router's."""
+        end_s = self._since_s + OVERLOAD_FACTOR * (REVOCATION_TIMEOUT_S + _CHECK_INTERVAL_S)
+        start_s = max(self._since_s, self.changed_at_s)
+        return end_s if is_overloaded else min(end_s, start_s + REVOCATION_TIMEOUT_S)
+
+    def _is_request_due(self, is_overloaded: bool, now_s: float) -> bool:
         """Messages are late while routers still start or return, so each change defers it."""
-        end_s = self._since_s + OVERLOAD_FACTOR * timeout_s
+        end_s = self._since_s + OVERLOAD_FACTOR * REQUEST_TIMEOUT_S
         if not is_overloaded:
             start_s = max(self._since_s, self.changed_at_s - _CHECK_INTERVAL_S)
-            end_s = min(end_s, start_s + timeout_s)
+            end_s = min(end_s, start_s + REQUEST_TIMEOUT_S)
         return now_s + 1e-6 >= end_s
