@@ -232,6 +232,18 @@ def test_a_short_stop_is_corrected_although_no_clock_was_confirmed_at_the_resume
     assert clocks.correction_s == pytest.approx(1.8, abs=0.01)
 
 
+@pytest.mark.parametrize(("offsets_s", "step_s"), [((2.5, 0.7), 0.7), ((2.5, 0.0), 0.0)])
+def test_a_short_stop_is_corrected_before_the_first_vote_has_ended(offsets_s, step_s):
+    """If one neighbour's clock is not ahead, only the wall clock may have stepped."""
+    clocks = ClockVoting(1.0, TOPOLOGY, 1, is_first_start=True)
+    clocks.detect_wall_step(0.7, 0.0)
+    for neighbour, offset_s in zip((0, 2), offsets_s, strict=True):
+        response = LinkStateUpdate(clock_s=0.99 + offset_s, is_clock_provisional=True)
+        clocks.record_sample(neighbour, response, 0.02, 1.0)
+    clocks.select_time(2, is_starting=False)
+    assert clocks.correction_s == pytest.approx(step_s, abs=0.02)
+
+
 def test_a_router_in_holdover_hears_all_neighbours_before_it_takes_an_earlier_time():
     clocks = build_holdover_clock()
     for neighbour, clock_s in (0, -100.0), (2, 0.0):

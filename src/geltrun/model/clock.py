@@ -363,7 +363,9 @@ class ClockVoting(PeerClocks):
         # During a start, a confirmed time may still be on its way.
         is_final = bool(confirmed_s) or (elected_s is not None and not is_starting)
         # A short stop of the boot clock puts the wall clock and the confirmed time ahead alike.
-        stop_s = min(offset_s, self._wall_offset_s - VOTE_RESOLUTION_S) if confirmed_s else 0.0
+        stop_s = min(offset_s, self._wall_offset_s - VOTE_RESOLUTION_S)
+        if not confirmed_s:
+            stop_s = min(stop_s, self._find_unconfirmed_lag(live_peer_count))
         # An earlier time may be that of a stopped machine. No fault puts a confirmed clock ahead.
         may_step_back = self.is_provisional and len(self._samples) >= live_peer_count
         if offset_s < -self.tolerance_s and not (is_starting or may_step_back):
@@ -416,6 +418,12 @@ class ClockVoting(PeerClocks):
         if self.state is ClockState.UNSET and is_final:
             return min(self.table.radius_s / 2, MIN_STEP_S)
         return self.tolerance_s
+
+    def _find_unconfirmed_lag(self, live_peer_count: int) -> float:
+        """Return how far all neighbours are ahead of a clock that was never confirmed, or 0."""
+        if self.state is not ClockState.UNSET or len(self._samples) < live_peer_count:
+            return 0.0
+        return min((sample.estimate_offset() for sample in self._samples.values()), default=0.0)
 
     def _keeps_first_time(self) -> bool:
         if not (self._is_first_start and self.is_provisional):
