@@ -9,7 +9,8 @@ A router cannot know its error in the following cases (see docs/design/time.md).
 - It has no *time source*: it is connected neither to a majority of all routers with right wall
   clocks, nor to a router that has run on their time without a pause. The routers that it reaches
   could then be the faulty ones. A stop of its clocks removes it until its wall clock is set.
-  A starting router becomes a source after at most one round trip to the farthest connected router.
+  A router that starts, or has never had a confirmed time, becomes a source after at most one round
+  trip to the farthest connected router.
 - It was connected to a faulty router while it had no source. A right wall clock votes for any time
   within ``VOTE_RADIUS`` clock errors of itself, and a running router leaves ``MIN_STEP_S``
   uncorrected, so the tolerance grows by their sum.
@@ -23,7 +24,7 @@ import math
 from checking.invariants import TIMER_TOLERANCE_S, CheckedCluster, InvariantError
 from geltrun.lab.simulation.flooding import HOP_PROCESSING_S
 from geltrun.lab.simulation.processes import RouterProcess
-from geltrun.model.clock import MIN_STEP_S, SLEW_RATE, VOTE_RADIUS
+from geltrun.model.clock import MIN_STEP_S, SLEW_RATE, VOTE_RADIUS, ClockState
 from geltrun.model.node import NodeId, Role
 
 # After a router has gained a time source. A source that starts first waits 1 s for its neighbours.
@@ -40,7 +41,7 @@ class ClockChecker:
         self._checked_length = 0  # of the history
         self._stopped_sites: set[int] = set()  # until their clocks are right again
         self._time_sources: set[object] = set()  # of the link layer's speakers
-        # By starting speaker with a source: when the time of that source must have reached it.
+        # By starting or unset speaker with a source: when its time must have arrived.
         self._arrival_times_s: dict[object, float] = {}
         latency_s = cluster.scenario.topology.arc_latency_ms.max() / 1000
         self._max_round_trip_s = 2 * (latency_s + HOP_PROCESSING_S)
@@ -100,7 +101,8 @@ class ClockChecker:
             elif has_source and now_s >= self._deadlines_s[site]:
                 speaker, synchronizer = speakers[site], speakers[site].synchronizer
                 is_first_vote = synchronizer.clocks.is_provisional and now_s < CORRECTION_DEADLINE_S
-                if synchronizer.is_starting or is_first_vote:
+                is_unset = synchronizer.clocks.state is ClockState.UNSET
+                if synchronizer.is_starting or is_first_vote or is_unset:
                     arrival_s = now_s + (len(sites) - 1) * self._max_round_trip_s
                     self._arrival_times_s[speaker] = arrival_times_s.get(speaker, arrival_s)
                 else:
