@@ -53,3 +53,9 @@ def test_backup_policies_avoid_drained_links_and_sites():
     policies = plan_routings(link_state)[0].policies
     assert list(policies.endpoint) == [1, 2]
     assert not np.isin(policies.paths.arc, TOPOLOGY.link_arcs[1]).any()
+
+
+def test_a_site_that_only_a_drained_site_connects_has_a_backup_policy():
+    policies = plan_routings(LinkState(frozenset([1]), drained_sites=frozenset([1])))[0].policies
+    assert list(policies.endpoint) == [1, 2, 3]
+    assert np.isin(policies.paths.arc, TOPOLOGY.link_arcs[1]).any()

@@ -43,7 +43,8 @@ def add_backup_policies(
     for router, routing in routings.items():
         if len(np.unique(routing.policies.endpoint)) == topology.site_count - 1:
             continue
-        is_reachable = topology.find_reachable_routers([router], is_live)
+        is_transit = constraints.find_transit_routers(topology, router)[topology.arc_tail]
+        is_reachable = topology.find_reachable_routers([router], is_live & is_transit)
         is_missing = ~topology.find_sites_with(is_reachable)
         is_missing[routing.policies.endpoint] = False
         if not is_missing.any():
@@ -52,7 +53,6 @@ def add_backup_policies(
         is_allowed = (shares[router] > 0) & is_live | is_inward & (
             shares[router] + unused_share > 0
         )
-        is_transit = constraints.find_transit_routers(topology, router)[topology.arc_tail]
         paths = _find_paths(network, router, is_missing, is_allowed & is_in_service & is_transit)
         if paths:
             new_paths[router], request_gbps[router] = paths, np.zeros(topology.arc_count)
