@@ -64,3 +64,18 @@ def test_router_keeps_its_bridge_beside_a_missing_and_an_unresponsive_router():
         table.record_fenced(RouterReply(1, 0, status, routing=routing), False, now_s)
     table.finish_rebuild({6}, now_s)
     assert table.compute_available_share([3, 6], now_s)[ARC] == pytest.approx(0.1)
+
+
+def test_a_partial_grant_has_no_rounding_residue():
+    config = build_contended_network(5, is_saturated=True)[1].build_controller_config(0)
+    table, now_s = ReservationTable(config, SETTINGS, 0), SETTINGS.get_cycle_start(2) + 10
+    safe_at_s = SETTINGS.get_cycle_start(5)
+    lease = ForwardingKind.PLAN, table.compute_bridge_time(safe_at_s), safe_at_s
+    for site in range(2, 7):
+        status = RouterStatus(site, config.deployment_id, 0, 1, 1, *lease, ())
+        fraction = np.nextafter(config.share[ARC], 0.0) * (site == 3)
+        routing = Routing(NO_POLICIES, Allowance(np.array([ARC]), np.array([fraction])))
+        table.record_fenced(RouterReply(1, 0, status, routing=routing), False, now_s)
+    table.finish_rebuild(set(), now_s)
+    targets = {2: Allowance(np.array([ARC]), np.array([0.5]))}
+    assert not dict(table.grant_allowances(targets, now_s))[2].fraction.any()

@@ -117,7 +117,8 @@ class ControlState:
     def ingress_state(self) -> IngressState:
         is_empty = self.forwarding.kind is ForwardingKind.EMPTY
         is_empty |= self._recovery.is_quarantined(self._now_s)
-        return self._ingress.compute_state(self.admits_traffic, is_empty)
+        plan = self.forwarding.get_leased_plan()
+        return self._ingress.compute_state(self.admits_traffic, is_empty, plan)
 
     @property
     def _may_be_late_start(self) -> bool:

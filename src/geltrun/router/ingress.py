@@ -2,6 +2,7 @@
 
 from geltrun.model.ingress import IngressState, find_routers_in_service
 from geltrun.model.link_state import LinkState, LinkStateDatabase
+from geltrun.model.plan import Plan
 from geltrun.model.topology import Topology
 
 
@@ -9,15 +10,19 @@ class IngressAnnouncement:
     def __init__(self, router: int, database: LinkStateDatabase) -> None:
         self._router, self._database = router, database
         self._link_state: LinkState | None = None  # that ``_has_exit`` was computed from
-        self._has_exit = self._has_admitted = False
+        self._has_exit = self._has_admitted = self._has_allowance = False
 
-    def compute_state(self, admits_traffic: bool, is_empty: bool) -> IngressState:
+    def compute_state(
+        self, admits_traffic: bool, is_empty: bool, plan: Plan | None
+    ) -> IngressState:
         """``is_empty`` means that the router may use neither a plan nor its safe plan.
 
         Once it has admitted traffic, a resynchronization ends sooner than the traffic could move.
+        So does a rollout's first phase, which can withhold all of the allowance of ``plan``.
         """
         self._has_admitted |= admits_traffic
-        has_policies = self._has_admitted and not is_empty
+        self._has_allowance = not is_empty and (self._has_allowance or not _is_withheld(plan))
+        has_policies = self._has_admitted and self._has_allowance
         topology, link_state = self._database.topology, self._database.link_state
         if self._router in link_state.withdrawn_routers:
             return IngressState.DRAINED
@@ -54,3 +59,9 @@ class SiblingMoves:
 
     def record_metering(self) -> None:
         self._expected_count = self._ingress_count
+
+
+def _is_withheld(plan: Plan | None) -> bool:
+    """Return whether ``plan`` needs an allowance, and its controller could grant none of it."""
+    fraction = plan.routing.allowance.fraction if plan else None
+    return fraction is not None and len(fraction) > 0 and not fraction.any()

@@ -10,7 +10,6 @@ import numpy as np
 import pytest
 from scipy.optimize import linprog
 
-from checking.invariants import InvariantError
 from checking.siblings import SiblingSchedule
 from geltrun.lab.generator.network import NetworkShape
 from geltrun.lab.generator.presets import Preset, generate_scenario
@@ -245,6 +244,5 @@ def test_random_fault_schedules_keep_every_invariant(seed):
     SiblingSchedule(seed).run()
 
 
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="some grants take over 5 s")
 def test_grants_resume_when_a_router_returns_without_its_disk_while_others_are_down():
     SiblingSchedule(117).run()

@@ -1,0 +1,22 @@
+from types import SimpleNamespace
+
+import numpy as np
+
+from checking.siblings import build_sibling_network
+from geltrun.model.ingress import IngressState
+from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.plan import NO_POLICIES, Allowance, Routing
+from geltrun.router.ingress import IngressAnnouncement
+
+
+def test_a_returning_router_attracts_no_traffic_until_it_is_granted_an_allowance():
+    def compute_state(fraction, is_empty=False):
+        routing = Routing(NO_POLICIES, Allowance(np.array([0]), np.array([fraction])))
+        return announcement.compute_state(True, is_empty, SimpleNamespace(routing=routing))
+
+    announcement = IngressAnnouncement(0, LinkStateDatabase(build_sibling_network(1)[0].topology))
+    assert compute_state(0.0) is IngressState.UNREADY
+    assert compute_state(0.1) is IngressState.READY
+    assert compute_state(0.0) is IngressState.READY  # A rollout's first phase moves no traffic.
+    assert compute_state(0.1, is_empty=True) is IngressState.UNREADY
+    assert compute_state(0.0) is IngressState.UNREADY
