@@ -85,7 +85,7 @@ The random schedules had found neither. `experiments/shares/split_sides.py` draw
 | `--shares` with only the faults of share channels, from 9102000 | 100 | one of `floor`: copies for an old request deferred the flooded one. Fixed |
 | The same with `crash mass_reboot router_pause`, on the last code | 40 | four of `floor`, one of `progress`. c1ce8338 has one of `floor` in 25 |
 
-Some ran before the last changes. None exceeded a share. The last row is open. The three that were traced restart routers beside a dead one, and delay each share message by 0.4 s.
+Some ran before the last changes. None exceeded a share. [A later entry](schedules-after-share-rounds.md) traces and fixes the last row and the `clock` violation. The three that were traced restart routers beside a dead one, and delay each share message by 0.4 s.
 Their links come up 1 to 4 s after the start, and the floor may then last 3.8 s, which exceeds the deadline of 5 s.
 
 The drill `partitions` (seed 211) on two cores revoked no loans in one run, and its worst cycle carried 98.0% of central. It had revoked them at each heal, and carried 91.9 to 93.8%.

@@ -1,10 +1,13 @@
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from checking.siblings import build_sibling_network
 from geltrun.model.ingress import IngressState
+from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, Version
 from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.messages import LinkAdvertisement
 from geltrun.model.plan import NO_POLICIES, Allowance, Routing
 from geltrun.router.ingress import IngressAnnouncement
 
@@ -20,3 +23,14 @@ def test_a_returning_router_attracts_no_traffic_until_it_is_granted_an_allowance
     assert compute_state(0.0) is IngressState.READY  # A rollout's first phase moves no traffic.
     assert compute_state(0.1, is_empty=True) is IngressState.UNREADY
     assert compute_state(0.0) is IngressState.UNREADY
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no path transits a drained router")
+def test_a_router_whose_only_exit_is_a_drained_sibling_attracts_no_traffic():
+    topology = build_sibling_network(1)[0].topology
+    [(sibling, sibling_links)] = topology.find_sibling_links(0).items()
+    down_links = tuple(sorted(set(topology.find_router_links(0)) - sibling_links))
+    drain = IntentRecord(IntentKey(IntentKind.ROUTER_DRAIN, sibling), Version(1), is_set=True)
+    database = LinkStateDatabase(topology)
+    database.merge_advertisements([LinkAdvertisement(0, 1, down_links), drain])
+    assert IngressAnnouncement(0, database).compute_state(True, False, None) is IngressState.UNREADY
