@@ -6,12 +6,14 @@ All times are simulated. No fix was measured on processes.
 
 | Violation | Seeds | Cause | c1ce8338 | Fix |
 | --- | --- | --- | --- | --- |
-| `floor`, `progress` | 9102016, 9102023, 9102039 of the mix below | An echo arrived while the hold-down still kept the link down. It was latent, and stayed unmerged for 4 s after the heal began to await it | No: the priorities are newer | Waiting promotes what has arrived ([flooding-tree.md](flooding-tree.md)) |
+| `floor`, `progress` | 9102016, 9102023, 9102039 of the mix below | An echo arrived while the hold-down still kept the link down. It was latent, and stayed unmerged for 4 s after the heal began to await it | Yes | Waiting promotes what has arrived ([flooding-tree.md](flooding-tree.md)) |
 | `floor` | 9102006, 9102015, 41000591, 41001065, 41001185, 41003474 | No router of a slice had grants. The start took 1.2 s, the revocation's timeout 3.5 s and the revocation up to 0.6 s | Yes | The timeout is 3 s, and is no longer rounded up to the next check |
 | `floor` | 41001242 | All routers restarted and skipped a migration step. The floor's timeouts began only after that wait of 3 s | Yes | They count from the floor's start |
 | `clock` | 9101032 on 0d6fb0dd | A machine stopped for 0.7 s before the first vote had ended. Only a confirmed neighbour could correct a short stop | Yes | A clock that was never confirmed follows if its wall clock, the median vote and all neighbours are ahead |
 | `clock` | 41002055 | The checker was wrong; see below | Yes, by its code | A running router with an unset clock becomes a time source as late as a starting one |
 | `containment` | 9400001 | A returning router got a partial grant of 6e-17, and then of 0. It had attracted half of its site's traffic with the first | The residue, yes. It had no siblings | Grants have no residue. A router stays out of service until it has an allowance |
+| `containment` | `--siblings` 42000098 | The same, but the planner's own target had 4e-22 on one arc. The first fix had kept a value that equalled its target | Likewise | No partial grant has a fraction under 1e-12 |
+| `clock` | `--siblings` 42000117 | Wall clocks stepped during a vote; see "Left open" | Yes, by its code | None |
 | `containment` | 41002361, 41003009 | A router's only live link led to a drained sibling. Its plan became empty, because backup policies counted paths over that sibling | The missing policies, yes | Backup policies cover the sites that only a drained router connects |
 
 The `floor` violations of 41002136 and of `--siblings` 117 ended with the first three fixes, and were not traced one by one.
@@ -21,7 +23,7 @@ The mix that had five violations in 40 schedules has none now:
     uv run python -m benchmarks.fault_schedules --shares --first-seed 9102000 --schedules 40 --faults \
         share_partition share_isolation share_owner_restart share_site_cut share_replay crash mass_reboot router_pause
 
-So three of its five were a regression, and two had the cause of c1ce8338's timeout.
+c1ce8338 has both of its causes, and one violation in 25 schedules. The first guess, a regression by the rounds or by a group's return, was wrong. Whether the new timing made them more frequent is not known.
 
 ## The floor's deadline
 
@@ -42,3 +44,7 @@ Starting routers already had one round trip per connected router for this. No to
 In 41002361 and 41003009 the router carries nothing, with or without the fix: it stays in service, but no path may transit its drained sibling.
 The fix only keeps its backup policies, so traffic resumes as soon as a link returns. `containment` counts their allowance, and may still fail if no share is unused.
 The router should leave service. That changes the definition of "in service", which the emulator, the optimum and `drain` share, so it is a known issue.
+
+In 42000117 all routers restarted, and five of eight were connected with right wall clocks for 0.5 s. Those were at both ends of the tolerance, so the vote needed its timeout of 3.5 s.
+Three wall clocks then stepped by an hour, and two neighbours took that time. A router without a confirmed time cannot tell such a step from a correction.
+The checker counts a majority as a time source after a round trip per router, which is more than the vote promises. It was left as it is, and the seed is an expected failure.

@@ -77,5 +77,7 @@ def test_a_partial_grant_has_no_rounding_residue():
         routing = Routing(NO_POLICIES, Allowance(np.array([ARC]), np.array([fraction])))
         table.record_fenced(RouterReply(1, 0, status, routing=routing), False, now_s)
     table.finish_rebuild(set(), now_s)
-    targets = {2: Allowance(np.array([ARC]), np.array([0.5]))}
-    assert not dict(table.grant_allowances(targets, now_s))[2].fraction.any()
+    own_arc = config.network.topology.find_outgoing_arcs(2)[0]
+    for arcs, fractions in ([ARC], [0.5]), ([ARC, own_arc], [0.5, 1e-20]):
+        targets = {2: Allowance(np.array(arcs), np.array(fractions))}
+        assert not dict(table.grant_allowances(targets, now_s))[2].fraction.any()

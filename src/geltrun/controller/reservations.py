@@ -190,9 +190,9 @@ class ReservationTable:
             own = self._sum_reservations([site], bridge_at_s, confirmed_at_s)[target.arc]
             kept = self._compute_exempt_share(site)
             fraction = np.clip(own + unreserved[target.arc], kept[target.arc], target.fraction)
-            fraction[fraction < np.minimum(target.fraction, ROUNDING_MARGIN)] = 0.0
             unreserved[target.arc] -= np.maximum(fraction - own, 0.0)
             is_complete = np.array_equal(fraction, target.fraction)
+            fraction[fraction < ROUNDING_MARGIN] = 0.0  # A router would count it as an allowance.
             yield site, target if is_complete else Allowance(target.arc, fraction)
 
     def _compute_exempt_share(self, site: int) -> FloatArray:

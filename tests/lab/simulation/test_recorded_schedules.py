@@ -1,6 +1,9 @@
-"""Fault schedules that once violated an invariant; see journal/schedules-after-share-rounds.md."""
+"""Fault schedules that have violated an invariant; see journal/schedules-after-share-rounds.md."""
+
+import pytest
 
 from checking.dynamic_shares import DynamicShareSchedule
+from checking.invariants import InvariantError
 from checking.siblings import SiblingSchedule
 
 SHARE_FAULTS = ["share_partition", "share_isolation", "share_owner_restart", "share_site_cut"]
@@ -13,3 +16,8 @@ def test_a_router_with_siblings_keeps_admitting_traffic_after_clock_faults():
 
 def test_the_floor_ends_promptly_after_restarts_and_share_faults():
     DynamicShareSchedule(9102006, None, SHARE_FAULTS).run()
+
+
+@pytest.mark.xfail(strict=True, raises=InvariantError, reason="a vote of skewed clocks takes 3.5 s")
+def test_a_majority_that_was_right_for_half_a_second_decides_the_time():
+    SiblingSchedule(42000117, None, ()).run()
