@@ -12,11 +12,12 @@ All times are simulated. No fix was measured on processes.
 | `clock` | 9101032 on 0d6fb0dd | A machine stopped for 0.7 s before the first vote had ended. Only a confirmed neighbour could correct a short stop | Yes | A clock that was never confirmed follows if its wall clock, the median vote and all neighbours are ahead |
 | `clock` | 41002055 | The checker was wrong; see below | Yes, by its code | A running router with an unset clock becomes a time source as late as a starting one |
 | `containment` | 9400001 | A returning router got a partial grant of 6e-17, and then of 0. It had attracted half of its site's traffic with the first | The residue, yes. It had no siblings | Grants have no residue. A router stays out of service until it has an allowance |
-| `containment` | `--siblings` 42000098 | The same, but the planner's own target had 4e-22 on one arc. The first fix had kept a value that equalled its target | Likewise | No partial grant has a fraction under 1e-12 |
+| `containment` | `--siblings` 42000098 | The same, but the planner's own target had 4e-22 on one arc. The first fix had kept a value that equalled its target | Likewise | No partial grant has a fraction under 1e-8 |
+| `containment` | `--siblings` 42000207 | An unresponsive router held the share. The solver left this one 9e-11 on one arc, and then nothing. The first guess, a residue of the available share, was wrong | Not tested | A routing with only such a residue has no allowance, and its router stays out of service |
 | `clock` | `--siblings` 42000117 | Wall clocks stepped during a vote; see "Left open" | Yes, by its code | None |
 | `containment` | 41002361, 41003009 | A router's only live link led to a drained sibling. Its plan became empty, because backup policies counted paths over that sibling | The missing policies, yes | Backup policies cover the sites that only a drained router connects |
 
-The `floor` violations of 41002136 and of `--siblings` 117 ended with the first three fixes, and were not traced one by one.
+The `floor` violations of 41002136, of `--siblings` 117 and the four from 41004000 to 41004599 ended with the first three fixes, and were not traced one by one.
 
 The mix that had five violations in 40 schedules has none now:
 

@@ -73,7 +73,7 @@ def test_a_partial_grant_has_no_rounding_residue():
     lease = ForwardingKind.PLAN, table.compute_bridge_time(safe_at_s), safe_at_s
     for site in range(2, 7):
         status = RouterStatus(site, config.deployment_id, 0, 1, 1, *lease, ())
-        fraction = np.nextafter(config.share[ARC], 0.0) * (site == 3)
+        fraction = (config.share[ARC] - 1e-10) * (site == 3)
         routing = Routing(NO_POLICIES, Allowance(np.array([ARC]), np.array([fraction])))
         table.record_fenced(RouterReply(1, 0, status, routing=routing), False, now_s)
     table.finish_rebuild(set(), now_s)

@@ -14,7 +14,7 @@ from geltrun.router.ingress import IngressAnnouncement
 
 def test_a_returning_router_attracts_no_traffic_until_it_is_granted_an_allowance():
     def compute_state(fraction, is_empty=False):
-        routing = Routing(NO_POLICIES, Allowance(np.array([0]), np.array([fraction])))
+        routing = Routing(NO_POLICIES, Allowance.from_dense(np.array([fraction])))
         return announcement.compute_state(True, is_empty, SimpleNamespace(routing=routing))
 
     announcement = IngressAnnouncement(0, LinkStateDatabase(build_sibling_network(1)[0].topology))

@@ -10,12 +10,13 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from geltrun.controller.backup_policies import add_backup_policies
+from geltrun.controller.reservations import MIN_FRACTION
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
 from geltrun.model.events import Trigger
 from geltrun.model.link_state import LinkState
 from geltrun.model.packing import EPSILON_GBPS
-from geltrun.model.plan import Routing
+from geltrun.model.plan import NO_ALLOWANCE, Routing
 from geltrun.model.traffic import DemandEstimate
 from geltrun.te.installed_routings import InstalledRoutings
 from geltrun.te.planner import PlanningError, SliceRouting
@@ -128,7 +129,8 @@ class PlanningJob:
             link_state.drained_sites,
             unusable_links,
         )
-        routings = dict(sorted((kept | solution.routings).items()))
+        planned = {site: _drop_residue(routing) for site, routing in solution.routings.items()}
+        routings = dict(sorted((kept | planned).items()))
         if self.budgeted_network and link_state.down_links:
             topology = self.budgeted_network.topology
             matrix_gbps = self.estimate.demands.to_dense(topology.site_count, topology.router_count)
@@ -145,3 +147,9 @@ class PlanningJob:
         if np.any(rate_gbps - loss_gbps < MIN_SERVED_FRACTION * rate_gbps):
             return 1.0
         return float(loss_gbps.sum() / (rate_gbps.sum() + EPSILON_GBPS))
+
+
+def _drop_residue(routing: Routing) -> Routing:
+    """The solver can leave a router without any usable path an allowance under ``MIN_FRACTION``."""
+    is_residue = 0 < routing.allowance.fraction.max(initial=0.0) < MIN_FRACTION
+    return Routing(routing.policies, NO_ALLOWANCE) if is_residue else routing

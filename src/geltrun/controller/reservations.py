@@ -39,6 +39,8 @@ from geltrun.model.settings import TIMER_LATENESS, ClusterSettings, Mode
 
 # Left out of the planner's share, so that rounding errors never withhold part of its allowances.
 ROUNDING_MARGIN = 1e-12
+# Less of an arc is left over only by rounding. A router would count it as an allowance.
+MIN_FRACTION = 1e-8
 
 
 @dataclass(frozen=True, eq=False)
@@ -192,7 +194,7 @@ class ReservationTable:
             fraction = np.clip(own + unreserved[target.arc], kept[target.arc], target.fraction)
             unreserved[target.arc] -= np.maximum(fraction - own, 0.0)
             is_complete = np.array_equal(fraction, target.fraction)
-            fraction[fraction < ROUNDING_MARGIN] = 0.0  # A router would count it as an allowance.
+            fraction[fraction < MIN_FRACTION] = 0.0
             yield site, target if is_complete else Allowance(target.arc, fraction)
 
     def _compute_exempt_share(self, site: int) -> FloatArray:

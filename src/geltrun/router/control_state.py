@@ -29,7 +29,7 @@ from geltrun.model.messages import (
     ShareRecord,
 )
 from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable
-from geltrun.model.settings import ClusterSettings
+from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.shares import RouterShares, ShareMode
 from geltrun.model.software import SOFTWARE_VERSION
 from geltrun.model.write_marker import WriteMarker
@@ -117,7 +117,7 @@ class ControlState:
     def ingress_state(self) -> IngressState:
         is_empty = self.forwarding.kind is ForwardingKind.EMPTY
         is_empty |= self._recovery.is_quarantined(self._now_s)
-        plan = self.forwarding.get_leased_plan()
+        plan = self.forwarding.get_leased_plan() if self.settings.mode is Mode.BUDGETED else None
         return self._ingress.compute_state(self.admits_traffic, is_empty, plan)
 
     @property

@@ -19,9 +19,11 @@ class IngressAnnouncement:
 
         Once it has admitted traffic, a resynchronization ends sooner than the traffic could move.
         So does a rollout's first phase, which can withhold all of the allowance of ``plan``.
+        That is None in the modes without allowances.
         """
         self._has_admitted |= admits_traffic
-        self._has_allowance = not is_empty and (self._has_allowance or not _is_withheld(plan))
+        is_granted = self._has_allowance or not plan or bool(plan.routing.allowance.fraction.any())
+        self._has_allowance = is_granted and not is_empty
         has_policies = self._has_admitted and self._has_allowance
         topology, link_state = self._database.topology, self._database.link_state
         if self._router in link_state.withdrawn_routers:
@@ -59,9 +61,3 @@ class SiblingMoves:
 
     def record_metering(self) -> None:
         self._expected_count = self._ingress_count
-
-
-def _is_withheld(plan: Plan | None) -> bool:
-    """Return whether ``plan`` needs an allowance, and its controller could grant none of it."""
-    fraction = plan.routing.allowance.fraction if plan else None
-    return fraction is not None and len(fraction) > 0 and not fraction.any()
