@@ -72,8 +72,8 @@ class ShareAllocator:
             reserve_gbps = (burst_gbps * ~is_flood + stages[0] - gbps).sum(axis=0).clip(min=0)
             tiers.append(Tier(settings.reserve_value, len(gbps), reserve_gbps))
             solver.solution = solver.solution or self._solvers[0].solution
-            # In stage 0, interactive traffic exceeds its bound only instead of being dropped.
-            bound_cost = 0.0 if stage else settings.class_factor**2 / 2
+            # Within the budget, interactive traffic exceeds its bound only to avoid a drop.
+            bound_cost = 0.0 if stage > 1 else settings.class_factor**2 / 2
             return solver.solve_tiers(tiers, share, traffic, bound_cost)
 
         flows = _limit_cost(solve_stage(0), solve_stage, stages, [1], self.settings.priority_budget)
