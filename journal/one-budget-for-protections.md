@@ -52,10 +52,21 @@ The other figures predate that fix. `demo-step` on seed 101 settles in 35 s (0.5
 - **A slice without a controller** on a narrow detour, and swaps inside a slice, are unchanged. Both depend on the plan's allowances, which the rule must not know.
 - The rule has 920 lines, against 1,089 before and 1,493 in 0.5.0. The aim was 746.
 
-## Two regressions that the full suite found
+## Three regressions that the full suite found
 
 - **The bound gave way too early.** Stage 1 dropped the latency bound with the guarantee, under their budget of 1.5%, which counted an interactive *margin* as traffic. A bound that cost 0.7% was exceeded by 1.6 Gbps.
   Stage 1 now keeps the bound, and only the total budget drops it. Both seeds above still pass. A cost for the bound in the later stages changed nothing.
 - **A lender's margin costs its borrower more.** With 62 and 35 Gbps on a link of 100, five seeds deliver 95.5 Gbps on average, against 96.4 before this rule and 95.9 in 0.5.0.
   The prediction is 94.7, against 97.0 and 96.6. That is the price of the lender's 1%, and it is not fixed. The test of predictions required 96.0 before it simulated anything.
   It now checks this workload against its prediction, and keeps its expected failure with 33.5 Gbps, which is predicted within the limit.
+- **The scatter and the margin added up.** Network 9230 fell from 95.2 to 94.3% of central, and 41594, the one miss in 1,000 new networks (41000 to 41999), from 97.1 to 92.3%. The scatter is now part of the margin.
+
+| Change, alone | 9230 | 41594 | A large lender of a higher class |
+| --- | --- | --- | --- |
+| No scatter | 95.5% | 97.3% | not rerun; it lost 1% before the scatter existed |
+| The scatter counts in the budget | 94.9% | 97.4% | loses 2.9% |
+| A budget of 3.5% | 95.0% | 92.8% | loses 2.2% |
+| Scatter only inside the provisioned share | 94.3% | 92.3% | passes |
+| The scatter is part of the margin (chosen) | 95.4% | 97.2% | passes |
+
+These three networks were used for tuning.

@@ -18,7 +18,7 @@ pytestmark = pytest.mark.usefixtures("silence_logging")
     "seed",
     [
         *(5, 10, 20, 25, 76, 80, 116, 131, 160, 1042, 2020, 2070, 2080, 2102, 2114, 5191),
-        *(4108, 4202, 6175, 6180, 8205, 9021, 9230, 20081),
+        *(4108, 4202, 6175, 6180, 8205, 9021, 9230, 20081, 41594),
     ],
 )
 def test_every_cycle_of_a_random_network_keeps_the_throughput_promise(seed):

@@ -54,8 +54,11 @@ class ShareAllocator:
         # The higher classes keep the scatter of their readings, and beside a flood all classes do.
         scatter_gbps = np.minimum(fall_gbps, self.settings.scatter * error * rate_gbps)
         scatter_gbps[-1] *= is_flood.any()
+        high_gbps = self._list_stage_rates(rate_gbps, error, fall_gbps)[0]
         rate_gbps += scatter_gbps
         stages = self._list_stage_rates(rate_gbps, error, fall_gbps)
+        if len(rate_gbps) > 1:  # A class's scatter is part of its margin, and does not add to it.
+            stages[0] = stages[1] = np.maximum(high_gbps, np.minimum(stages[0], rate_gbps))
         static_gbps = np.zeros_like(rate_gbps)
         for index in np.flatnonzero(traffic.is_pooled).tolist():
             is_own, share = self.pair_slice == index, self._provisioned_share[index]
