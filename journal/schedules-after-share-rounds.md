@@ -15,6 +15,8 @@ All times are simulated. No fix was measured on processes.
 | `containment` | `--siblings` 42000098 | The same, but the planner's own target had 4e-22 on one arc. The first fix had kept a value that equalled its target | Likewise | No partial grant has a fraction under 1e-8 |
 | `containment` | `--siblings` 42000207 | An unresponsive router held the share. The solver left this one 9e-11 on one arc, and then nothing. The first guess, a residue of the available share, was wrong | Not tested | A routing with only such a residue has no allowance, and its router stays out of service |
 | `clock` | `--siblings` 42000117 | Wall clocks stepped during a vote; see "Left open" | Yes, by its code | None |
+| `continuity` | 41005048 | A corrected wall clock completed the first vote; see "Left open" | Not by that seed, but it has the same rule | None |
+| `containment` | 41005565 | A late plan without an allowance; see "Left open" | Not tested | None |
 | `containment` | 41002361, 41003009 | A router's only live link led to a drained sibling. Its plan became empty, because backup policies counted paths over that sibling | The missing policies, yes | Backup policies cover the sites that only a drained router connects |
 
 The `floor` violations of 41002136, of `--siblings` 117 and the four from 41004000 to 41004599 ended with the first three fixes, and were not traced one by one.
@@ -49,3 +51,9 @@ The router should leave service. That changes the definition of "in service", wh
 In 42000117 all routers restarted, and five of eight were connected with right wall clocks for 0.5 s. Those were at both ends of the tolerance, so the vote needed its timeout of 3.5 s.
 Three wall clocks then stepped by an hour, and two neighbours took that time. A router without a confirmed time cannot tell such a step from a correction.
 The checker counts a majority as a time source after a round trip per router, which is more than the vote promises. It was left as it is, and the seed is an expected failure.
+
+In 41005048 two of three routers ran with unconfirmed clocks that were 2 s apart, and one wall clock was wrong. Its correction gave the vote a quorum.
+After the timeout of 3.5 s one router stepped back by 1 s, and so started over. The invariant allows that within 5 s of a start, but not after a step of a wall clock.
+
+In 41005565 a router was in quarantine, and another had not reported, so the controller could grant it nothing. It sent that plan anyway, to renew the lease. The plan was delayed by 14 s, and by then the router used its safe plan.
+Not sending it would keep the safe plan reserved, and delay the bridge's extension. That trade-off was not measured.
