@@ -28,6 +28,15 @@ The mix that had five violations in 40 schedules has none now:
 
 c1ce8338 has both of its causes, and one violation in 25 schedules. The first guess, a regression by the rounds or by a group's return, was wrong. Whether the new timing made them more frequent is not known.
 
+| Schedules | Code | Count | Violations |
+| --- | --- | --- | --- |
+| `--mixed`, 41000000 to 41004599 | Before these fixes, except the echo's in the last 1,200 | 3,000 | 13 |
+| `--siblings`, from 42000000 | With the first fixes | 240 | 3 |
+| `--mixed`, from 41005000 | Without the last fix | 600 | 2, both open |
+| `--mixed`, from 41006000 | With all fixes | 600 | 0 |
+
+The target of no violation in 5,000 new schedules is missed.
+
 ## The floor's deadline
 
 Nine schedules in ten delay each share message by 0.4 s. A relay's challenge takes five messages, and a restarted owner first needs a confirmed cut if a router is down.
