@@ -58,7 +58,7 @@ The other figures predate that fix. `demo-step` on seed 101 settles in 35 s (0.5
   Stage 1 now keeps the bound, and only the total budget drops it. Both seeds above still pass. A cost for the bound in the later stages changed nothing.
 - **A lender's margin costs its borrower more.** With 62 and 35 Gbps on a link of 100, five seeds deliver 95.5 Gbps on average, against 96.4 before this rule and 95.9 in 0.5.0.
   The prediction is 94.7, against 97.0 and 96.6. That is the price of the lender's 1%, and it is not fixed. The test of predictions required 96.0 before it simulated anything.
-  It now checks this workload against its prediction, and keeps its expected failure with 33.5 Gbps, which is predicted within the limit.
+  Its expected failure now comes at that assertion, and a second case of 33.5 Gbps shows the original one. A second reader rejected a version that compared the delivery with the lower prediction.
 - **The scatter and the margin added up.** Network 9230 fell from 95.2 to 94.3% of central, and 41594, the one miss in 1,000 new networks (41000 to 41999), from 97.1 to 92.3%. The scatter is now part of the margin.
 
 | Change, alone | 9230 | 41594 | A large lender of a higher class |

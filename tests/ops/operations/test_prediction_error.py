@@ -16,32 +16,26 @@ from tests.topologies import build_topology
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
 
+def expect_failure(borrower_gbps, error_type, reason):
+    mark = pytest.mark.xfail(strict=True, raises=error_type, reason=reason)
+    return pytest.param(borrower_gbps, marks=mark)
+
+
 @pytest.mark.parametrize(
     "borrower_gbps",
     [
-        35,
-        pytest.param(
-            33.5,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=pytest.fail.Exception,
-                reason="A prediction ignores the readings' errors.",
-            ),
-        ),
+        expect_failure(35, AssertionError, "The lender's margin leaves the borrower 32.7 Gbps."),
+        expect_failure(33.5, pytest.fail.Exception, "A prediction ignores the readings' errors."),
     ],
 )
 def test_loss_that_is_predicted_within_the_limit_stays_within_it(borrower_gbps):
-    """The lender's margin leaves the borrower 32.7 Gbps, so only 33.5 is within the limit."""
     traffic = build_series({FIRST_PAIR: [borrower_gbps] * 60, SECOND_PAIR: [62]})
     history = build_series({FIRST_PAIR: [3] * 4, SECOND_PAIR: [90]})
     scenario = Scenario(build_topology(BOTTLENECK_LINKS), traffic, history, 2, rows_per_cycle=30)
     deployment = provision_scenario(scenario, 1)
     min_gbps = (62 + borrower_gbps) * (1 - MAX_UNFORCED_LOSS_FRACTION)
     predictor = Predictor(Demands(traffic.source, traffic.target, traffic.rate_gbps[0]), deployment)
-    predicted_gbps = predictor.predict_baseline(scenario.topology).carried_gbps.sum()
-    assert predicted_gbps >= 94.7
-    if predicted_gbps < min_gbps:  # The change is refused, and the prediction is within 1%.
-        min_gbps = predicted_gbps * (1 - MAX_UNFORCED_LOSS_FRACTION)
+    assert predictor.predict_baseline(scenario.topology).carried_gbps.sum() >= min_gbps
     options = EvaluationOptions(breakdown_cycle_count=0, worker_count=1)
     for seed in range(1, 6):
         cycle = simulate_and_evaluate(replace(scenario, seed=seed), deployment, options).cycles[-1]
