@@ -88,16 +88,24 @@ def run_node(root, node, host_faults, program):
 
 
 @contextmanager
-def configure_machines(output_directory, controllers_per_slice=1, program=GELTRUN):
-    """Configure ``cluster`` from ``scenario`` and ``deployment`` in ``output_directory``."""
+def configure_machines(output_directory, controllers_per_slice=1, program=GELTRUN, has_tls=False):
+    """Configure ``cluster`` from ``scenario`` and ``deployment`` in ``output_directory``.
+
+    With ``has_tls``, each node has a certificate and its own loopback address.
+    """
     nodes = list_nodes(read_network(output_directory / "deployment"), controllers_per_slice)
     with reserve_loopback_ports(nodes) as inventory:
         rows = ["node,host,port,data_directory"]
-        rows += [f"{name},{e.host},{e.port},data/{name}" for name, e in inventory.entries.items()]
+        for index, (name, entry) in enumerate(inventory.entries.items(), 1):
+            host = f"127.0.2.{index}" if has_tls else entry.host
+            rows.append(f"{name},{host},{entry.port},data/{name}")
         (output_directory / "inventory.csv").write_text("\n".join(rows))
         command = [*program, "configure", "scenario", "--deployment=deployment", "--output=cluster"]
         command += ["--inventory=inventory.csv", f"--start-delay={START_DELAY_S}"]
         subprocess.run(command, cwd=output_directory, check=True, stdout=subprocess.DEVNULL)
+        if has_tls:
+            command = [*program, "certify", "cluster", "authority"]
+            subprocess.run(command, cwd=output_directory, check=True, stdout=subprocess.DEVNULL)
         machines = Machines(RunDirectory(output_directory / "cluster"))
         try:
             yield machines

@@ -82,12 +82,13 @@ def main():
     parser.add_argument("old_program")
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--seed", type=int, default=201)
+    parser.add_argument("--tls", action="store_true", help="also gives each node its own address")
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True)
     record, old_program = Record(is_passive=False), [arguments.old_program]
     scenario = replace(build_scenario(arguments.seed, CYCLE_COUNT, CYCLE_S), faults=())
     write_workload(scenario, arguments.output_directory, old_program)
-    with configure_machines(arguments.output_directory, program=old_program) as machines:
+    with configure_machines(arguments.output_directory, 1, old_program, arguments.tls) as machines:
         try:
             asyncio.run(upgrade_cluster(machines, record, old_program))
         finally:
