@@ -138,6 +138,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 - [Fault schedules after the share rounds](schedules-after-share-rounds.md)
 - [Second reading of the recovery checks](second-reading-of-the-recovery-checks.md)
+- [An audit of local recovery](audit-of-local-recovery.md)
 - [An audit of 0.6](audit-of-0-6.md)
 - [Fault schedules after the redesign of recovery](schedules-after-local-recovery.md)
 - [A second reading of the checks of 0.6](second-reading-of-the-0-6-checks.md)

@@ -1,5 +1,6 @@
 """The streams between two routers: synchronization, reconnection and the detection of a pause."""
 
+import asyncio
 import os
 from dataclasses import replace
 
@@ -7,6 +8,7 @@ import pytest
 
 from geltrun.model.events import NeighbourLost
 from geltrun.model.messages import LinkAdvertisement, LinkStateUpdate
+from geltrun.model.scenario import Fault, FaultKind
 from geltrun.node.peer_process import PeerProcess
 from geltrun.protocols.rpc import streams
 from geltrun.protocols.rpc.forwarding_messages import decode_link_state, encode_link_state
@@ -84,6 +86,30 @@ async def test_a_stopped_process_is_detected_without_hellos(tmp_path, monkeypatc
         await cluster.wait_for_state("router-0", lambda _: list(read_events(path, [NeighbourLost])))
         is_stopped = False
         await cluster.wait_for_state("router-0", lambda state: list_down_links(state) == [])
+
+
+HELLOS_WITHOUT_SIGNAL = pytest.mark.xfail(
+    strict=True, raises=TimeoutError, reason="a bundle without a signal still carries hellos"
+)
+
+
+@pytest.mark.parametrize(
+    "replayers",
+    [["replayer-0", "replayer-1"], pytest.param(["replayer-1"], marks=HELLOS_WITHOUT_SIGNAL)],
+)
+@run_in_event_loop
+async def test_a_cut_that_only_one_side_detects_is_known_on_the_other(tmp_path, replayers):
+    """Links 1 and 2 join the slices, and a router detects a failure only through its replayer."""
+    faults = tuple(Fault(FaultKind.LINK_DOWN, link, 0) for link in (1, 2))
+    async with LoopbackCluster(tmp_path, ALL_SERVERS[:4], faults) as cluster:
+        await cluster.install_plan()
+        for name in ALL_SERVERS[:4]:
+            await cluster.wait_for_state(name, lambda state: list_down_links(state) == [])
+        for name in replayers:
+            cluster.start_node(name)
+        await cluster.wait_for_state("router-2", lambda state: {1, 2} <= {*list_down_links(state)})
+        async with asyncio.timeout(liveness.MAX_HOLD_TIME_S):
+            await cluster.wait_for_state("router-0", lambda state: 2 in list_down_links(state))
 
 
 def test_a_duplicate_advertisement_is_not_decoded_again():
