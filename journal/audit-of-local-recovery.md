@@ -33,6 +33,11 @@ Takeovers took at most 6.7 s, also on two cores. A first run with TLS started no
 61% of the loss is the 1.65 s after the return of a router that has a quarter of all traffic: 0.8 s on the floor until its grants arrive, and then the other slices' replans.
 Nothing stalled. The same seconds would cost under 1% of a cycle of 300 s. The client also measured 94.8% of the optimum 15 s after a leader's fault.
 
+**Promise 5, seed 828.** Cycle 15 carried 75.7% of central, and 71.8% in the slices without a controller's fault. Six routers and two controllers had restarted from old disks, beside a paused router and a dead one.
+Routers 9 and 19 answered no controller for 8 s after their start. In cycle 3, router 14 took 6.3 s, and the client measured 83.9% of the optimum. Each had one neighbour that was starting too, and one that was paused.
+That is the condition under which c3681c55 multiplies the wait for a silent neighbour by `cpu_slowdown`, up to ten times. A group's start raises that factor itself on three cores.
+So this is probably a cost of that commit. The factor is not logged, and no run without the commit was made. A fix could exempt a neighbour that other routers already advertise as down.
+
 **Promise 5, with commands.** Four of the five cycles had static shares (92.5 to 95.0%). The worst one had a full disk, which kept a returned router's allowance at 0 for 24 s, and the next bug.
 
 **A failure that one side detects stays unknown to the other.** A replayer was paused when all links of router 2 failed, so two of its neighbours never lost their signal.
