@@ -69,4 +69,7 @@ The other figures predate that fix. `demo-step` on seed 101 settles in 35 s (0.5
 | Scatter only inside the provisioned share | 94.3% | 92.3% | passes |
 | The scatter is part of the margin (chosen) | 95.4% | 97.2% | passes |
 
-These three networks were used for tuning.
+Those networks were used for tuning. A new sweep on f129633f (42000 to 42999) has three misses: 42547 (95.0%), 42733 (94.0%) and 42973 (94.6%). They were not traced.
+
+`benchmarks.share_guarantee demo abilene-0.9` on 121e93ab, before these fixes, met every target: at least 98.6% of static shares in the worst cycle of an outage with reboots and 100.0% without,
+99.6% for the worst other slice, 98.4% toward a flooded site, and 100.0% in the worst cycle of fast traffic.

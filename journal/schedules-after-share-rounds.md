@@ -50,6 +50,7 @@ A faster challenge would avoid the revocation. It was not built, since the messa
 The checker let a running router become a time source at the instant at which it was connected to one. In 41002055 the connecting router crashed in that instant, and twice more within 0.13 s.
 No confirmed time crossed it. Later a router started with a wrong wall clock beside the supposed source, and neither could know which of them was right.
 Starting routers already had one round trip per connected router for this. No tolerance or deadline has changed.
+A second reader agreed: a router that never had the time cannot pass it on before a message has reached it, and the allowance is bounded.
 
 ## Left open
 
@@ -66,3 +67,17 @@ After the timeout of 3.5 s one router stepped back by 1 s, and so started over. 
 
 In 41005565 a router was in quarantine, and another had not reported, so the controller could grant it nothing. It sent that plan anyway, to renew the lease. The plan was delayed by 14 s, and by then the router used its safe plan.
 Not sending it would keep the safe plan reserved, and delay the bridge's extension. That trade-off was not measured.
+
+## The batches
+
+Each has 600 `--mixed` schedules from its first seed, and 60 with `--loans`. None of the latter had a violation, and no schedule exceeded a share.
+
+| Commit | First seed | Violations |
+| --- | --- | --- |
+| 07e8182a | 41000000 | 1 `floor` |
+| 2cec0f6b | 41001000 | 3 `floor` |
+| 2a79cf3e | 41002000 | 1 each of `floor`, `clock` and `containment` |
+| 1785dccb | 41003000 | 1 each of `floor` and `containment` |
+| d1dcefa7 | 41004000 | 4 `floor` |
+| 7c8c3a2d, with the fixes | 41005000 | 1 each of `continuity` and `containment` |
+| f129633f | 41006000 | none |

@@ -10,3 +10,8 @@ def test_a_network_with_classes_an_idle_site_and_a_shift_carries_95_percent():
 @pytest.mark.parametrize("seed", [40824, 40967])
 def test_a_network_with_classes_and_a_small_segment_depth_carries_95_percent(seed):
     assert min(simulate_network(seed).cycle_ratios) >= 0.95
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a cycle carries 94.0% of central")
+def test_a_small_network_with_classes_and_bursts_carries_95_percent():
+    assert min(simulate_network(42733).cycle_ratios) >= 0.95
