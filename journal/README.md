@@ -56,6 +56,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Rollout and recovery
 
+- [Recovery and the cycle against 0.5.0](recovery-against-0-5.md)
 - [One flooding tree, and groups that return at once](flooding-tree.md)
 - [Less traffic between controllers and routers](controller-traffic.md)
 - [The roofline of a cycle](cycle-roofline.md)

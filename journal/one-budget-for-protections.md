@@ -73,3 +73,73 @@ Those networks were used for tuning. A new sweep on f129633f (42000 to 42999) ha
 
 `benchmarks.share_guarantee demo abilene-0.9` on 121e93ab, before these fixes, met every target: at least 98.6% of static shares in the worst cycle of an outage with reboots and 100.0% without,
 99.6% for the worst other slice, 98.4% toward a flooded site, and 100.0% in the worst cycle of fast traffic.
+
+## The whole table
+
+The manual now has all 57 rows on 121e93ab, with three cycles each. Seven are under 99% of the optimum, all at 1.3 times the peak; `on-off-1.3` has 96.5%.
+The earlier table follows. Its runs were longer, so it is no side-by-side comparison. In it `safe-plans` has 97.55%, against 97.20% now, which was not traced.
+
+Its figures are of earlier releases, whose slices agreed by rounds of prices: the rows marked † of 0.5.0, and all others of 0.4.0.
+
+The ordinary day, the long outage and each Abilene week are simulated as up to 24 independent windows of 12 or
+84 cycles. Each window but the first starts two cycles early. Those cycles count only in the plan counts and the
+causes of loss.
+
+| workload | of offered | of optimum | worst cycle, of optimum | of central | worst cycle, of central | stretch | p1 satisfaction | starved pairs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| ordinary-day | 99.96% | 99.96% | 99.7% | 100.21% | 100.0% | 1.085 | 100% | 0 |
+| half-load | 99.99% | 99.99% | 99.9% | 100.02% | 100.0% | 1.058 | 100% | 0 |
+| peak † | 99.97% | 99.97% | 100.0% | 100.23% | 100.0% | 1.085 | 100% | 0 |
+| peak-1.15 | 99.91% | 99.91% | 99.9% | 100.57% | 99.9% | 1.092 | 98% | 0 |
+| peak-1.3 | 99.04% | 99.18% | 99.0% | 101.17% | 99.5% | 1.103 | 88% | 0 |
+| heavy-drift | 99.95% | 99.95% | 99.9% | 100.39% | 99.9% | 1.090 | 100% | 0 |
+| heavy-drift-1.15 | 99.80% | 99.83% | 99.8% | 100.90% | 99.8% | 1.099 | 97% | 0 |
+| heavy-drift-1.3 † | 97.46% | 98.43% | 98.2% | 101.07% | 98.7% | 1.110 | 32% | 0 |
+| site-surge | 99.64% | 99.92% | 99.9% | 100.26% | 99.9% | 1.087 | 96% | 0 |
+| site-surge-1.15 | 99.05% | 99.80% | 99.7% | 100.53% | 99.8% | 1.092 | 88% | 0 |
+| site-surge-1.3 | 97.70% | 99.18% | 99.0% | 101.33% | 99.8% | 1.101 | 33% | 0 |
+| region-shift | 99.93% | 99.93% | 99.9% | 100.55% | 99.9% | 1.088 | 99% | 0 |
+| region-shift-1.15 | 98.34% | 99.60% | 99.5% | 100.93% | 100.0% | 1.098 | 50% | 0 |
+| region-shift-1.3 | 94.98% | 98.64% | 98.4% | 101.20% | 99.7% | 1.115 | 19% | 0 |
+| slice-shift | 97.96% | 99.40% | 99.1% | 100.68% | 99.7% | 1.099 | 57% | 0 |
+| slice-shift-1.15 | 94.24% | 98.98% | 98.9% | 100.83% | 99.8% | 1.104 | 21% | 0 |
+| slice-shift-1.3 † | 90.79% | 99.00% | 98.7% | 101.77% | 100.6% | 1.106 | 18% | 0 |
+| uniform | 99.99% | 99.99% | 100.0% | 99.99% | 100.0% | 1.086 | 100% | 0 |
+| own-high | 99.99% | 99.99% | 100.0% | 100.10% | 100.1% | 1.092 | 100% | 0 |
+| own-low | 99.98% | 99.98% | 100.0% | 99.98% | 100.0% | 1.082 | 100% | 0 |
+| slice-bias | 99.99% | 99.99% | 100.0% | 99.99% | 100.0% | 1.086 | 100% | 0 |
+| bundle-failures | 99.97% | 99.97% | 100.0% | 100.25% | 100.0% | 1.083 | 100% | 0 |
+| safe-plans | 97.55% | 97.55% | 97.4% | 97.82% | 97.6% | 1.097 | 63% | 0 |
+| long-outage | 97.38% | 97.38% | 96.2% | 97.68% | 96.9% | 1.097 | 61% | 0 |
+| longhaul | 99.98% | 99.98% | 100.0% | 99.98% | 100.0% | 1.122 | 100% | 0 |
+| longhaul-failures | 95.16% | 99.91% | 99.8% | 100.17% | 100.0% | 1.213 | 60% | 0 |
+| demo † | 98.05% | 99.88% | 99.4% | 100.30% | 99.9% | 1.077 | 96% | 0 |
+| abilene-0.3 | 100.00% | 100.00% | 99.1% | 100.01% | 99.9% | 1.001 | 100% | 0 |
+| abilene-0.6 | 99.96% | 99.99% | 98.5% | 100.04% | 99.5% | 1.009 | 100% | 0 |
+| abilene-0.9 | 97.55% | 99.72% | 96.9% | 100.10% | 97.7% | 1.019 | 87% | 0 |
+| rf1755 | 99.94% | 99.94% | 99.8% | 100.21% | 100.0% | 1.062 | 100% | 0 |
+| rf6461 | 99.96% | 99.96% | 99.9% | 100.00% | 99.9% | 1.025 | 100% | 0 |
+| cogentco | 99.99% | 99.99% | 100.0% | 99.99% | 100.0% | 1.091 | 100% | 0 |
+| uscarrier | 99.96% | 99.96% | 99.9% | 99.96% | 99.9% | 1.073 | 99% | 0 |
+| interoute | 99.77% | 99.77% | 99.7% | 99.87% | 99.7% | 1.096 | 100% | 0 |
+| uninett2010 | 99.98% | 99.98% | 99.9% | 99.98% | 99.9% | 1.038 | 100% | 0 |
+| ring † | 99.95% | 99.95% | 99.7% | 99.95% | 99.7% | 1.000 | 100% | 0 |
+| conduit-cut † | 100.00% | 100.00% | 100.0% | 100.00% | 100.0% | 1.110 | 100% | 0 |
+| fluctuation | 99.95% | 99.95% | 99.9% | 99.99% | 100.0% | 1.085 | 99% | 0 |
+| fluctuation-1.3 † | 98.66% | 98.86% | 98.7% | 99.53% | 99.4% | 1.103 | 85% | 0 |
+| step | 99.81% | 99.85% | 99.5% | 99.98% | 99.9% | 1.086 | 97% | 0 |
+| step-1.3 † | 97.38% | 98.60% | 98.0% | 99.88% | 99.5% | 1.101 | 57% | 0 |
+| on-off | 99.32% | 99.32% | 99.2% | 100.07% | 100.0% | 1.091 | 90% | 0 |
+| on-off-1.3 | 95.78% | 96.58% | 96.3% | 100.40% | 100.0% | 1.109 | 61% | 0 |
+| cuts | 99.95% | 99.95% | 99.9% | 99.99% | 100.0% | 1.085 | 99% | 0 |
+| cuts-1.3 | 98.47% | 98.93% | 98.8% | 99.64% | 99.5% | 1.105 | 74% | 0 |
+| longhaul-fluctuation | 99.98% | 99.98% | 100.0% | 99.98% | 100.0% | 1.121 | 100% | 0 |
+| longhaul-step | 99.72% | 99.77% | 99.5% | 99.85% | 99.7% | 1.124 | 98% | 0 |
+| longhaul-burst | 99.90% | 99.91% | 99.8% | 99.96% | 99.9% | 1.120 | 99% | 0 |
+| longhaul-on-off | 99.63% | 99.63% | 99.6% | 99.74% | 99.7% | 1.119 | 95% | 0 |
+| longhaul-cuts | 95.17% | 99.91% | 99.8% | 100.05% | 100.0% | 1.142 | 52% | 0 |
+| demo-fluctuation † | 97.96% | 99.94% | 99.8% | 100.11% | 100.0% | 1.052 | 98% | 0 |
+| demo-step † | 97.94% | 99.94% | 99.8% | 100.11% | 100.0% | 1.052 | 98% | 0 |
+| demo-burst † | 93.83% | 99.82% | 99.6% | 100.31% | 100.0% | 1.087 | 92% | 0 |
+| demo-on-off † | 95.74% | 99.64% | 99.4% | 100.27% | 100.2% | 1.072 | 91% | 0 |
+| demo-cuts † | 81.62% | 99.69% | 99.3% | 102.84% | 100.0% | 1.187 | 60% | 0 |

@@ -81,3 +81,4 @@ Each has 600 `--mixed` schedules from its first seed, and 60 with `--loans`. Non
 | d1dcefa7 | 41004000 | 4 `floor` |
 | 7c8c3a2d, with the fixes | 41005000 | 1 each of `continuity` and `containment` |
 | f129633f | 41006000 | none |
+| a1774ada, the last change of the source | 41007000 | 1 `clock` (seed 41007409), not traced |
