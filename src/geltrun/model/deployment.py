@@ -11,6 +11,7 @@ from geltrun.model.classes import LatencyBound
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, Routing
+from geltrun.model.policy import NO_POLICY, ArcCeilings, OperatorPolicy
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import DemandEstimate, Demands
 
@@ -25,6 +26,14 @@ class Network:
     max_segment_depth: int
     max_policy_count: int  # per router and class
     latency_bound: LatencyBound | UnsetType = UNSET  # set only if the deployment has classes
+    operator_policy: OperatorPolicy | UnsetType = UNSET  # set only if it has a rule
+
+    def get_operator_policy(self) -> OperatorPolicy:
+        return self.operator_policy or NO_POLICY
+
+    @property
+    def arc_ceilings(self) -> ArcCeilings:
+        return self.get_operator_policy().compute_ceilings(self.topology)
 
     @property
     def has_classes(self) -> bool:

@@ -44,6 +44,8 @@ class Topology:
     # By link, from link_target to link_source, where it differs from link_capacity_gbps.
     reverse_capacity_gbps: dict[int, float] | UnsetType = UNSET
     routers: Routers | UnsetType = UNSET
+    link_tags: dict[str, tuple[int, ...]] | UnsetType = UNSET  # the links of each tag
+    site_tags: dict[str, tuple[int, ...]] | UnsetType = UNSET  # the sites of each tag
 
     @property
     def site_count(self) -> int:
@@ -229,9 +231,18 @@ class Topology:
             raise InputError(f"shared-risk group {group_name!r} is not in the topology")
         return self.group_links[group_name]
 
+    def find_tagged_links(self, tags: Iterable[str]) -> BoolArray:
+        """Return for each link whether it has one of ``tags``."""
+        return _select_tagged(self.link_tags or {}, tags, self.link_count)
+
+    def find_tagged_sites(self, tags: Iterable[str]) -> BoolArray:
+        """Return for each site whether it has one of ``tags``."""
+        return _select_tagged(self.site_tags or {}, tags, self.site_count)
+
     def is_same_network(self, other: "Topology") -> bool:
-        """Shared-risk groups and circuit IDs may differ, because they change no site or link."""
+        """Shared-risk groups, circuit IDs and tags may differ: they change no site or link."""
         renamed = replace(self, risk_groups=other.risk_groups, circuit_ids=other.circuit_ids)
+        renamed = replace(renamed, link_tags=other.link_tags, site_tags=other.site_tags)
         return compute_digest(renamed) == compute_digest(other)
 
     def has_same_arcs(self, other: "Topology") -> bool:
@@ -313,6 +324,14 @@ class Topology:
     def _sum_by_arc(self, value: FloatArray) -> FloatArray:
         """``value`` is [link, direction]."""
         return sum_by_index(self.link_arcs.ravel(), value.ravel(), self.arc_count)
+
+
+def _select_tagged(
+    indexes_by_tag: dict[str, tuple[int, ...]], tags: Iterable[str], count: int
+) -> BoolArray:
+    is_tagged = np.zeros(count, bool)
+    is_tagged[[index for tag in tags for index in indexes_by_tag.get(tag, ())]] = True
+    return is_tagged
 
 
 def compute_utilization(load_gbps: FloatArray, capacity_gbps: FloatArray) -> FloatArray:

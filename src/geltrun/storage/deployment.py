@@ -30,8 +30,8 @@ from geltrun.model.plan import Allowance, Routing
 from geltrun.storage.files import read_file, sync_path
 from geltrun.storage.run_directory import read_json, write_json
 
-# Version 2 adds traffic classes, and version 3 several routers per site. A deployment is written
-# as the lowest version that can hold it.
+# Version 2 adds traffic classes, and version 3 several routers per site, tags and the operator's
+# policy. A deployment is written as the lowest version that can hold it.
 FORMAT_VERSION = 3
 MANIFEST_NAME = "manifest.json"
 PART_SUFFIX = ".msgpack.zst"
@@ -207,7 +207,8 @@ def _encode_part(part: object) -> bytes:
 
 
 def _select_format_version(network: Network) -> int:
-    if network.topology.has_routers:
+    topology = network.topology
+    if topology.has_routers or topology.link_tags or topology.site_tags or network.operator_policy:
         return 3
     return 2 if network.has_classes or network.topology.reverse_capacity_gbps else 1
 

@@ -1,6 +1,6 @@
 """Compute a deployment from a topology and its traffic history. Equal inputs give equal output."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import joblib
 import numpy as np
@@ -12,6 +12,7 @@ from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Deployment, Network, PlanningModel
 from geltrun.model.errors import InputError
 from geltrun.model.ingress import IngressPairs, compute_ingress_fractions
+from geltrun.model.policy import NO_POLICY, OperatorPolicy
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, TrafficSeries
 from geltrun.solver.paths import compute_distances
@@ -57,6 +58,7 @@ class ProvisionSettings:
     worker_count: int | None = None  # None: one per core. It does not affect the result
     show_progress: bool = False  # on standard error
     latency_bound: LatencyBound = DEFAULT_LATENCY_BOUND  # applies if the history has classes
+    operator_policy: OperatorPolicy = NO_POLICY
 
 
 def provision_deployment(
@@ -78,6 +80,7 @@ def provision_deployment(
     max_policy_count = max(2 * topology.site_count, MIN_POLICY_COUNT)
     bound = settings.latency_bound if has_classes else UNSET
     network = Network(topology, settings.slice_count, router_slice, depth, max_policy_count, bound)
+    network = replace(network, operator_policy=settings.operator_policy or UNSET)
     load_gbps = compute_group_load(reference, router_slice[forecast.source], settings.slice_count)
     model = PlanningModel(
         forecast,
