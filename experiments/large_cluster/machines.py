@@ -1,0 +1,82 @@
+"""The inventory of the drill on many machines, and the collection of their logs."""
+
+import csv
+import itertools
+import json
+import shutil
+import tarfile
+from collections import defaultdict
+from concurrent.futures import ThreadPoolExecutor
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from pathlib import Path
+from urllib.request import urlopen
+
+import numpy as np
+
+from experiments.large_cluster.drill import REGION_COUNT, assign_regions
+from geltrun.model.deployment import Network
+from geltrun.model.node import Role
+from geltrun.node.inventory import list_nodes
+
+FIRST_PORT, LOG_PORT = 7000, 6999
+DOWNLOAD_THREAD_COUNT, DOWNLOAD_TIMEOUT_S = 16, 60
+
+
+def write_inventory(network: Network, hosts_path: Path, data_root: str, path: Path) -> None:
+    """``hosts_path`` has rows of ``host,region,role``. Hosts of a region and role take turns.
+
+    A leader is in the region with most of its routers, and its standby in the next one.
+    Replayers stand for the users, so their hosts have no region and take no fault.
+    """
+    hosts = defaultdict(list)
+    with hosts_path.open() as file:
+        for row in csv.DictReader(file):
+            hosts[row["role"], row["region"]].append(row["host"])
+    turns = {key: itertools.cycle(names) for key, names in hosts.items()}
+    ports = defaultdict(lambda: itertools.count(FIRST_PORT))
+    router_region, rows = assign_regions(network.topology), []
+    for node in list_nodes(network, controllers_per_slice=2):
+        region = ""
+        if node.role is Role.ROUTER:
+            region = router_region[node.index]
+        elif node.role is Role.CONTROLLER:
+            counts = np.bincount(router_region[network.site_slice == node.index])
+            region = (counts.argmax() + node.instance) % REGION_COUNT
+        host = next(turns[node.role.value, str(region)])
+        rows.append([node, host, next(ports[host]), f"{data_root}/{node}"])
+    with path.open("w", newline="") as file:
+        csv.writer(file).writerows([["node", "host", "port", "data_directory"], *rows])
+
+
+def serve_logs(cluster_directory: Path) -> None:
+    """Answer one request with an archive of this machine's logs. There is no authentication."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(200)
+            self.end_headers()
+            with tarfile.open(fileobj=self.wfile, mode="w|", bufsize=2**20) as archive:
+                archive.add(cluster_directory / "logs", "logs")
+
+    with HTTPServer(("", LOG_PORT), Handler) as server:
+        server.handle_request()
+
+
+def collect_logs(cluster_directory: Path, output_directory: Path) -> None:
+    """Copy ``cluster_directory`` with the logs of every host that runs ``serve_logs``."""
+
+    def download_logs(host: str) -> None:
+        with (
+            urlopen(f"http://{host}:{LOG_PORT}", timeout=DOWNLOAD_TIMEOUT_S) as response,
+            tarfile.open(fileobj=response, mode="r|", bufsize=2**20) as archive,
+        ):
+            archive.extractall(output_directory, filter="data")
+
+    shutil.copytree(cluster_directory, output_directory, dirs_exist_ok=True)
+    (output_directory / "logs").mkdir(exist_ok=True)
+    entries = json.loads((cluster_directory / "inventory.json").read_text())["entries"]
+    hosts = sorted({entry["host"] for entry in entries.values()})
+    with ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT) as executor:
+        futures = {host: executor.submit(download_logs, host) for host in hosts}
+    if errors := {host: error for host, each in futures.items() if (error := each.exception())}:
+        raise SystemExit(f"no logs from {len(errors)} of {len(hosts)} hosts: {errors}")
