@@ -16,7 +16,7 @@ from tabulate import tabulate
 
 from benchmarks.workloads import REGION_BOUNDARY_LONGITUDES, build_workload
 from geltrun.lab.evaluation.baselines import replay_central
-from geltrun.model.traffic import Demands
+from geltrun.model.traffic import Demands, match_pairs
 from geltrun.solver.throughput import maximize_throughput
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from geltrun.te.provision.reference import solve_reference_routing
@@ -93,7 +93,8 @@ def compute_baselines(workload, seed, case):
         maximize_throughput(topology, case.capacity_gbps, demands, gap_tolerance=GAP_TOLERANCE)
         for demands in (case.demands, case.previous_demands)
     )
-    central_gbps = replay_central(central, case.demands, case.capacity_gbps).sum()
+    pair = match_pairs(case.demands.source, case.demands.target, central.demands)
+    central_gbps = replay_central(central, case.demands, case.capacity_gbps, pair).sum()
     return np.array([optimum.upper_bound_gbps, central_gbps])
 
 
@@ -129,7 +130,7 @@ def provision_scenario(scenario, **settings):
 
 def solve_reference(deployment):
     network, forecast = deployment.network, deployment.planning_model.forecast
-    return solve_reference_routing(network.topology, forecast, 4, network.max_segment_depth)
+    return solve_reference_routing(network.topology, forecast, 4, network.build_path_constraints())
 
 
 def run_variants(description, measure_variant, variants):

@@ -85,7 +85,9 @@ def test_candidates_and_last_hop_paths_end_at_the_first_router_of_the_site(seed)
     topology, constraints = generate_topology(rng), PathConstraints(max_hops=4)
     weight = rng.choice([0, 1, 9, 30], topology.arc_count).astype(float)
     rows = enumerate_paths(topology, weight < np.inf, constraints)
-    diverse = convert_to_lists(find_diverse_paths(topology, weight, SOURCE, TARGET, 4, 4))
+    diverse = convert_to_lists(
+        find_diverse_paths(topology, weight, SOURCE, TARGET, 4, PathConstraints(4))
+    )
     for paths, found in zip(rows, diverse, strict=True):
         assert bool(found) == bool(paths)
         assert all(path in paths for path in found)

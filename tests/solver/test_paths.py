@@ -25,7 +25,7 @@ def test_searches_agree_with_enumeration(seed, max_hops):
     arguments = topology, weight, SOURCE, TARGET
     distance = compute_distances(*arguments, PathConstraints(max_hops))
     shortest = convert_to_lists(find_shortest_paths(*arguments, PathConstraints(max_hops)))
-    diverse = convert_to_lists(find_diverse_paths(*arguments, 4, max_hops))
+    diverse = convert_to_lists(find_diverse_paths(*arguments, 4, PathConstraints(max_hops)))
     for demand, paths in enumerate(enumerate_paths(topology, weight < np.inf, max_hops)):
         if not paths:
             assert shortest[demand] == diverse[demand] == []
@@ -76,7 +76,7 @@ def test_candidates_include_the_long_way_around_a_ring():
     ring = build_topology([(site, (site + 1) % 51, 1, min(site, 1)) for site in range(51)])
     arguments = ring, ring.arc_latency_ms, np.array([0]), np.array([1]), 4
     assert np.diff(find_diverse_paths(*arguments).path_offset).tolist() == [1, 50]
-    assert np.diff(find_diverse_paths(*arguments, max_hops=49).path_offset).tolist() == [1]
+    assert np.diff(find_diverse_paths(*arguments, PathConstraints(49)).path_offset).tolist() == [1]
 
 
 def test_candidates_are_disjoint_in_a_full_mesh_without_latency():

@@ -7,6 +7,7 @@ import pytest
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import ControllerConfig, Network, PlanningModel
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import DemandEstimate, Demands
 from geltrun.router.headend import fit_policies
@@ -43,7 +44,7 @@ def build_config(topology, estimate, path_count=1, max_segment_depth=8):
         forecast.source,
         forecast.target,
         path_count,
-        max_segment_depth,
+        PathConstraints(max_segment_depth),
     )
     network = Network(topology, 1, np.zeros(topology.site_count, int), max_segment_depth, 100)
     model = PlanningModel(forecast, estimate.log_deviation, paths, np.ones(arc_count, bool))

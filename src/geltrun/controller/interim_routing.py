@@ -4,28 +4,33 @@ The headend fits it to its traffic. It must be ready before numba has loaded, so
 See journal/late-first-start.md.
 """
 
+from collections.abc import Sequence
+from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
 from msgspec import UNSET
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
-from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, ClassArray, TrafficClass
+from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.deployment import ControllerConfig, Network
 from geltrun.model.limits import PREFERRED_PATHS_PER_POLICY
 from geltrun.model.link_state import LinkState
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import PolicyTable, Routing
 from geltrun.model.topology import Topology
+from geltrun.model.traffic import Demands, expand_classes
 
 UNSEEN_RATE_GBPS = 0.001  # the initial rate limit of a pair that the forecast lacks
 
 
 def build_interim_routing(config: ControllerConfig, router: int, drains: LinkState) -> Routing:
     """A pair without a usable candidate, as after a change of circuits, gets a shortest path."""
-    model, topology = config.planning_model, config.network.topology
-    allowance = config.safe_allowances[router]
-    constraints = config.network.build_path_constraints(drains.drained_sites)
+    model, network, topology = config.planning_model, config.network, config.network.topology
+    allowance, constraints = (
+        config.safe_allowances[router],
+        network.build_path_constraints(drains.drained_sites),
+    )
     is_live = topology.compute_arc_capacity(drains.drained_links) > 0
     is_live &= constraints.find_transit_routers(topology, router)[topology.arc_tail]
     is_live &= constraints.find_egress_routers(topology)[topology.arc_head]
@@ -33,52 +38,91 @@ def build_interim_routing(config: ControllerConfig, router: int, drains: LinkSta
 
     pairs = np.flatnonzero(model.forecast.source == router)
     targets, candidates = model.forecast.target[pairs], model.paths.select_demands(pairs)
-    candidates = candidates.select_paths(~constraints.find_violating_paths(topology, candidates))
+    is_violating = replace(constraints, exclusions=()).find_violating_paths(topology, candidates)
+    candidates = candidates.select_paths(~is_violating)
+    fraction = (
+        np.ones((1, len(pairs)))
+        if model.class_fraction is UNSET
+        else model.class_fraction[:, pairs]
+    )
+    rate_gbps = np.full((topology.site_count, len(fraction)), UNSEEN_RATE_GBPS)
+    rate_gbps[targets] = (model.forecast.rate_gbps[pairs] * fraction).T
+
+    policies = list_policy_pairs(topology, router, model.class_fraction is not UNSET)
+    is_interactive = policies.pair_class == TrafficClass.INTERACTIVE
+    policy_paths: dict[int, list[list[int]]] = {}
+    for members, is_excluded in constraints.group_by_exclusions(
+        topology, policies.source, policies.target, policies.traffic_class
+    ):
+        permitted = candidates.select_paths(candidates.sum_along_paths(1.0 * is_excluded) == 0)
+        masks = is_usable & ~is_excluded, is_live & ~is_excluded
+        site_paths = _complete_candidates(network, router, targets, permitted, masks)
+        fastest_paths = {}
+        if is_interactive[members].any():
+            latency_ms, depth = topology.arc_latency_ms, network.max_segment_depth
+            fastest_paths = ShortestPaths(
+                topology, router, latency_ms, masks[0], depth
+            ).list_site_paths()
+        for index, target in zip(members.tolist(), policies.target[members].tolist(), strict=True):
+            if target in site_paths:
+                first = (
+                    [fastest_paths[target]]
+                    if is_interactive[index] and target in fastest_paths
+                    else []
+                )
+                policy_paths[index] = first + [
+                    path for path in site_paths[target] if path not in first
+                ]
+    kept = np.array(sorted(policy_paths), np.intp)
+    paths = PathSet.from_lists([policy_paths[index][:PREFERRED_PATHS_PER_POLICY] for index in kept])
+    policies = policies.select_pairs(kept)
+    is_bounded = _find_bounded_paths(network, policies, paths, is_usable)
+    weight = (is_bounded | ~is_interactive[kept][paths.path_demand]).astype(np.uint32)
+    table = PolicyTable(
+        policies.target, rate_gbps.take(kept), paths, weight, policies.traffic_class
+    )
+    return Routing(table, allowance)
+
+
+def list_policy_pairs(topology: Topology, router: int, has_classes: bool) -> Demands:
+    """Return a demand from ``router`` for each site and class, in the order of a policy table."""
+    count = topology.site_count
+    pairs = Demands(np.full(count, router), np.arange(count, dtype=np.int32), np.zeros(count))
+    return expand_classes(pairs, np.ones((CLASS_COUNT, count))) if has_classes else pairs
+
+
+def _complete_candidates(
+    network: Network,
+    router: int,
+    targets: IntArray,
+    candidates: PathSet,
+    masks: Sequence[BoolArray],
+) -> dict[int, list[list[int]]]:
+    """Return paths by site: the ``candidates``, and one inside each mask of arcs that has none."""
+    topology, depth = network.topology, network.max_segment_depth
     site_paths: dict[int, list[list[int]]] = {target: [] for target in targets.tolist()}
     for index, (start, end) in enumerate(pairwise(candidates.path_offset)):
         site_paths[targets[candidates.path_demand[index]]].append(
             candidates.arc[start:end].tolist()
         )
-    depth, hop_weight = config.network.max_segment_depth, np.ones(topology.arc_count)
-    for is_allowed in is_usable, is_live:
-        shortest = ShortestPaths(topology, router, hop_weight, is_allowed, depth)
+    for is_allowed in masks:
+        shortest = ShortestPaths(topology, router, np.ones(topology.arc_count), is_allowed, depth)
         for target, path in shortest.list_site_paths().items():
             if not any(is_allowed[each].all() for each in site_paths.setdefault(target, [])):
                 site_paths[target].insert(0, path)
-
-    endpoint = np.array(sorted(site_paths), np.int32)
-    fraction: FloatArray = np.ones((1, len(pairs)))
-    traffic_class: ClassArray = NO_CLASSES
-    if model.class_fraction is not UNSET:
-        fraction = model.class_fraction[:, pairs]
-        traffic_class = np.tile(np.arange(CLASS_COUNT, dtype=np.int8), len(endpoint))
-    rate_gbps = np.full((topology.site_count, len(fraction)), UNSEEN_RATE_GBPS)
-    rate_gbps[targets] = (model.forecast.rate_gbps[pairs] * fraction).T
-    limit_gbps, endpoint = rate_gbps[endpoint].ravel(), endpoint.repeat(len(fraction))
-    policy_paths = [site_paths[each] for each in endpoint.tolist()]
-    is_interactive: BoolArray = np.zeros(len(endpoint), bool)
-    if model.class_fraction is not UNSET:
-        is_interactive[TrafficClass.INTERACTIVE :: CLASS_COUNT] = True
-        fastest_paths = ShortestPaths(
-            topology, router, topology.arc_latency_ms, is_usable, depth
-        ).list_site_paths()
-        for index in np.flatnonzero(is_interactive).tolist():
-            if fastest := fastest_paths.get(int(endpoint[index])):
-                policy_paths[index] = [fastest, *(p for p in policy_paths[index] if p != fastest)]
-    paths = PathSet.from_lists([each[:PREFERRED_PATHS_PER_POLICY] for each in policy_paths])
-    is_bounded = _find_bounded_paths(config.network, paths, is_usable)
-    weight = (is_bounded | ~is_interactive[paths.path_demand]).astype(np.uint32)
-    return Routing(PolicyTable(endpoint, limit_gbps, paths, weight, traffic_class), allowance)
+    return site_paths
 
 
-def _find_bounded_paths(network: Network, paths: PathSet, is_usable: BoolArray) -> BoolArray:
+def _find_bounded_paths(
+    network: Network, pairs: Demands, paths: PathSet, is_usable: BoolArray
+) -> BoolArray:
     """Select the usable paths within the latency bound; all paths of a policy without any."""
     is_usable_path = paths.compute_path_minimum(is_usable.astype(np.float64)) > 0
     latency_ms = paths.sum_along_paths(network.topology.arc_latency_ms)
     latency_ms = np.where(is_usable_path, latency_ms, np.inf)
-    lowest_ms = np.full(paths.demand_count, np.inf)
-    np.minimum.at(lowest_ms, paths.path_demand, latency_ms)
-    return latency_ms <= network.compute_latency_bound(lowest_ms)[paths.path_demand]
+    lowest_ms = paths.compute_demand_minimum(latency_ms)
+    bound_ms = network.compute_latency_bound(lowest_ms, pairs.source, pairs.target)
+    return latency_ms <= bound_ms[paths.path_demand]
 
 
 class ShortestPaths:

@@ -161,13 +161,16 @@ def fit_routing(network: Network, routing: Routing, site: int) -> Routing | None
     is_kept = np.diff(paths.path_offset) <= network.max_segment_depth
     is_kept &= paths.rank_paths(-1.0 * policies.weight) < MAX_PATHS_PER_POLICY
     is_kept[paths.hop_path[(paths.arc < 0) | (paths.arc >= network.topology.arc_count)]] = False
+    has_known_endpoints = policies.endpoint.max(initial=0) < network.topology.site_count
+    is_kept[is_kept] = ~network.build_path_constraints().find_excluded_paths(
+        network.topology, paths.select_paths(is_kept), policies.traffic_class
+    )
     if not is_kept.all():
         kept, weight = paths.select_paths(is_kept), policies.weight[is_kept]
         if not np.diff(kept.demand_offset)[paths.path_demand].all():
             return None
         weight[(kept.sum_by_demand(1.0 * weight) == 0)[kept.path_demand]] = 1
         routing = Routing(replace(policies, paths=kept, weight=weight), routing.allowance)
-    has_known_endpoints = policies.endpoint.max(initial=0) < network.topology.site_count
     is_valid = has_known_endpoints and routing.policies.has_valid_paths(network.topology, site)
     return routing if is_valid else None
 

@@ -15,6 +15,8 @@ from geltrun.model.policy import NO_POLICY, ArcCeilings, OperatorPolicy
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import DemandEstimate, Demands
 
+_LATENCY_ROUNDING = 1e-12  # relative; a path's latency depends on the order of its summation
+
 
 @dataclass(frozen=True, eq=False)
 class Network:
@@ -47,11 +49,23 @@ class Network:
     def build_path_constraints(
         self, drained_routers: frozenset[int] = frozenset()
     ) -> PathConstraints:
-        return PathConstraints(self.max_segment_depth, drained_routers)
+        exclusions = self.get_operator_policy().exclusions
+        return PathConstraints(self.max_segment_depth, drained_routers, exclusions)
 
-    def compute_latency_bound(self, lowest_latency_ms: FloatArray) -> FloatArray:
-        """Return the bound of interactive traffic in ms, given each pair's lowest live latency."""
-        return (self.latency_bound or LatencyBound()).compute_max_latency(lowest_latency_ms)
+    def compute_latency_bound(
+        self, lowest_latency_ms: FloatArray, source: IntArray | int, target: IntArray
+    ) -> FloatArray:
+        """Return the bound of interactive traffic in ms, given each pair's lowest live latency.
+
+        If no path meets the operator's rule for a pair, its fastest path counts as within it.
+        """
+        bound_ms = (self.latency_bound or LatencyBound()).compute_max_latency(lowest_latency_ms)
+        if not (policy := self.get_operator_policy()).latency_bounds:
+            return bound_ms
+        site = self.topology.router_site[source]
+        rule_ms = policy.compute_pair_latency_bounds(self.topology)[site, target]
+        fastest_ms = (1 + _LATENCY_ROUNDING) * lowest_latency_ms
+        return np.where(np.isfinite(rule_ms), np.maximum(rule_ms, fastest_ms), bound_ms)
 
     def find_slice_sites(self, slice_index: int) -> list[int]:
         return [int(site) for site in np.flatnonzero(self.site_slice == slice_index)]

@@ -2,16 +2,22 @@
 
 No path transits a drained router, and none ends at one unless it can reach no other router of its
 target site. If all routers of a site are drained, they still relay the traffic that enters there.
+
+No path uses an arc that the operator excludes for its pair and class. So the classes of a pair are
+one demand of a solve only as far as they have equal exclusions: see ``merge_classes``.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, IntArray
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
+from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, ClassArray, select_classes
 from geltrun.model.paths import PathSet
+from geltrun.model.policy import ExcludedArcs, ExclusionRule, OperatorPolicy
 from geltrun.model.topology import Topology
+from geltrun.model.traffic import Demands, match_pairs, split_pair_keys
 
 NOT_DRAINED = -1
 
@@ -20,6 +26,10 @@ NOT_DRAINED = -1
 class PathConstraints:
     max_hops: int | None = None  # None: no limit
     drained_routers: frozenset[int] = frozenset()
+    exclusions: tuple[ExclusionRule, ...] = ()
+
+    def remove_hop_limit(self) -> "PathConstraints":
+        return replace(self, max_hops=None)
 
     def get_max_hops(self, topology: Topology) -> int:
         return topology.router_count if self.max_hops is None else int(self.max_hops)
@@ -67,9 +77,91 @@ class PathConstraints:
             is_violating[path[hop_group[hops] != hop_group[paths.path_offset[path]]]] = True
         return is_violating
 
-    def find_violating_paths(self, topology: Topology, paths: PathSet) -> BoolArray:
+    def compute_excluded_arcs(self, topology: Topology) -> ExcludedArcs:
+        return OperatorPolicy(exclusions=self.exclusions).compute_excluded_arcs(topology)
+
+    def group_by_exclusions(
+        self, topology: Topology, source: IntArray, target: IntArray, traffic_class: ClassArray
+    ) -> list[tuple[IntArray, BoolArray]]:
+        """Partition the demands. Return each part's ascending indexes and ``is_excluded[arc]``."""
+        if not (self.exclusions and len(source)):
+            return [(np.arange(len(source)), np.zeros(topology.arc_count, bool))]
+        excluded = self.compute_excluded_arcs(topology)
+        group = excluded.get_groups(topology.router_site.take(source), target, traffic_class)
+        return [
+            (np.flatnonzero(group == index), excluded.is_excluded[index])
+            for index in np.flatnonzero(np.bincount(group))
+        ]
+
+    def find_excluded_paths(
+        self, topology: Topology, paths: PathSet, traffic_class: ClassArray
+    ) -> BoolArray:
+        """Return the paths that use an excluded arc. ``traffic_class`` is by their demand."""
+        is_violating = np.zeros(paths.path_count, bool)
+        if self.exclusions:
+            excluded = self.compute_excluded_arcs(topology)
+            hops = np.flatnonzero(excluded.is_excluded.any(axis=0).take(paths.arc))
+            path = paths.hop_path.take(hops)
+            group = excluded.get_groups(
+                topology.router_site[topology.arc_tail[paths.arc[paths.path_offset[path]]]],
+                topology.arc_head_site[paths.arc[paths.path_offset[path + 1] - 1]],
+                select_classes(traffic_class, paths.path_demand[path]),
+            )
+            is_violating[path[excluded.is_excluded[group, paths.arc[hops]]]] = True
+        return is_violating
+
+    def separates_classes(self, topology: Topology) -> bool:
+        """Return whether two classes of any pair have different exclusions."""
+        return bool(self.exclusions) and _find_first_classes(self.exclusions, topology) is not None
+
+    def merge_classes(self, topology: Topology, demands: Demands) -> Demands:
+        """Sum the classes of each pair that have equal exclusions.
+
+        The result has classes only if ``separates_classes``. Each sum then has the highest class
+        with its exclusions, also if ``demands`` lacks that class.
+        """
+        if not (demands.has_classes and self.separates_classes(topology)):
+            return demands.merge_classes()
+        key, index = np.unique(
+            self.replace_classes(topology, demands).pair_keys, return_inverse=True
+        )
+        source, target, traffic_class = split_pair_keys(key)
+        rate_gbps = sum_by_index(index, demands.rate_gbps, len(key))
+        return Demands(source, target, rate_gbps, traffic_class)
+
+    def replace_classes(self, topology: Topology, demands: Demands) -> Demands:
+        """Give each demand the class of its sum in ``merge_classes``. Pairs may then repeat."""
+        if not self.exclusions or (first := _find_first_classes(self.exclusions, topology)) is None:
+            return replace(demands, traffic_class=NO_CLASSES)
+        source_site = topology.router_site.take(demands.source)
+        return replace(
+            demands, traffic_class=first[demands.pair_class, source_site, demands.target]
+        )
+
+    def find_merged_demands(
+        self, topology: Topology, demands: Demands, merged: Demands
+    ) -> IntArray:
+        """Return each demand's index in ``merged``, a result of ``merge_classes``, or -1."""
+        if merged.has_classes:
+            return self.replace_classes(topology, demands).find_pairs_in(merged)
+        return match_pairs(demands.source, demands.target, merged)
+
+    def compute_class_rates(
+        self, topology: Topology, demands: Demands, merged: Demands
+    ) -> FloatArray:
+        """Return ``rate_gbps[class, index in merged]`` of ``demands``."""
+        rate_gbps = np.zeros((CLASS_COUNT, len(merged.source)))
+        index = self.find_merged_demands(topology, demands, merged)
+        rate_gbps[demands.pair_class, index] = demands.rate_gbps
+        return rate_gbps
+
+    def find_violating_paths(
+        self, topology: Topology, paths: PathSet, traffic_class: ClassArray = NO_CLASSES
+    ) -> BoolArray:
         """Also select the paths that end at a drained router as a last resort."""
         is_violating = np.diff(paths.path_offset) > self.get_max_hops(topology)
+        if self.exclusions:
+            is_violating |= self.find_excluded_paths(topology, paths, traffic_class)
         if self.drained_routers:
             last_router = topology.arc_head.take(paths.arc.take(paths.path_offset[1:] - 1))
             is_violating |= ~self.find_egress_routers(topology).take(last_router)
@@ -78,6 +170,17 @@ class PathConstraints:
 
 
 NO_CONSTRAINTS = PathConstraints()
+
+
+@lru_cache(maxsize=4)
+def _find_first_classes(rules: tuple[ExclusionRule, ...], topology: Topology) -> IntArray | None:
+    """Return ``[class, source site, target site]``, the highest class with equal exclusions.
+
+    Return None if that is the same for all classes.
+    """
+    group = PathConstraints(exclusions=rules).compute_excluded_arcs(topology).group
+    first: IntArray = (group[:, None] == group).argmax(axis=0).astype(np.int8)
+    return first if first.any() else None
 
 
 @lru_cache(maxsize=4)

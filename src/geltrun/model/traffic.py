@@ -193,6 +193,13 @@ class DemandEstimate:
     log_deviation: FloatArray  # [pair], scale of log(true rate / estimated rate)
 
 
+def expand_classes(pairs: Demands, class_gbps: FloatArray) -> Demands:
+    """Return a demand for each positive ``class_gbps[class, pair]``."""
+    pair, pair_class = np.nonzero(class_gbps.T)
+    ends = pairs.source[pair], pairs.target[pair]
+    return Demands(*ends, class_gbps[pair_class, pair], pair_class.astype(np.int8))
+
+
 def compute_pair_keys(
     source: IntArray, target: IntArray, traffic_class: ClassArray = NO_CLASSES
 ) -> IntArray:

@@ -132,10 +132,12 @@ class PolicyFitter:
         limit_gbps = np.minimum(policies.rate_limit_gbps, budget_gbps.sum() + 1.0)
         if arc_latency_ms is not (traffic := self._traffic).arc_latency_ms:
             self._traffic = traffic = traffic._replace(arc_latency_ms=arc_latency_ms)
-        is_unbounded, unbounded_gbps = np.zeros(paths.path_count, bool), 0.0
+        is_bounded = is_unbounded = np.zeros(paths.path_count, bool)
+        unbounded_gbps = 0.0
         if policies.has_classes:
             is_unbounded = (policies.policy_class == TrafficClass.INTERACTIVE)[paths.path_demand]
-            is_unbounded &= ~_find_bounded_paths(traffic, budget_gbps, self._network)
+            is_bounded = is_unbounded & self._find_bounded_paths(budget_gbps)
+            is_unbounded &= ~is_bounded
             unbounded_gbps = float((demand_gbps[paths.path_demand] * self._split) @ is_unbounded)
         if is_within_budget and (demand_gbps <= limit_gbps).all() and not unbounded_gbps:
             return policies
@@ -143,7 +145,9 @@ class PolicyFitter:
         budget_gbps = budget_gbps * USABLE_FRACTION
         admitted_gbps = np.minimum(demand_gbps, limit_gbps)
         if policies.has_classes:
-            flow_gbps = self._route_by_class(traffic, budget_gbps, admitted_gbps, unbounded_gbps)
+            flow_gbps = self._route_by_class(
+                traffic, budget_gbps, admitted_gbps, is_bounded, unbounded_gbps
+            )
         else:
             flow_gbps = route_traffic(traffic, demand_gbps, admitted_gbps, budget_gbps)
         if is_within_budget and not self._is_improvement(
@@ -179,18 +183,30 @@ class PolicyFitter:
         raised_gbps = round_down((1 + growth) * limit_gbps, HEADROOM_BIT_COUNT)
         return replace(policies, rate_limit_gbps=np.maximum(limit_gbps, raised_gbps))
 
+    def _find_bounded_paths(self, budget_gbps: FloatArray) -> BoolArray:
+        """Return the live paths that are within the latency bound of interactive traffic."""
+        # A policy has its pair's lowest-latency path. After a failure its best live path stands in.
+        paths, is_live = self._paths, self._paths.compute_path_minimum(budget_gbps) > 0
+        latency_ms = paths.sum_along_paths(self._traffic.arc_latency_ms)
+        bound_ms = paths.compute_demand_minimum(np.where(is_live, latency_ms, np.inf))
+        if network := self._network:
+            headend = network.topology.arc_tail.item(self.policies.paths.arc[0])
+            bound_ms = network.compute_latency_bound(bound_ms, headend, self.policies.endpoint)
+        return is_live & (latency_ms <= paths.repeat_by_path(bound_ms))
+
     def _route_by_class(
         self,
         traffic: Traffic,
         budget_gbps: FloatArray,
         admitted_gbps: FloatArray,
+        is_bounded: BoolArray,
         unbounded_gbps: float,
     ) -> FloatArray:
         policy_class = self.policies.policy_class
         interactive_gbps = admitted_gbps @ (policy_class == TrafficClass.INTERACTIVE)
         max_margin = MAX_MARGIN_COST * admitted_gbps.sum() / (interactive_gbps + EPSILON_GBPS)
         margin = min(INTERACTIVE_MARGIN, float(max_margin))
-        route = partial(_route_classes, traffic, policy_class, budget_gbps, self._network, margin)
+        route = partial(_route_classes, traffic, policy_class, budget_gbps, is_bounded, margin)
         flow_gbps = route(keeps_detours=False)
         min_gain_gbps = MIN_DETOUR_GAIN * unbounded_gbps
         if unbounded_gbps and _compute_loss(traffic, flow_gbps) > min_gain_gbps:
@@ -232,18 +248,6 @@ def _select_policies(traffic: Traffic, is_selected: BoolArray) -> Traffic:
     return Traffic(paths, split, traffic.arc_latency_ms, traffic.demand_gbps[is_selected])
 
 
-def _find_bounded_paths(
-    traffic: Traffic, budget_gbps: FloatArray, network: Network | None
-) -> BoolArray:
-    """Return the live paths that are within the latency bound of interactive traffic."""
-    # A policy has its pair's lowest-latency path. After a failure its best live path stands in.
-    paths, is_live = traffic.paths, traffic.paths.compute_path_minimum(budget_gbps) > 0
-    latency_ms = paths.sum_along_paths(traffic.arc_latency_ms)
-    lowest_ms = paths.compute_demand_minimum(np.where(is_live, latency_ms, np.inf))
-    bound_ms = network.compute_latency_bound(lowest_ms) if network else lowest_ms
-    return is_live & (latency_ms <= paths.repeat_by_path(bound_ms))
-
-
 def _compute_loss(traffic: Traffic, flow_gbps: FloatArray) -> float:
     return float(
         np.maximum(traffic.demand_gbps - traffic.paths.sum_by_demand(flow_gbps), 0.0).sum()
@@ -254,7 +258,7 @@ def _route_classes(
     traffic: Traffic,
     policy_class: IntArray,
     budget_gbps: FloatArray,
-    network: Network | None,
+    is_bounded: BoolArray,
     margin: float,
     keeps_detours: bool,
 ) -> FloatArray:
@@ -262,7 +266,7 @@ def _route_classes(
     interactive, default, bulk = (
         _select_policies(traffic, policy_class == each) for each in TrafficClass
     )
-    is_bounded = _find_bounded_paths(interactive, budget_gbps, network)
+    is_bounded = is_bounded[(policy_class == TrafficClass.INTERACTIVE)[traffic.paths.path_demand]]
     is_allowed = is_bounded | (keeps_detours & (interactive.split > 0))
     interactive_gbps = _route_interactive(interactive, budget_gbps, is_allowed)
     budget_gbps = compute_spare(interactive.paths, interactive_gbps, budget_gbps)

@@ -5,7 +5,6 @@ adds a penalty to all of its arcs, so an unavoidable risk does not prevent avoid
 search is A* from the routers of the target site, guided by one shortest path tree per source.
 """
 
-from dataclasses import replace
 from functools import lru_cache
 from typing import NamedTuple
 
@@ -58,15 +57,16 @@ def find_backup_paths(
     primaries: PathSet,
     path_count: IntArray,
     constraints: PathConstraints,
-) -> PathSet:
+) -> CompiledPathSet:
     """Return ``path_count[demand]`` paths, which repeat a path if there is no other.
 
     A demand has at most one primary. It has a finite weight and satisfies ``constraints``.
+    The caller applies the exclusions, with ``search_by_exclusions``.
     """
     primaries, router_count = compile_paths(primaries), topology.router_count
     source = topology.arc_tail.take(primaries.arc.take(primaries.path_offset[:-1]))
     sources, source_row = compact_indexes(source)
-    unlimited = replace(constraints, max_hops=None)
+    unlimited = constraints.remove_hop_limit()
     distance = compute_router_distances(topology, arc_weight, sources, unlimited)
     hop_distance = _count_hops(
         topology, np.isfinite(arc_weight).tobytes(), tuple(sources.tolist()), unlimited

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, select_rows, sum_by_index
+from geltrun.model.classes import NO_CLASSES, ClassArray
 from geltrun.model.paths import PathSet
 from geltrun.solver.compilation import compile_in_place, compile_kernel
 
@@ -132,9 +133,36 @@ def merge_flows(*flows: tuple[PathSet, FloatArray]) -> tuple[PathSet, list[Float
     ]
 
 
-def match_paths(paths: PathSet, reference: PathSet) -> IntArray:
-    """Return each path's index in ``reference``, or -1. The sets' demands may differ."""
-    first = _find_first_occurrences(_concatenate_keys(reference, paths))[reference.path_count :]
+def stack_paths(*path_sets: PathSet) -> CompiledPathSet:
+    """Return the demands of each set, followed by those of the next."""
+    return CompiledPathSet(
+        _concatenate_offsets([paths.demand_offset for paths in path_sets]),
+        _concatenate_offsets([paths.path_offset for paths in path_sets]),
+        np.concatenate([paths.arc for paths in path_sets], dtype=np.int32),
+    )
+
+
+def _concatenate_offsets(offsets: list[IntArray]) -> IntArray:
+    """Return the offsets of the rows of all ``offsets``, each of which starts at 0."""
+    starts = accumulate((int(offset[-1]) for offset in offsets), initial=0)
+    ends = [offset[1:] + start for offset, start in zip(offsets, starts, strict=False)]
+    return np.concatenate([np.zeros(1, np.int32), *ends], dtype=np.int32)
+
+
+def match_paths(
+    paths: PathSet,
+    reference: PathSet,
+    traffic_class: ClassArray = NO_CLASSES,
+    reference_class: ClassArray = NO_CLASSES,
+) -> IntArray:
+    """Return each path's index in ``reference``, or -1. The sets' demands may differ.
+
+    If both sets have a class by demand, only paths of equal classes match.
+    """
+    key = _concatenate_keys(reference, paths)
+    if traffic_class is not NO_CLASSES and reference_class is not NO_CLASSES:
+        key += np.append(reference_class[reference.path_demand], traffic_class[paths.path_demand])
+    first = _find_first_occurrences(key)[reference.path_count :]
     return (first + 1) * (first < reference.path_count) - 1
 
 

@@ -3,15 +3,18 @@
 ``arc_weight[arc]`` is non-negative, and ``inf`` on an arc that must not be used. A demand leads
 from the router ``source`` to the first router of the site ``target`` that its path reaches.
 Searches are fastest when equal sources are adjacent. A source in its target site, and an
-unreachable pair, get no path. No path visits a router twice.
+unreachable pair, get no path. No path visits a router twice. A demand's ``traffic_class`` selects
+its exclusions.
 """
 
+from collections.abc import Callable
 from dataclasses import replace
 from functools import lru_cache
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray, build_offsets, select_rows
+from geltrun.model.classes import NO_CLASSES, ClassArray
 from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
@@ -20,6 +23,7 @@ from geltrun.solver.compiled_paths import (
     MergedPaths,
     append_paths,
     compute_demand_minimum,
+    stack_paths,
 )
 from geltrun.solver.path_search import (
     Graph,
@@ -32,6 +36,8 @@ from geltrun.solver.path_search import (
 # A detour search overstates the remaining distance by this factor, which halves its time.
 HEURISTIC_FACTOR = 1.1
 
+DemandIndex = IntArray | slice
+
 
 def compute_distances(
     topology: Topology,
@@ -39,9 +45,10 @@ def compute_distances(
     source: IntArray,
     target: IntArray,
     constraints: PathConstraints = NO_CONSTRAINTS,
+    traffic_class: ClassArray = NO_CLASSES,
 ) -> FloatArray:
     """Return each demand's least path weight: 0 inside a site, ``inf`` if unreachable."""
-    return search_paths(topology, arc_weight, source, target, 0.0, constraints)[1]
+    return search_paths(topology, arc_weight, source, target, 0.0, constraints, traffic_class)[1]
 
 
 def compute_router_distances(
@@ -50,7 +57,7 @@ def compute_router_distances(
     sources: IntArray,
     constraints: PathConstraints = NO_CONSTRAINTS,
 ) -> FloatArray:
-    """Return ``distance[index in sources, router]``."""
+    """Return ``distance[index in sources, router]``. Exclusions are by pair, and do not apply."""
     _check_sources(topology, sources.astype(np.uint32))
     options = constraints.compute_drain_groups(topology), constraints.get_max_hops(topology)
     return search_distances(build_graph(topology, arc_weight), *options, sources.astype(np.int32))
@@ -85,10 +92,44 @@ def search_paths(
     target: IntArray,
     max_weight: FloatArray | float,
     constraints: PathConstraints = NO_CONSTRAINTS,
+    traffic_class: ClassArray = NO_CLASSES,
 ) -> tuple[CompiledPathSet, FloatArray]:
     """Return the shortest paths that weigh less than ``max_weight``, and every distance."""
-    targets = build_site_targets(topology, constraints)
-    return _search_targets(topology, arc_weight, source, target, targets, max_weight, constraints)
+    targets, distance = build_site_targets(topology, constraints), np.empty(len(source))
+
+    def search(weight: FloatArray, index: DemandIndex) -> CompiledPathSet:
+        limit = max_weight[index] if isinstance(max_weight, np.ndarray) else max_weight
+        paths, distance[index] = _search_targets(
+            topology, weight, source[index], target[index], targets, limit, constraints
+        )
+        return paths
+
+    pairs = source, target, traffic_class
+    return search_by_exclusions(topology, arc_weight, pairs, constraints, search), distance
+
+
+def search_by_exclusions(
+    topology: Topology,
+    arc_weight: FloatArray,
+    pairs: tuple[IntArray, IntArray, ClassArray],
+    constraints: PathConstraints,
+    search: Callable[[FloatArray, DemandIndex], CompiledPathSet],
+) -> CompiledPathSet:
+    """Call ``search`` for each set of demands with equal exclusions, and join the results.
+
+    It receives ``arc_weight`` with ``inf`` on the excluded arcs, and the indexes of the demands.
+    """
+    if not constraints.exclusions:
+        return search(arc_weight, slice(None))
+    groups = constraints.group_by_exclusions(topology, *pairs)
+    found = [
+        search(np.where(is_excluded, np.inf, arc_weight), index) for index, is_excluded in groups
+    ]
+    if len(found) == 1:
+        return found[0]
+    rank = np.empty(len(pairs[0]), np.intp)
+    rank[np.concatenate([index for index, _ in groups])] = np.arange(len(rank))
+    return stack_paths(*found).select_demands(rank)
 
 
 def find_paths_over_arcs(
@@ -98,7 +139,10 @@ def find_paths_over_arcs(
     last_arc: IntArray,
     constraints: PathConstraints,
 ) -> CompiledPathSet:
-    """Return each demand's shortest path that ends with ``last_arc``, unless that has a loop."""
+    """Return each demand's shortest path that ends with ``last_arc``, unless that has a loop.
+
+    The caller applies the exclusions, with ``search_by_exclusions``.
+    """
     prefix = replace(constraints, max_hops=constraints.get_max_hops(topology) - 1)
     tail, targets = topology.arc_tail.take(last_arc), _build_router_targets(topology.router_count)
     return _search_targets(topology, arc_weight, source, tail, targets, np.inf, prefix, last_arc)[0]
@@ -110,9 +154,29 @@ def find_diverse_paths(
     source: IntArray,
     target: IntArray,
     path_count: int,
-    max_hops: int | None = None,
+    constraints: PathConstraints = NO_CONSTRAINTS,
+    traffic_class: ClassArray = NO_CLASSES,
 ) -> PathSet:
     """Return up to ``path_count`` paths per demand that share few arcs, the shortest first."""
+    if constraints.drained_routers:
+        raise ValueError("constraints has drained_routers; expected none for diverse paths")
+
+    def search(weight: FloatArray, index: DemandIndex) -> CompiledPathSet:
+        ends = source[index], target[index]
+        return _search_diverse_paths(topology, weight, *ends, path_count, constraints.max_hops)
+
+    pairs = source, target, traffic_class
+    return search_by_exclusions(topology, arc_weight, pairs, constraints, search)
+
+
+def _search_diverse_paths(
+    topology: Topology,
+    arc_weight: FloatArray,
+    source: IntArray,
+    target: IntArray,
+    path_count: int,
+    max_hops: int | None,
+) -> CompiledPathSet:
     constraints, sites = PathConstraints(max_hops), np.arange(topology.site_count)
     shortest = find_shortest_paths(topology, arc_weight, source, target, constraints)
     is_usable = np.isfinite(arc_weight)
@@ -145,13 +209,16 @@ def add_priced_paths(
     target: IntArray,
     constraints: PathConstraints = NO_CONSTRAINTS,
     min_gain: float = 1e-3,
+    traffic_class: ClassArray = NO_CLASSES,
 ) -> MergedPaths:
     """Add each demand's shortest path where it improves on the demand's paths by ``min_gain``.
 
     ``arc_weight`` is the price plus the cost of an arc. ``min_gain`` must be positive.
     """
     threshold = compute_demand_minimum(paths, paths.sum_along_paths(arc_weight)) - min_gain
-    added = search_paths(topology, arc_weight, source, target, threshold, constraints)[0]
+    added, _ = search_paths(
+        topology, arc_weight, source, target, threshold, constraints, traffic_class
+    )
     return append_paths(paths, added)
 
 

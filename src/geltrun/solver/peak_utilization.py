@@ -12,6 +12,7 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.packing import fill_flows
+from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
 from geltrun.solver.paths import compute_distances
@@ -32,14 +33,18 @@ FILL_ROUND_COUNT = 10
 logger = logging.getLogger(__name__)
 
 
-def compute_least_peak_utilization(topology: Topology, demands: Demands) -> float:
+def compute_least_peak_utilization(
+    topology: Topology, demands: Demands, constraints: PathConstraints = NO_CONSTRAINTS
+) -> float:
     """Unreachable pairs are ignored."""
-    demands, capacity_gbps = demands.merge_classes(), topology.compute_arc_capacity()
-    rate_gbps = demands.rate_gbps
+    demands = constraints.merge_classes(topology, demands)
+    capacity_gbps, rate_gbps = topology.compute_arc_capacity(), demands.rate_gbps
 
     def compute_bound(price: FloatArray) -> float:
         arc_weight = np.where(capacity_gbps > 0, price, np.inf)
-        distance = compute_distances(topology, arc_weight, demands.source, demands.target)
+        distance = compute_distances(
+            topology, arc_weight, demands.source, demands.target, constraints, demands.traffic_class
+        )
         demand_cost = float(rate_gbps @ np.nan_to_num(distance, posinf=0))
         return demand_cost and demand_cost / float(price @ capacity_gbps)
 
@@ -51,7 +56,7 @@ def compute_least_peak_utilization(topology: Topology, demands: Demands) -> floa
         max_utilization = (1 + tolerance) * utilization
         limit_gbps = max_utilization * capacity_gbps
         solution = maximize_throughput(
-            topology, utilization * capacity_gbps, demands, solution, GAP_TOLERANCE
+            topology, utilization * capacity_gbps, demands, solution, GAP_TOLERANCE, constraints
         )
         # These prices are quick, but their tolerance can hide a small link.
         if (bound := compute_bound(solution.price)) <= max_utilization:
@@ -66,6 +71,7 @@ def compute_least_peak_utilization(topology: Topology, demands: Demands) -> floa
                 np.ones((len(rate_gbps), 1)),
                 max_latency_ms=np.full(len(rate_gbps), np.inf),
                 latency_cost=0.0,
+                constraints=constraints,
             )
             result = refine_flows(problem, solution.paths, flow_gbps, MAX_DEMAND_COUNT)
             if not find_limited_demands(demands, result.paths, result.flow_gbps).any():

@@ -200,7 +200,9 @@ class PathPricer:
         problem, demands = self._problem, self._problem.demands
         max_cost = compute_demand_minimum(paths, cost) - MIN_PATH_GAIN
         weight, pairs = price + self._arc_cost, (demands.source, demands.target)
-        found, _ = search_paths(problem.topology, weight, *pairs, max_cost, problem.constraints)
+        found, _ = search_paths(
+            problem.topology, weight, *pairs, max_cost, problem.constraints, demands.traffic_class
+        )
         unbounded = found.path_demand[self._find_unbounded_paths(found)]
         return [found, self.find_bounded_paths(unbounded, weight, max_cost)]
 
@@ -224,6 +226,11 @@ class PathPricer:
         """Search by weight, and extend only the labels that no earlier one dominates."""
         problem, topology = self._problem, self._problem.topology
         source, target = problem.demands.source[demand], problem.demands.target[demand]
+        pair = problem.demands.select_pairs(slice(demand, demand + 1))
+        ((_, is_excluded),) = problem.constraints.group_by_exclusions(
+            topology, pair.source, pair.target, pair.traffic_class
+        )
+        weight = np.where(is_excluded, np.inf, weight)
         (remaining_weight,), (remaining_ms,) = (
             compute_distances_to_sites(topology, each, np.array([target]))
             for each in (weight, self._latency_ms)

@@ -22,7 +22,7 @@ from geltrun.model.ingress import find_local_pairs
 from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
-from geltrun.model.traffic import Demands, match_pairs
+from geltrun.model.traffic import Demands
 from geltrun.solver.compiled_paths import append_paths, compute_demand_minimum
 from geltrun.solver.flows import solve_flows
 from geltrun.solver.paths import compute_distances, search_paths
@@ -115,7 +115,8 @@ def compute_throughput_bound(
 ) -> float:
     """Return the Gbps that no routing exceeds, for any ``price[arc] >= 0``. No pair is local."""
     weight = np.where(capacity_gbps > 0, price, np.inf)
-    distance = compute_distances(topology, weight, demands.source, demands.target, constraints)
+    pairs = demands.source, demands.target
+    distance = compute_distances(topology, weight, *pairs, constraints, demands.traffic_class)
     return float(price @ capacity_gbps + demands.rate_gbps @ np.maximum(1 - distance, 0.0))
 
 
@@ -128,7 +129,10 @@ def maximize_throughput(
     constraints: PathConstraints = NO_CONSTRAINTS,
     tiers: Tiers | None = None,
 ) -> ThroughputSolution:
-    """``warm_start`` is any solution on the same topology. Its pairs and capacities may differ."""
+    """``warm_start`` is any solution on the same topology. Its pairs and capacities may differ.
+
+    The class of a demand selects its exclusions, and gives it no priority.
+    """
     tiers = tiers or Tiers.from_rates(demands.rate_gbps)
     pairs, is_local = (demands.source, demands.target), find_local_pairs(demands, topology)
 
@@ -137,7 +141,9 @@ def maximize_throughput(
     ) -> tuple[PathSet, float]:
         """Also return the demands' profit on their cheapest paths."""
         weight = np.where(capacity_gbps > 0, price, np.inf)
-        added, distance = search_paths(topology, weight, *pairs, max_price, constraints)
+        added, distance = search_paths(
+            topology, weight, *pairs, max_price, constraints, demands.traffic_class
+        )
         profit_gbps = tiers.compute_profit(np.where(is_local, np.inf, distance))
         return append_paths(paths, added).paths, profit_gbps
 
@@ -201,8 +207,8 @@ def _select_used_paths(
         return PathSet.from_lists([[]] * len(demands.source))
     paths = solution.paths
     is_kept = (solution.flow_gbps > 0) & (paths.compute_path_minimum(capacity_gbps) > 0)
-    paths = paths.select_paths(is_kept & ~constraints.find_violating_paths(topology, paths))
-    old_index = match_pairs(demands.source, demands.target, solution.demands)
+    is_kept &= ~constraints.find_violating_paths(topology, paths, solution.demands.traffic_class)
+    paths, old_index = paths.select_paths(is_kept), demands.find_pairs_in(solution.demands)
     selected = np.where(old_index >= 0, old_index, paths.demand_count)
     padded_offset = np.pad(paths.demand_offset, (0, 1), mode="edge")
     return replace(paths, demand_offset=padded_offset).select_demands(selected)

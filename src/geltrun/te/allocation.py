@@ -13,7 +13,7 @@ from functools import cached_property, partial
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
-from geltrun.model.classes import TrafficClass
+from geltrun.model.classes import NO_CLASSES, ClassArray, TrafficClass
 from geltrun.model.packing import (
     EPSILON_GBPS,
     compute_floor,
@@ -107,7 +107,8 @@ def allocate_flows(
     # Moving an idle pair costs as much as moving the traffic with which it may resume.
     idle_factor = np.clip(traffic.resume_factor * is_warm, 1.0, _MAX_PENALTY_FACTOR)
     penalty = idle_factor * _compute_churn_penalty(finder, budget_gbps, previous, anchor, settings)
-    common = finder, settings, curvature, deviation
+    old_class = previous.finder.demands.traffic_class if previous else NO_CLASSES
+    common = finder, settings, curvature, deviation, old_class
     if not traffic.has_classes:
         stage = _Classless(*common, penalty, anchor, old[0], budget_gbps, traffic.class_gbps[0])
         solution, flow_gbps = stage.solve()
@@ -159,7 +160,12 @@ def _reroute_interactive(
         return result
     reserved_gbps = result.interactive_paths.sum_by_demand(result.interactive_gbps)
     paths, flow_gbps = route_interactive_jointly(problem, *result.flows, reserved_gbps)
-    lower = replace(lower, split_penalty=settings.churn_penalty, previous=result.solution)
+    lower = replace(
+        lower,
+        split_penalty=settings.churn_penalty,
+        previous=result.solution,
+        previous_class=lower.finder.demands.traffic_class,
+    )
     alternative = lower.solve_beside(paths, flow_gbps, class_gbps)
     gain = (alternative.compute_carried() - carried_gbps) / (tolerance_gbps + EPSILON_GBPS)
     return alternative if gain[0] > 1 or (gain[0] > -1 and gain[1] > 1) else result
@@ -233,6 +239,7 @@ class _Stage(ABC):
     settings: PlannerSettings
     curvature: FloatArray  # [arc]
     log_deviation: FloatArray  # [pair]
+    previous_class: ClassArray  # by demand of ``previous``
     split_penalty: FloatArray | float  # [pair]
     anchor: Anchor | None
     previous: FlowSolution | None
@@ -273,7 +280,7 @@ class _Stage(ABC):
         size = size_gbps * len(size_gbps) / (size_gbps.sum() + EPSILON_GBPS)
         max_cost = compute_demand_minimum(paths, cost) + self.settings.idle_path_margin * size
         is_retained = (previous.flow_gbps > 0) | (cost < max_cost.take(paths.path_demand))
-        return self.finder.select_usable_paths(paths, is_retained)
+        return self.finder.select_usable_paths(paths, self.previous_class, is_retained)
 
     def _find_wide_paths(self, paths: PathSet) -> list[PathSet]:
         """A pair is protected only up to its width, and prices alone give it no wider path."""
@@ -293,7 +300,9 @@ class _Stage(ABC):
         retained, retained_index = self._select_retained_paths(previous)
         path_sets = [shortest, retained, *self._find_wide_paths(retained)]
         if anchor:
-            anchored, anchored_index = self.finder.select_usable_paths(anchor.paths)
+            anchored, anchored_index = self.finder.select_usable_paths(
+                anchor.paths, anchor.traffic_class
+            )
             path_sets.append(anchored)
         paths, indexes = merge_paths(*path_sets)
         problem = self._build_problem(paths)
@@ -459,7 +468,8 @@ class _Interactive(_Stage):
     def _max_latency_ms(self) -> FloatArray:
         network, paths = self.finder.network, self.finder.shortest_paths
         lowest_ms = paths.sum_by_demand(paths.sum_along_paths(network.topology.arc_latency_ms))
-        return network.compute_latency_bound(lowest_ms)
+        demands = self.finder.demands
+        return network.compute_latency_bound(lowest_ms, demands.source, demands.target)
 
     def find_unbounded_paths(self, paths: PathSet) -> BoolArray:
         latency_ms = paths.sum_along_paths(self.finder.network.topology.arc_latency_ms)

@@ -67,7 +67,7 @@ def build_routings(
 
     budget_gbps = USABLE_FRACTION * fraction * capacity_gbps[entry_arc]
     class_flow_gbps = _fit_flows(used_paths, class_flow_gbps, budget_gbps)
-    tables = build_policy_tables(routers, traffic.demands, paths, class_flow_gbps)
+    tables = build_policy_tables(routers, traffic, paths, class_flow_gbps)
     entries = np.flatnonzero(fraction > 0)
     arc, fraction = entry_arc.take(entries), fraction.take(entries)
     bounds = pairwise(np.searchsorted(entries, entry_offset).tolist())

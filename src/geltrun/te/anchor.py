@@ -5,17 +5,21 @@ splits would move that traffic a second time. See journal/proximal-term.md.
 """
 
 from collections.abc import Mapping
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, sum_by_index
+from geltrun.model.classes import ClassArray
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Routing
+from geltrun.model.traffic import Demands
 from geltrun.solver.compiled_paths import match_paths
 from geltrun.te.installed_routings import InstalledRoutings
 from geltrun.te.pairs import SliceTraffic
+from geltrun.te.path_finder import PathFinder
 
 _MIN_SPLIT = 0.02  # a smaller flow is not worth keeping its path for
 
@@ -24,6 +28,7 @@ class Anchor(NamedTuple):
     paths: PathSet  # by policy, so the classes of a pair may repeat a path
     flow_gbps: FloatArray  # [path]
     is_interactive: BoolArray  # [path]
+    traffic_class: ClassArray  # [policy], that of its demand in the ``SliceTraffic``
     lost_fraction: float  # of all traffic
     pair_lost_fraction: FloatArray  # [pair]
 
@@ -34,22 +39,25 @@ class Anchor(NamedTuple):
             is_interactive=self.is_interactive[is_selected],
         )
 
-    def sum_flows(self, paths: PathSet) -> FloatArray:
-        """Return the flow on each of ``paths``."""
-        match = match_paths(self.paths, paths)
+    def sum_flows(self, paths: PathSet, traffic_class: ClassArray) -> FloatArray:
+        """Return the flow on each of ``paths``, whose demands have ``traffic_class``."""
+        match = match_paths(self.paths, paths, self.traffic_class, traffic_class)
         return sum_by_index(match + 1, self.flow_gbps, paths.path_count + 1)[1:]
 
 
 def predict_anchor(
-    routings: Mapping[int, Routing], traffic: SliceTraffic, capacity_gbps: FloatArray
+    routings: Mapping[int, Routing], traffic: SliceTraffic, finder: PathFinder
 ) -> Anchor:
     """``routings`` has exactly the sources of ``traffic``, in ascending order."""
-    installed = InstalledRoutings(routings, len(capacity_gbps))
-    class_count, row_count = len(traffic.class_gbps), len(routings)
-    site_count = len(traffic.demands.source) // row_count + 1
-    matrix_gbps = np.zeros((row_count, class_count, site_count))
-    row = np.arange(row_count).repeat(site_count - 1)
-    matrix_gbps[row, :, traffic.demands.target] = traffic.class_gbps.T
+    topology, demands, capacity_gbps = finder.network.topology, finder.demands, finder.capacity_gbps
+    installed, site_count = InstalledRoutings(routings, len(capacity_gbps)), topology.site_count
+    router_cell = np.zeros(topology.router_count, np.intp)
+    router_cell[list(routings)] = site_count * np.arange(len(routings))
+    cell, cell_count = router_cell.take(demands.source) + demands.target, len(routings) * site_count
+    matrix_gbps = np.stack(
+        [sum_by_index(cell, row, cell_count).reshape(-1, site_count) for row in traffic.class_gbps],
+        axis=1,
+    )
     rows = matrix_gbps if traffic.has_classes else matrix_gbps[:, 0]
     rate_gbps = installed.select_rates(dict(zip(routings, rows, strict=True)))
     flow_gbps = installed.predict_flows(rate_gbps, installed.compute_budget(capacity_gbps))
@@ -58,13 +66,19 @@ def predict_anchor(
     flow_gbps *= flow_gbps > _MIN_SPLIT * served_gbps.take(paths.path_demand)
     factor = served_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS)
     endpoint = np.concatenate([routing.policies.endpoint for routing in routings.values()])
-    cell = np.searchsorted(list(routings), installed.policy_headend) * site_count + endpoint
-    pair_gbps = sum_by_index(cell, served_gbps, row_count * site_count)
-    pair_gbps = pair_gbps.take(row * site_count + traffic.demands.target)
+    policies = Demands(installed.policy_headend, endpoint, served_gbps)
+    if demands.has_classes:
+        policies = replace(policies, traffic_class=installed.policy_class)
+        policies = finder.constraints.replace_classes(topology, policies)
+        pair_gbps = sum_by_index(policies.find_pairs_in(demands), served_gbps, len(cell))
+    else:
+        policy_cell = router_cell.take(policies.source) + endpoint
+        pair_gbps = sum_by_index(policy_cell, served_gbps, cell_count).take(cell)
     return Anchor(
         paths,
         flow_gbps * factor.take(paths.path_demand),
         installed.is_interactive.take(paths.path_demand),
+        policies.traffic_class,
         max(1 - served_gbps.sum() / (rate_gbps.sum() + EPSILON_GBPS), 0.0),
         1 - pair_gbps / traffic.demands.rate_gbps,
     ).select_paths(flow_gbps > 0)

@@ -14,7 +14,6 @@ from geltrun.model.arrays import (
     FloatArray,
     IntArray,
     build_offsets,
-    compute_row_lengths,
     expand_offsets,
     sum_by_index,
 )
@@ -22,7 +21,7 @@ from geltrun.model.classes import TrafficClass
 from geltrun.model.packing import EPSILON_GBPS, USABLE_FRACTION, compute_spare
 from geltrun.model.plan import Routing
 from geltrun.solver.compilation import compile_inline, compile_kernel
-from geltrun.solver.compiled_paths import CompiledPathSet
+from geltrun.solver.compiled_paths import stack_paths
 
 # The first round has the planned splits, and the second only the paths that have a weight.
 _ROUND_COUNT = 4
@@ -49,11 +48,7 @@ class InstalledRoutings:
         self._tables = {router: routing.policies for router, routing in routings.items()}
         self._arc_count = arc_count
         tables, allowances = self._tables.values(), [each.allowance for each in routings.values()]
-        self.paths = paths = CompiledPathSet(
-            _concatenate_offsets([table.paths.demand_offset for table in tables]),
-            _concatenate_offsets([table.paths.path_offset for table in tables]),
-            np.concatenate([table.paths.arc for table in tables], dtype=np.int32),
-        )
+        self.paths = paths = stack_paths(*(table.paths for table in tables))
         self.entry_arc = np.concatenate([each.arc for each in allowances], dtype=np.int32)
         self._fraction = np.concatenate([each.fraction for each in allowances])
         for arc in paths.arc, self.entry_arc:  # The kernel checks no index.
@@ -69,8 +64,8 @@ class InstalledRoutings:
             paths.arc.view(np.uint32),
             np.concatenate([table.weight for table in tables], dtype=np.uint32),
         )
-        policy_class = np.concatenate([table.policy_class for table in tables])
-        self.is_interactive = policy_class == TrafficClass.INTERACTIVE
+        self.policy_class = np.concatenate([table.policy_class for table in tables])
+        self.is_interactive = self.policy_class == TrafficClass.INTERACTIVE
         self.policy_headend = np.repeat(list(routings), policy_count)
 
     def select_rates(self, matrix_gbps: FloatArray | Mapping[int, FloatArray]) -> FloatArray:
@@ -115,12 +110,6 @@ class InstalledRoutings:
         """Return ``spare_gbps[arc]``, the unused allowance of all headends together."""
         flow_gbps = self.predict_flows(rate_gbps, budget_gbps)
         return compute_spare(self.paths, flow_gbps, self.sum_by_arc(budget_gbps))
-
-
-def _concatenate_offsets(offsets: list[IntArray]) -> IntArray:
-    length = compute_row_lengths(np.concatenate(offsets))
-    boundaries = np.cumsum([len(offset) for offset in offsets])[:-1] - 1
-    return build_offsets(np.delete(length, boundaries))
 
 
 @compile_inline

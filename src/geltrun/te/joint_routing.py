@@ -25,10 +25,10 @@ from geltrun.model.packing import (
 )
 from geltrun.model.paths import PathSet
 from geltrun.solver.compiled_paths import (
-    compile_paths,
     compute_demand_minimum,
     merge_flows,
     merge_paths,
+    stack_paths,
 )
 from geltrun.solver.flows import NewPaths, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution
@@ -144,7 +144,7 @@ def _solve_jointly(
 
     def stack_with_cost(interactive: PathSet, lower: PathSet) -> tuple[PathSet, FloatArray]:
         interactive = interactive.select_paths(find_allowed_paths(interactive))
-        stacked = _stack_paths(interactive, lower)
+        stacked = stack_paths(interactive, lower)
         cost = stacked.sum_along_paths(problem.arc_cost)
         is_unbounded = problem.find_unbounded_paths(interactive)
         cost[: interactive.path_count] += settings.bound_cost * is_unbounded
@@ -214,14 +214,3 @@ def _fit_headroom(
     kept_gbps = shrink_flows(paths, idle_gbps, load_gbps - removed_fraction * excess_gbps)
     headroom_gbps: FloatArray = np.maximum(free_gbps + added_gbps - idle_gbps + kept_gbps, 0.0)
     return shrink_flows(paths, headroom_gbps, budget_gbps)
-
-
-def _stack_paths(first: PathSet, second: PathSet) -> PathSet:
-    """Return the demands of ``first``, followed by those of ``second``."""
-    return compile_paths(
-        PathSet(
-            np.append(first.demand_offset[:-1], second.demand_offset + first.path_count),
-            np.append(first.path_offset[:-1], second.path_offset + len(first.arc)),
-            np.append(first.arc, second.arc),
-        )
-    )

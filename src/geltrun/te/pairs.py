@@ -1,4 +1,7 @@
-"""The traffic that one slice plans: one demand per router and other site, with its classes."""
+"""The traffic that one slice plans: one demand per router and other site, with its classes.
+
+Classes with different exclusions are separate demands, each of which counts as a pair below.
+"""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -11,7 +14,7 @@ from geltrun.model.deployment import Network
 from geltrun.model.ingress import find_local_pairs
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.topology import Topology
-from geltrun.model.traffic import DemandEstimate, Demands
+from geltrun.model.traffic import DemandEstimate, Demands, expand_classes, match_pairs
 
 # An idle or unobserved pair is planned at this fraction of the mean rate of a pair.
 _MIN_RATE_FRACTION = 1e-3
@@ -24,8 +27,8 @@ _ACTIVE_RATE_DECAY = 0.98  # per plan, while the pair is idle or below its peak
 
 @dataclass(frozen=True, eq=False)
 class SliceTraffic:
-    demands: Demands  # the sum of the classes
-    class_gbps: FloatArray  # [class, pair]; one row without classes
+    demands: Demands  # as from ``PathConstraints.merge_classes``
+    class_gbps: FloatArray  # [class, pair]; one row without classes; 0 for another demand's class
     log_deviation: FloatArray  # [pair]
     active_gbps: FloatArray  # [pair], its rate; for an idle pair, the rate at which it may resume
     peak_gbps: FloatArray  # [pair], the decaying maximum of its rate
@@ -68,17 +71,25 @@ def complete_estimate(
     has_classes = known.has_classes or network.has_classes
     cell = known.pair_class.astype(np.intp) * has_classes * len(target) + pair
 
-    class_gbps = np.zeros((CLASS_COUNT if has_classes else 1, len(target)))
+    class_gbps: FloatArray = np.zeros((CLASS_COUNT if has_classes else 1, len(target)))
     class_gbps.put(cell, known.rate_gbps)
     min_rate_gbps = _MIN_RATE_FRACTION * class_gbps.sum() / max(class_gbps.size, 1)
     class_gbps = np.maximum(class_gbps, max(min_rate_gbps, _MIN_RATE_GBPS))
-    rate_gbps = class_gbps.sum(axis=0)
     class_deviation = np.full(class_gbps.shape, _UNOBSERVED_LOG_DEVIATION)
     class_deviation.put(cell, np.maximum(estimate.log_deviation[index], _MIN_LOG_DEVIATION))
+    demands = Demands(sources[row], target.astype(np.int32), class_gbps.sum(axis=0))
+    if has_classes and (constraints := network.build_path_constraints()).separates_classes(
+        topology
+    ):
+        by_class = expand_classes(demands, class_gbps)
+        merged = constraints.merge_classes(topology, by_class)
+        class_gbps = constraints.compute_class_rates(topology, by_class, merged)
+        class_deviation = class_deviation[:, match_pairs(merged.source, merged.target, demands)]
+        demands = merged
+    rate_gbps = demands.rate_gbps
     deviation = (class_deviation * class_gbps).sum(axis=0) / rate_gbps
     # A pair's deviation rests on few samples, so it is shrunk toward the traffic-weighted mean.
     deviation = np.sqrt(deviation * np.sum(deviation * rate_gbps / rate_gbps.sum()))
-    demands = Demands(sources[row], target.astype(np.int32), rate_gbps)
     is_idle = rate_gbps < _IDLE_FRACTION * last_active_gbps
     active_gbps = np.where(is_idle, _ACTIVE_RATE_DECAY * last_active_gbps, rate_gbps)
     peak_gbps = np.maximum(_ACTIVE_RATE_DECAY * last_peak_gbps, active_gbps)

@@ -1,24 +1,31 @@
 """The paths that a plan may use: live, and within its ``PathConstraints``."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets
+from geltrun.model.classes import NO_CLASSES, ClassArray, select_classes
 from geltrun.model.deployment import Network
 from geltrun.model.path_constraints import NOT_DRAINED, PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.traffic import Demands
 from geltrun.solver.backup_paths import find_backup_paths
-from geltrun.solver.compiled_paths import compile_paths, merge_paths
-from geltrun.solver.paths import find_paths_over_arcs, search_paths
+from geltrun.solver.compiled_paths import CompiledPathSet, compile_paths, merge_paths
+from geltrun.solver.paths import (
+    DemandIndex,
+    find_paths_over_arcs,
+    search_by_exclusions,
+    search_paths,
+)
 from geltrun.te.latency import compute_relative_latency
 
 
 @dataclass(frozen=True, eq=False)
 class PathFinder:
-    """Every result is grouped by ``demands``, which has no classes."""
+    """Every result is grouped by ``demands``, whose classes select their exclusions."""
 
     network: Network
     demands: Demands
@@ -38,6 +45,7 @@ class PathFinder:
             and np.array_equal(self.capacity_gbps > 0, other.capacity_gbps > 0)
             and np.array_equal(self.demands.source, other.demands.source)
             and np.array_equal(self.demands.target, other.demands.target)
+            and np.array_equal(self.demands.pair_class, other.demands.pair_class)
         )
 
     def reuse_shortest_paths(self, other: "PathFinder") -> None:
@@ -47,23 +55,41 @@ class PathFinder:
     def collect_paths(self, candidates: PathSet) -> PathSet:
         """Return each demand's path of least latency cost, and then its other usable candidates."""
         cheapest = self.find_cheapest_paths(compute_relative_latency(self.network.topology))
-        return merge_paths(cheapest, self.select_usable_paths(candidates)[0]).paths
+        usable = [
+            self.select_usable_paths(candidates, np.full(candidates.demand_count, traffic_class))[0]
+            for traffic_class in np.unique(self.demands.pair_class)
+        ]
+        return merge_paths(cheapest, *usable).paths
+
+    def find_usable_paths(self, paths: PathSet, traffic_class: ClassArray) -> BoolArray:
+        """``traffic_class`` is by demand of ``paths``."""
+        topology = self.network.topology
+        is_usable = ~self.constraints.find_violating_paths(topology, paths, traffic_class)
+        if not self.capacity_gbps.all():
+            is_usable &= paths.sum_along_paths(1.0 * (self.capacity_gbps == 0)) == 0
+        return is_usable
 
     def select_usable_paths(
-        self, paths: PathSet, is_selected: BoolArray | bool = True
+        self, paths: PathSet, traffic_class: ClassArray, is_selected: BoolArray | bool = True
     ) -> tuple[PathSet, IntArray]:
-        """Also return their indexes. ``paths`` may cover any pairs, sorted by (source, target)."""
+        """Also return their indexes. ``paths`` may cover any pairs, sorted by (source, target).
+
+        ``traffic_class`` is by demand of ``paths``. ``demands`` is a result of ``merge_classes``.
+        """
         topology, paths = self.network.topology, compile_paths(paths)
         first_arc = paths.arc.take(paths.path_offset[:-1])
         last_arc = paths.arc.take(paths.path_offset[1:] - 1)
-        demand = self._find_demands(
-            topology.arc_tail.take(first_arc), topology.arc_head_site.take(last_arc)
-        )
-        is_usable = is_selected & (demand >= 0)
-        is_usable &= ~self.constraints.find_violating_paths(topology, paths)
-        if not self.capacity_gbps.all():
-            is_usable &= paths.sum_along_paths(1.0 * (self.capacity_gbps == 0)) == 0
+        ends = topology.arc_tail.take(first_arc), topology.arc_head_site.take(last_arc)
+        if self.demands.has_classes:
+            path_class = select_classes(traffic_class, paths.path_demand)
+            pairs = Demands(*ends, np.zeros(paths.path_count), path_class)
+            demand = self.constraints.find_merged_demands(topology, pairs, self.demands)
+        else:
+            demand, traffic_class = self._find_demands(*ends), NO_CLASSES
+        is_usable = is_selected & (demand >= 0) & self.find_usable_paths(paths, traffic_class)
         index = np.flatnonzero(is_usable)
+        if self.demands.has_classes:
+            index = index[np.argsort(demand[index], kind="stable")]
         path_count = np.bincount(demand[index], minlength=len(self.demands.source))
         return paths.gather_paths(build_offsets(path_count), index), index
 
@@ -76,7 +102,8 @@ class PathFinder:
         index = slice(None) if is_searched.all() else np.flatnonzero(is_searched)
         pairs = demands.source[index], demands.target[index]
         max_weight = max_weight[index] if isinstance(max_weight, np.ndarray) else max_weight
-        paths, _ = search_paths(self.network.topology, weight, *pairs, max_weight, self.constraints)
+        options = self.constraints, select_classes(demands.traffic_class, index)
+        paths, _ = search_paths(self.network.topology, weight, *pairs, max_weight, *options)
         return replace(
             paths, demand_offset=paths.demand_offset.take(build_offsets(is_searched.view(np.int8)))
         )
@@ -85,8 +112,17 @@ class PathFinder:
         self, arc_weight: FloatArray, budget_gbps: FloatArray, path_count: IntArray
     ) -> PathSet:
         """Return the shortest path over each of a target's ``path_count[demand]`` widest arcs."""
-        topology, demands = self.network.topology, self.demands
-        weight = self._close_dead_arcs(arc_weight)
+
+        def search(weight: FloatArray, index: DemandIndex) -> CompiledPathSet:
+            demands = self.demands.select_pairs(index)
+            return self._search_last_hops(weight, budget_gbps, demands, path_count[index])
+
+        return self._search_by_exclusions(arc_weight, search)
+
+    def _search_last_hops(
+        self, weight: FloatArray, budget_gbps: FloatArray, demands: Demands, path_count: IntArray
+    ) -> CompiledPathSet:
+        topology = self.network.topology
         is_allowed = (
             self.constraints.compute_drain_groups(topology)[topology.arc_tail] == NOT_DRAINED
         )
@@ -107,8 +143,22 @@ class PathFinder:
         self, arc_weight: FloatArray, primaries: PathSet, path_count: IntArray
     ) -> PathSet:
         """Return ``path_count[demand]`` paths, with repeats, that avoid their primary's risks."""
-        topology, weight = self.network.topology, self._close_dead_arcs(arc_weight)
-        return find_backup_paths(topology, weight, primaries, path_count, self.constraints)
+        topology = self.network.topology
+
+        def search(weight: FloatArray, index: DemandIndex) -> CompiledPathSet:
+            selected = primaries if isinstance(index, slice) else primaries.select_demands(index)
+            return find_backup_paths(
+                topology, weight, selected, path_count[index], self.constraints
+            )
+
+        return self._search_by_exclusions(arc_weight, search)
+
+    def _search_by_exclusions(
+        self, arc_weight: FloatArray, search: Callable[[FloatArray, DemandIndex], CompiledPathSet]
+    ) -> PathSet:
+        demands, weight = self.demands, self._close_dead_arcs(arc_weight)
+        pairs = demands.source, demands.target, demands.traffic_class
+        return search_by_exclusions(self.network.topology, weight, pairs, self.constraints, search)
 
     def _close_dead_arcs(self, arc_weight: FloatArray) -> FloatArray:
         return np.where(self.capacity_gbps > 0, arc_weight, np.inf)

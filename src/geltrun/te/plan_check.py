@@ -29,7 +29,8 @@ def verify_routings(
 def verify_paths(network: Network, headend: int, policies: PolicyTable) -> FloatArray:
     """Check that each segment list leads from ``headend`` to its endpoint within the depth.
 
-    Only its last arc may enter that site. Return each arc's load in Gbps at the rate limits.
+    Only its last arc may enter that site, and none may be excluded. Return each arc's load in Gbps
+    at the rate limits.
     """
     topology, paths = network.topology, policies.paths
     load_gbps = np.zeros(topology.arc_count)
@@ -45,6 +46,9 @@ def verify_paths(network: Network, headend: int, policies: PolicyTable) -> Float
             f"headend {headend} has a path of {depth} segments; "
             f"max_segment_depth is {network.max_segment_depth}"
         )
+    constraints = network.build_path_constraints()
+    if constraints.find_excluded_paths(topology, paths, policies.traffic_class).any():
+        raise PlanningError(f"headend {headend} has a path over a link that the policy excludes")
     return load_gbps
 
 

@@ -102,17 +102,16 @@ class Planner:
         drained_routers: frozenset[int] = frozenset(),
     ) -> FlowSolution:
         """Route every slice's demands at full capacity, as this controller sees them."""
-        demands = demands.merge_classes()
+        constraints = self._network.build_path_constraints(drained_routers)
+        demands = constraints.merge_classes(self._network.topology, demands)
         inputs: tuple[ArrayLike, ...] = (
-            demands.source,
-            demands.target,
+            demands.pair_keys,
             capacity_gbps > 0,
             sorted(drained_routers),
         )
         if self._network_solution and all(map(np.array_equal, inputs, self._path_inputs)):
             paths = self._network_solution.problem.paths
         else:
-            constraints = self._network.build_path_constraints(drained_routers)
             finder = PathFinder(self._network, demands, capacity_gbps, constraints)
             paths = finder.collect_paths(self._model.paths)
         # The anchor is the lowest-latency path. It depends on no history, so controllers with
@@ -154,16 +153,16 @@ class Planner:
         demands = traffic.demands
         finder = PathFinder(self._network, demands, solution.problem.limit_gbps, constraints)
         paths = finder.collect_paths(self._model.paths)
-        flow_gbps = take_matches(
-            solution.flow_gbps, match_paths(paths, solution.problem.paths), 0.0
-        )
+        solved_class = constraints.merge_classes(self._topology, estimate.demands).traffic_class
+        match = match_paths(paths, solution.problem.paths, demands.traffic_class, solved_class)
+        flow_gbps = take_matches(solution.flow_gbps, match, 0.0)
         is_unrouted = (paths.sum_by_demand(flow_gbps) == 0) & (np.diff(paths.demand_offset) > 0)
         flow_gbps[paths.demand_offset[:-1][is_unrouted]] = 1.0
         is_kept = paths.rank_paths(-flow_gbps) < PREFERRED_PATHS_PER_POLICY
         paths, flow_gbps = paths.select_paths(is_kept), flow_gbps[is_kept]
         class_flow_gbps = np.tile(flow_gbps, (len(traffic.class_gbps), 1))
         routings = {}
-        for router, table in build_policy_tables(routers, demands, paths, class_flow_gbps).items():
+        for router, table in build_policy_tables(routers, traffic, paths, class_flow_gbps).items():
             verify_paths(self._network, router, table)
             policies = replace(table, rate_limit_gbps=np.full(len(table.endpoint), np.inf))
             routings[router] = Routing(policies, Allowance.from_dense(np.zeros(0)))

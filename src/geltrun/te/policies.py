@@ -8,23 +8,27 @@ from geltrun.model.arrays import FloatArray, build_offsets, select_rows
 from geltrun.model.classes import NO_CLASSES, select_classes
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import PolicyTable
-from geltrun.model.traffic import Demands
+from geltrun.model.traffic import compute_pair_keys
 from geltrun.solver.compiled_paths import CompiledPathSet, compile_paths
+from geltrun.te.pairs import SliceTraffic
 
 
 def build_policy_tables(
-    routers: Sequence[int], demands: Demands, paths: PathSet, class_flow_gbps: FloatArray
+    routers: Sequence[int], traffic: SliceTraffic, paths: PathSet, class_flow_gbps: FloatArray
 ) -> dict[int, PolicyTable]:
-    """Return, by router, a policy for each row of ``class_flow_gbps`` and demand with a path."""
-    class_count, path_count = len(class_flow_gbps), np.diff(paths.demand_offset)
-    demand = np.flatnonzero(path_count).repeat(class_count)
-    if class_count == 1:
+    """Return, by router, a policy for each class of each demand that has a path."""
+    demands, path_count = traffic.demands, np.diff(paths.demand_offset)
+    if not traffic.has_classes:
+        demand = np.flatnonzero(path_count)
         paths = CompiledPathSet(build_offsets(path_count[demand]), paths.path_offset, paths.arc)
         table = PolicyTable.from_flows(
             demands.target[demand], paths, class_flow_gbps[0], NO_CLASSES
         )
     else:
-        row = np.tile(np.arange(class_count), len(demand) // class_count)
+        demand, row = np.nonzero(((traffic.class_gbps > 0) & (path_count > 0)).T)
+        if demands.has_classes:
+            key = compute_pair_keys(demands.source[demand], demands.target[demand], row)
+            demand, row = (index[np.argsort(key, kind="stable")] for index in (demand, row))
         offset, path_index = select_rows(paths.demand_offset, demand)
         row_start = row * paths.path_count
         paths = compile_paths(paths).gather_paths(offset, path_index)

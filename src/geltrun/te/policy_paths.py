@@ -134,7 +134,8 @@ def _compute_expected_flows(
     interactive_rows, lower_rows = np.split(class_flow_gbps, [int(allocation.traffic.has_classes)])
     fixed_gbps, total_gbps = interactive_rows.sum(axis=0), lower_rows.sum(axis=0)
     rate_gbps = np.maximum(finder.demands.rate_gbps - paths.sum_by_demand(fixed_gbps), 0.0)
-    anchor_gbps = np.maximum(anchor.sum_flows(paths) - fixed_gbps, 0.0) if anchor else 0.0
+    anchor_gbps = anchor.sum_flows(paths, finder.demands.traffic_class) if anchor else 0.0
+    anchor_gbps = np.maximum(anchor_gbps - fixed_gbps, 0.0)
     flow_gbps = limit_flows(paths, np.minimum(total_gbps, anchor_gbps), rate_gbps)
     missing_gbps = np.maximum(rate_gbps - paths.sum_by_demand(flow_gbps) / USABLE_FRACTION, 0.0)
     flow_gbps += limit_flows(paths, total_gbps - flow_gbps, missing_gbps)

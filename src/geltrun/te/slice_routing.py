@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +17,7 @@ from geltrun.te.allocation import allocate_flows
 from geltrun.te.allowances import build_routings
 from geltrun.te.anchor import predict_anchor
 from geltrun.te.objective import compute_slice_curvature
-from geltrun.te.pairs import complete_estimate
+from geltrun.te.pairs import SliceTraffic, complete_estimate
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.plan_check import verify_routings
 from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
@@ -61,18 +62,17 @@ def route_slice(
     old = previous.allocation if previous else None
     states, routers = dict(headends or {}), sorted(routers)
     if new_routers := [router for router in routers if router not in states]:
-        forecast_gbps = complete_estimate(model.build_estimate(), new_routers, network).active_gbps
-        for router, row_gbps in zip(
-            new_routers, np.split(forecast_gbps, len(new_routers)), strict=True
-        ):
+        forecast = complete_estimate(model.build_estimate(), new_routers, network)
+        for router, pairs in _find_router_pairs(forecast, new_routers).items():
+            row_gbps = forecast.active_gbps[pairs]
             states[router] = HeadendState(Routing(NO_POLICIES, NO_ALLOWANCE), row_gbps, row_gbps)
-    active_gbps = np.ravel([states[router].active_gbps for router in routers])
-    peak_gbps = np.ravel([states[router].peak_gbps for router in routers])
+    active_gbps = np.concatenate([[], *(states[router].active_gbps for router in routers)])
+    peak_gbps = np.concatenate([[], *(states[router].peak_gbps for router in routers)])
     traffic, anchor = complete_estimate(estimate, routers, network, active_gbps, peak_gbps), None
-    if new_routers != routers:
-        anchor = predict_anchor({s: states[s].routing for s in routers}, traffic, capacity_gbps)
     constraints = constraints or network.build_path_constraints()
     finder = PathFinder(network, traffic.demands, capacity_gbps, constraints)
+    if new_routers != routers:
+        anchor = predict_anchor({s: states[s].routing for s in routers}, traffic, finder)
     budget_gbps = (share if expected_share is None else expected_share) * capacity_gbps
     curvature = compute_slice_curvature(budget_gbps, model.is_regularized, settings)
     allocation = allocate_flows(finder, traffic, budget_gbps, curvature, old, settings, anchor)
@@ -88,11 +88,17 @@ def route_slice(
         "slice_iteration_count": sum(solution.iteration_count for solution in solutions),
         "is_converged": all(solution.status is SolverStatus.SOLVED for solution in solutions),
     }
-    shape = 2, len(routers), network.topology.site_count - 1
-    rows = np.reshape([traffic.active_gbps, traffic.peak_gbps], shape)
     states = {
-        router: HeadendState(routings[router], *rows[:, row]) for row, router in enumerate(routings)
+        router: HeadendState(routings[router], traffic.active_gbps[pairs], traffic.peak_gbps[pairs])
+        for router, pairs in _find_router_pairs(traffic, routers).items()
     }
     return SliceRouting(
         routings, {name: float(value) for name, value in diagnostics.items()}, selection, states
     )
+
+
+def _find_router_pairs(traffic: SliceTraffic, routers: Sequence[int]) -> dict[int, slice]:
+    """``routers`` are the sources of ``traffic``, in ascending order."""
+    offset = np.searchsorted(traffic.demands.source, routers).tolist()
+    bounds = pairwise([*offset, len(traffic.demands.source)])
+    return {router: slice(*bound) for router, bound in zip(routers, bounds, strict=True)}

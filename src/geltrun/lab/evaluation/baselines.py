@@ -4,6 +4,7 @@ from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 import numpy as np
 
@@ -12,11 +13,11 @@ from geltrun.lab.evaluation.conditions import RunContext
 from geltrun.lab.evaluation.estimates import Replan
 from geltrun.lab.evaluation.forwarding import compute_deliveries
 from geltrun.lab.evaluation.replay import CycleTraffic
-from geltrun.model.arrays import FloatArray, select_rows, sum_by_index
+from geltrun.model.arrays import FloatArray, IntArray, select_rows, sum_by_index
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
-from geltrun.model.path_constraints import PathConstraints
+from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.topology import Topology
-from geltrun.model.traffic import Demands, compute_pair_keys, match_pairs
+from geltrun.model.traffic import Demands, compute_pair_keys
 from geltrun.solver.throughput import ThroughputSolution, Tiers, maximize_throughput
 
 GAP_TOLERANCE = 2e-4
@@ -57,11 +58,11 @@ class BaselineRates:
 @dataclass(frozen=True, eq=False)
 class _UsableNetwork:
     capacity_gbps: FloatArray  # [arc], without failed and drained links
-    drained_sites: frozenset[int]
+    constraints: PathConstraints
 
     @property
-    def key(self) -> tuple[bytes, frozenset[int]]:
-        return self.capacity_gbps.tobytes(), self.drained_sites
+    def key(self) -> tuple[bytes, PathConstraints]:
+        return self.capacity_gbps.tobytes(), self.constraints
 
 
 class _Optimum:
@@ -71,11 +72,12 @@ class _Optimum:
         self._gap_tolerance = gap_tolerance
         self._topology = topology
         self._solution: ThroughputSolution | None = None
-        self._usable = _UsableNetwork(np.zeros(0), frozenset())
+        self._usable = _UsableNetwork(np.zeros(0), NO_CONSTRAINTS)
 
     def compute_bound(
         self, usable: _UsableNetwork, demands: Demands, first_start: ThroughputSolution | None
     ) -> float:
+        demands = usable.constraints.merge_classes(self._topology, demands)
         if not (
             self._solution
             and usable.key == self._usable.key
@@ -88,7 +90,7 @@ class _Optimum:
                 demands,
                 self._solution or first_start,
                 self._gap_tolerance,
-                PathConstraints(drained_routers=usable.drained_sites),
+                usable.constraints.remove_hop_limit(),
             )
         return self._solution.upper_bound_gbps
 
@@ -120,22 +122,26 @@ class Baselines:
         for time_s, capacity_gbps in zip(times_s, capacities_gbps, strict=True):
             row = traffic.rows[traffic.find_row(time_s)]
             index = bisect_right(replan_times_s, time_s) - 1
-            usable = _UsableNetwork(capacity_gbps, context.get_drains(time_s).sites)
+            usable = _UsableNetwork(capacity_gbps, context.build_path_constraints(time_s))
             fraction = context.ingress.get_fractions(time_s) if context.ingress else None
             key = index, usable.key, None if fraction is None else fraction.tobytes()
             if planned_input != key:
                 planned_input = key
                 estimates = (self._follow_moves(c, fraction) for c in replans[index].candidates)
                 plans = [self._solve_central(usable, estimate) for estimate in estimates]
+            find_demands = partial(usable.constraints.find_merged_demands, self._topology, row)
             self._central, central_gbps = max(
-                ((plan, replay_central(plan, row, capacity_gbps)) for plan in plans),
+                (
+                    (p, replay_central(p, row, capacity_gbps, find_demands(p.demands)))
+                    for p in plans
+                ),
                 key=lambda item: item[1].sum(),
             )
             pair_slice = network.site_slice[row.source]
             rates.central_gbps.append(sum_by_index(pair_slice, central_gbps, network.slice_count))
             if not self._has_optimum:
                 continue
-            bound_gbps = self._optimum.compute_bound(usable, row.merge_classes(), self._central)
+            bound_gbps = self._optimum.compute_bound(usable, row, self._central)
             rates.optimum_gbps.append(bound_gbps)
             if row.has_classes:
                 class_central_gbps = sum_by_index(row.pair_class, central_gbps, CLASS_COUNT)
@@ -160,35 +166,36 @@ class Baselines:
         bounds_gbps = [0.0]
         for index, optimum in enumerate(self._class_optima):
             selected = demands.build_demands(demands.rate_gbps * (demands.pair_class <= index))
-            bounds_gbps.append(
-                optimum.compute_bound(usable, selected.merge_classes(), self._central)
-            )
+            bounds_gbps.append(optimum.compute_bound(usable, selected, self._central))
         return np.diff([*bounds_gbps, optimum_gbps]).clip(0)
 
     def _solve_central(self, usable: _UsableNetwork, estimate: Demands) -> ThroughputSolution:
-        merged, tiers = estimate.merge_classes(), None
+        topology, constraints = self._topology, usable.constraints
+        merged, tiers = constraints.merge_classes(topology, estimate), None
         if estimate.has_classes:
-            tiers = Tiers(estimate.split_by_class(merged).T.copy(), CLASS_VALUE)
+            class_gbps = constraints.compute_class_rates(topology, estimate, merged)
+            tiers = Tiers(class_gbps.T.copy(), CLASS_VALUE)
         return maximize_throughput(
             self._topology,
             usable.capacity_gbps,
             merged,
             self._central,
             GAP_TOLERANCE,
-            self._context.network.build_path_constraints(usable.drained_sites),
+            constraints,
             tiers,
         )
 
 
 def replay_central(
-    solution: ThroughputSolution, demands: Demands, capacity_gbps: FloatArray
+    solution: ThroughputSolution, demands: Demands, capacity_gbps: FloatArray, site_pair: IntArray
 ) -> FloatArray:
     """Return the Gbps that the solution's splits deliver of each demand, with no rate limit.
+
+    ``site_pair[demand]`` is its index in the solution's demands.
 
     The program defines no split for a demand that it rejects. Routing such demands congests links
     that others need, and dropping them wastes spare capacity, so the better result counts.
     """
-    site_pair = match_pairs(demands.source, demands.target, solution.demands)
     paths = solution.paths.select_demands(site_pair) if demands.has_classes else solution.paths
     split = solution.split[select_rows(solution.paths.demand_offset, site_pair)[1]]
     flow_gbps = demands.rate_gbps[paths.path_demand] * split

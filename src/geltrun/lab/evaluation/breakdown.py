@@ -62,12 +62,12 @@ class LossAnalysis:
         settled_gbps = state.compute_pair_totals()[DELIVERED]
         loss = dict.fromkeys(CAUSES, 0.0)
         usable_gbps = context.compute_usable_conditions(settled_at_s).capacity_gbps
-        drained_sites = context.get_drains(settled_at_s).sites
+        constraints = context.build_path_constraints(settled_at_s).remove_hop_limit()
         ungranted_sites = context.list_ungranted_sites(settled_at_s)
         for sites, budget_gbps in self._list_budgets(usable_gbps):
             pairs = np.flatnonzero(np.isin(demands.source, sites))
             settled = float(settled_gbps[pairs].sum())
-            any_paths = self._solve_any_paths(pairs, budget_gbps, drained_sites, optimum_gbps)
+            any_paths = self._solve_any_paths(pairs, budget_gbps, constraints, optimum_gbps)
             installed = self._solve_installed_paths(sites, offered_gbps, budget_gbps)
             installed = max(installed, settled)
             loss["paths"] += max(any_paths - installed, 0.0)
@@ -97,20 +97,15 @@ class LossAnalysis:
         self,
         pairs: IntArray,
         budget_gbps: FloatArray,
-        drained_sites: frozenset[int],
+        constraints: PathConstraints,
         optimum_gbps: float,
     ) -> float:
         if not self.context.has_policer:
             return optimum_gbps
         topology = self.context.network.topology
-        own_demands = self.demands.select_pairs(pairs).merge_classes()
+        own_demands = constraints.merge_classes(topology, self.demands.select_pairs(pairs))
         solution = maximize_throughput(
-            topology,
-            budget_gbps,
-            own_demands,
-            None,
-            GAP_TOLERANCE,
-            PathConstraints(None, drained_sites),
+            topology, budget_gbps, own_demands, None, GAP_TOLERANCE, constraints
         )
         return solution.upper_bound_gbps
 

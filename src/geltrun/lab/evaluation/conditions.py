@@ -18,6 +18,7 @@ from geltrun.model.events import (
     PlanSent,
 )
 from geltrun.model.ingress import IngressTimeline
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.scenario import ROUTER_CRASHES, FaultKind
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.ops.history.applied_conditions import list_conditions_periods, list_driver_periods
@@ -175,6 +176,9 @@ class RunContext:
 
     def get_drains(self, time_s: float) -> LoggedIntent:
         return find_intent(self.drains, time_s)
+
+    def build_path_constraints(self, time_s: float) -> PathConstraints:
+        return self.network.build_path_constraints(self.get_drains(time_s).sites)
 
     def list_ungranted_sites(self, time_s: float) -> list[int]:
         """Return the headends that hold no grant for some usable arc at ``time_s``."""

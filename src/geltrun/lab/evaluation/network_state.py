@@ -176,8 +176,11 @@ class NetworkState:
         network = self._context.network
         ends = np.indices((network.topology.router_count, network.topology.site_count))
         arc_latency_ms = np.where(self._is_live, self.conditions.latency_ms, np.inf)
-        lowest_ms = compute_distances(network.topology, arc_latency_ms, *ends.reshape(2, -1))
-        bound_ms = network.compute_latency_bound(lowest_ms) + LATENCY_TOLERANCE_MS
+        source, target = ends.reshape(2, -1)
+        constraints = network.build_path_constraints().remove_hop_limit()
+        options = constraints, np.full(len(source), TrafficClass.INTERACTIVE)
+        lowest_ms = compute_distances(network.topology, arc_latency_ms, source, target, *options)
+        bound_ms = network.compute_latency_bound(lowest_ms, source, target) + LATENCY_TOLERANCE_MS
         return bound_ms.reshape(ends.shape[1:])
 
     def _load_conditions(self, conditions: NetworkConditions) -> None:

@@ -53,7 +53,9 @@ def find_priced_arcs(routing: NetworkRouting, max_utilization: float) -> BoolArr
     By duality, more capacity on another arc gains nothing. Most full arcs only have a low latency.
     """
     limit_gbps = max_utilization * routing.topology.compute_arc_capacity()
-    optimum = maximize_throughput(routing.topology, limit_gbps, routing.demands.merge_classes())
+    topology, constraints = routing.topology, routing.constraints
+    demands = constraints.merge_classes(topology, routing.demands)
+    optimum = maximize_throughput(topology, limit_gbps, demands, constraints=constraints)
     is_priced: BoolArray = np.maximum(routing.limit_price, optimum.price) > MIN_PRICE
     return is_priced & (limit_gbps > 0)
 

@@ -15,7 +15,7 @@ from geltrun.model.arrays import FloatArray, select_rows
 from geltrun.model.deployment import Network, PlanningModel
 from geltrun.model.packing import EPSILON_GBPS, USABLE_FRACTION
 from geltrun.model.paths import PathSet
-from geltrun.model.traffic import DemandEstimate, Demands, match_pairs
+from geltrun.model.traffic import DemandEstimate, Demands
 from geltrun.solver.compiled_paths import compute_demand_minimum, merge_flows
 from geltrun.te.slice_routing import SliceRouting, route_slice
 
@@ -62,7 +62,8 @@ def replay_controller(
     assert result.selection is not None
     paths, traffic = result.selection.paths, result.selection.allocation.traffic
     demands = demands.select_pairs(network.router_slice[demands.source] == slice_index)
-    pair = match_pairs(demands.source, demands.target, traffic.demands)
+    constraints = result.selection.allocation.finder.constraints
+    pair = constraints.find_merged_demands(network.topology, demands, traffic.demands)
     path_index, paths = select_rows(paths.demand_offset, pair)[1], paths.select_demands(pair)
     row = (demands.pair_class * traffic.has_classes)[paths.path_demand]
     flow_gbps = result.selection.class_flow_gbps[row, path_index]

@@ -16,6 +16,7 @@ from geltrun.model.classes import LatencyBound
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.ingress import find_routers_in_service, redivide_demands
 from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.shares import ClassPriority, ShareMode
 from geltrun.model.topology import Topology
@@ -46,6 +47,11 @@ class NetworkRouting:
     is_optimal: bool  # exactly, and not only within the solver's tolerance
     unrefined_gbps: FloatArray  # [demand], carried before the exact program
     limit_price: FloatArray  # [arc], the most that one more Gbps is worth to any slice
+
+    @property
+    def constraints(self) -> PathConstraints:
+        """Those that bind every routing of ``demands``, so not the segment depth."""
+        return self.allocations[0].finder.constraints.remove_hop_limit()
 
     @cached_property
     def carried_gbps(self) -> FloatArray:

@@ -18,7 +18,7 @@ from geltrun.model.packing import (
     limit_flows,
 )
 from geltrun.model.paths import PathSet
-from geltrun.model.traffic import Demands, match_pairs
+from geltrun.model.traffic import Demands
 from geltrun.solver.compiled_paths import compute_demand_minimum, merge_flows
 from geltrun.solver.problem import SolverSettings
 from geltrun.solver.refinement import (
@@ -75,7 +75,7 @@ def route_demands(
     finder: PathFinder, previous: Allocation | None, settings: PlannerSettings = EXACT_SETTINGS
 ) -> Allocation:
     """Route ``finder.demands``, which may have classes, within ``finder.capacity_gbps``."""
-    traffic, limit_gbps = _build_traffic(finder.demands), finder.capacity_gbps
+    traffic, limit_gbps = _build_traffic(finder), finder.capacity_gbps
     # Without a maximum, the penalty of a very small link would exceed the value of its traffic.
     curvature = np.minimum(
         compute_curvature(limit_gbps, limit_gbps > 0, EXACT_SETTINGS.link_penalty),
@@ -92,7 +92,8 @@ def round_flows(finder: PathFinder, allocation: Allocation) -> tuple[PathSet, Fl
     The gap is an aggregate, so a demand can be short although its paths have spare capacity.
     """
     demands, paths = finder.demands, allocation.paths
-    pair = match_pairs(demands.source, demands.target, demands.merge_classes())
+    topology, merged = finder.network.topology, allocation.traffic.demands
+    pair = finder.constraints.find_merged_demands(topology, demands, merged)
     path_index, paths = select_rows(paths.demand_offset, pair)[1], paths.select_demands(pair)
     row = (demands.pair_class * demands.has_classes)[paths.path_demand]
     flow_gbps = limit_flows(paths, allocation.class_flow_gbps[row, path_index], demands.rate_gbps)
@@ -223,8 +224,9 @@ def _build_refinement_problem(finder: PathFinder, paths: PathSet) -> RefinementP
         priority_gbps = np.where(demands.pair_class == TrafficClass.BULK, floor_gbps, rate_gbps)
         priority_value = compute_default_value(network, EXACT_SETTINGS)
         latency_ms = paths.sum_along_paths(network.topology.arc_latency_ms)
-        lowest_ms = compute_demand_minimum(paths, latency_ms)[is_interactive]
-        max_latency_ms[is_interactive] = network.compute_latency_bound(lowest_ms)
+        lowest_ms = compute_demand_minimum(paths, latency_ms)
+        bound_ms = network.compute_latency_bound(lowest_ms, demands.source, demands.target)
+        max_latency_ms[is_interactive] = bound_ms[is_interactive]
     tier_ends = FIRST_TIER_FRACTION * floor_gbps, floor_gbps, priority_gbps, rate_gbps
     tier_value = *FLOOR_VALUES, TIE_FACTOR * priority_value, 1.0
     return RefinementProblem(
@@ -251,9 +253,11 @@ def _compute_widths_from(finder: PathFinder, source: int) -> FloatArray:
     return site_gbps
 
 
-def _build_traffic(demands: Demands) -> SliceTraffic:
-    merged = demands.merge_classes()
-    class_gbps = demands.split_by_class(merged) if demands.has_classes else merged.rate_gbps[None]
-    rate_gbps = merged.rate_gbps
+def _build_traffic(finder: PathFinder) -> SliceTraffic:
+    topology, constraints = finder.network.topology, finder.constraints
+    merged = constraints.merge_classes(topology, finder.demands)
+    rate_gbps, class_gbps = merged.rate_gbps, merged.rate_gbps[None]
+    if finder.demands.has_classes:
+        class_gbps = constraints.compute_class_rates(topology, finder.demands, merged)
     zeros = np.zeros(len(rate_gbps))
     return SliceTraffic(merged, class_gbps, zeros, rate_gbps, rate_gbps, zeros)

@@ -8,6 +8,7 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, select_rows
 from geltrun.model.classes import CLASS_NAMES
+from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.topology import Topology, compute_utilization
 from geltrun.model.traffic import Demands
 from geltrun.solver.paths import compute_distances
@@ -88,7 +89,7 @@ def build_traffic_plan(predictor: Predictor, intact: Topology, topology: Topolog
     routing = predictor.predict_splits(predictor.predict_baseline(topology), intact)
     demands, capacity_gbps = routing.demands, topology.compute_arc_capacity()
     links = _build_link_loads(routing)
-    distance_ms = compute_lowest_latency(topology, demands)
+    distance_ms = compute_lowest_latency(topology, demands, routing.constraints)
     intact_distance_ms = np.nan_to_num(compute_lowest_latency(intact, demands), posinf=0)
 
     def summarize_demands(is_selected: BoolArray | bool) -> ClassSummary:
@@ -108,8 +109,9 @@ def build_traffic_plan(predictor: Predictor, intact: Topology, topology: Topolog
     upper_bound_gbps = float(demands.rate_gbps[np.isfinite(distance_ms)].sum())
     if routing.flow_gbps.sum() < (1 - BOUND_TOLERANCE) * upper_bound_gbps:
         limit_gbps = predictor.max_utilization * capacity_gbps
+        merged = routing.constraints.merge_classes(topology, demands)
         optimum = maximize_throughput(
-            topology, limit_gbps, demands.merge_classes(), gap_tolerance=BOUND_TOLERANCE
+            topology, limit_gbps, merged, None, BOUND_TOLERANCE, routing.constraints
         )
         upper_bound_gbps = optimum.upper_bound_gbps
     summary = PlanSummary(
@@ -132,10 +134,14 @@ def _build_link_loads(routing: NetworkRouting) -> tuple[LinkLoad, ...]:
     return tuple(LinkLoad(*topology.get_arc_routers(arc), *row) for arc, row in enumerate(rows))
 
 
-def compute_lowest_latency(topology: Topology, demands: Demands) -> FloatArray:
+def compute_lowest_latency(
+    topology: Topology, demands: Demands, constraints: PathConstraints = NO_CONSTRAINTS
+) -> FloatArray:
     """Return each demand's latency in ms on its shortest live path; infinite if it has none."""
     latency_ms = np.where(topology.compute_arc_capacity() > 0, topology.arc_latency_ms, np.inf)
-    return compute_distances(topology, latency_ms, demands.source, demands.target)
+    return compute_distances(
+        topology, latency_ms, demands.source, demands.target, constraints, demands.traffic_class
+    )
 
 
 def _build_demand_plans(routing: NetworkRouting, rows: IntArray) -> tuple[DemandPlan, ...]:

@@ -191,7 +191,8 @@ class WhatIfAnalysis:
         topology, damaged = baseline.topology, baseline.topology.fail_links(failure.links)
         routing = self._predictor.predict_routing(damaged, baseline, baseline.is_optimal)
         old_ms, new_ms = (
-            compute_lowest_latency(each, baseline.demands) for each in (topology, damaged)
+            compute_lowest_latency(each, baseline.demands, baseline.constraints)
+            for each in (topology, damaged)
         )
         is_reachable = np.isfinite(new_ms)
         unreachable_gbps = float(_move_rates(baseline.carried_gbps, routing)[~is_reachable].sum())

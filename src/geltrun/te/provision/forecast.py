@@ -1,14 +1,18 @@
 """Summarize a traffic history as one peak matrix and each pair's variability."""
 
 import math
+from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.classes import NO_CLASSES, TrafficClass
 from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.path_constraints import PathConstraints
+from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
-from geltrun.model.traffic import Demands, TrafficSeries
+from geltrun.model.traffic import Demands, TrafficSeries, expand_classes, match_pairs
 
 PEAK_ROW_FRACTION = 0.15
 # Every pair is assumed to have made one further log change of this size, for short histories.
@@ -40,6 +44,41 @@ def compute_class_fraction(history: TrafficSeries, forecast: Demands) -> FloatAr
     rate_gbps = compute_forecast(history).split_by_class(forecast)
     rate_gbps[TrafficClass.DEFAULT, ~rate_gbps.any(axis=0)] = 1.0
     return np.asarray(rate_gbps / rate_gbps.sum(axis=0))
+
+
+class SplitForecast(NamedTuple):
+    """A forecast whose pairs are divided as far as their classes have different exclusions."""
+
+    demands: Demands
+    pair: IntArray  # [demand], its index in the forecast; ascending
+    class_fraction: FloatArray  # [class, demand], of its pair's rate; one row without classes
+
+    def select_paths(
+        self, topology: Topology, constraints: PathConstraints, candidates: PathSet
+    ) -> PathSet:
+        """Return, by demand, the ``candidates`` of its pair that it may use."""
+        paths, traffic_class = candidates.select_demands(self.pair), self.demands.traffic_class
+        return paths.select_paths(~constraints.find_excluded_paths(topology, paths, traffic_class))
+
+
+def split_forecast(
+    topology: Topology,
+    constraints: PathConstraints,
+    forecast: Demands,
+    class_fraction: FloatArray | UnsetType,
+) -> SplitForecast:
+    pair: IntArray = np.arange(len(forecast.source))
+    if class_fraction is UNSET:
+        return SplitForecast(forecast, pair, np.ones((1, len(pair))))
+    if not constraints.separates_classes(topology):
+        return SplitForecast(forecast, pair, class_fraction)
+    fractions = expand_classes(forecast, class_fraction)
+    merged = constraints.merge_classes(topology, fractions)
+    pair = match_pairs(merged.source, merged.target, forecast)
+    demands = merged.build_demands(merged.rate_gbps * forecast.rate_gbps[pair])
+    return SplitForecast(
+        demands, pair, constraints.compute_class_rates(topology, fractions, merged)
+    )
 
 
 def add_unseen_pairs(forecast: Demands, topology: Topology) -> Demands:

@@ -12,16 +12,18 @@ from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Deployment, Network, PlanningModel
 from geltrun.model.errors import InputError
 from geltrun.model.ingress import IngressPairs, compute_ingress_fractions
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.policy import NO_POLICY, OperatorPolicy
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, TrafficSeries
-from geltrun.solver.paths import compute_distances
 from geltrun.solver.problem import FlowSolution
+from geltrun.te.connectivity import check_connectivity, count_hops, list_all_pairs
 from geltrun.te.provision.forecast import (
     compute_class_fraction,
     compute_forecast,
     compute_log_deviation,
     remove_self_pairs,
+    split_forecast,
 )
 from geltrun.te.provision.priority import reserve_priority_shares
 from geltrun.te.provision.reference import (
@@ -73,23 +75,30 @@ def provision_deployment(
     )
     fraction = compute_ingress_fractions(topology)
     forecast = pairs.build_demands(pairs.split_rates(site_forecast.rate_gbps, fraction))
-    depth = _select_segment_depth(topology, settings.max_segment_depth)
-    reference = solve_reference_routing(topology, forecast, settings.paths_per_demand, depth)
-    site_slice = _assign_slices(topology, history, forecast, reference, settings)
+    class_fraction = (
+        compute_class_fraction(class_history, site_forecast).take(pairs.site_pair, axis=1)
+        if has_classes
+        else UNSET
+    )
+    constraints = PathConstraints(exclusions=settings.operator_policy.exclusions)
+    check_connectivity(topology, constraints, has_classes)
+    depth = _select_segment_depth(topology, constraints, has_classes, settings.max_segment_depth)
+    constraints = replace(constraints, max_hops=depth)
+    demands, pair, _ = split_forecast(topology, constraints, forecast, class_fraction)
+    reference = solve_reference_routing(topology, demands, settings.paths_per_demand, constraints)
+    site_slice = _assign_slices(topology, history, demands, reference, settings)
     router_slice = site_slice[topology.router_site]
     max_policy_count = max(2 * topology.site_count, MIN_POLICY_COUNT)
     bound = settings.latency_bound if has_classes else UNSET
     network = Network(topology, settings.slice_count, router_slice, depth, max_policy_count, bound)
     network = replace(network, operator_policy=settings.operator_policy or UNSET)
-    load_gbps = compute_group_load(reference, router_slice[forecast.source], settings.slice_count)
+    load_gbps = compute_group_load(reference, router_slice[demands.source], settings.slice_count)
     model = PlanningModel(
         forecast,
         compute_log_deviation(history)[pairs.site_pair],
-        select_candidates(reference, settings.paths_per_demand),
+        select_candidates(reference, settings.paths_per_demand, pair),
         _select_regularized_arcs(topology, load_gbps),
-        compute_class_fraction(class_history, site_forecast).take(pairs.site_pair, axis=1)
-        if has_classes
-        else UNSET,
+        class_fraction,
     )
 
     is_parallel = model.paths.path_count >= MIN_PARALLEL_PATH_COUNT
@@ -120,10 +129,14 @@ def _check_slices(topology: Topology, settings: ProvisionSettings) -> None:
         )
 
 
-def _select_segment_depth(topology: Topology, max_segment_depth: int | None) -> int:
-    source, target = np.indices((topology.router_count, topology.site_count)).reshape(2, -1)
-    arc_weight = np.where(topology.compute_arc_capacity() > 0, 1.0, np.inf)
-    hop_count = compute_distances(topology, arc_weight, source, target)
+def _select_segment_depth(
+    topology: Topology,
+    constraints: PathConstraints,
+    has_classes: bool,
+    max_segment_depth: int | None,
+) -> int:
+    pairs = list_all_pairs(topology, has_classes and constraints.separates_classes(topology))
+    source, target, hop_count = pairs.source, pairs.target, count_hops(topology, pairs, constraints)
     pair = np.where(np.isfinite(hop_count), hop_count, 0).argmax()
     diameter = int(hop_count[pair])
     if max_segment_depth is None:

@@ -5,6 +5,7 @@ other slices' lower classes a slice can displace.
 """
 
 from collections.abc import Callable
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -18,6 +19,7 @@ from geltrun.solver.flows import solve_flows
 from geltrun.solver.problem import FlowSolution
 from geltrun.solver.throughput import build_throughput_problem, maximize_throughput
 from geltrun.te.path_finder import PathFinder
+from geltrun.te.provision.forecast import split_forecast
 from geltrun.te.provision.training import MIN_SHARE
 from geltrun.te.shares.division import raise_shares
 
@@ -35,7 +37,12 @@ def reserve_priority_shares(
     """Return ``share[slice, arc]`` itself if it carries those classes, within the latency bound."""
     if not isinstance(model.class_fraction, np.ndarray):
         return share
-    interactive, default, bulk = model.class_fraction
+    topology, constraints = network.topology, network.build_path_constraints()
+    split = split_forecast(topology, constraints, model.forecast, model.class_fraction)
+    interactive, default, bulk = split.class_fraction
+    forecast = split.demands.build_demands(model.forecast.rate_gbps[split.pair])
+    paths = split.select_paths(topology, constraints, model.paths)
+    model = replace(model, forecast=forecast, paths=paths)
     compute_needed_shares = partial(_compute_needed_shares, network, model)
     route = partial(_route_on_any_path, network, model.forecast)
 
@@ -64,7 +71,10 @@ def _select_bounded_paths(network: Network, model: PlanningModel) -> PathSet:
     finder = PathFinder(network, model.forecast, capacity_gbps, network.build_path_constraints())
     paths = merge_paths(finder.shortest_paths, model.paths).paths
     latency_ms = paths.sum_along_paths(network.topology.arc_latency_ms)
-    bound_ms = network.compute_latency_bound(compute_demand_minimum(paths, latency_ms))
+    lowest_ms = compute_demand_minimum(paths, latency_ms)
+    bound_ms = network.compute_latency_bound(
+        lowest_ms, model.forecast.source, model.forecast.target
+    )
     return paths.select_paths(latency_ms <= bound_ms[paths.path_demand])
 
 
@@ -111,8 +121,9 @@ def _route_on_any_path(
     rate_gbps: FloatArray,
     limit_gbps: FloatArray,
 ) -> FlowSolution:
-    demands = Demands(forecast.source[pairs], forecast.target[pairs], rate_gbps)
-    return maximize_throughput(network.topology, limit_gbps, demands).flows
+    demands = forecast.select_pairs(pairs).build_demands(rate_gbps)
+    constraints = network.build_path_constraints().remove_hop_limit()
+    return maximize_throughput(network.topology, limit_gbps, demands, constraints=constraints).flows
 
 
 def _route_on_paths(

@@ -1,12 +1,15 @@
 """The reference routing: the regularized optimum of the whole network for the forecast."""
 
+from dataclasses import replace
+
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
+from geltrun.model.arrays import FloatArray, IntArray, build_offsets, sum_by_index
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
+from geltrun.solver.compiled_paths import merge_paths
 from geltrun.solver.flows import solve_flows
 from geltrun.solver.paths import add_priced_paths, find_diverse_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
@@ -22,14 +25,16 @@ SOLVER_SETTINGS = SolverSettings(gap_tolerance=2e-3, max_iterations=80)
 
 
 def solve_reference_routing(
-    topology: Topology, forecast: Demands, paths_per_demand: int, max_hops: int
+    topology: Topology, forecast: Demands, paths_per_demand: int, constraints: PathConstraints
 ) -> FlowSolution:
     """An arc below capacity has the price ``LINK_PENALTY`` times its utilization."""
     capacity_gbps = topology.compute_arc_capacity()
     arc_cost = DEFAULT_PLANNER_SETTINGS.latency_cost * compute_relative_latency(topology)
     arc_cost[capacity_gbps == 0] = np.inf
-    pairs, constraints = (forecast.source, forecast.target), PathConstraints(max_hops)
-    paths = find_diverse_paths(topology, arc_cost, *pairs, paths_per_demand, max_hops)
+    pairs, max_hops = (forecast.source, forecast.target), constraints.get_max_hops(topology)
+    paths = find_diverse_paths(
+        topology, arc_cost, *pairs, paths_per_demand, constraints, forecast.traffic_class
+    )
 
     def build_problem(paths: PathSet) -> FlowProblem:
         return FlowProblem(
@@ -46,15 +51,22 @@ def solve_reference_routing(
     solution = solve_flows(build_problem(paths), None, SOLVER_SETTINGS)
     for _ in range(PATH_ROUND_COUNT):
         weight = solution.price + arc_cost
-        paths, _ = add_priced_paths(topology, paths, weight, *pairs, constraints, MIN_PATH_GAIN)
+        paths, _ = add_priced_paths(
+            topology, paths, weight, *pairs, constraints, MIN_PATH_GAIN, forecast.traffic_class
+        )
         solution = solve_flows(build_problem(paths), solution, SOLVER_SETTINGS)
     return solution
 
 
-def select_candidates(reference: FlowSolution, paths_per_demand: int) -> PathSet:
-    """Return each demand's paths with the most flow; idle ones rank in their original order."""
+def select_candidates(reference: FlowSolution, paths_per_demand: int, pair: IntArray) -> PathSet:
+    """Return each demand's paths with the most flow, grouped by its ascending ``pair[demand]``.
+
+    Idle paths rank in their original order.
+    """
     paths = reference.problem.paths
-    return paths.select_paths(paths.rank_paths(-reference.flow_gbps) < paths_per_demand)
+    paths = paths.select_paths(paths.rank_paths(-reference.flow_gbps) < paths_per_demand)
+    offset = paths.demand_offset[build_offsets(np.bincount(pair))]
+    return merge_paths(replace(paths, demand_offset=offset)).paths
 
 
 def compute_group_load(

@@ -21,6 +21,7 @@ from geltrun.solver.paths import add_priced_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 from geltrun.te.latency import compute_relative_latency
 from geltrun.te.objective import build_utility
+from geltrun.te.provision.forecast import split_forecast
 from geltrun.te.provision.stress import Stress, draw_samples
 from geltrun.te.provision.workers import Workers
 
@@ -113,13 +114,16 @@ class SlicePricer:
     """Solves one slice on successive samples, and keeps the paths that they have used lately."""
 
     def __init__(self, network: Network, model: PlanningModel, slice_index: int) -> None:
-        self.pairs = np.flatnonzero(network.router_slice[model.forecast.source] == slice_index)
-        self._network = network
-        self._source = model.forecast.source[self.pairs]
-        self._target = model.forecast.target[self.pairs]
+        topology, constraints = network.topology, network.build_path_constraints()
+        split = split_forecast(topology, constraints, model.forecast, model.class_fraction)
+        index = np.flatnonzero(network.router_slice[split.demands.source] == slice_index)
+        self.pairs = split.pair[index]  # [demand], its index in the forecast
+        self._network, self._demands = network, split.demands.select_pairs(index)
+        is_split = split.demands.has_classes
+        self._fraction = split.class_fraction.sum(axis=0)[index] if is_split else 1.0  # of its pair
         self._log_deviation = model.log_deviation[self.pairs]
         self._arc_cost = LATENCY_COST * compute_relative_latency(network.topology)
-        self._paths = model.paths.select_demands(self.pairs)
+        self._paths = split.select_paths(topology, constraints, model.paths).select_demands(index)
         self._usage: FloatArray = np.full(self._paths.path_count, NEW_PATH_USAGE)
         self._solution: FlowSolution | None = None
 
@@ -127,7 +131,7 @@ class SlicePricer:
         """Return the utility that the slice would gain per Gbps of each arc."""
         if self._solution is not None:
             self._update_paths(self._solution, budget_gbps)
-        paths = self._paths
+        paths, rate_gbps = self._paths, self._fraction * rate_gbps
         problem = FlowProblem(
             paths,
             paths.sum_along_paths(self._arc_cost),
@@ -150,10 +154,11 @@ class SlicePricer:
             self._network.topology,
             self._paths.select_paths(is_retained),
             np.where(budget_gbps > 0, previous.price + self._arc_cost, np.inf),
-            self._source,
-            self._target,
+            self._demands.source,
+            self._demands.target,
             self._network.build_path_constraints(),
             MIN_PATH_GAIN,
+            self._demands.traffic_class,
         )
         self._usage = np.full(self._paths.path_count, NEW_PATH_USAGE)
         self._usage[retained_index] = usage[is_retained]

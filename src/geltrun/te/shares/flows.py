@@ -5,7 +5,8 @@ has one optimum, which moves little when the rates do. So relays agree without e
 The churn penalty makes each solve a proximal step from the last one toward that optimum.
 
 A pair is one demand, whose tiers are its classes. With classes, its interactive traffic is another
-demand, which pays for each path above the latency bound.
+demand, which pays for each path above the latency bound. So is its bulk traffic, if the operator
+excludes other links for it than for default traffic.
 """
 
 from dataclasses import replace
@@ -14,6 +15,7 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
+from geltrun.model.classes import NO_CLASSES, TrafficClass
 from geltrun.model.deployment import Network
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.paths import PathSet
@@ -70,9 +72,10 @@ class FlowSolver:
 
     def __init__(self, network: Network, is_source: BoolArray, settings: ShareRuleSettings) -> None:
         self._network, self._settings, routers = network, settings, np.flatnonzero(is_source)
-        self._shape = 1 + network.has_classes, len(routers), network.topology.site_count
-        _, row, target = np.indices(self._shape).reshape(3, -1)
-        self._demands = Demands(routers[row], target, np.zeros(len(target)))
+        self._shape = _count_pair_demands(network), len(routers), network.topology.site_count
+        group, row, target = np.indices(self._shape).reshape(3, -1)
+        traffic_class = group.astype(np.int8) if network.has_classes else NO_CLASSES
+        self._demands = Demands(routers[row], target, np.zeros(len(target)), traffic_class)
         self._arc_cost = compute_latency_cost(network.topology, settings.latency_cost)
         # The link penalty alone must not make a long path unprofitable.
         max_hop_count = min(network.max_segment_depth, network.topology.router_count - 1)
@@ -120,6 +123,13 @@ class FlowSolver:
         return Flows(paths, solution.flow_gbps * fraction, carried_gbps)
 
 
+def _count_pair_demands(network: Network) -> int:
+    if not network.has_classes:
+        return 1
+    _, default, bulk = network.get_operator_policy().compute_excluded_arcs(network.topology).group
+    return 2 if np.array_equal(default, bulk) else 3
+
+
 class _PathSearch:
     """The column generation of one solve."""
 
@@ -128,11 +138,11 @@ class _PathSearch:
     ) -> None:
         self._finder, self._arc_cost, self._bound_cost = finder, arc_cost, bound_cost
         self._demand_gbps, self._latency_ms = demand_gbps, finder.network.topology.arc_latency_ms
-        index = np.arange(len(demand_gbps))
-        is_bounded = (demand_gbps > 0) & (index < finder.network.has_classes * len(index) // 2)
+        demands = finder.demands
+        is_bounded = (demand_gbps > 0) & (demands.pair_class == TrafficClass.INTERACTIVE)
         self._fastest = paths = self._find_cheapest_paths(self._latency_ms, is_bounded)
         lowest_ms = paths.sum_by_demand(paths.sum_along_paths(self._latency_ms))
-        bound_ms = finder.network.compute_latency_bound(lowest_ms)
+        bound_ms = finder.network.compute_latency_bound(lowest_ms, demands.source, demands.target)
         self._max_latency_ms = np.where(is_bounded, bound_ms, np.inf)
 
     def compute_cost(self, paths: PathSet) -> FloatArray:
@@ -148,8 +158,8 @@ class _PathSearch:
             paths, split, price = previous.problem.paths, previous.split, previous.price
             cost = previous.problem.path_cost + paths.sum_along_paths(price)
             max_cost = compute_demand_minimum(paths, cost)[paths.path_demand] + _IDLE_PATH_MARGIN
-            usable = self._finder.select_usable_paths(paths, (split > 0) | (cost < max_cost))[1]
-            is_kept = np.bincount(usable, minlength=paths.path_count) > 0
+            is_kept = self._finder.find_usable_paths(paths, self._finder.demands.traffic_class)
+            is_kept &= (split > 0) | (cost < max_cost)
         kept = paths.select_paths(is_kept)
         has_no_path = (self._demand_gbps > 0) & (np.diff(kept.demand_offset) == 0)
         added = self._find_cheapest_paths(self._arc_cost + price, has_no_path)
