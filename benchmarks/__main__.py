@@ -29,6 +29,7 @@ BENCHMARKS = {
     "data_plane": Arguments("{run}", "{run}"),
     "durability": Arguments("{deployment}", "{deployment} --kills 5"),
     "evaluation": Arguments("{root}/evaluation", "{root}/evaluation --preset demo --workers 1"),
+    "exclusions": Arguments("", "demo --policies by-class --faults links --workers 1"),
     "failure_loss": Arguments("", "--workload demo --count 1 --kinds bundle reboot"),
     "fault_day": Arguments("--workers 16", "--workload demo --cycles 6"),
     "fault_schedules": Arguments("", "--schedules 20 --workers 1"),

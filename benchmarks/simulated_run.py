@@ -10,6 +10,7 @@ from geltrun.lab.evaluation.schema import Report
 from geltrun.lab.simulation.environment import Environment
 from geltrun.lab.simulation.runner import simulate_scenario
 from geltrun.model.deployment import Deployment
+from geltrun.model.policy import NO_POLICY, OperatorPolicy
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
@@ -19,12 +20,15 @@ from geltrun.storage.run_directory import RunDirectory
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 
 
-def provision_scenario(scenario: Scenario, worker_count: int | None) -> Deployment:
+def provision_scenario(
+    scenario: Scenario, worker_count: int | None, policy: OperatorPolicy = NO_POLICY
+) -> Deployment:
     settings = ProvisionSettings(
         scenario.slice_count,
         scenario.paths_per_demand,
         worker_count=worker_count,
         latency_bound=scenario.latency_bound,
+        operator_policy=policy,
     )
     return provision_deployment(scenario.topology, scenario.history, settings)
 
