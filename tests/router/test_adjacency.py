@@ -15,6 +15,7 @@ from geltrun.protocols.rpc.forwarding_messages import decode_link_state, encode_
 from geltrun.protocols.rpc.streams import ForwardingClient
 from geltrun.router import liveness, service
 from geltrun.router.adjacency import Adjacency
+from geltrun.router.runtime import RouterRuntime
 from geltrun.storage.event_log import read_events
 from tests.router.loopback_cluster import TIMEOUT_S, LoopbackCluster, run_in_event_loop
 from tests.router.test_service import ALL_SERVERS, list_down_links
@@ -88,15 +89,7 @@ async def test_a_stopped_process_is_detected_without_hellos(tmp_path, monkeypatc
         await cluster.wait_for_state("router-0", lambda state: list_down_links(state) == [])
 
 
-HELLOS_WITHOUT_SIGNAL = pytest.mark.xfail(
-    strict=True, raises=TimeoutError, reason="a bundle without a signal still carries hellos"
-)
-
-
-@pytest.mark.parametrize(
-    "replayers",
-    [["replayer-0", "replayer-1"], pytest.param(["replayer-1"], marks=HELLOS_WITHOUT_SIGNAL)],
-)
+@pytest.mark.parametrize("replayers", [["replayer-0", "replayer-1"], ["replayer-1"]])
 @run_in_event_loop
 async def test_a_cut_that_only_one_side_detects_is_known_on_the_other(tmp_path, replayers):
     """Links 1 and 2 join the slices, and a router detects a failure only through its replayer."""
@@ -110,6 +103,29 @@ async def test_a_cut_that_only_one_side_detects_is_known_on_the_other(tmp_path, 
         await cluster.wait_for_state("router-2", lambda state: {1, 2} <= {*list_down_links(state)})
         async with asyncio.timeout(liveness.MAX_HOLD_TIME_S):
             await cluster.wait_for_state("router-0", lambda state: 2 in list_down_links(state))
+
+
+@run_in_event_loop
+async def test_a_cut_that_only_one_side_detects_outlasts_a_restart_and_heals(tmp_path, monkeypatch):
+    def set_conditions(runtime, offered_gbps, _):
+        reports.append((runtime, offered_gbps))
+        report_conditions(runtime, offered_gbps, failed_links.get(runtime._core.config.site, ()))
+
+    failed_links, reports = {2: (2,), 3: (1,)}, []
+    report_conditions = RouterRuntime.set_conditions
+    monkeypatch.setattr(RouterRuntime, "set_conditions", set_conditions)
+    async with LoopbackCluster(tmp_path, [*ALL_SERVERS[:4], "replayer-1"]) as cluster:
+        await cluster.wait_for_state("router-0", lambda state: list_down_links(state) == [1, 2])
+        for name in "router-0", "router-1":
+            await cluster.stop_node(name)
+        for name in "router-0", "router-1":
+            cluster.start_node(name)
+        await cluster.wait_for_state("router-0", lambda state: list_down_links(state) == [1, 2])
+        failed_links.clear()
+        for runtime, offered_gbps in dict(reports).items():
+            report_conditions(runtime, offered_gbps, ())
+        for name in ALL_SERVERS[:4]:
+            await cluster.wait_for_state(name, lambda state: list_down_links(state) == [])
 
 
 def test_a_duplicate_advertisement_is_not_decoded_again():

@@ -146,6 +146,7 @@ class LinkStateUpdate:
     request_id: int = 0
     response_id: int = 0
     responds_in_stream: bool = False  # unset by version 0.5.0
+    is_signal_lost: bool = False  # on every member of the bundle, at the sender's end
 
     @property
     def is_synchronized(self) -> bool:

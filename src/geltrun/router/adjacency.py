@@ -3,6 +3,9 @@
 Each stream starts with the whole database and is ordered. So a synchronization (see
 ``synchronization``) only marks a point in both streams: an update with a ``request_id``, and one
 that echoes it as ``response_id``. A neighbour of version 0.5.0 needs a call with the database.
+
+The streams need not cross the bundle, so they can outlast it. An end without a signal sends only
+hellos that say so, and the other end then takes the bundle down too.
 """
 
 import asyncio
@@ -49,6 +52,7 @@ class Adjacency:
         self.process = PeerProcess()
         self.has_signal = asyncio.Event()
         self.has_signal.set()
+        self.has_remote_signal = True  # by the neighbour's last update
         self.neighbour = neighbour
         self._synchronizer = synchronizer
         self._receive_response = receive_response
@@ -66,6 +70,11 @@ class Adjacency:
     @property
     def links(self) -> frozenset[int]:
         return self._synchronizer.bundles[self.neighbour]
+
+    @property
+    def is_up(self) -> bool:
+        """Whether the neighbour is alive and has a signal at its end."""
+        return self.liveness.is_alive and self.has_remote_signal
 
     async def run_streams(self, client: ForwardingClient) -> None:
         client.record_process_id = self.process.set_process_id
@@ -108,10 +117,11 @@ class Adjacency:
 
     def set_signal(self, has_signal: bool) -> None:
         """Link state crosses a bundle only while one of its members is up."""
-        if not has_signal:
-            self.has_signal.clear()
-        elif not self.has_signal.is_set():
-            self.has_signal.set()
+        if has_signal == self.has_signal.is_set():
+            return
+        (self.has_signal.set if has_signal else self.has_signal.clear)()
+        self._is_update_due.set()
+        if has_signal:
             self._send_database()
             self._repeat_markers()
 
@@ -160,7 +170,6 @@ class Adjacency:
         self.liveness.count_streams(outbound_change=1)
         self._record_connection()
         try:
-            await self._is_update_due.wait()
             while True:
                 self._is_update_due.clear()
                 hello_interval_s = self.liveness.get_hello_interval()
@@ -192,6 +201,7 @@ class Adjacency:
             request_id=request_id,
             response_id=response_id,
             responds_in_stream=True,
+            is_signal_lost=not self.has_signal.is_set(),
         )
 
 

@@ -189,9 +189,14 @@ class RouterRuntime:
 
     def receive_link_state(self, neighbour: int, update: LinkStateUpdate, stream: object) -> None:
         """The timer task merges and responds, so updates that arrive together cost one repair."""
-        synchronizer = self._synchronizer
+        synchronizer, adjacency = self._synchronizer, self.adjacencies[neighbour]
+        if adjacency.has_remote_signal == update.is_signal_lost:
+            adjacency.has_remote_signal = not update.is_signal_lost
+            self._wake_timer()
+        if update.is_signal_lost:
+            return
         confirmed_sequence = synchronizer.witnesses.confirmed_sequences.get(neighbour)
-        is_response = self.adjacencies[neighbour].record_update(update, stream)
+        is_response = adjacency.record_update(update, stream)
         if update.advertisements or neighbour in self._flooder.unheard_neighbours:
             synchronizer.receive_advertisements(neighbour, update, node_clock.read_time())
             self._timer.limit_deadline(self._flooder.get_merge_deadline())
@@ -384,7 +389,7 @@ class RouterRuntime:
         return min([MAX_READING_INTERVAL_S, *intervals_s])
 
     def _update_own_links(self, now_s: float) -> None:
-        expired = (each.links for each in self.adjacencies.values() if not each.liveness.is_alive)
+        expired = (each.links for each in self.adjacencies.values() if not each.is_up)
         down_links = self._signalless_links.union(*expired)
         if down_links != self._own_down_links:
             self._own_down_links = down_links

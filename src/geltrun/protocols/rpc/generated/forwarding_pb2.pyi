@@ -39,7 +39,7 @@ class FlowUpdate(_message.Message):
     def __init__(self, header: _Optional[bytes] = ..., rate_gbps: _Optional[bytes] = ..., segment: _Optional[bytes] = ..., min_generation: _Optional[bytes] = ..., site_count: _Optional[int] = ..., lease_generation: _Optional[bytes] = ..., lease_expires_at_s: _Optional[bytes] = ..., lease_kind: _Optional[int] = ...) -> None: ...
 
 class LinkStateUpdate(_message.Message):
-    __slots__ = ("advertisements", "record_sequence", "witnessed_sequence", "needs_confirmation", "intent", "clock_s", "generations", "loan_revocations", "grant_resets", "frozen_shares", "share_records", "is_clock_provisional", "is_overloaded", "clock_vote_s", "clock_voters", "is_signal_unknown", "settle_duration_s", "clock_vote_offsets_s", "lost_sequence", "request_id", "response_id", "responds_in_stream")
+    __slots__ = ("advertisements", "record_sequence", "witnessed_sequence", "needs_confirmation", "intent", "clock_s", "generations", "loan_revocations", "grant_resets", "frozen_shares", "share_records", "is_clock_provisional", "is_overloaded", "clock_vote_s", "clock_voters", "is_signal_unknown", "settle_duration_s", "clock_vote_offsets_s", "lost_sequence", "request_id", "response_id", "responds_in_stream", "is_signal_lost")
     class ClockVoteOffsetsSEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -69,6 +69,7 @@ class LinkStateUpdate(_message.Message):
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     RESPONSE_ID_FIELD_NUMBER: _ClassVar[int]
     RESPONDS_IN_STREAM_FIELD_NUMBER: _ClassVar[int]
+    IS_SIGNAL_LOST_FIELD_NUMBER: _ClassVar[int]
     advertisements: _containers.RepeatedCompositeFieldContainer[_control_pb2.LinkAdvertisement]
     record_sequence: int
     witnessed_sequence: int
@@ -91,7 +92,8 @@ class LinkStateUpdate(_message.Message):
     request_id: int
     response_id: int
     responds_in_stream: bool
-    def __init__(self, advertisements: _Optional[_Iterable[_Union[_control_pb2.LinkAdvertisement, _Mapping]]] = ..., record_sequence: _Optional[int] = ..., witnessed_sequence: _Optional[int] = ..., needs_confirmation: bool = ..., intent: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ..., clock_s: _Optional[float] = ..., generations: _Optional[_Iterable[_Union[_control_pb2.Generation, _Mapping]]] = ..., loan_revocations: _Optional[_Iterable[_Union[_control_pb2.LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[_control_pb2.GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[_control_pb2.FrozenShares, _Mapping]]] = ..., share_records: _Optional[_Iterable[_Union[_control_pb2.ShareRecord, _Mapping]]] = ..., is_clock_provisional: bool = ..., is_overloaded: bool = ..., clock_vote_s: _Optional[float] = ..., clock_voters: _Optional[_Iterable[int]] = ..., is_signal_unknown: bool = ..., settle_duration_s: _Optional[float] = ..., clock_vote_offsets_s: _Optional[_Mapping[int, float]] = ..., lost_sequence: _Optional[int] = ..., request_id: _Optional[int] = ..., response_id: _Optional[int] = ..., responds_in_stream: bool = ...) -> None: ...
+    is_signal_lost: bool
+    def __init__(self, advertisements: _Optional[_Iterable[_Union[_control_pb2.LinkAdvertisement, _Mapping]]] = ..., record_sequence: _Optional[int] = ..., witnessed_sequence: _Optional[int] = ..., needs_confirmation: bool = ..., intent: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ..., clock_s: _Optional[float] = ..., generations: _Optional[_Iterable[_Union[_control_pb2.Generation, _Mapping]]] = ..., loan_revocations: _Optional[_Iterable[_Union[_control_pb2.LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[_control_pb2.GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[_control_pb2.FrozenShares, _Mapping]]] = ..., share_records: _Optional[_Iterable[_Union[_control_pb2.ShareRecord, _Mapping]]] = ..., is_clock_provisional: bool = ..., is_overloaded: bool = ..., clock_vote_s: _Optional[float] = ..., clock_voters: _Optional[_Iterable[int]] = ..., is_signal_unknown: bool = ..., settle_duration_s: _Optional[float] = ..., clock_vote_offsets_s: _Optional[_Mapping[int, float]] = ..., lost_sequence: _Optional[int] = ..., request_id: _Optional[int] = ..., response_id: _Optional[int] = ..., responds_in_stream: bool = ..., is_signal_lost: bool = ...) -> None: ...
 
 class SiteConditions(_message.Message):
     __slots__ = ("effective_at_s", "offered_gbps", "down_links", "site_count", "has_classes", "reading_time_s", "reading_gbps", "short_reading_time_s", "short_reading_gbps", "share_faults")
