@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import TypedDict, TypeVar, Unpack
 
 import numpy as np
+from msgspec import UNSET
 
 from geltrun.model.alignment import Alignment
 from geltrun.model.arrays import BoolArray
@@ -14,9 +15,12 @@ from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.ingress import find_routers_in_service, split_demands
 from geltrun.model.limits import MAX_RATE_GBPS, check_load
+from geltrun.model.path_constraints import PathConstraints
+from geltrun.model.policy import NO_POLICY, OperatorPolicy
 from geltrun.model.shares import ClassPriority, ShareMode
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, TrafficSeries
+from geltrun.ops.formats.policy_file import read_policy
 from geltrun.ops.formats.poll_matrix import PollOptions
 from geltrun.ops.formats.scenario import read_scenario
 from geltrun.ops.formats.topology_import import TopologyOptions, import_topology
@@ -35,6 +39,7 @@ from geltrun.te.offline.traffic_plan import (
     build_traffic_plan,
 )
 from geltrun.te.offline.what_if import FailureImpact, FailureKind, Upgrade, WhatIfAnalysis
+from geltrun.te.operator_policy import check_operator_policy
 
 __all__ = [
     "ClassPriority",
@@ -45,6 +50,7 @@ __all__ = [
     "InputError",
     "LatencyBound",
     "LinkLoad",
+    "OperatorPolicy",
     "PathSplit",
     "PlanSummary",
     "PollOptions",
@@ -61,6 +67,7 @@ __all__ = [
     "plan_traffic",
     "rank_upgrades",
     "read_deployment",
+    "read_policy",
     "read_scenario",
     "sweep_failures",
 ]
@@ -122,6 +129,7 @@ class PlanOptions(WhatIfOptions, total=False):
     share_mode: ShareMode  # of the deployment; default DYNAMIC
     class_priority: ClassPriority  # of its dynamic shares; default NETWORK
     latency_bound: LatencyBound  # of interactive traffic; default: the deployment's, if any
+    policy: OperatorPolicy | None  # from read_policy; default: the deployment's, if any
     earlier_demands: Sequence[Demands]  # that the deployment has carried since its start, in order
 
 
@@ -181,12 +189,22 @@ def rank_upgrades(
 
 
 def find_lowest_peak_utilization(
-    topology: Topology, demands: Demands, **options: Unpack[WhatIfOptions]
+    topology: Topology,
+    demands: Demands,
+    *,
+    policy: OperatorPolicy | None = None,
+    **options: Unpack[WhatIfOptions],
 ) -> float:
-    """Return the least peak utilization that carries all reachable traffic. It may exceed 1."""
+    """Return the least peak utilization that carries all reachable traffic. It may exceed 1.
+
+    Of ``policy``, only the exclusions apply.
+    """
+    policy, _ = _select_policy(topology, demands, {"policy": policy})
     damaged, demands = _apply_what_if(topology, demands, options)
     demands = split_demands(demands, damaged, find_routers_in_service(damaged, ()))
-    return compute_least_peak_utilization(damaged, demands)
+    return compute_least_peak_utilization(
+        damaged, demands, PathConstraints(exclusions=policy.exclusions)
+    )
 
 
 def _select_routers(topology: Topology, name: str) -> BoolArray:
@@ -255,6 +273,7 @@ def _build_predictor(
             )
         damaged = topology.fail_links(alignment.link_index[down_links].tolist())
     bound = options.get("latency_bound")
+    policy, deployment = _select_policy(topology, demands, options)
     predictor = Predictor(
         split_demands(demands, topology),
         deployment,
@@ -263,5 +282,23 @@ def _build_predictor(
         bound,
         earlier_demands=[split_demands(matrix, topology) for matrix in earlier],
         class_priority=ClassPriority(priority),
+        operator_policy=policy,
     )
     return predictor, topology, damaged
+
+
+def _select_policy(
+    topology: Topology, demands: Demands, options: PlanOptions
+) -> tuple[OperatorPolicy, Deployment | None]:
+    """Return the policy, and the deployment with that policy and the tags of ``topology``."""
+    policy, deployment = options.get("policy"), options.get("deployment")
+    if policy is None:
+        policy = deployment.network.get_operator_policy() if deployment else NO_POLICY
+    elif not isinstance(policy, OperatorPolicy):
+        raise InputError(f"policy is {policy!r}; expected the result of read_policy")
+    has_classes = demands.has_classes or bool(deployment and deployment.network.has_classes)
+    check_operator_policy(policy, topology, has_classes)
+    if deployment and (policy or deployment.network.operator_policy):
+        network = replace(deployment.network, topology=topology, operator_policy=policy or UNSET)
+        deployment = replace(deployment, network=network)
+    return policy, deployment

@@ -19,6 +19,10 @@ from geltrun.cli.import_options import (
     read_traffic_file,
 )
 from geltrun.cli.parser import REPEATABLE, Options
+from geltrun.cli.policy_options import (
+    add_policy_argument,
+    read_policy_argument,
+)
 from geltrun.ops.formats.scenario import read_latency_bound, read_settings
 from geltrun.ops.formats.topology_csv import read_topology
 from geltrun.te.offline.what_if import FailureKind
@@ -33,6 +37,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--cycle N", parse_index, "the matrix to plan (default: the busiest)")
     add("--max-utilization FRACTION", float, "keep every link at or below this", default=1.0)
     add("--deployment DIRECTORY", Path, "predict its slices and shares")
+    add_policy_argument(parser, "--deployment, or else none")
     add("--shares", str, "of --deployment", choices=SHARE_MODES, default=api.ShareMode.DYNAMIC)
     priorities, default = list(map(str, api.ClassPriority)), api.ClassPriority.NETWORK
     add("--class-priority", str, "of --deployment", choices=priorities, default=default)
@@ -81,9 +86,11 @@ def run_command(arguments: argparse.Namespace) -> None:
         down_links=down_links, down_groups=arguments.fail_group, load=arguments.load
     )
     bound = (deployment and deployment.network.latency_bound) or bound
+    policy = read_policy_argument(arguments)
     baseline_options = api.PlanOptions(
         max_utilization=arguments.max_utilization,
         deployment=deployment,
+        policy=policy,
         latency_bound=api.LatencyBound(
             getattr(arguments, "latency_factor", bound.factor),
             getattr(arguments, "latency_slack_ms", bound.slack_ms),
@@ -98,7 +105,11 @@ def run_command(arguments: argparse.Namespace) -> None:
     if down_links or arguments.fail_group or arguments.load != 1:
         results["baseline"] = api.plan_traffic(topology, demands, **baseline_options).summary
     if arguments.lowest_peak:
-        peak_utilization = api.find_lowest_peak_utilization(topology, demands, **what_if)
+        if policy is None and deployment:
+            policy = deployment.network.get_operator_policy()
+        peak_utilization = api.find_lowest_peak_utilization(
+            topology, demands, policy=policy, **what_if
+        )
         results["lowest_peak_utilization"] = peak_utilization
     execution = {"worker_count": arguments.workers, "show_progress": True}
     if arguments.sweep is not None:

@@ -8,9 +8,14 @@ from tabulate import tabulate
 
 from geltrun.cli.argument_types import parse_count, parse_index
 from geltrun.cli.parser import Options
+from geltrun.cli.policy_options import (
+    add_policy_argument,
+    read_policy_argument,
+)
 from geltrun.model.alignment import align_scenario
 from geltrun.model.deployment import Deployment
 from geltrun.model.migration import extend_slices
+from geltrun.model.policy import NO_POLICY
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.scenario import read_scenario
 from geltrun.storage.deployment import (
@@ -55,12 +60,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "a cluster or a deployment; keep its slices and rows, so that it can migrate",
         dest="previous_directory",
     )
+    add_policy_argument(parser, "--from, or else none")
     add("--workers N", parse_count, "default: one per core")
 
 
 def run_command(arguments: argparse.Namespace) -> None:
     check_outside_run(arguments.deployment_directory)
     check_replaceable(arguments.deployment_directory)
+    policy = read_policy_argument(arguments)
     scenario = read_scenario(arguments.scenario_directory)
     settings = ProvisionSettings(
         scenario.slice_count,
@@ -71,6 +78,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         worker_count=arguments.workers,
         show_progress=True,
         latency_bound=scenario.latency_bound,
+        operator_policy=policy or NO_POLICY,
     )
     base_id = ""
     if arguments.previous_directory:
@@ -85,10 +93,13 @@ def run_command(arguments: argparse.Namespace) -> None:
             slice_count=previous.slice_count,
             site_slice=site_slice,
             max_segment_depth=arguments.max_segment_depth or previous.max_segment_depth,
+            operator_policy=previous.get_operator_policy() if policy is None else policy,
         )
     deployment = provision_reproducibly(scenario.topology, scenario.history, settings)
     write_deployment(deployment, arguments.deployment_directory, base_id)
     print(_format_slices(deployment))
+    if arguments.policy or settings.operator_policy:
+        print(f"Policy: {settings.operator_policy}")
     print(f"Wrote deployment {deployment.deployment_id} to {arguments.deployment_directory}")
 
 

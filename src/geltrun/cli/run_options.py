@@ -10,11 +10,17 @@ from pathlib import Path
 
 from geltrun.cli.argument_types import SHARE_MODES, parse_cache_seconds, parse_count, parse_port
 from geltrun.cli.parser import Options
+from geltrun.cli.policy_options import (
+    add_policy_argument,
+    check_deployed_policy,
+    read_policy_argument,
+)
 from geltrun.lab.evaluation.report import write_slices
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.alignment import align_scenario
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
+from geltrun.model.policy import NO_POLICY, OperatorPolicy
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.shares import ClassPriority, ShareMode
@@ -86,6 +92,7 @@ def add_run_arguments(parser: argparse.ArgumentParser) -> None:
 
 def add_deployment_argument(parser: argparse.ArgumentParser) -> None:
     Options(parser).add("--deployment DIRECTORY", Path, "use this output of `geltrun provision`")
+    add_policy_argument(parser, "--deployment, or else none")
 
 
 def add_integration_arguments(parser: argparse.ArgumentParser) -> None:
@@ -129,6 +136,7 @@ def prepare_run(
 
     An earlier run is deleted only once all input, and ``check_network``, has passed.
     """
+    policy = read_policy_argument(arguments)
     if arguments.scenario_directory is None:
         scenario = generate_scenario("demo", cycle_count=arguments.cycles)
     else:
@@ -157,7 +165,7 @@ def prepare_run(
     identifier_path = arguments.identifiers
     identifiers = identifier_path and import_identifiers(identifier_path, scenario.topology)
     lock = OutputLock(directory, input_paths)
-    deployment = _load_deployment(scenario, arguments.deployment)
+    deployment = _load_deployment(scenario, arguments.deployment, policy)
     check_network(deployment.network)
 
     with _replace_run(directory, lock) as staged_run:
@@ -201,13 +209,16 @@ def _replace_run(directory: RunDirectory, lock: OutputLock) -> Iterator[RunDirec
             shutil.rmtree(directory.deployment_directory)
 
 
-def _load_deployment(scenario: Scenario, deployment_directory: Path | None) -> Deployment:
+def _load_deployment(
+    scenario: Scenario, deployment_directory: Path | None, policy: OperatorPolicy | None
+) -> Deployment:
     if deployment_directory is None:
         settings = ProvisionSettings(
             scenario.slice_count,
             scenario.paths_per_demand,
             show_progress=True,
             latency_bound=scenario.latency_bound,
+            operator_policy=policy or NO_POLICY,
         )
         return provision_reproducibly(scenario.topology, scenario.history, settings)
     deployment = read_deployment(deployment_directory)
@@ -220,4 +231,5 @@ def _load_deployment(scenario: Scenario, deployment_directory: Path | None) -> D
             f"{deployment_directory} was provisioned without classes, or with another latency "
             "bound than the scenario's; provision it from the scenario"
         )
+    check_deployed_policy(policy, scenario.topology, [deployment.network], deployment_directory)
     return deployment

@@ -10,12 +10,17 @@ from pathlib import Path
 from geltrun.cli.argument_types import build_range_parser, parse_count
 from geltrun.cli.import_options import add_file_options, build_topology_options, read_traffic_file
 from geltrun.cli.parser import Options
+from geltrun.cli.policy_options import (
+    check_deployed_policy,
+    read_policy_argument,
+)
 from geltrun.cli.prometheus_options import add_prometheus_options, build_traffic_source
 from geltrun.cli.run_options import add_announcement_arguments, add_deployment_argument
 from geltrun.cli.shadow_text import SamplePrinter
 from geltrun.model.alignment import Alignment
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError, RunError
+from geltrun.model.policy import NO_POLICY
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.model.topology import Topology
@@ -32,6 +37,7 @@ from geltrun.storage.files import hold_lock, replace_file
 from geltrun.storage.identifiers import write_identifiers
 from geltrun.storage.run_directory import RunDirectory, format_json, read_json
 from geltrun.storage.selection import DeploymentCatalog
+from geltrun.te.operator_policy import check_operator_policy
 from geltrun.te.provision.pipeline import ProvisionSettings
 from geltrun.te.provision.reproducible import provision_reproducibly
 
@@ -134,6 +140,8 @@ def _check_measurement(measurement: Measurement, is_new_query: bool = True) -> N
 def _load_deployment(
     arguments: argparse.Namespace, topology: Topology, source: TrafficSource
 ) -> Deployment:
+    policy = read_policy_argument(arguments) or NO_POLICY
+    check_operator_policy(policy, topology, bool(arguments.class_label))
     latest = asyncio.run(source.wait_for_traffic())
     _check_measurement(latest)
     if arguments.deployment:
@@ -148,7 +156,7 @@ def _load_deployment(
         history = asyncio.run(source.fetch_history(latest, 3600 * arguments.history_hours))
     print(f"Provisioning from {history.row_count:,} traffic matrices.", flush=True)
     slice_count = arguments.slices or get_default_slice_count(topology)
-    settings = ProvisionSettings(slice_count, show_progress=True)
+    settings = ProvisionSettings(slice_count, show_progress=True, operator_policy=policy)
     return provision_reproducibly(topology, history, settings)
 
 
@@ -157,6 +165,7 @@ def _check_networks(
 ) -> None:
     if not any(topology.is_same_network(network.topology) for network in networks):
         raise InputError(f"{origin} was provisioned for another topology than {arguments.topology}")
+    check_deployed_policy(read_policy_argument(arguments), topology, networks, origin)
     if arguments.slices not in (None, networks[0].slice_count):
         raise InputError(f"{origin} has {networks[0].slice_count} slices, not {arguments.slices}")
     if networks[0].has_classes != bool(arguments.class_label):

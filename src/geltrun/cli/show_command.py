@@ -1,4 +1,4 @@
-"""``geltrun show``: one router, link or demand."""
+"""``geltrun show``: one router, link or demand, or the policy."""
 
 import argparse
 
@@ -6,13 +6,15 @@ from geltrun.cli import inspection_options
 from geltrun.cli.inspection_options import print_view, take_snapshot
 from geltrun.ops.inspection.demand import Cause, describe_demand
 from geltrun.ops.inspection.equipment import describe_subject
+from geltrun.ops.inspection.policy import describe_policies
 from geltrun.ops.inspection.search import find_matches
 
 # Subject: (arguments, summary).
-SUBJECTS = {
+SUBJECTS: dict[str, tuple[list[str], str]] = {
     "router": (["site"], "its plan, lease, links and limited demands"),
     "link": (["source", "target"], "its members, and its load by slice and demand"),
     "demand": (["source", "target"], "its paths, and the link that limits it"),
+    "policy": ([], "the operator's policy in force, and its rules"),
     "find": (["text"], "routers, links and demands by part of a name"),
 }
 TEXT_HELP = "part of one or two site names, a circuit ID or a group"
@@ -46,5 +48,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     if subject == "find":
         matches = find_matches(snapshot.network, arguments.text, arguments.top)
         print_view({"matches": matches}, arguments)
+    elif subject == "policy":
+        print_view(describe_policies(snapshot), arguments)
     else:
         print_view(describe_subject(snapshot, subject, names, arguments.top), arguments)

@@ -1,8 +1,8 @@
 """Renumber a fresh export of a network, so that its indexes are those of a deployed topology.
 
 Drains, link state and plans refer to sites and links by index, so a migration may only append.
-Sites are matched by name and links by circuit ID. A deployed link that the export lacks is retired:
-it keeps its row, with a capacity of 0.
+Sites and routers are matched by name, and links by circuit ID. A deployed link that the export
+lacks is retired: it keeps its row, with a capacity of 0.
 """
 
 from collections import defaultdict
@@ -10,12 +10,12 @@ from dataclasses import dataclass, replace
 from typing import TypeVar
 
 import numpy as np
-from msgspec import UNSET
+from msgspec import UNSET, UnsetType
 
 from geltrun.model.arrays import IntArray
 from geltrun.model.errors import InputError
 from geltrun.model.scenario import Fault, Scenario
-from geltrun.model.topology import Topology
+from geltrun.model.topology import Routers, Topology
 from geltrun.model.traffic import Demands, TrafficSeries
 
 Traffic = TypeVar("Traffic", Demands, TrafficSeries)
@@ -25,25 +25,22 @@ Traffic = TypeVar("Traffic", Demands, TrafficSeries)
 class Alignment:
     topology: Topology  # the export, renumbered
     site_index: IntArray  # [site of the export], its index in topology
+    router_index: IntArray  # [router of the export], likewise
     link_index: IntArray  # [link of the export], likewise
 
     @classmethod
     def from_topologies(cls, deployed: Topology, export: Topology) -> "Alignment":
         """Raise ``InputError``, naming the site or circuit, if the two cannot be matched."""
-        if deployed.has_routers or export.has_routers:
-            if deployed.is_same_network(export):
-                return cls(export, np.arange(export.site_count), np.arange(export.link_count))
-            for each in deployed, export:
-                each.check_one_router_per_site("a change to a deployed topology")
         if missing_names := set(deployed.site_names) - set(export.site_names):
             raise InputError(
                 f"site {min(missing_names)!r} is in the deployment, but not in the topology; a "
                 "deployed site cannot be removed, so list it in sites.csv even without links"
             )
-        names = tuple(dict.fromkeys(deployed.site_names + export.site_names))
-        site_index = np.array([names.index(name) for name in export.site_names], np.int32)
-        link_index = _match_links(deployed, export)
-        return cls(_renumber(deployed, export, site_index, link_index), site_index, link_index)
+        _check_routers(deployed, export)
+        site_index = _match_names(deployed.site_names, export.site_names)
+        router_index = _match_names(deployed.router_names, export.router_names)
+        indexes = site_index, router_index, _match_links(deployed, export)
+        return cls(_renumber(deployed, export, *indexes), *indexes)
 
     def renumber_traffic(self, traffic: Traffic) -> Traffic:
         if np.all(np.diff(self.site_index) > 0):
@@ -53,8 +50,7 @@ class Alignment:
         return traffic.select_pairs(np.argsort(traffic.pair_keys))
 
     def renumber_fault(self, fault: Fault) -> Fault:
-        router_index = None if self.topology.has_routers else self.site_index
-        index = {"site": router_index, "link": self.link_index}.get(fault.kind.target_key)
+        index = {"site": self.router_index, "link": self.link_index}.get(fault.kind.target_key)
         return fault if index is None else replace(fault, target=int(index[fault.target]))
 
 
@@ -67,6 +63,27 @@ def align_scenario(deployed: Topology, scenario: Scenario) -> Scenario:
         history=alignment.renumber_traffic(scenario.history),
         faults=tuple(map(alignment.renumber_fault, scenario.faults)),
     )
+
+
+def _check_routers(deployed: Topology, export: Topology) -> None:
+    router_sites = dict(zip(export.router_names, export.router_site.tolist(), strict=True))
+    for name, site in zip(deployed.router_names, deployed.router_site, strict=True):
+        site_name = deployed.site_names[site]
+        if name not in router_sites:
+            raise InputError(
+                f"router {name!r} is in the deployment, but not in the topology; a deployed router "
+                f"cannot be removed or renamed, so list it in routers.csv at site {site_name!r}"
+            )
+        if (new_name := export.site_names[router_sites[name]]) != site_name:
+            raise InputError(
+                f"router {name!r} is at site {new_name!r}; expected {site_name!r}, as deployed"
+            )
+
+
+def _match_names(deployed_names: tuple[str, ...], names: tuple[str, ...]) -> IntArray:
+    """Return the index of each of ``names``. New ones follow the deployed ones."""
+    indexes = {name: index for index, name in enumerate(dict.fromkeys(deployed_names + names))}
+    return np.array([indexes[name] for name in names], np.int32)
 
 
 def _match_links(deployed: Topology, export: Topology) -> IntArray:
@@ -129,11 +146,25 @@ def _get_ends(topology: Topology, link: int) -> frozenset[str]:
     return frozenset(topology.get_link_routers(link))
 
 
+def renumber_members(
+    members: dict[str, tuple[int, ...]] | UnsetType, new_index: IntArray
+) -> dict[str, tuple[int, ...]]:
+    """``members`` has the links or sites of each shared-risk group or tag."""
+    return {
+        name: tuple(sorted(new_index[list(indexes)].tolist()))
+        for name, indexes in (members or {}).items()
+    }
+
+
 def _renumber(
-    deployed: Topology, export: Topology, site_index: IntArray, link_index: IntArray
+    deployed: Topology,
+    export: Topology,
+    site_index: IntArray,
+    router_index: IntArray,
+    link_index: IntArray,
 ) -> Topology:
     is_new, site_order = link_index >= deployed.link_count, np.argsort(site_index)
-    source, target = site_index[export.link_source], site_index[export.link_target]
+    source, target = router_index[export.link_source], router_index[export.link_target]
     link_source = np.append(deployed.link_source, source[is_new])
     latency_ms = np.append(deployed.link_latency_ms, np.zeros(is_new.sum()))
     latency_ms[link_index] = export.link_latency_ms
@@ -143,10 +174,18 @@ def _renumber(
     # A retired link loses its ID if the export has that circuit between other sites.
     rows_by_id = deployed.circuit_links
     rows_by_id |= {name: int(link_index[link]) for name, link in export.circuit_links.items()}
-    risk_groups = {
-        name: tuple(sorted(link_index[list(links)].tolist()))
-        for name, links in export.group_links.items()
+    router_order = np.argsort(router_index)
+    router_names = tuple(export.router_names[router] for router in router_order)
+    routers = Routers(router_names, site_index[export.router_site[router_order]])
+    # A retired link is up until the migration finishes, so its tags must outlast this deployment.
+    tagged_links = {
+        tag: set(links) for tag, links in renumber_members(export.link_tags, link_index).items()
     }
+    for tag, links in (deployed.link_tags or {}).items():
+        if retired_links := {
+            e for e in set(links) - deployed.retired_links if not capacity_gbps[e].any()
+        }:
+            tagged_links.setdefault(tag, set()).update(retired_links)
     return Topology(
         tuple(export.site_names[site] for site in site_order),
         export.latitude[site_order],
@@ -156,5 +195,8 @@ def _renumber(
         capacity_gbps[:, 0],
         latency_ms,
         dict(sorted((row, circuit_id) for circuit_id, row in rows_by_id.items())) or UNSET,
-        risk_groups or UNSET,
+        renumber_members(export.risk_groups, link_index) or UNSET,
+        routers=routers if export.has_routers or deployed.has_routers else UNSET,
+        link_tags={tag: tuple(sorted(tagged_links[tag])) for tag in sorted(tagged_links)} or UNSET,
+        site_tags=renumber_members(export.site_tags, site_index) or UNSET,
     ).replace_capacity(capacity_gbps)

@@ -6,30 +6,17 @@ state. A bundle spreads load over all its members, so a rule on one link binds t
 both directions.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import lru_cache
 
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
-from geltrun.model.classes import CLASS_COUNT, ClassArray, TrafficClass, fill_classes
+from geltrun.model.classes import CLASS_COUNT, CLASS_NAMES, ClassArray, TrafficClass, fill_classes
+from geltrun.model.codec import compute_digest
 from geltrun.model.topology import Topology
 
 _CACHE_SIZE = 8
-
-
-@dataclass(frozen=True)
-class CeilingRule:
-    """Applies to ``links`` and to the links with ``tags``, or to every link if both are empty."""
-
-    max_utilization: float  # of live capacity; above 0 and at most 1
-    is_hard: bool = False  # otherwise traffic exceeds it instead of being dropped
-    links: tuple[str, ...] = ()  # as for ``Topology.get_link_index``
-    tags: tuple[str, ...] = ()  # a site's tag selects the links of that site
-
-    @property
-    def is_network_wide(self) -> bool:
-        return not (self.links or self.tags)
 
 
 @dataclass(frozen=True)
@@ -48,6 +35,41 @@ class SitePairs:
         is_selected = np.outer(*masks)
         return np.logical_or(is_selected, is_selected.T)
 
+    def find_links(self, topology: Topology) -> BoolArray:
+        """Return for each link whether its ends are one of the pairs."""
+        source, target = topology.router_site[[topology.link_source, topology.link_target]]
+        return np.asarray(self.compute_mask(topology)[source, target])
+
+    def __str__(self) -> str:
+        if not (self.sites or self.peer_sites):
+            return "between any sites"
+        groups = (", ".join(names) or "any site" for names in (self.sites, self.peer_sites))
+        return "between " + " and ".join(groups)
+
+
+@dataclass(frozen=True)
+class CeilingRule:
+    """Applies to the links that any of its last three fields selects, or else to every link."""
+
+    max_utilization: float  # of live capacity; above 0 and at most 1
+    is_hard: bool = False  # otherwise traffic exceeds it instead of being dropped
+    links: tuple[str, ...] = ()  # as for ``Topology.get_link_index``
+    tags: tuple[str, ...] = ()  # a site's tag selects the links of that site
+    pairs: SitePairs | None = None  # the links that join those sites
+
+    @property
+    def is_network_wide(self) -> bool:
+        return not (self.links or self.tags or self.pairs)
+
+    def __str__(self) -> str:
+        subjects = [
+            *(f"circuit {name.removeprefix('id:')}" for name in self.links),
+            *(f"links tagged {tag}" for tag in self.tags),
+            *([f"links {self.pairs}"] if self.pairs else []),
+        ]
+        kind, subject = "hard" if self.is_hard else "soft", ", ".join(subjects) or "every link"
+        return f"{kind} ceiling of {100 * self.max_utilization:g}% on {subject}"
+
 
 @dataclass(frozen=True)
 class ExclusionRule:
@@ -60,6 +82,11 @@ class ExclusionRule:
     classes: tuple[TrafficClass, ...] = tuple(TrafficClass)
     pairs: SitePairs = SitePairs()
 
+    def __str__(self) -> str:
+        names = " and ".join(CLASS_NAMES[each] for each in self.classes)
+        subject = "all" if len(self.classes) == CLASS_COUNT else names
+        return f"{subject} traffic {self.pairs} excludes {', '.join(self.tags)}"
+
 
 @dataclass(frozen=True)
 class LatencyRule:
@@ -67,6 +94,9 @@ class LatencyRule:
 
     max_latency_ms: float
     pairs: SitePairs = SitePairs()
+
+    def __str__(self) -> str:
+        return f"interactive traffic {self.pairs} takes at most {self.max_latency_ms:g} ms"
 
 
 @dataclass(frozen=True, eq=False)
@@ -100,10 +130,36 @@ class OperatorPolicy:
     ceilings: tuple[CeilingRule, ...] = ()
     exclusions: tuple[ExclusionRule, ...] = ()
     latency_bounds: tuple[LatencyRule, ...] = ()
-    name: str = ""  # for display
+    name: str = field(default="", compare=False)  # for display
 
     def __bool__(self) -> bool:
         return bool(self.ceilings or self.exclusions or self.latency_bounds)
+
+    def __str__(self) -> str:
+        """Identify the policy in one line: its name, a checksum of its rules, and their count."""
+        if not (rules := self.describe_rules()):
+            return "none"
+        checksum = compute_digest((self.ceilings, self.exclusions, self.latency_bounds))[:8]
+        summary = rules[0] if len(rules) == 1 else f"{len(rules)} rules"
+        return f"{self.name} {checksum} ({summary})".lstrip()
+
+    def describe_rules(self) -> list[str]:
+        return list(map(str, (*self.ceilings, *self.exclusions, *self.latency_bounds)))
+
+    @property
+    def tags(self) -> frozenset[str]:
+        """The tags that any rule names."""
+        rules: list[CeilingRule | ExclusionRule] = [*self.ceilings, *self.exclusions]
+        return frozenset(tag for rule in rules for tag in rule.tags)
+
+    def has_same_tags(self, first: Topology, second: Topology) -> bool:
+        """Return whether each tag of a rule has the same sites and unretired links in both."""
+
+        def list_members(topology: Topology, tag: str) -> tuple[set[int], set[int]]:
+            links = set((topology.link_tags or {}).get(tag, ())) - topology.retired_links
+            return links, set((topology.site_tags or {}).get(tag, ()))
+
+        return all(list_members(first, tag) == list_members(second, tag) for tag in self.tags)
 
     def compute_ceilings(self, topology: Topology) -> ArcCeilings:
         """Return each arc's ceilings, which are 1 without a rule.
@@ -141,6 +197,8 @@ def _resolve_ceiling(rules: list[CeilingRule], topology: Topology) -> FloatArray
         is_selected = topology.find_tagged_links(rule.tags)
         is_selected |= is_tagged[topology.link_source] | is_tagged[topology.link_target]
         is_selected[[topology.get_link_index(name) for name in rule.links]] = True
+        if rule.pairs:
+            is_selected |= rule.pairs.find_links(topology)
         link_ceiling[is_selected] = np.minimum(link_ceiling[is_selected], rule.max_utilization)
     ceiling = np.full(topology.arc_count, np.inf)
     np.minimum.at(ceiling, topology.link_arcs, link_ceiling[:, None])

@@ -40,10 +40,12 @@ _SCALED_UNIT = re.compile(
     r"(?:'?s)?(?:[ _]of)?[ _]+[kmgt]?(?:bps|bytes|bytes_per_s)\W*$"
 )
 
+TAGS_FIELD = Field("tags", "tag affinity affinities admin_group admin_groups")
 SITE_FIELDS = (
     Field("site", "name site_name"),
     Field("latitude", "lat"),
     Field("longitude", "lon long lng"),
+    TAGS_FIELD,
 )
 ROUTER_FIELDS = (
     Field("router", "name router_name device device_name hostname"),
@@ -62,6 +64,7 @@ LINK_FIELDS = (
     Field("provider", "carrier vendor supplier provider_name"),
     Field("srlg", "srlgs risk_group risk_groups shared_risk_group shared_risk_groups"),
     Field("status", "circuit_status state lifecycle"),
+    TAGS_FIELD,
 )
 TRAFFIC_FIELDS = (
     Field("source", f"{_SOURCE} ingress"),

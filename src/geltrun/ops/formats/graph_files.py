@@ -95,7 +95,7 @@ def _drop_drawing_coordinates(nodes: dict[str, Row], max_longitude: float) -> di
                 message = "%s: %s is %g, so the coordinates are not degrees and are ignored"
                 logger.warning(message, node.location, column, value)
                 return {
-                    node_id: Row(row.location, {"site": row.get_text("site")})
+                    node_id: Row(row.location, {c: row.get_text(c) for c in ("site", "tags")})
                     for node_id, row in nodes.items()
                 }
     return nodes

@@ -16,7 +16,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.topology import Routers, Topology
 from geltrun.ops.formats.columns import format_names
 from geltrun.ops.formats.table import MISSING_VALUES, Row, fold_spelling
-from geltrun.ops.formats.topology_csv import Site, index_names, parse_name
+from geltrun.ops.formats.topology_csv import Site, index_members, index_names, parse_name
 
 _DEVICE_COLUMNS = {"source": "source_router", "target": "target_router"}
 
@@ -108,8 +108,13 @@ def group_routers(
             raise InputError(f"{origin}: site {name!r} has no router, and another's has its name")
     limits.check_count(origin, "routers", len(routers), 1, limits.MAX_SITE_COUNT)
     router_site = np.array([site_index[name] for name in routers.values()], np.int32)
+    site_tags = [set(site.tags) for site in sites]
+    for tag, tagged_routers in (topology.site_tags or {}).items():
+        for router in tagged_routers:
+            site_tags[router_site[router]].add(tag)
     return replace(
         topology,
+        site_tags=index_members(site_tags),
         site_names=tuple(site_index),
         latitude=np.array([site.latitude for site in sites]),
         longitude=np.array([site.longitude for site in sites]),

@@ -2,12 +2,10 @@
 
 import logging
 import math
-import tomllib
 from dataclasses import asdict, replace
 from pathlib import Path
 from typing import Annotated, Any
 
-import msgspec
 import tomli_w
 from msgspec import Meta
 
@@ -17,7 +15,6 @@ from geltrun.model.limits import (
     MAX_CONTROLLERS_PER_SLICE,
     MAX_PATHS_PER_DEMAND,
     MAX_TIME_S,
-    check_count,
 )
 from geltrun.model.node import Role
 from geltrun.model.scenario import (
@@ -31,6 +28,7 @@ from geltrun.model.scenario import (
 )
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.table import normalize_cell, read_text
+from geltrun.ops.formats.toml_files import build_integer_type, convert_table, read_toml
 from geltrun.ops.formats.topology_csv import ROUTERS_FILE_NAME, read_topology, write_topology
 from geltrun.ops.formats.traffic_npz import read_traffic, write_traffic
 from geltrun.storage.files import stage_files
@@ -39,10 +37,6 @@ from geltrun.storage.run_directory import check_outside_run
 FORMAT_VERSION = 4
 FILE_NAMES = ("scenario.toml", "sites.csv", "links.csv", "traffic.npz", "history.npz")
 OWNERSHIP_COMMENT = "# Written by geltrun, which may replace this scenario if this line remains.\n"
-MAX_SETTINGS_BYTES = 2 * 2**20  # about 30,000 events
-# tomllib takes 1 KiB per part of a dotted key, and more with the square of one key's parts.
-MAX_DOT_COUNT = 100_000
-MAX_DOTS_PER_LINE = 64
 MAX_ROWS_PER_CYCLE = 3600
 MAX_CLOCK_STEP_S = 2.0**32
 
@@ -108,39 +102,27 @@ def check_scenario_replaceable(directory: Path) -> None:
                 )
 
 
-def _read_toml(path: Path) -> dict[str, Any]:
-    text = read_text(path, MAX_SETTINGS_BYTES)
-    check_count(path, "dots", text.count("."), 0, MAX_DOT_COUNT)
-    for number, line in enumerate(text.split("\n"), start=1):
-        if not line.lstrip().startswith("#"):
-            check_count(f"{path}, line {number}", "dots", line.count("."), 0, MAX_DOTS_PER_LINE)
-    try:
-        return tomllib.loads(text)
-    except (ValueError, RecursionError) as error:
-        raise InputError(f"{path}: {error}") from error
-
-
 def read_settings(path: Path, topology: Topology, interval_s: float) -> dict[str, Any]:
     """Return keyword arguments for ``Scenario``."""
-    document = _read_toml(path) if path.exists() else {}
+    document = read_toml(path) if path.exists() else {}
     types = {
-        "format_version": _build_integer_type(1, FORMAT_VERSION),
-        "slice_count": _build_integer_type(1),
-        "controllers_per_slice": _build_integer_type(1, MAX_CONTROLLERS_PER_SLICE),
-        "paths_per_demand": _build_integer_type(1, MAX_PATHS_PER_DEMAND),
-        "seed": _build_integer_type(-(2**63)),
+        "format_version": build_integer_type(1, FORMAT_VERSION),
+        "slice_count": build_integer_type(1),
+        "controllers_per_slice": build_integer_type(1, MAX_CONTROLLERS_PER_SLICE),
+        "paths_per_demand": build_integer_type(1, MAX_PATHS_PER_DEMAND),
+        "seed": build_integer_type(-(2**63)),
         "cycle_s": Annotated[float, Meta(gt=0, le=MAX_TIME_S)],
         "telemetry": dict,
         "classes": dict,
         "events": list[dict[str, Any]],
     }
-    settings = _convert_table(str(path), document, types)
+    settings = convert_table(str(path), document, types)
     settings.pop("format_version", None)
     settings["rows_per_cycle"] = _count_rows(path, settings.pop("cycle_s", interval_s), interval_s)
     cycle_s = settings["rows_per_cycle"] * interval_s
     slice_count = settings.setdefault("slice_count", get_default_slice_count(topology))
     settings["telemetry"] = TelemetrySettings(
-        **_convert_table(f"{path}, [telemetry]", settings.get("telemetry", {}), _TELEMETRY_TYPES)
+        **convert_table(f"{path}, [telemetry]", settings.get("telemetry", {}), _TELEMETRY_TYPES)
     )
     settings["latency_bound"] = _parse_latency_bound(path, settings.pop("classes", {}))
     instance_count = settings.get("controllers_per_slice", 1)
@@ -160,14 +142,14 @@ def read_settings(path: Path, topology: Topology, interval_s: float) -> dict[str
 
 def read_latency_bound(path: Path) -> LatencyBound:
     """Return the one setting that also applies to traffic from outside the scenario."""
-    document = _read_toml(path) if path.exists() else {}
-    table = _convert_table(str(path), {"classes": document.get("classes", {})}, {"classes": dict})
+    document = read_toml(path) if path.exists() else {}
+    table = convert_table(str(path), {"classes": document.get("classes", {})}, {"classes": dict})
     return _parse_latency_bound(path, table["classes"])
 
 
 def _parse_latency_bound(path: Path, table: dict[str, Any]) -> LatencyBound:
     location = f"{path}, [classes]"
-    values = _convert_table(location, table, {"latency_factor": float, "latency_slack_ms": float})
+    values = convert_table(location, table, {"latency_factor": float, "latency_slack_ms": float})
     try:
         return LatencyBound(**{key.removeprefix("latency_"): values[key] for key in values})
     except InputError as error:
@@ -209,10 +191,10 @@ def _parse_event(
         if first in table and second and second in table:
             raise InputError(f"{location}: it has both {first} and {second}; expected one of them")
     target_types = {
-        "slice": _build_integer_type(0, slice_count - 1),
+        "slice": build_integer_type(0, slice_count - 1),
         "link": str
         if isinstance(table.get("link"), str)
-        else _build_integer_type(0, topology.link_count - 1),
+        else build_integer_type(0, topology.link_count - 1),
         "srlg": str,
         "site": str,
         "router": str,
@@ -220,18 +202,18 @@ def _parse_event(
     types = {
         "kind": FaultKind,
         target_key: target_types[target_key],
-        "start_cycle": _build_integer_type(0),
-        "end_cycle": _build_integer_type(0),
+        "start_cycle": build_integer_type(0),
+        "end_cycle": build_integer_type(0),
         "offset_s": Annotated[float, Meta(ge=0, le=MAX_TIME_S)],
         "duration_s": Annotated[float, Meta(ge=0, le=MAX_TIME_S)],
     }
     if kind.role is Role.CONTROLLER:
-        types["instance"] = _build_integer_type(0, instance_count - 1)
+        types["instance"] = build_integer_type(0, instance_count - 1)
     if kind is FaultKind.CONTROLLER_ROGUE:
         types["creeping"] = bool
     if kind is FaultKind.CLOCK_STEP:
         types["step_s"] = Annotated[float, Meta(ge=-MAX_CLOCK_STEP_S, le=MAX_CLOCK_STEP_S)]
-    values = _convert_table(location, table, types)
+    values = convert_table(location, table, types)
     for key in (target_key, "start_cycle", "step_s"):
         if key in types and key not in values:
             suffix = " or router" if key == "site" else ""
@@ -281,22 +263,6 @@ def _find_targets(location: str, topology: Topology, key: str, value: int | str)
         return [topology.get_link_index(name)]
     except InputError as error:
         raise InputError(f"{location}: {error}") from error
-
-
-def _build_integer_type(minimum: int, maximum: int = 2**63 - 1) -> object:
-    return Annotated[int, Meta(ge=minimum, le=maximum)]
-
-
-def _convert_table(location: str, table: dict[str, Any], types: dict[str, Any]) -> dict[str, Any]:
-    values = {}
-    for key, value in table.items():
-        if key not in types:
-            raise InputError(f"{location}: unknown key {key!r}; expected one of {', '.join(types)}")
-        try:
-            values[key] = msgspec.convert(value, types[key])
-        except msgspec.ValidationError as error:
-            raise InputError(f"{location}: {key} is {value!r}. {error}") from error
-    return values
 
 
 def _format_settings(scenario: Scenario) -> str:

@@ -24,13 +24,15 @@ MISSING_VALUES = frozenset(
     {"", "-", "--", "\N{EN DASH}", "\N{EM DASH}", "n/a", "#n/a", "nan", "-nan", "none", "null"}
     | {"<na>", "<null>", "(null)", "(none)", "(blank)", "\\n", "noobject", "undefined"}
 )
-LIST_COLUMN = "srlg"  # each line of its cells is an item
+LIST_COLUMNS = ("srlg", "tags")  # each line of their cells is an item
 MAX_HEADER_LINE = 20  # titles and comments may precede the header
 MAX_LINE_COUNT = 16_000_000
 MAX_ROW_LENGTH = 2**20
 DECIMAL_COMMA = re.compile(r"[-+\N{MINUS SIGN}]?\d[\d. \xa0\u202f]*,\d+(?:[eE][-+]?\d+)?\s*[^\d,]*")
 # A comma in these columns says nothing about the file's numbers.
-TEXT_COLUMN = re.compile(r"source|target|site|circuit_id|srlg|status|class|provider|router|time.*")
+TEXT_COLUMN = re.compile(
+    r"source|target|site|circuit_id|srlg|tags|status|class|provider|router|time.*"
+)
 # "1,2" in such a column may be a list or a number, so it affects only a DOT_GROUPED_NUMBER.
 IGNORED_COLUMN = re.compile(r"column \d+|")
 DOT_GROUPED_NUMBER = re.compile(r"[1-9]\d{0,2}(?:\.\d{3})+")
@@ -138,7 +140,7 @@ def normalize_cell(text: str, column: str = "") -> str:
         normalize("NFC", text)
         .lstrip("\N{BYTE ORDER MARK}")
         .strip()
-        .replace("\n", ";" if column == LIST_COLUMN else " ")
+        .replace("\n", ";" if column in LIST_COLUMNS else " ")
         .replace("\t", " ")
     )
     return text[1:] if text.startswith("'") and FORMULA.match(text, 1) else text

@@ -3,7 +3,7 @@
 import math
 import re
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,23 +13,33 @@ from msgspec import UNSET, UnsetType
 from geltrun.model import limits
 from geltrun.model.errors import InputError
 from geltrun.model.topology import Routers, Topology
-from geltrun.ops.formats.columns import ROUTER_FIELDS, SITE_FIELDS, Field, Schema
-from geltrun.ops.formats.table import MISSING_VALUES, Row, limit_rows, read_table, write_table
+from geltrun.ops.formats.columns import ROUTER_FIELDS, SITE_FIELDS, TAGS_FIELD, Field, Schema
+from geltrun.ops.formats.table import (
+    MISSING_VALUES,
+    Row,
+    fold_spelling,
+    limit_rows,
+    read_table,
+    write_table,
+)
 
 ROUTERS_FILE_NAME = "routers.csv"
 LINK_COLUMNS = ("source", "target", "capacity_gbps", "latency_ms")
 LINK_SCHEMA = Schema(
     [Field(name) for name in (*LINK_COLUMNS, "circuit_id", "srlg", "reverse_capacity_gbps")]
+    + [TAGS_FIELD]
 )
 # These would control a terminal or reorder a line: C0, C1, separators and bidirectional overrides.
 CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
 GROUP_SEPARATOR = re.compile(r"[;,|]|(?<=\d) +(?=\S*\d)")  # a space only between numbered names
+BRACKETED_LIST = re.compile(r"\[[^][]*]|\{[^{}]*}|\([^()]*\)")
 
 
 class Site(NamedTuple):
     name: str
     latitude: float = math.nan
     longitude: float = math.nan
+    tags: tuple[str, ...] = ()
 
 
 class Link(NamedTuple):
@@ -40,6 +50,7 @@ class Link(NamedTuple):
     circuit_id: str = ""
     groups: tuple[str, ...] = ()
     reverse_capacity_gbps: float | None = None  # None if it equals capacity_gbps
+    tags: tuple[str, ...] = ()
 
 
 def index_names(names: Iterable[str]) -> dict[str, int]:
@@ -68,6 +79,44 @@ def parse_link_names(row: Row) -> tuple[str, tuple[str, ...]]:
     )
 
 
+def unwrap_list(text: str) -> str:
+    """Remove the brackets and quotes of a list, as Python, JSON and PostgreSQL write it."""
+    if not BRACKETED_LIST.fullmatch(text):
+        return text
+    items = ";".join(item.strip().strip("'\"") for item in text[1:-1].split(","))
+    return re.sub(r"""['"][ ;]+['"]""", ";", items)
+
+
+def split_tags(text: str) -> list[str]:
+    """Spellings are folded, since a second one would exempt a link from the tag's rules."""
+    names = map(str.strip, GROUP_SEPARATOR.split(unwrap_list(text)))
+    return sorted({fold_spelling(name) for name in names if name.lower() not in MISSING_VALUES})
+
+
+def parse_tags(row: Row) -> tuple[str, ...]:
+    text = row.get_text("tags")
+    is_missing = text.lower() in MISSING_VALUES
+    return () if is_missing else tuple(parse_name(row, "tags", tag) for tag in split_tags(text))
+
+
+def index_members(item_names: Iterable[Iterable[str]]) -> dict[str, tuple[int, ...]] | UnsetType:
+    """Return the indexes of each name's items, given the names of each item."""
+    members = defaultdict(list)
+    for index, names in enumerate(item_names):
+        for name in names:
+            members[name].append(index)
+    return {name: tuple(members[name]) for name in sorted(members)} or UNSET
+
+
+def _format_members(members: Mapping[str, Iterable[int]], item_count: int) -> Iterable[str]:
+    """The inverse of ``index_members``, as the cells of a column."""
+    item_names: list[list[str]] = [[] for _ in range(item_count)]
+    for name, indexes in members.items():
+        for index in indexes:
+            item_names[index].append(name)
+    return map(";".join, item_names)
+
+
 def parse_sites(rows: Iterable[Row]) -> list[Site]:
     sites: dict[str, Site] = {}
     for row in limit_rows(rows, limits.MAX_SITE_COUNT):
@@ -78,6 +127,7 @@ def parse_sites(rows: Iterable[Row]) -> list[Site]:
             name,
             row.parse_number("latitude", -90, 90, default=math.nan),
             row.parse_number("longitude", -360, 360, default=math.nan),
+            parse_tags(row),
         )
     return list(sites.values())
 
@@ -121,7 +171,6 @@ def build_topology(
     limits.check_count(origin, "sites", len(sites), 1, limits.MAX_SITE_COUNT)
     limits.check_count(origin, "links", len(links), 0, limits.MAX_LINK_COUNT)
     circuit_links: dict[str, int] = {}
-    group_links = defaultdict(list)
     for index, link in enumerate(links):
         for capacity_gbps in link.capacity_gbps, link.reverse_capacity_gbps:
             if capacity_gbps and capacity_gbps < limits.MIN_CAPACITY_GBPS:
@@ -132,8 +181,6 @@ def build_topology(
                 )
         if link.circuit_id and circuit_links.setdefault(link.circuit_id, index) != index:
             raise InputError(f"{origin}: two links have circuit_id {link.circuit_id!r}")
-        for name in link.groups:
-            group_links[name].append(index)
     reverse_capacity_gbps = {
         index: link.reverse_capacity_gbps
         for index, link in enumerate(links)
@@ -149,9 +196,11 @@ def build_topology(
         np.array([link.capacity_gbps for link in links], float),
         np.array([link.latency_ms for link in links], float),
         {index: name for name, index in circuit_links.items()} or UNSET,
-        {name: tuple(group_links[name]) for name in sorted(group_links)} or UNSET,
+        index_members(link.groups for link in links),
         reverse_capacity_gbps or UNSET,
         routers,
+        index_members(link.tags for link in links),
+        index_members(site.tags for site in sites),
     )
 
 
@@ -173,6 +222,7 @@ def read_topology(directory: Path) -> Topology:
             row.parse_number("latency_ms", 0, limits.MAX_LATENCY_MS),
             *parse_link_names(row),
             row.parse_number("reverse_capacity_gbps", 0, limits.MAX_RATE_GBPS, capacity_gbps),
+            parse_tags(row),
         )
         for row in limit_rows(link_rows, limits.MAX_LINK_COUNT)
     ]
@@ -186,6 +236,8 @@ def write_topology(topology: Topology, directory: Path) -> None:
         for values in (topology.latitude, topology.longitude)
     )
     site_columns = {"site": topology.site_names, "latitude": latitude, "longitude": longitude}
+    if topology.site_tags:
+        site_columns["tags"] = list(_format_members(topology.site_tags, topology.site_count))
     write_table(directory / "sites.csv", site_columns)
     if topology.has_routers:
         router_sites = [topology.site_names[site] for site in topology.router_site]
@@ -200,11 +252,9 @@ def write_topology(topology: Topology, directory: Path) -> None:
     if topology.circuit_ids:
         columns["circuit_id"] = [topology.circuit_ids.get(link, "") for link in links]
     if topology.risk_groups:
-        link_groups: list[list[str]] = [[] for _ in links]
-        for name, members in topology.risk_groups.items():
-            for link in members:
-                link_groups[link].append(name)
-        columns["srlg"] = map(";".join, link_groups)
+        columns["srlg"] = _format_members(topology.risk_groups, topology.link_count)
+    if topology.link_tags:
+        columns["tags"] = _format_members(topology.link_tags, topology.link_count)
     if topology.reverse_capacity_gbps:
         columns["reverse_capacity_gbps"] = topology.compute_link_capacity()[:, 1]
     write_table(directory / "links.csv", columns)

@@ -25,8 +25,10 @@ from geltrun.ops.formats.topology_csv import (
     parse_link_names,
     parse_name,
     parse_sites,
+    parse_tags,
     read_router_rows,
     read_sites,
+    unwrap_list,
 )
 from geltrun.ops.formats.units import GBPS_PER_UNIT, KM_PER_UNIT, MS_PER_UNIT, Quantity
 
@@ -43,7 +45,6 @@ MAX_IF_SPEED_GBPS = (2**32 - 1) / 1e9
 MIN_PAIRED_FRACTION = 2 / 3
 MAX_LENGTH_KM = limits.MAX_LATENCY_MS * FIBER_KM_PER_MS
 END_COLUMNS = ("source", "target")
-BRACKETED_LIST = re.compile(r"\[[^][]*]|\{[^{}]*}|\([^()]*\)")
 
 logger = logging.getLogger(__name__)
 
@@ -242,9 +243,13 @@ def _convert_nodes(
         return parse_sites(rows), index_names(nodes)
     site_index = index_names(site.name for site in sites)
     is_unnamed = list(name_count) == [str(index) for index in range(len(sites))]
-    if is_unnamed and site_index.keys() != name_count.keys():
-        return sites, index_names(nodes)
-    indexes = [row.parse_site("site", site_index) for row in rows]
+    indexes = list(range(len(rows)))
+    if not is_unnamed or site_index.keys() == name_count.keys():
+        indexes = [row.parse_site("site", site_index) for row in rows]
+    sites = sites.copy()
+    for index, row in zip(indexes, rows, strict=True):
+        tags = tuple(sorted({*sites[index].tags, *parse_tags(row)}))
+        sites[index] = sites[index]._replace(tags=tags)
     return sites, dict(zip(nodes, indexes, strict=True))
 
 
@@ -283,6 +288,7 @@ def _convert_edges(
                 edge.parse_quantity(latency, default=length_km / FIBER_KM_PER_MS),
                 *parse_link_names(_unwrap_group_list(edge)),
                 edge.parse_quantity(reverse_capacity, default=capacity_gbps),
+                parse_tags(edge),
             )
         )
     count = sum(abs(link.capacity_gbps - MAX_IF_SPEED_GBPS) < 1e-3 for link in links)
@@ -368,6 +374,7 @@ def _join_arcs(forward: Link, reverse: Link) -> Link:
         circuit_id=forward.circuit_id or reverse.circuit_id,
         groups=tuple(dict.fromkeys(forward.groups + reverse.groups)),
         reverse_capacity_gbps=reverse.capacity_gbps,
+        tags=tuple(sorted({*forward.tags, *reverse.tags})),
     )
 
 
@@ -387,9 +394,4 @@ def _fill_latency(path: Path, topology: Topology, default_latency_ms: float) -> 
 
 
 def _unwrap_group_list(edge: Row) -> Row:
-    """Remove the brackets and quotes of a list, as Python, JSON and PostgreSQL write it."""
-    text = edge.get_text("srlg")
-    if not BRACKETED_LIST.fullmatch(text):
-        return edge
-    groups = ";".join(item.strip().strip("'\"") for item in text[1:-1].split(","))
-    return replace(edge, cells={**edge.cells, "srlg": re.sub(r"""['"][ ;]+['"]""", ";", groups)})
+    return replace(edge, cells={**edge.cells, "srlg": unwrap_list(edge.get_text("srlg"))})

@@ -10,6 +10,7 @@ import numpy as np
 from geltrun.model.classes import CLASS_NAMES, NO_CLASSES, ClassName
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import LEASE_CYCLES, Mode
+from geltrun.ops.inspection.policy import count_routers_by_policy
 from geltrun.ops.inspection.snapshot import RouterSnapshot, Snapshot
 from geltrun.ops.inspection.transit import compute_dropped_rates
 
@@ -87,6 +88,7 @@ class ClusterStatus:
     mode: Mode
     share_modes: dict[str, int]  # routers by the share mode in force
     deployments: dict[str, int]  # routers by deployment ID
+    operator_policies: dict[str, int] | None  # routers by policy in force; None without any
     software_versions: dict[str, int] | None  # routers and controllers by version
     offered_gbps: float | None
     limited_gbps: float | None
@@ -135,6 +137,7 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
         mode=snapshot.settings.mode,
         share_modes=dict(Counter(router.share_mode.value for router in routers)),
         deployments=dict(Counter(router.deployment_id for router in routers)),
+        operator_policies=count_routers_by_policy(snapshot),
         software_versions=dict(Counter(snapshot.software_versions.values())) or None,
         offered_gbps=_sum_known(row.offered_gbps for row in slices),
         limited_gbps=_sum_known(row.limited_gbps for row in slices),

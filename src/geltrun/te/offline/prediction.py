@@ -18,6 +18,7 @@ from geltrun.model.ingress import find_routers_in_service, redivide_demands
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
+from geltrun.model.policy import NO_POLICY, OperatorPolicy
 from geltrun.model.shares import ClassPriority, ShareMode
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
@@ -77,6 +78,7 @@ class Predictor:
     held_share: FloatArray | None = None  # [slice, arc], the dynamic shares that frozen slices keep
     earlier_demands: Sequence[Demands] = ()  # for which the controllers have planned, oldest first
     class_priority: ClassPriority = ClassPriority.NETWORK  # of the dynamic shares
+    operator_policy: OperatorPolicy = NO_POLICY  # applies only without a deployment
 
     def predict_baseline(
         self, topology: Topology, previous: NetworkRouting | None = None
@@ -203,6 +205,8 @@ class Predictor:
         network = Network(topology, 1, np.zeros(count, np.int32), count, topology.site_count)
         if self.deployment is not None:
             network = replace(self.deployment.network, topology=topology)
+        elif self.operator_policy:
+            network = replace(network, operator_policy=self.operator_policy)
         if self.latency_bound and self.demands.has_classes:
             network = replace(network, latency_bound=self.latency_bound)
         return network

@@ -18,6 +18,7 @@ from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, TrafficSeries
 from geltrun.solver.problem import FlowSolution
 from geltrun.te.connectivity import check_connectivity, count_hops, list_all_pairs
+from geltrun.te.operator_policy import check_operator_policy
 from geltrun.te.provision.forecast import (
     compute_class_fraction,
     compute_forecast,
@@ -67,6 +68,7 @@ def provision_deployment(
     topology: Topology, history: TrafficSeries, settings: ProvisionSettings
 ) -> Deployment:
     _check_slices(topology, settings)
+    check_operator_policy(settings.operator_policy, topology, history.has_classes)
     class_history = remove_self_pairs(history)
     has_classes, history = class_history.has_classes, class_history.merge_classes()
     site_forecast, pairs = (
