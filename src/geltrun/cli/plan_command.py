@@ -35,7 +35,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = Options(parser).add
     add("NETWORK", Path, "a topology file or a scenario directory")
     add("--cycle N", parse_index, "the matrix to plan (default: the busiest)")
-    add("--max-utilization FRACTION", float, "keep every link at or below this", default=1.0)
+    add(
+        "--max-utilization FRACTION",
+        float,
+        "a hard ceiling on every link, as in a policy",
+        default=1.0,
+    )
     add("--deployment DIRECTORY", Path, "predict its slices and shares")
     add_policy_argument(parser, "--deployment, or else none")
     add("--shares", str, "of --deployment", choices=SHARE_MODES, default=api.ShareMode.DYNAMIC)

@@ -31,7 +31,8 @@ class LastRoutings:
     def __init__(self, config: ControllerConfig, mode: Mode) -> None:
         self._config = config
         self._is_budgeted = mode is Mode.BUDGETED
-        self._capacity_gbps = config.network.topology.compute_arc_capacity()
+        network = config.network
+        self._capacity_gbps = network.arc_ceilings.soft * network.topology.compute_arc_capacity()
         self._term = 0
         self._leaseless_sites: set[int] = set()  # their routings are not in force
         self._withheld_sites: set[int] = set()  # their paths are in force, but lack allowance

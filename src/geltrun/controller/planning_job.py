@@ -143,7 +143,9 @@ class PlanningJob:
         """Return the lost fraction of the slice's traffic; 1 if any policy is underserved."""
         installed = InstalledRoutings(routings, len(self.capacity_gbps))
         rate_gbps = installed.select_rates(self.matrix_gbps)
-        loss_gbps = installed.predict_loss(rate_gbps, installed.compute_budget(self.capacity_gbps))
+        ceiling = self.budgeted_network.arc_ceilings.soft if self.budgeted_network else 1.0
+        budget_gbps = installed.compute_budget(ceiling * self.capacity_gbps)
+        loss_gbps = installed.predict_loss(rate_gbps, budget_gbps)
         if np.any(rate_gbps - loss_gbps < MIN_SERVED_FRACTION * rate_gbps):
             return 1.0
         return float(loss_gbps.sum() / (rate_gbps.sum() + EPSILON_GBPS))

@@ -39,8 +39,9 @@ MIN_RESIDUAL_LOSS, MAX_RESIDUAL_LOSS = 5e-5, 3e-4
 
 
 class ReplanPolicy:
-    def __init__(self, settings: ClusterSettings) -> None:
-        self._settings = settings
+    def __init__(self, settings: ClusterSettings, ceiling: FloatArray | float = 1.0) -> None:
+        """Traffic above ``ceiling[arc]`` times an allowance counts as lost."""
+        self._settings, self._ceiling = settings, ceiling
         self.start_times_s = deque([-math.inf] * PACED_PLAN_COUNT, PACED_PLAN_COUNT)  # of jobs
         self.link_state_at_s = -math.inf  # of its last change
         self._job: PlanningJob | None = None  # the last one, once it has finished
@@ -67,10 +68,10 @@ class ReplanPolicy:
         self._job, self._gain = None, ReplanGain()
 
     def record_result(self, job: PlanningJob, routings: Mapping[int, Routing]) -> None:
-        last = self._planned.items()
+        last, capacity_gbps = self._planned.items(), self._ceiling * job.capacity_gbps
         self._job, self._estimator = job, None
         self._planned = {
-            site: PlannedRouting(routing, job.matrix_gbps[site].copy(), job.capacity_gbps)
+            site: PlannedRouting(routing, job.matrix_gbps[site].copy(), capacity_gbps)
             for site, routing in routings.items()
         } | {site: each for site, each in last if each.routing is routings.get(site)}
 
@@ -80,7 +81,7 @@ class ReplanPolicy:
         if self._settings.mode is Mode.BUDGETED and self._planned:
             self._estimator = self._estimator or GainEstimator(self._planned)
             self._gain = self._estimator.estimate_gain(
-                matrix_gbps, capacity_gbps, self._noise_meter.noise_fraction
+                matrix_gbps, self._ceiling * capacity_gbps, self._noise_meter.noise_fraction
             )
         else:
             has_changed = has_traffic_changed(job.matrix_gbps[job.sites], matrix_gbps[job.sites])

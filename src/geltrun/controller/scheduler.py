@@ -81,7 +81,7 @@ class PlanningScheduler:
         self._has_unconfirmed_failure = self._is_gain_outdated = False
         self._estimate: DemandEstimate | None = None
         self._shares, self._planned_share = ReportedShares(config, settings), config.share
-        self._policy = ReplanPolicy(settings)
+        self._policy = ReplanPolicy(settings, config.network.arc_ceilings.soft)
         self._budget = PlanBudget(settings)
         self._gain_at_s = -math.inf  # up to when the budget has been charged for the current gain
         self._max_wait_until_s = math.inf  # for the budget

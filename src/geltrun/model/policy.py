@@ -6,7 +6,7 @@ state. A bundle spreads load over all its members, so a rule on one link binds t
 both directions.
 """
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import lru_cache
 
 import numpy as np
@@ -106,6 +106,10 @@ class ArcCeilings:
     soft: FloatArray  # [arc]; exceeded only instead of dropping traffic
     hard: FloatArray  # [arc]; never exceeded
 
+    @property
+    def has_soft_ceiling(self) -> bool:
+        return bool((self.soft < self.hard).any())
+
 
 @dataclass(frozen=True, eq=False)
 class ExcludedArcs:
@@ -168,6 +172,14 @@ class OperatorPolicy:
         network-wide rule, and the lowest of several such rules applies.
         """
         return _compute_ceilings(self.ceilings, topology)
+
+    def limit_utilization(self, max_utilization: float) -> "OperatorPolicy":
+        """Return the policy with a hard ceiling of at most ``max_utilization`` on every link."""
+        rules = (
+            replace(rule, max_utilization=min(rule.max_utilization, max_utilization))
+            for rule in self.ceilings
+        )
+        return replace(self, ceilings=(*rules, CeilingRule(max_utilization, is_hard=True)))
 
     def compute_excluded_arcs(self, topology: Topology) -> ExcludedArcs:
         return _compute_excluded_arcs(self.exclusions, topology)

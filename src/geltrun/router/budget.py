@@ -27,8 +27,9 @@ class RoutingBudget:
     costs no pass over any arc.
     """
 
-    capacity_gbps: FloatArray  # by the ``arcs`` of ``fitter``
+    capacity_gbps: FloatArray  # by the ``arcs`` of ``fitter``; up to the hard ceiling
     latency_ms: FloatArray  # likewise
+    soft_fraction: FloatArray | None  # likewise, of the budget; None without a soft ceiling
 
     def __init__(
         self, config: RouterConfig, routing: Routing, previous: "RoutingBudget | None"
@@ -89,7 +90,9 @@ class RoutingBudget:
             return
         self._links_key, arcs = key, self.fitter.arcs
         capacity_gbps = _compute_capacity(self.config, deployment_id, *links)
-        self.capacity_gbps = capacity_gbps.take(arcs)
+        ceilings = migration.select_network(self.config, deployment_id).arc_ceilings
+        hard_ceiling, self.soft_fraction = self.fitter.select_ceilings(ceilings)
+        self.capacity_gbps = hard_ceiling * capacity_gbps.take(arcs)
         if avoided_sites:
             self.capacity_gbps[np.isin(self._topology.arc_tail[arcs], list(avoided_sites))] = 0.0
         self.latency_ms = self.fitter.compute_latency(links[0])

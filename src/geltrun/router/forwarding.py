@@ -2,7 +2,8 @@
 
 Invariants:
 
-1. In mode budgeted the policies' rate limits fit the allowance times the known live capacity.
+1. In mode budgeted the policies' rate limits fit the allowance times the known live capacity
+   and the hard ceiling. Traffic exceeds the soft ceiling only if it would otherwise be dropped.
    The allowance in force is the plan's, times the slice's current share over its provisioned one.
 2. A fit is a pure function of the record, lease state, link state, shares and offered rates. It
    never starts from earlier policies, so the order of inputs does not matter once they settle.
@@ -242,6 +243,9 @@ class Forwarding:
             return fitter.avoid_dead_arcs(budget.capacity_gbps * inputs.admits_traffic)
         budget_gbps = budget.compute_budget() * inputs.admits_traffic
         key = budget.latency_ms.tobytes(), bool(inputs.shares.granted_units)
+        # The rate limits do not show whether the traffic exceeds a smaller soft budget.
+        if fit and budget.soft_fraction is not None and (budget_gbps < fit.budget_gbps).any():
+            fit = None
         if fit and fit.key == key:
             delay_s = fit.compute_refit_delay(budget_gbps)
             if delay_s >= MIN_REFIT_DELAY_S:
@@ -249,7 +253,7 @@ class Forwarding:
                 self.next_deadline_s = min(self.next_deadline_s, self._refit_at_s)
                 return self._policies
         fitter.set_offered(resize_with_zeros(self._measured_gbps, budget.site_count))
-        policies = fitter.fit_budget(budget_gbps, budget.latency_ms)
+        policies = fitter.fit_budget(budget_gbps, budget.latency_ms, budget.soft_fraction)
         if policies is fitter.policies and inputs.shares.granted_units:
             policies = fitter.raise_limits(budget_gbps)
         self._fit = _Fit(fitter, policies, budget_gbps, key) if inputs.admits_traffic else None

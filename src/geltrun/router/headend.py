@@ -36,6 +36,7 @@ from geltrun.model.plan import (
     avoid_dead_arcs,
     round_down,
 )
+from geltrun.model.policy import ArcCeilings
 from geltrun.router.fitting import (
     HEADROOM_BIT_COUNT,
     add_flows,
@@ -70,7 +71,8 @@ def fit_policies(
     """Return policies that fit ``budget_gbps[arc]`` and admit the most, in order of class.
 
     Outside mode budgeted, ``budget_gbps`` is inf on live arcs and 0 on dead arcs. Without
-    ``network``, all paths count as equally long. ``unusable_links`` set their bundles' latency,
+    ``network``, no ceiling applies and all paths count as equally long.
+    ``unusable_links`` set their bundles' latency,
     for the bound of interactive traffic. The result is ``policies`` itself if nothing needs to
     change.
     """
@@ -78,7 +80,9 @@ def fit_policies(
     if np.isinf(budget_gbps).any():
         return fitter.avoid_dead_arcs(budget_gbps[fitter.arcs])
     fitter.set_offered(offered_gbps)
-    return fitter.fit_budget(budget_gbps[fitter.arcs], fitter.compute_latency(unusable_links))
+    ceiling, soft_fraction = fitter.select_ceilings(network.arc_ceilings) if network else (1, None)
+    latency_ms = fitter.compute_latency(unusable_links)
+    return fitter.fit_budget(ceiling * budget_gbps[fitter.arcs], latency_ms, soft_fraction)
 
 
 class PolicyFitter:
@@ -123,8 +127,43 @@ class PolicyFitter:
         """Return each arc's load at the rate limits of ``policies``, which has the same paths."""
         return compute_limit_load(self._traffic, policies.weight, policies.rate_limit_gbps)
 
-    def fit_budget(self, budget_gbps: FloatArray, arc_latency_ms: FloatArray) -> PolicyTable:
-        """Return the result of ``fit_policies`` for a finite ``budget_gbps``."""
+    def select_ceilings(self, ceilings: ArcCeilings) -> tuple[FloatArray, FloatArray | None]:
+        """Return each arc's hard ceiling, and the soft one as a fraction of it if any is lower."""
+        soft, hard = (each.take(self.arcs, mode="clip") for each in (ceilings.soft, ceilings.hard))
+        return hard, soft / hard if (soft < hard).any() else None
+
+    def fit_budget(
+        self,
+        budget_gbps: FloatArray,
+        latency_ms: FloatArray,
+        soft_fraction: FloatArray | None = None,
+    ) -> PolicyTable:
+        """Return the result of ``fit_policies`` for a finite ``budget_gbps``.
+
+        Only traffic that does not fit ``soft_fraction[arc]`` of the budget uses the rest of it. So
+        do the rate limits, because a rise of the traffic is metered late.
+        """
+        if soft_fraction is None:
+            return self._fit_limits(budget_gbps, latency_ms)
+        policies = self._fit_limits(soft_fraction * budget_gbps, latency_ms)
+        traffic, paths, usable_gbps = self._traffic, self._paths, USABLE_FRACTION * budget_gbps
+        split = replace(policies, paths=paths).compute_splits()
+        if (self.demand_gbps <= policies.rate_limit_gbps).all():
+            return self._raise_limits(policies, split, budget_gbps)
+        admitted_gbps = np.minimum(traffic.demand_gbps, policies.rate_limit_gbps)
+        flow_gbps: FloatArray = paths.repeat_by_path(admitted_gbps) * split
+        flow_gbps = add_flows(traffic, flow_gbps, usable_gbps, np.ones(paths.path_count))
+        if _compute_loss(traffic, flow_gbps) > LOSS_TOLERANCE * flow_gbps.sum():
+            # Traffic inside the soft budget may have to move, or to yield to a higher class.
+            unrestricted = self._fit_limits(budget_gbps, latency_ms)
+            gain_gbps = np.minimum(self.demand_gbps, unrestricted.rate_limit_gbps)
+            gain_gbps -= np.minimum(self.demand_gbps, paths.sum_by_demand(flow_gbps))
+            gain_gbps = np.bincount(self.policies.policy_class, gain_gbps).cumsum()
+            if (gain_gbps > LOSS_TOLERANCE * flow_gbps.sum()).any():
+                return unrestricted
+        return self._build_policies(flow_gbps, policies.rate_limit_gbps, usable_gbps)
+
+    def _fit_limits(self, budget_gbps: FloatArray, arc_latency_ms: FloatArray) -> PolicyTable:
         policies, paths, demand_gbps = self.policies, self._paths, self.demand_gbps
         if paths.path_count == 0:
             return policies
@@ -154,7 +193,14 @@ class PolicyFitter:
             flow_gbps, budget_gbps, admitted_gbps, is_unbounded, unbounded_gbps
         ):
             return policies
-        result = compute_limits(traffic, flow_gbps, demand_gbps, limit_gbps, budget_gbps)
+        return self._build_policies(flow_gbps, limit_gbps, budget_gbps)
+
+    def _build_policies(
+        self, flow_gbps: FloatArray, limit_gbps: FloatArray, budget_gbps: FloatArray
+    ) -> PolicyTable:
+        """An idle policy keeps as much of ``limit_gbps[policy]`` as fits."""
+        policies, paths = self.policies, self._paths
+        result = compute_limits(self._traffic, flow_gbps, self.demand_gbps, limit_gbps, budget_gbps)
         weight = result[: paths.path_count].astype(np.uint32)
         limit_gbps = result[paths.path_count :].copy()
         return PolicyTable(
@@ -172,11 +218,18 @@ class PolicyFitter:
 
         A burst can end before the headend has metered it, so the limit must be high beforehand.
         """
-        policies, paths, limit_gbps = self.policies, self._paths, self.policies.rate_limit_gbps
+        return self._raise_limits(self.policies, self._split, budget_gbps)
+
+    def _raise_limits(
+        self, policies: PolicyTable, split: FloatArray, budget_gbps: FloatArray
+    ) -> PolicyTable:
+        paths, limit_gbps = self._paths, policies.rate_limit_gbps
         if not 0 < limit_gbps.max(initial=0.0) <= budget_gbps.sum():
             return policies
-        flow_gbps = limit_gbps[paths.path_demand] * self._split
-        spare_gbps = np.maximum(USABLE_FRACTION * budget_gbps - self._limit_load_gbps, 0.0)
+        flow_gbps = limit_gbps[paths.path_demand] * split
+        is_planned = policies is self.policies
+        load_gbps = self._limit_load_gbps if is_planned else self.compute_limit_load(policies)
+        spare_gbps = np.maximum(USABLE_FRACTION * budget_gbps - load_gbps, 0.0)
         growth = compute_growth(paths, flow_gbps, spare_gbps)
         if growth @ limit_gbps <= MIN_LIMIT_GROWTH * limit_gbps.sum():
             return policies

@@ -12,7 +12,7 @@ from dataclasses import replace
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, resize_with_zeros
-from geltrun.model.deployment import RouterConfig
+from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.messages import Fence, Refusal
 from geltrun.model.migration import get_topology_size, merge_topologies
 from geltrun.model.plan import Allowance, Plan
@@ -53,7 +53,8 @@ def build_forwarding_config(config: RouterConfig) -> RouterConfig:
         [config, config.other], key=lambda each: get_topology_size(each.network.topology)
     )
     topology = merge_topologies(small.network.topology, large.network.topology)
-    network = replace(large.network, topology=topology)
+    policy = config.network.operator_policy
+    network = replace(large.network, topology=topology, operator_policy=policy)
     policer_share = stack_deployment_shares(config)[0][:, topology.find_outgoing_arcs(config.site)]
     return replace(config, network=network, policer_share=policer_share)
 
@@ -112,6 +113,12 @@ def compute_safe_allowance(config: RouterConfig) -> Allowance:
     return allowance.compute_minimum(Allowance.from_dense(fraction))
 
 
+def select_network(config: RouterConfig, deployment_id: str) -> Network:
+    """Return the network of ``deployment_id`` if that is loaded, and otherwise the active one."""
+    other = config.other
+    return (other if other and other.deployment_id == deployment_id else config).network
+
+
 def compute_usable_capacity(
     config: RouterConfig,
     deployment_id: str,
@@ -120,10 +127,10 @@ def compute_usable_capacity(
 ) -> FloatArray:
     """Return it for each arc of the larger topology, for a plan of ``deployment_id``.
 
-    A change of circuits, like a drain, takes effect only with the plan that was computed for it.
+    A change of circuits or ceilings, like a drain, takes effect only with the plan that was
+    computed for it.
     """
-    other = config.other or config
-    topology = (other if other.deployment_id == deployment_id else config).network.topology
+    other, topology = config.other or config, select_network(config, deployment_id).topology
     known_links = [link for link in unusable_links if link < topology.link_count]
     capacity_gbps = topology.compute_arc_capacity(known_links)
     if links := [link for link in unverified_links if link < topology.link_count]:

@@ -9,6 +9,8 @@ gives each demand in turn one proximal step at the current prices, and reprices 
 After each sweep, ``limit_price`` becomes the second term above. Many demands stay on one path, so
 most sweeps visit only the demands that moved in the sweep before.
 
+With ``SoftLimits``, each arc's limit is a variable too, which is optimized before each sweep.
+
 A warm-up with momentum brings the prices near their optimum. Epochs without momentum then run until
 the bounds meet. A caller may add paths between epochs, which is column generation.
 
@@ -31,6 +33,7 @@ from geltrun.solver.compiled_paths import append_paths, match_paths
 from geltrun.solver.problem import (
     FlowProblem,
     FlowSolution,
+    SoftLimits,
     SolverSettings,
     SolverStatus,
     compute_relative_gap,
@@ -235,7 +238,7 @@ class Iterate:
 
         load = np.maximum(self._load, 0.0)  # incremental updates leave rounding errors
         price, table = self.price, self._arc_table[: len(limit)]
-        table[:, sweeps.PRICE] = price + self._closed_price
+        table[:, sweeps.PRICE], table[:, sweeps.LIMIT] = price + self._closed_price, limit
         table[:, sweeps.SCALE] = np.minimum(MAX_FILL * limit / np.maximum(load, MIN_DIVISOR), 1.0)
         flow = np.zeros_like(self._blocks.flow)
         lower, lagrangian, upper = sweeps.compute_demand_bounds(
@@ -244,6 +247,12 @@ class Iterate:
         if curvature.any():
             lower -= compute_arc_cost(self._load_flows(flow))
         best_load = np.minimum(load + limit_price / np.maximum(curvature, MIN_DIVISOR), limit)
+        if soft := self.problem.soft_limits:
+            lower -= soft.compute_cost(self._load_flows(flow))
+            limit, best_load = soft.compute_best_limit(limit_price, limit), load
+            upper += float(limit_price @ (limit - load)) - soft.compute_cost(limit)
+            limit = self._update_soft_limits(soft, self._overload_price)
+            lagrangian -= soft.compute_cost(limit)
         return Bounds(
             flow.take(self._path_slot),
             price,
@@ -269,6 +278,8 @@ class Iterate:
     def _sweep_demands(self, index: int, overload_price: float, min_gain: float) -> None:
         """``index`` counts the sweeps of the warm-up or of the current epoch."""
         order = self._working_set
+        if soft := self.problem.soft_limits:
+            self._update_soft_limits(soft, overload_price)
         if index % FULL_SWEEP_INTERVAL == 0:
             order = np.arange(len(self._demands.inverse_size), dtype=np.uint64)
         moved_count = sweeps.sweep_demands(
@@ -276,6 +287,14 @@ class Iterate:
         )
         self._working_set = order[:moved_count]
         self.sweep_count += 1
+
+    def _update_soft_limits(self, soft: SoftLimits, overload_price: float) -> FloatArray:
+        """Set and return the limits that maximize the augmented Lagrangian."""
+        penalty = overload_price / np.maximum(self._limit, MIN_DIVISOR)
+        price = self.limit_price + penalty * (self._load - soft.limit_gbps)
+        limit_gbps = soft.compute_best_limit(price, self._limit, penalty)
+        self._arc_table[: len(limit_gbps), sweeps.LIMIT] = limit_gbps
+        return limit_gbps
 
     def _estimate_overload_gap(self) -> float:
         """Estimate ``lagrangian - lower`` from the arcs alone, with a value of 1 per Gbps."""

@@ -9,17 +9,39 @@ With flow ``x[path] >= 0`` and arc load ``y = A x``, maximize
 
 subject to ``y <= limit_gbps``. The utility is concave and piecewise linear: tier ``t`` is
 ``tier_gbps[demand, t]`` wide and has slope ``tier_value[t]``. No flow exceeds the last tier.
+``SoftLimits`` add a cost for each arc's load above a lower limit.
 Values, costs and prices are per Gbps, on a scale where carried traffic has a value near 1.
 """
 
 from dataclasses import dataclass
 from enum import StrEnum
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.paths import PathSet
+
+
+class SoftLimits(NamedTuple):
+    """A load that exceeds ``limit_gbps`` by ``e`` costs ``price * e + curvature / 2 * e^2``."""
+
+    limit_gbps: FloatArray  # [arc], at most the problem's
+    price: float
+    curvature: FloatArray  # [arc], positive
+
+    def compute_cost(self, load_gbps: FloatArray) -> float:
+        excess_gbps = np.maximum(load_gbps - self.limit_gbps, 0.0)
+        return float(excess_gbps @ (self.price + self.curvature / 2 * excess_gbps))
+
+    def compute_best_limit(
+        self, price: FloatArray, max_gbps: FloatArray, penalty: FloatArray | float = 0.0
+    ) -> FloatArray:
+        """Return the limit whose marginal cost is ``price``, less ``penalty`` times its excess."""
+        excess_gbps = np.maximum(price - self.price, 0.0) / (self.curvature + penalty)
+        limit_gbps: FloatArray = np.minimum(self.limit_gbps + excess_gbps, max_gbps)
+        return limit_gbps
 
 
 @dataclass(frozen=True, eq=False)
@@ -34,6 +56,7 @@ class FlowProblem:
     curvature: FloatArray  # [arc], per Gbps
     split_penalty: FloatArray | float = 0.0  # [demand], or one value for all
     anchor_gbps: FloatArray | float = 0.0  # [path], or one value for all
+    soft_limits: SoftLimits | None = None
 
     @cached_property
     def demand_gbps(self) -> FloatArray:
@@ -91,6 +114,12 @@ class FlowSolution:
     upper_bound: float  # on the objective of any feasible flow
     status: SolverStatus
     iteration_count: int
+
+    @classmethod
+    def from_flows(cls, problem: FlowProblem, flow_gbps: FloatArray) -> "FlowSolution":
+        """Return a warm start without prices. ``flow_gbps`` may be infeasible."""
+        price = np.zeros(len(problem.limit_gbps))
+        return cls(problem, flow_gbps, price, price, 0.0, np.inf, SolverStatus.ITERATION_LIMIT, 0)
 
     @cached_property
     def split(self) -> FloatArray:

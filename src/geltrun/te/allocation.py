@@ -30,6 +30,7 @@ from geltrun.solver.flows import NewPaths, finish_solve, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 from geltrun.solver.throughput import compute_throughput_bound
 from geltrun.te.anchor import Anchor
+from geltrun.te.ceiling import StartFlows
 from geltrun.te.joint_routing import JointProblem, maximize_classes, route_interactive_jointly
 from geltrun.te.latency import compute_latency_cost
 from geltrun.te.objective import MAX_LOG_HEADROOM, Utility, build_utility, compute_default_value
@@ -84,6 +85,10 @@ class Allocation:
     def price(self) -> FloatArray:
         """[arc], the marginal cost of load to the lowest class."""
         return self.solutions[-1].price
+
+    def get_start_flows(self) -> StartFlows:
+        traffic_class = self.finder.demands.traffic_class
+        return StartFlows(self.paths, self.class_flow_gbps.sum(axis=0), traffic_class)
 
 
 def allocate_flows(

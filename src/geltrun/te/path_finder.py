@@ -72,7 +72,7 @@ class PathFinder:
     def select_usable_paths(
         self, paths: PathSet, traffic_class: ClassArray, is_selected: BoolArray | bool = True
     ) -> tuple[PathSet, IntArray]:
-        """Also return their indexes. ``paths`` may cover any pairs, sorted by (source, target).
+        """Also return their indexes. ``paths`` may cover any pairs.
 
         ``traffic_class`` is by demand of ``paths``. ``demands`` is a result of ``merge_classes``.
         """
@@ -88,7 +88,7 @@ class PathFinder:
             demand, traffic_class = self._find_demands(*ends), NO_CLASSES
         is_usable = is_selected & (demand >= 0) & self.find_usable_paths(paths, traffic_class)
         index = np.flatnonzero(is_usable)
-        if self.demands.has_classes:
+        if (np.diff(demand[index]) < 0).any():
             index = index[np.argsort(demand[index], kind="stable")]
         path_count = np.bincount(demand[index], minlength=len(self.demands.source))
         return paths.gather_paths(build_offsets(path_count), index), index

@@ -16,6 +16,7 @@ from geltrun.model.traffic import DemandEstimate, Demands
 from geltrun.solver.compiled_paths import match_paths
 from geltrun.solver.flows import finish_solve, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution
+from geltrun.te.ceiling import compute_planned_ceiling
 from geltrun.te.latency import compute_latency_cost
 from geltrun.te.objective import compute_curvature
 from geltrun.te.pairs import complete_estimate
@@ -101,7 +102,7 @@ class Planner:
         capacity_gbps: FloatArray,
         drained_routers: frozenset[int] = frozenset(),
     ) -> FlowSolution:
-        """Route every slice's demands at full capacity, as this controller sees them."""
+        """Route every slice's demands on the whole links, as this controller sees them."""
         constraints = self._network.build_path_constraints(drained_routers)
         demands = constraints.merge_classes(self._network.topology, demands)
         inputs: tuple[ArrayLike, ...] = (
@@ -109,11 +110,12 @@ class Planner:
             capacity_gbps > 0,
             sorted(drained_routers),
         )
+        finder = PathFinder(self._network, demands, capacity_gbps, constraints)
         if self._network_solution and all(map(np.array_equal, inputs, self._path_inputs)):
             paths = self._network_solution.problem.paths
         else:
-            finder = PathFinder(self._network, demands, capacity_gbps, constraints)
             paths = finder.collect_paths(self._model.paths)
+        capacity_gbps = capacity_gbps * compute_planned_ceiling(finder, capacity_gbps)
         # The anchor is the lowest-latency path. It depends on no history, so controllers with
         # equal views solve equal problems.
         is_shortest = np.arange(paths.path_count) == paths.demand_offset[paths.path_demand]

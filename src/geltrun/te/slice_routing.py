@@ -1,7 +1,7 @@
 """Route one slice's demands inside its budget, for the most expected delivered traffic."""
 
 from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -16,6 +16,7 @@ from geltrun.solver.problem import SolverStatus
 from geltrun.te.allocation import allocate_flows
 from geltrun.te.allowances import build_routings
 from geltrun.te.anchor import predict_anchor
+from geltrun.te.ceiling import compute_planned_ceiling
 from geltrun.te.objective import compute_slice_curvature
 from geltrun.te.pairs import SliceTraffic, complete_estimate
 from geltrun.te.path_finder import PathFinder
@@ -71,9 +72,13 @@ def route_slice(
     traffic, anchor = complete_estimate(estimate, routers, network, active_gbps, peak_gbps), None
     constraints = constraints or network.build_path_constraints()
     finder = PathFinder(network, traffic.demands, capacity_gbps, constraints)
+    planned_share = share if expected_share is None else expected_share
+    start = old.get_start_flows() if old else None
+    ceiling = compute_planned_ceiling(finder, planned_share * capacity_gbps, start)
+    finder = replace(finder, capacity_gbps=(capacity_gbps := ceiling * capacity_gbps))
     if new_routers != routers:
         anchor = predict_anchor({s: states[s].routing for s in routers}, traffic, finder)
-    budget_gbps = (share if expected_share is None else expected_share) * capacity_gbps
+    budget_gbps = planned_share * capacity_gbps
     curvature = compute_slice_curvature(budget_gbps, model.is_regularized, settings)
     allocation = allocate_flows(finder, traffic, budget_gbps, curvature, old, settings, anchor)
     selection = select_policy_paths(allocation, previous, settings)

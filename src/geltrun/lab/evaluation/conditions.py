@@ -190,8 +190,13 @@ class RunContext:
         ]
 
     def compute_usable_conditions(self, time_s: float) -> NetworkConditions:
-        """Return a baseline's conditions: without drained links or unconfirmed failures."""
-        return self.compute_conditions(time_s, self.get_drains(time_s).links, is_baseline=True)
+        """Return a baseline's conditions: without drained links or unconfirmed failures.
+
+        The capacities end at the hard ceilings.
+        """
+        usable = self.compute_conditions(time_s, self.get_drains(time_s).links, is_baseline=True)
+        ceiling = self.network.arc_ceilings.hard
+        return dataclasses.replace(usable, capacity_gbps=ceiling * usable.capacity_gbps)
 
     def compute_conditions(
         self, time_s: float, unused_links: Collection[int] = (), is_baseline: bool = False

@@ -47,12 +47,12 @@ def find_full_arcs(routing: NetworkRouting) -> BoolArray:
     return is_full
 
 
-def find_priced_arcs(routing: NetworkRouting, max_utilization: float) -> BoolArray:
+def find_priced_arcs(routing: NetworkRouting) -> BoolArray:
     """Return the arcs whose limit has a price, for a slice or for the whole network.
 
     By duality, more capacity on another arc gains nothing. Most full arcs only have a low latency.
     """
-    limit_gbps = max_utilization * routing.topology.compute_arc_capacity()
+    limit_gbps = routing.limit_gbps
     topology, constraints = routing.topology, routing.constraints
     demands = constraints.merge_classes(topology, routing.demands)
     optimum = maximize_throughput(topology, limit_gbps, demands, constraints=constraints)

@@ -13,7 +13,7 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray, select_rows
 from geltrun.model.deployment import Network, PlanningModel
-from geltrun.model.packing import EPSILON_GBPS, USABLE_FRACTION
+from geltrun.model.packing import EPSILON_GBPS, USABLE_FRACTION, shrink_flows
 from geltrun.model.paths import PathSet
 from geltrun.model.traffic import DemandEstimate, Demands
 from geltrun.solver.compiled_paths import compute_demand_minimum, merge_flows
@@ -67,7 +67,14 @@ def replay_controller(
     path_index, paths = select_rows(paths.demand_offset, pair)[1], paths.select_demands(pair)
     row = (demands.pair_class * traffic.has_classes)[paths.path_demand]
     flow_gbps = result.selection.class_flow_gbps[row, path_index]
-    return paths, flow_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS)[paths.path_demand]
+    split = flow_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS)[paths.path_demand]
+    if (ceilings := network.arc_ceilings).has_soft_ceiling:
+        # A headend fills its soft budget, and divides only the rest by the planned splits.
+        soft_gbps = ceilings.soft * share[slice_index] * network.topology.compute_arc_capacity()
+        rate_gbps = paths.repeat_by_path(demands.rate_gbps)
+        inside = shrink_flows(paths, split * rate_gbps, soft_gbps) / (rate_gbps + EPSILON_GBPS)
+        split = inside + split * (1 - paths.repeat_by_path(paths.sum_by_demand(inside)))
+    return paths, split
 
 
 def apply_splits(

@@ -24,6 +24,7 @@ from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
 from geltrun.solver.compiled_paths import merge_paths
 from geltrun.te.allocation import Allocation
+from geltrun.te.ceiling import compute_planned_ceiling
 from geltrun.te.offline.controller_splits import PlanningStep, apply_splits, replay_controller
 from geltrun.te.offline.routing import (
     WARM_START_SETTINGS,
@@ -54,6 +55,12 @@ class NetworkRouting:
         """Those that bind every routing of ``demands``, so not the segment depth."""
         return self.allocations[0].finder.constraints.remove_hop_limit()
 
+    @property
+    def limit_gbps(self) -> FloatArray:
+        """[arc], the live capacity up to the hard ceiling."""
+        ceiling = self.allocations[0].finder.network.arc_ceilings.hard
+        return ceiling * self.topology.compute_arc_capacity()
+
     @cached_property
     def carried_gbps(self) -> FloatArray:
         """[demand]."""
@@ -70,7 +77,7 @@ class NetworkRouting:
 class Predictor:
     demands: Demands  # by ingress router; only those that find_routed_demands selects
     deployment: Deployment | None = None
-    max_utilization: float = 1.0
+    max_utilization: float = 1.0  # a hard ceiling on every link, beside the policy's
     share_mode: ShareMode = ShareMode.DYNAMIC
     latency_bound: LatencyBound | None = None  # replaces the deployment's
     drained_sites: frozenset[int] = frozenset()
@@ -133,7 +140,7 @@ class Predictor:
         share_pairs = pairwise([deployment.share, *shares, routing.share])
         states.append((routing.topology, routing.demands))
         return [
-            PlanningStep(self._build_network(topology), demands, self.max_utilization * share)
+            PlanningStep(self._build_network(topology), demands, share)
             for (topology, demands), (old, new) in zip(states, share_pairs, strict=True)
             for share in ([old] if np.array_equal(old, new) else [old, new])
         ]
@@ -156,7 +163,7 @@ class Predictor:
             PathFinder(
                 network,
                 demands.select_pairs(demand_slice == index),
-                self.max_utilization * slice_share * capacity_gbps,
+                network.arc_ceilings.hard * slice_share * capacity_gbps,
                 network.build_path_constraints(self.drained_sites),
             )
             for index, slice_share in enumerate(share)
@@ -188,6 +195,8 @@ class Predictor:
                 paths, flow_gbps, price, is_slice_optimal = refined
                 prices.append(price)
                 is_optimal &= is_slice_optimal
+            if network.arc_ceilings.has_soft_ceiling:
+                paths, flow_gbps = _apply_soft_ceiling(finder, allocations[-1], paths, flow_gbps)
             results.append(select_used_paths(paths, flow_gbps))
         return NetworkRouting(
             network.topology,
@@ -209,6 +218,9 @@ class Predictor:
             network = replace(network, operator_policy=self.operator_policy)
         if self.latency_bound and self.demands.has_classes:
             network = replace(network, latency_bound=self.latency_bound)
+        if self.max_utilization < 1:
+            policy = network.get_operator_policy().limit_utilization(self.max_utilization)
+            network = replace(network, operator_policy=policy)
         return network
 
     def _settle_shares(self, demands: Demands, capacity_gbps: FloatArray) -> FloatArray:
@@ -216,10 +228,11 @@ class Predictor:
         if self.deployment is None:
             return np.ones((1, len(capacity_gbps)))
         network, share = self.deployment.network, self.deployment.share
+        policy = self._build_network(network.topology).operator_policy
         if self.share_mode is not ShareMode.DYNAMIC:
             return share
         return compute_settled_shares(
-            network,
+            replace(network, operator_policy=policy),
             share,
             demands,
             capacity_gbps,
@@ -233,6 +246,18 @@ def find_routed_demands(demands: Demands) -> BoolArray:
     """Return which demands between sites use a link."""
     is_routed: BoolArray = (demands.rate_gbps > 0) & (demands.source != demands.target)
     return is_routed
+
+
+def _apply_soft_ceiling(
+    finder: PathFinder, allocation: Allocation, paths: PathSet, flow_gbps: FloatArray
+) -> tuple[PathSet, FloatArray]:
+    """Move flows that fit the hard ceiling toward the soft one, with equal carried rates."""
+    budget_gbps = finder.capacity_gbps / finder.network.arc_ceilings.hard
+    ceiling = compute_planned_ceiling(allocation.finder, budget_gbps, allocation.get_start_flows())
+    limited = replace(finder, capacity_gbps=ceiling * budget_gbps)
+    new_paths, new_gbps = round_flows(limited, route_demands(limited, allocation))
+    split = new_gbps / new_paths.repeat_by_path(new_paths.sum_by_demand(new_gbps) + EPSILON_GBPS)
+    return apply_splits((paths, flow_gbps), (new_paths, split), finder.capacity_gbps)
 
 
 def _list_starts(previous: NetworkRouting | None, slice_count: int) -> Sequence[Allocation | None]:

@@ -87,8 +87,7 @@ class TrafficPlan:
 def build_traffic_plan(predictor: Predictor, intact: Topology, topology: Topology) -> TrafficPlan:
     """``topology`` is ``intact`` after the failures."""
     routing = predictor.predict_splits(predictor.predict_baseline(topology), intact)
-    demands, capacity_gbps = routing.demands, topology.compute_arc_capacity()
-    links = _build_link_loads(routing)
+    demands, links = routing.demands, _build_link_loads(routing)
     distance_ms = compute_lowest_latency(topology, demands, routing.constraints)
     intact_distance_ms = np.nan_to_num(compute_lowest_latency(intact, demands), posinf=0)
 
@@ -108,10 +107,9 @@ def build_traffic_plan(predictor: Predictor, intact: Topology, topology: Topolog
     }
     upper_bound_gbps = float(demands.rate_gbps[np.isfinite(distance_ms)].sum())
     if routing.flow_gbps.sum() < (1 - BOUND_TOLERANCE) * upper_bound_gbps:
-        limit_gbps = predictor.max_utilization * capacity_gbps
         merged = routing.constraints.merge_classes(topology, demands)
         optimum = maximize_throughput(
-            topology, limit_gbps, merged, None, BOUND_TOLERANCE, routing.constraints
+            topology, routing.limit_gbps, merged, None, BOUND_TOLERANCE, routing.constraints
         )
         upper_bound_gbps = optimum.upper_bound_gbps
     summary = PlanSummary(

@@ -250,7 +250,7 @@ class WhatIfAnalysis:
         damaged = self._baseline.topology.fail_links(failure.links)
         routing = self._predictor.predict_baseline(damaged, self._baseline)
         # Every full bundle in every failure would take hours on a large network.
-        is_priced = find_priced_arcs(routing, self._predictor.max_utilization)
+        is_priced = find_priced_arcs(routing)
         cases = self._list_upgrades(added_gbps, routing, is_priced)
         evaluate = partial(self._evaluate_upgrade, added_gbps, routing, failure.links)
         return _select_gains(cases, list(map(evaluate, cases)))

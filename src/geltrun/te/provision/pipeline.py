@@ -87,7 +87,10 @@ def provision_deployment(
     depth = _select_segment_depth(topology, constraints, has_classes, settings.max_segment_depth)
     constraints = replace(constraints, max_hops=depth)
     demands, pair, _ = split_forecast(topology, constraints, forecast, class_fraction)
-    reference = solve_reference_routing(topology, demands, settings.paths_per_demand, constraints)
+    # The shares are fractions, so they divide the capacity under the ceilings too.
+    ceiling = settings.operator_policy.compute_ceilings(topology).soft[topology.link_arcs]
+    limited = topology.replace_capacity(ceiling * topology.compute_link_capacity())
+    reference = solve_reference_routing(limited, demands, settings.paths_per_demand, constraints)
     site_slice = _assign_slices(topology, history, demands, reference, settings)
     router_slice = site_slice[topology.router_site]
     max_policy_count = max(2 * topology.site_count, MIN_POLICY_COUNT)
@@ -99,7 +102,7 @@ def provision_deployment(
         forecast,
         compute_log_deviation(history)[pairs.site_pair],
         select_candidates(reference, settings.paths_per_demand, pair),
-        _select_regularized_arcs(topology, load_gbps),
+        _select_regularized_arcs(limited, load_gbps),
         class_fraction,
     )
 
@@ -108,9 +111,10 @@ def provision_deployment(
     sample_count = _select_sample_count(len(history.source), settings.training_sample_count)
     stresses = schedule_stresses(settings.stress_mix, sample_count, history.row_count)
     with start_workers(worker_count if is_parallel else 1, settings.show_progress) as workers:
-        share = compute_initial_shares(load_gbps, topology.compute_arc_capacity())
-        share = train_shares(network, model, history, share, stresses, workers)
-        share = reserve_priority_shares(network, model, share)
+        share = compute_initial_shares(load_gbps, limited.compute_arc_capacity())
+        limited_network = replace(network, topology=limited)
+        share = train_shares(limited_network, model, history, share, stresses, workers)
+        share = reserve_priority_shares(limited_network, model, share)
         safe_routings = compute_safe_routings(network, model, share, workers)
     parts = network, share, model, safe_routings
     return Deployment(compute_digest(parts), *parts)

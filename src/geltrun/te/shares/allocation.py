@@ -14,10 +14,14 @@ from functools import cache, partial
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, sum_by_index
+from geltrun.model.classes import NO_CLASSES
 from geltrun.model.deployment import Network
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.shares import ClassPriority
+from geltrun.model.traffic import Demands
+from geltrun.te.ceiling import compute_planned_ceiling
 from geltrun.te.concentration import concentrate_rates
+from geltrun.te.path_finder import PathFinder
 from geltrun.te.shares.flows import GAP_TOLERANCE, Flows, FlowSolver, Tier
 from geltrun.te.shares.jobs import NetworkTraffic
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, MIN_SHARE_FRACTION, ShareRuleSettings
@@ -41,8 +45,27 @@ class ShareAllocator:
         create_solver = partial(FlowSolver, network, network.router_slice >= 0, settings)
         self._solvers = defaultdict[int, FlowSolver](create_solver)  # by stage
 
+    def compute_ceiling(self, traffic: NetworkTraffic, start: Flows | None = None) -> FloatArray:
+        """Return the fraction of each arc's capacity that the slices' traffic should stay in."""
+        network = self._network
+        if not network.arc_ceilings.has_soft_ceiling:
+            return network.arc_ceilings.hard
+        rate_gbps = self._bound_rates(traffic.rate_gbps)[0].T.ravel()
+        shape = *traffic.rate_gbps.shape[1:], len(traffic.rate_gbps)
+        source, target, row = np.indices(shape, np.int32).reshape(3, -1)
+        traffic_class = row.astype(np.int8) if network.has_classes else NO_CLASSES
+        demands = Demands(source, target, rate_gbps, traffic_class).select_pairs(rate_gbps > 0)
+        constraints = network.build_path_constraints(traffic.drained_sites)
+        demands = constraints.merge_classes(network.topology, demands)
+        finder = PathFinder(network, demands, traffic.capacity_gbps, constraints)
+        budget_gbps = self._compute_pooled_share(traffic) * traffic.capacity_gbps
+        return compute_planned_ceiling(finder, budget_gbps, start and start.get_start_flows())
+
     def allocate_flows(self, traffic: NetworkTraffic, peaks: FloatArray | None = None) -> Flows:
-        """``peaks`` has each rate's distance from its recent maximum, and from a recent burst."""
+        """``peaks`` has each rate's distance from its recent maximum, and from a recent burst.
+
+        The capacities of ``traffic`` are already scaled by ``compute_ceiling``.
+        """
         rows = np.zeros((3, *traffic.rate_gbps.shape))
         rows[0], rows[1:] = (
             traffic.rate_gbps,
@@ -64,7 +87,7 @@ class ShareAllocator:
             is_own, share = self.pair_slice == index, self._provisioned_share[index]
             flows = self._static[index].solve_classes(stages[0][:, is_own], share, traffic)
             static_gbps[:, is_own] = flows.carried_gbps
-        share = 1 - self._provisioned_share[~traffic.is_pooled].sum(axis=0).clip(max=1)
+        share = self._compute_pooled_share(traffic)
         # Without margins, the division spreads this slack toward the small claims.
         share *= 1 - self.settings.slack * (0 < error.max() < self.settings.tolerated_loss)
 
@@ -98,6 +121,10 @@ class ShareAllocator:
         retained_share = np.where(traffic.is_pooled[:, None], bid.sum(axis=0), 1.0)
         bid[-1] = np.minimum(retained_share, self._provisioned_share)
         return bid
+
+    def _compute_pooled_share(self, traffic: NetworkTraffic) -> FloatArray:
+        share: FloatArray = 1 - self._provisioned_share[~traffic.is_pooled].sum(axis=0).clip(max=1)
+        return share
 
     def _bound_rates(self, rate_gbps: FloatArray) -> tuple[FloatArray, BoolArray, FloatArray]:
         """Limit what a slice sends from or to a site, and give that flood the lowest class.

@@ -17,7 +17,7 @@ from geltrun.model.shares import ClassPriority
 from geltrun.te.shares.allocation import ShareAllocator
 from geltrun.te.shares.division import divide_arcs
 from geltrun.te.shares.flows import Flows, FlowSolver
-from geltrun.te.shares.jobs import BidderConfig, BidJob, BidResult
+from geltrun.te.shares.jobs import BidderConfig, BidJob, BidResult, NetworkTraffic
 from geltrun.te.traffic_change import find_steps, has_traffic_changed
 
 logger = logging.getLogger(__name__)
@@ -57,9 +57,14 @@ class BidSolver:
 
 class _Solution(NamedTuple):
     job: BidJob
+    ceiling: FloatArray  # [arc]; shares are fractions of this part of the capacity
     flows: Flows
     bid: FloatArray  # [row, slice, arc]
     own_share: FloatArray  # [arc], what the owners would grant this slice
+
+    @property
+    def traffic(self) -> NetworkTraffic:
+        return self.job.traffic.scale_capacity(self.ceiling)
 
 
 class SliceBidder:
@@ -90,11 +95,8 @@ class SliceBidder:
         is_request |= not is_repair and age_s > TRANSFER_TIMEOUT_S and self._check_loans(job)
         is_due, solved = is_request or job.is_requested, old
         if not solved or is_repair or self._is_solve_due(solved.job, job, is_due):
-            flows = self._allocator.allocate_flows(traffic, peaks)
-            bid = self._allocator.compute_bids(flows, traffic)
-            share = divide_arcs(bid[:-1], bid[-1], self.config.provisioned_share)[self._index]
-            self._solved = solved = _Solution(job, flows, bid, share)
-            self._recalled_share = np.minimum(self._recalled_share, bid[-1, self._index])
+            self._solved = solved = self._solve_network(job, peaks)
+            self._recalled_share = np.minimum(self._recalled_share, solved.bid[-1, self._index])
             is_request |= not is_due and self._is_short(
                 solved, self._published.own_share, MIN_GAIN, NOISE_FRACTION
             )
@@ -108,10 +110,18 @@ class SliceBidder:
         has_fault = self._denied_until_s > -math.inf and not traffic.is_pooled.all()
         if has_fault or now_s < self._denied_until_s:
             static = self._solve_own(solved, self._provisioned_share, LOAD_FACTOR**2)
-            bid[-1] = np.maximum(bid[-1], static.compute_shares(1.0, traffic).sum(axis=0))
+            bid[-1] = np.maximum(bid[-1], static.compute_shares(1.0, solved.traffic).sum(axis=0))
         bid[-1] = np.minimum(bid[-1], self._provisioned_share)
         is_same, self._sent_bid = np.array_equal(bid, self._sent_bid) and not is_request, bid
         return BidResult(self.config.bidder_id, None if is_same else bid, is_request)
+
+    def _solve_network(self, job: BidJob, peaks: FloatArray) -> _Solution:
+        ceiling = self._allocator.compute_ceiling(job.traffic, self._solved and self._solved.flows)
+        traffic = job.traffic.scale_capacity(ceiling)
+        flows = self._allocator.allocate_flows(traffic, peaks)
+        bid = self._allocator.compute_bids(flows, traffic)
+        share = divide_arcs(bid[:-1], bid[-1], self.config.provisioned_share)[self._index]
+        return _Solution(job, ceiling, flows, bid, share)
 
     def _update_peaks(self, job: BidJob) -> FloatArray:
         """Return each rate's distance from its recent maximum, and from a recent burst.
@@ -145,12 +155,12 @@ class SliceBidder:
 
     def _recall_loans(self, job: BidJob) -> None:
         """Take back what the published routes lack at the present rates. It needs no solve."""
-        old_job, flows, bid, _ = self._published
+        old_job, ceiling, flows, bid, _ = self._published
         old_gbps, new_gbps = (e.traffic.rate_gbps.reshape(len(bid) - 1, -1) for e in (old_job, job))
         is_served = flows.carried_gbps[:-1] > MIN_SERVED_FRACTION * old_gbps
         growth = np.where(is_served, new_gbps / (old_gbps + EPSILON_GBPS), 1.0) * self._is_own
         weight = np.vstack([growth, 0 * growth[0]]).take(flows.pair, axis=1)
-        load = flows.compute_shares(weight, job.traffic).sum(axis=0)
+        load = flows.compute_shares(weight, job.traffic.scale_capacity(ceiling)).sum(axis=0)
         excess = load - np.maximum(job.granted_share, bid[-1, self._index])
         is_short = excess > MIN_RECALLED_LOAD * load + MIN_RECALLED_SHARE
         self._recalled_share = np.maximum(self._recalled_share, load * is_short)
@@ -159,7 +169,7 @@ class SliceBidder:
         """Route ``factor`` times this slice's part of ``solution`` inside ``share``."""
         rate_gbps = factor * solution.flows.carried_gbps[:, self._is_own]
         rate_gbps[-2] += rate_gbps[-1]  # The reserve counts with the lowest class.
-        return self._solver.solve_classes(rate_gbps[:-1], share, solution.job.traffic)
+        return self._solver.solve_classes(rate_gbps[:-1], share, solution.traffic)
 
     def _is_short(self, solution: _Solution, share: FloatArray, gain: float, noise: float) -> bool:
         """Return whether the shares of ``solution`` would carry more than ``share``."""
@@ -167,7 +177,7 @@ class SliceBidder:
         claim[-1] = np.maximum(claim[-2], solution.bid[-1, self._index])
         unmet = np.maximum(np.minimum(solution.own_share, claim) - share, 0.0)
         rate_gbps = solution.flows.carried_gbps[:, self._is_own].sum(axis=1).cumsum()
-        if (unmet @ solution.job.traffic.capacity_gbps <= gain * rate_gbps).all():
+        if (unmet @ solution.traffic.capacity_gbps <= gain * rate_gbps).all():
             return False
         old_gbps, new_gbps = (self._sum_carried(solution, e) for e in (share, solution.own_share))
         lost_gbps = LOAD_FACTOR * np.delete(rate_gbps, -2) - new_gbps

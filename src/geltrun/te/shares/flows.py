@@ -23,6 +23,7 @@ from geltrun.model.traffic import Demands
 from geltrun.solver.compiled_paths import compute_demand_minimum, merge_flows, merge_paths
 from geltrun.solver.flows import NewPaths, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
+from geltrun.te.ceiling import StartFlows
 from geltrun.te.latency import compute_latency_cost
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.shares.jobs import NetworkTraffic
@@ -52,6 +53,11 @@ class Flows(NamedTuple):
     @property
     def pair(self) -> IntArray:
         return self.paths.path_demand % len(self.carried_gbps.T)
+
+    def get_start_flows(self) -> StartFlows:
+        group = np.arange(self.paths.demand_count) // len(self.carried_gbps.T)
+        traffic_class = group.astype(np.int8) if group.any() else NO_CLASSES
+        return StartFlows(self.paths, self.flow_gbps.sum(axis=0), traffic_class)
 
     def compute_shares(self, weight: FloatArray | float, traffic: NetworkTraffic) -> FloatArray:
         """Return ``share[row, arc]`` of the flows, each times ``weight[row, path]``."""

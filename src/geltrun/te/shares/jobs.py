@@ -24,6 +24,9 @@ class NetworkTraffic(NamedTuple):
     drained_sites: frozenset[int]
     is_pooled: BoolArray  # [slice]
 
+    def scale_capacity(self, ceiling: FloatArray) -> "NetworkTraffic":
+        return self._replace(capacity_gbps=ceiling * self.capacity_gbps)
+
 
 class BidJob(NamedTuple):
     """Each job has all inputs, so a newer one replaces it."""

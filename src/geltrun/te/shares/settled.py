@@ -27,5 +27,6 @@ def compute_settled_shares(
     is_pooled = np.ones(network.slice_count, bool)
     traffic = NetworkTraffic(rate_gbps, capacity_gbps, drained_sites, is_pooled)
     allocator = ShareAllocator(network, provisioned_share, priority)
+    traffic = traffic.scale_capacity(allocator.compute_ceiling(traffic))
     bid = allocator.compute_bids(allocator.allocate_flows(traffic), traffic)
     return divide_arcs(bid[:-1], bid[-1], provisioned_share, held_share)

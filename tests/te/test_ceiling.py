@@ -1,0 +1,56 @@
+"""The planned ceilings against HiGHS."""
+
+import numpy as np
+import pytest
+from scipy import optimize
+
+from benchmarks.standard_form import build_standard_form
+from geltrun.model.deployment import Network
+from geltrun.model.paths import PathSet
+from geltrun.model.policy import CeilingRule, OperatorPolicy
+from geltrun.model.traffic import Demands
+from geltrun.solver.throughput import build_throughput_problem
+from geltrun.te.ceiling import compute_planned_ceiling
+from geltrun.te.path_finder import PathFinder
+from tests.solver.graphs import SOURCE, TARGET, enumerate_paths, generate_topology
+from tests.topologies import build_topology
+
+RULES = CeilingRule(0.6), CeilingRule(0.9, is_hard=True)
+
+
+def compute_ceiling(topology, demands):
+    count, capacity_gbps = topology.site_count, topology.compute_arc_capacity()
+    policy = OperatorPolicy(RULES)
+    network = Network(topology, 1, np.zeros(count, np.int32), count, count, operator_policy=policy)
+    finder = PathFinder(network, demands, capacity_gbps, network.build_path_constraints())
+    return compute_planned_ceiling(finder, capacity_gbps)
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("load", [0.02, 0.1, 0.3, 3])
+def test_planned_ceilings_carry_what_the_hard_ones_do_and_rise_only_for_that(seed, load):
+    rng = np.random.default_rng(seed)
+    topology, pairs = generate_topology(rng), np.flatnonzero(SOURCE != TARGET)
+    capacity_gbps = topology.compute_arc_capacity()
+    demands = Demands(SOURCE[pairs], TARGET[pairs], load * rng.lognormal(0, 1, len(pairs)))
+    paths = PathSet.from_lists(enumerate_paths(topology, capacity_gbps > 0, None))
+
+    def compute_optimum(ceiling):
+        inputs = paths.select_demands(pairs), ceiling * capacity_gbps, demands.rate_gbps
+        form = build_standard_form(build_throughput_problem(*inputs))
+        return -optimize.linprog(form.linear, form.matrix, form.bound).fun
+
+    ceiling = compute_ceiling(topology, demands)
+    assert np.all((ceiling >= 0.6) & (ceiling <= 0.9))
+    assert compute_optimum(ceiling) == pytest.approx(compute_optimum(0.9), rel=1e-3)
+    if compute_optimum(0.58) == pytest.approx(compute_optimum(0.9)):
+        assert np.all(ceiling == 0.6)
+
+
+def test_an_excess_spreads_over_parallel_routes_and_raises_no_other_arc():
+    topology = build_topology([(0, 1, 100, 1), (1, 3, 100, 1), (0, 2, 100, 9), (2, 3, 400, 9)])
+    ceiling = compute_ceiling(topology, Demands(np.array([0]), np.array([3]), np.array([170.0])))
+    assert ceiling[1::2] == pytest.approx(0.6)
+    assert ceiling[6] == 0.6
+    assert 0.8 <= ceiling[0] == pytest.approx(ceiling[2])
+    assert ceiling[0] + ceiling[4] == pytest.approx(1.7, abs=0.05)
