@@ -247,7 +247,8 @@ class Forwarding:
             self.get_avoided_sites(),
         )
         if self._settings.mode is not Mode.BUDGETED:
-            return fitter.avoid_dead_arcs(budget.capacity_gbps * inputs.admits_traffic)
+            policies = fitter.avoid_dead_arcs(budget.capacity_gbps * inputs.admits_traffic)
+            return fitter.round_policies(policies, self._limits, None)
         budget_gbps = budget.compute_budget() * inputs.admits_traffic
         key = budget.latency_ms.tobytes(), bool(inputs.shares.granted_units)
         # The rate limits do not show whether the traffic exceeds a smaller soft budget.
@@ -263,6 +264,7 @@ class Forwarding:
         policies = fitter.fit_budget(budget_gbps, budget.latency_ms, budget.soft_fraction)
         if policies is fitter.policies and inputs.shares.granted_units:
             policies = fitter.raise_limits(budget_gbps)
+        policies = fitter.round_policies(policies, self._limits, budget_gbps)
         self._fit = _Fit(fitter, policies, budget_gbps, key) if inputs.admits_traffic else None
         self._refit_at_s = math.inf
         return policies

@@ -261,9 +261,12 @@ class RouterRuntime:
 
     def get_control_state(self) -> RouterState:
         """Return the state without reading the device. Its rates and counters are 0."""
-        return self.get_state(is_measured=False)
+        return self._build_state(False)
 
-    def get_state(self, is_measured: bool = True) -> RouterState:
+    def get_state(self) -> RouterState:
+        return self._build_state(True)
+
+    def _build_state(self, is_measured: bool) -> RouterState:
         now_s, core, driver, gate = (
             self._read_clock(),
             self._core,
