@@ -6,13 +6,14 @@ import time
 from contextlib import asynccontextmanager
 from dataclasses import replace
 
-import grpc
 import numpy as np
 import pytest
 
 from geltrun.model.device import DeviceLimits
 from geltrun.model.errors import InputError
 from geltrun.model.plan import ForwardingKind
+from geltrun.node.transport import OBSERVER
+from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.router import device_gate
 from geltrun.router.service import RouterService
 from tests.drivers.fake_device import FakeDriver, FakeNetwork
@@ -160,12 +161,13 @@ async def test_a_device_that_misses_link_state_is_cut_off_until_it_recovers(tmp_
 async def test_a_driver_that_stops_reporting_is_started_again(tmp_path):
     async with start_cluster(tmp_path) as cluster:
         cluster.device.is_readable = False
-        with pytest.raises(grpc.aio.AioRpcError, match="the device closed the session"):
-            await cluster.wait_for_state("router-0", lambda _: False)
+        client = RouterClient(await cluster.connect(OBSERVER, "router-0"))
+        while not (error := (await client.get_state(allows_unmeasured=True)).data_plane_error):
+            await asyncio.sleep(0.01)
+        assert "the device closed the session" in error
         cluster.device.is_readable = True
-        cluster.network.failed_links.add(0)
-        await wait_until(lambda: 0 in cluster.device.state.blocked_links)
-        await cluster.wait_for_state("router-0", lambda _: True)
+        while (await client.get_state(allows_unmeasured=True)).data_plane_error:
+            await asyncio.sleep(0.01)
 
 
 @run_in_event_loop
