@@ -1,4 +1,4 @@
-"""``geltrun verify``: check the promises, drains and freezes from the logs. It writes nothing."""
+"""``geltrun verify``: check the promises, drains, freezes and policy from the logs."""
 
 import argparse
 

@@ -10,6 +10,7 @@ from geltrun.lab.verification.durability import check_durability
 from geltrun.lab.verification.fallback import check_fallback
 from geltrun.lab.verification.isolation import References, check_isolation
 from geltrun.lab.verification.operations import check_drains, check_freezes
+from geltrun.lab.verification.policy import PolicyFindings, judge_policy
 from geltrun.lab.verification.traffic import (
     CycleSummary,
     check_overload,
@@ -32,7 +33,11 @@ class Checks:
 
     @classmethod
     def from_cycles(
-        cls, history: History, references: References, cycles: list[CycleSummary]
+        cls,
+        history: History,
+        references: References,
+        cycles: list[CycleSummary],
+        policy_findings: dict[int, PolicyFindings],
     ) -> "Checks":
         logs = history.logs.by_writer.items()
         # The start of a cycle, before its rollout, says nothing about its throughput.
@@ -55,7 +60,8 @@ class Checks:
                 "fallback": check_fallback(history, cycles),
                 "throughput": check_throughput(complete_cycles, silent_cycles),
             },
-            {"drains": check_drains(history), "freezes": check_freezes(history)},
+            {"drains": check_drains(history), "freezes": check_freezes(history)}
+            | judge_policy(history.policies.policies, policy_findings),
             dict(Counter(writer for writer, log in logs for _ in log.select_events(LogGap))),
             list(_list_unknown_intervals(history, start_s, end_s)),
         )

@@ -8,6 +8,7 @@ from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec import UNSET
 
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.deployment import Network
@@ -38,6 +39,7 @@ from geltrun.ops.history.interruptions import is_in_gaps, merge_gaps
 from geltrun.ops.history.migrations import CapacityChange, apply_capacity_changes
 from geltrun.ops.history.node_logs import SelectedEvent
 from geltrun.ops.history.numbering import IDENTITY_NUMBERING, Numbering
+from geltrun.ops.history.policies import PolicyTimeline
 from geltrun.ops.history.reading import read_router_events
 from geltrun.ops.history.stale_traffic import MIN_STALE_S
 from geltrun.storage.run_directory import RunDirectory
@@ -59,6 +61,7 @@ class NetworkConditions:
     has_restarted: BoolArray  # [arc], its owner has just started, and is still revoking its loans
     # [arc], the part of ``is_first_second`` that only a difference of the clocks could explain
     is_skewed: BoolArray | bool = False
+    time_s: float = -math.inf  # at which they hold
 
 
 @dataclass(frozen=True, eq=False)
@@ -89,6 +92,7 @@ class RunContext:
     numbering: Numbering = IDENTITY_NUMBERING
     failure_skew_s: float = 0.0
     ingress: IngressTimeline | None = None  # on the node clock; None if no traffic can move
+    policies: PolicyTimeline = dataclasses.field(default_factory=PolicyTimeline)
 
     @classmethod
     def from_history(cls, history: History, share: FloatArray) -> "RunContext":
@@ -126,6 +130,7 @@ class RunContext:
             history.numbering,
             history.failure_skew_s,
             _read_ingress(history),
+            history.policies,
         )
 
     @property
@@ -152,6 +157,7 @@ class RunContext:
         """Return ``start_s`` and each later time before ``end_s`` when conditions may change."""
         times_s = {start_s, *(each.since_s for each in self.drains)}
         times_s.update(each.since_s for each in self.capacity_changes)
+        times_s.update(since_s for since_s, _ in self.policies.changes)
         for fault in self.faults:
             times_s.update((fault.start_s, fault.end_s), *self._list_exempt_intervals(fault))
             if fault.kind is FaultKind.LINK_DOWN:
@@ -177,8 +183,20 @@ class RunContext:
     def get_drains(self, time_s: float) -> LoggedIntent:
         return find_intent(self.drains, time_s)
 
+    def list_networks(self, time_s: float) -> list[Network]:
+        """Return ``network`` with each policy in force. A baseline obeys all of them."""
+        policies = sorted(self.policies.find_policies(time_s, time_s), key=repr)
+        if len(self.policies.changes) == 1:
+            return [self.network]
+        return [
+            dataclasses.replace(self.network, operator_policy=each or UNSET) for each in policies
+        ]
+
     def build_path_constraints(self, time_s: float) -> PathConstraints:
-        return self.network.build_path_constraints(self.get_drains(time_s).sites)
+        networks = self.list_networks(time_s)
+        exclusions = (rule for each in networks for rule in each.get_operator_policy().exclusions)
+        constraints = self.network.build_path_constraints(self.get_drains(time_s).sites)
+        return dataclasses.replace(constraints, exclusions=tuple(exclusions))
 
     def list_ungranted_sites(self, time_s: float) -> list[int]:
         """Return the headends that hold no grant for some usable arc at ``time_s``."""
@@ -195,7 +213,7 @@ class RunContext:
         The capacities end at the hard ceilings.
         """
         usable = self.compute_conditions(time_s, self.get_drains(time_s).links, is_baseline=True)
-        ceiling = self.network.arc_ceilings.hard
+        ceiling = np.min([each.arc_ceilings.hard for each in self.list_networks(time_s)], axis=0)
         return dataclasses.replace(usable, capacity_gbps=ceiling * usable.capacity_gbps)
 
     def compute_conditions(
@@ -245,6 +263,7 @@ class RunContext:
             is_unknown[topology.arc_tail],
             has_restarted[topology.arc_tail],
             np.repeat(is_first_second & ~is_certain, 2),
+            time_s,
         )
 
     def _list_exempt_intervals(self, fault: FaultInterval) -> list[tuple[float, float]]:

@@ -30,10 +30,12 @@ from geltrun.lab.evaluation.measurements import (
 from geltrun.lab.evaluation.network_events import LossTimeline
 from geltrun.lab.evaluation.network_state import Configuration, NetworkState
 from geltrun.lab.evaluation.offered_traffic import OfferedTrafficReader
+from geltrun.lab.evaluation.policy_monitor import PolicyMonitor
 from geltrun.lab.evaluation.recovery import FailureRecovery, compute_recovery
 from geltrun.lab.evaluation.replay import CycleReplay, CycleTraffic
 from geltrun.lab.evaluation.trace import write_cycle_trace
 from geltrun.lab.verification.isolation import Deliveries
+from geltrun.lab.verification.policy import PolicyChecker, PolicyFindings
 from geltrun.lab.verification.traffic import CycleSummary, compute_ratio
 from geltrun.model.arrays import FloatArray, sum_by_index
 from geltrun.model.events import LogGap
@@ -64,6 +66,7 @@ class RangeResult:
     loss_gbps: dict[int, dict[str, float]] = field(default_factory=dict)  # then by cause
     timelines: dict[int, LossTimeline] = field(default_factory=dict)  # near network events
     recoveries: dict[float, FailureRecovery] = field(default_factory=dict)  # by time of failure
+    policy_findings: dict[int, PolicyFindings] = field(default_factory=dict)  # if there is a policy
 
     def add_result(self, other: "RangeResult") -> "RangeResult":
         self.pair_delivered_gbps += other.pair_delivered_gbps
@@ -111,10 +114,11 @@ class CycleRange:
         offered = OfferedTrafficReader(
             directory, context, self.cycles, self.stale_traffic, self.pairs
         )
+        checker = PolicyChecker(context.network) if any(context.policies.policies) else None
         for index, cycle in enumerate(self.cycles):
             traffic = offered.split_rows(self._get_traffic(cycle))
             evaluation = _CycleEvaluation(self, result, traffic, configuration)
-            evaluation.replay_changes(stream, [] if cycle else changes)
+            evaluation.replay_changes(stream, [] if cycle else changes, checker)
             configuration = evaluation.configuration
             if self.has_measurements:
                 evaluation.add_measurement(measurements)
@@ -154,7 +158,9 @@ class _CycleEvaluation:
         self._planned_sites: set[int] = set()
         self.configuration = first
 
-    def replay_changes(self, stream: ChangeStream, traced_changes: list[Change]) -> None:
+    def replay_changes(
+        self, stream: ChangeStream, traced_changes: list[Change], checker: PolicyChecker | None
+    ) -> None:
         """Call this first. It advances ``configuration`` to the cycle's end."""
 
         def take_changes(until_s: float) -> Iterator[Change]:
@@ -163,6 +169,8 @@ class _CycleEvaluation:
                     self._settled_configuration = state.copy_configuration()
                 if job.has_trace:
                     traced_changes.append(change)
+                if isinstance(change, TableChange) and monitor:
+                    monitor.record_change(change)
                 if isinstance(change, TableChange) and total_meter:
                     total_meter.set_table(change.site, change.policies)
                     if change.kind is ForwardingKind.PLAN:
@@ -173,6 +181,7 @@ class _CycleEvaluation:
         conditions = context.compute_conditions(traffic.boundary_s[0])
         state = NetworkState(context, conditions, traffic.rows[0], self.configuration)
         meter = total_meter = None
+        monitor = checker and PolicyMonitor(context, checker, traffic, self.configuration.tables)
         site_count = context.network.topology.site_count
         if job.has_statistics:
             meter = ChurnMeter(self.configuration.tables, traffic.mean, site_count)
@@ -181,6 +190,9 @@ class _CycleEvaluation:
         min_sample_s = compute_propagation_time(context) if job.has_measurements else math.inf
         self._replay = CycleReplay(context, traffic, state, take_changes, min_sample_s)
         self.configuration, self.summary = state.copy_configuration(), self._summarize_replay()
+        if monitor:
+            monitor.finish_cycle(self.configuration, self._replay.peaks.utilization)
+            self._result.policy_findings[self._cycle] = monitor.findings
         if meter:
             for site, table in enumerate(self.configuration.tables):
                 meter.set_table(site, table)

@@ -173,7 +173,7 @@ class NetworkState:
     @cached_property
     def _max_latency_ms(self) -> FloatArray:
         """[source, target], the bound of interactive traffic."""
-        network = self._context.network
+        network = self._context.list_networks(self.conditions.time_s)[0]
         ends = np.indices((network.topology.router_count, network.topology.site_count))
         arc_latency_ms = np.where(self._is_live, self.conditions.latency_ms, np.inf)
         source, target = ends.reshape(2, -1)

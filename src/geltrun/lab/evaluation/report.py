@@ -126,6 +126,7 @@ def _build_report(
     if later := history.later_cycles:
         later_result = evaluation.evaluate_cycles(run_directory, history, later)
         cycles += later_result.cycles.values()
+        result.policy_findings |= later_result.policy_findings
         result.peak_utilization = np.maximum(result.peak_utilization, later_result.peak_utilization)
     mean_gbps = scenario.compute_mean_rates(0, 0.0, cycle_count * scenario.cycle_s)
     end_s = history.manifest.settings.get_cycle_start(cycle_count)
@@ -133,7 +134,7 @@ def _build_report(
     return RunSummary(
         evaluation.deployments.first_id,
         history,
-        Checks.from_cycles(history, references, cycles),
+        Checks.from_cycles(history, references, cycles, result.policy_findings),
         result,
         measure_events(context, end_s, result.timelines),
         mean_demands=scenario.traffic.build_demands(mean_gbps),
@@ -155,7 +156,9 @@ def check_period(
         ]
         result = evaluation.evaluate_cycles(directory, history, cycles)
         references = evaluation.read_references(directory, history, result)
-        checks = Checks.from_cycles(history, references, list(result.cycles.values()))
+        checks = Checks.from_cycles(
+            history, references, list(result.cycles.values()), result.policy_findings
+        )
     if any(result.is_central_bounded.values()):
         verdict = checks.promises["throughput"]
         detail = f"{verdict.detail}; ratios above {MIN_THROUGHPUT_VS_CENTRAL:.0%} are lower bounds"

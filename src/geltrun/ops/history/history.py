@@ -58,6 +58,7 @@ from geltrun.ops.history.numbering import (
     find_largest_network,
     renumber_networks,
 )
+from geltrun.ops.history.policies import PolicyTimeline
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunManifest
 
@@ -82,6 +83,7 @@ class History:
     # By site, when its index belonged to a site of another slice, which going back removed.
     replaced_periods: Mapping[int, list[LogGap]] = field(default_factory=dict)
     has_clock_offsets: bool = False  # some record shows that two nodes' clocks differed
+    policies: PolicyTimeline = field(default_factory=PolicyTimeline)
 
     @classmethod
     def from_logs(
@@ -132,6 +134,9 @@ class History:
         replaced = find_replaced_periods(networks, network, logs)
         for site, gaps in replaced.items():
             unknown[site] = merge_gaps(unknown[site] + gaps, manifest.settings.epoch_s, end_s)
+        policies, network = PolicyTimeline.from_logs(
+            renumbered, network, logs, states, faults + absences, skew_s
+        )
         return cls(
             network,
             manifest,
@@ -148,6 +153,7 @@ class History:
             numbering=numbering,
             replaced_periods=replaced,
             has_clock_offsets=has_offsets,
+            policies=policies,
         )
 
     @property

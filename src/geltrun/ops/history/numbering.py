@@ -20,6 +20,7 @@ import numpy as np
 from msgspec import UNSET
 
 from geltrun.model import events
+from geltrun.model.alignment import renumber_members
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
@@ -209,12 +210,11 @@ def _move_links(topology: Topology, run_topology: Topology, link_index: IntArray
     capacity_gbps = np.zeros((run_topology.link_count, 2))
     capacity_gbps[link_index] = topology.compute_link_capacity()
     circuit_ids = {int(link_index[link]): name for name, link in topology.circuit_links.items()}
-    risk_groups = {
-        name: tuple(link_index[list(links)].tolist())
-        for name, links in topology.group_links.items()
-    }
     return replace(
-        run_topology, circuit_ids=circuit_ids or UNSET, risk_groups=risk_groups or UNSET
+        run_topology,
+        circuit_ids=circuit_ids or UNSET,
+        risk_groups=renumber_members(topology.risk_groups, link_index) or UNSET,
+        link_tags=renumber_members(topology.link_tags, link_index) or UNSET,
     ).replace_capacity(capacity_gbps)
 
 

@@ -1,0 +1,178 @@
+"""The verdicts on the operator's policy: on simulated runs, and with a planted violation."""
+
+import json
+from dataclasses import replace
+from itertools import pairwise
+
+import numpy as np
+import pytest
+
+from geltrun import api
+from geltrun.lab.evaluation.report import EvaluationOptions, check_run
+from geltrun.lab.verification.policy import PolicyChecker, PolicyFindings
+from geltrun.model import events
+from geltrun.model.deployment import Network
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import ForwardingKind, PolicyTable
+from geltrun.model.policy import CeilingRule, ExclusionRule, OperatorPolicy
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.storage.deployment import read_deployment, write_deployment
+from geltrun.storage.run_directory import RunDirectory
+from tests.commands import run_command
+from tests.exclusions import add_random_tags, draw_policy, is_permitted
+from tests.lab.verification.test_reused_indexes import log_migration, write_directory
+from tests.policy_network import EXCLUSION, HARD_CEILING, write_policy, write_tagged_scenario
+from tests.recorded_runs import TOPOLOGY, RecordedRun, build_table
+from tests.topologies import build_topology
+
+LATENCY_BOUND = "[[latency_bounds]]\nbetween = ['fra', 'nyc']\nmax_latency_ms = 20\n"
+CLASSES = "interactive", "default", "bulk"
+FAULTS = """
+    [[events]]
+    kind = "link_down"
+    link = "TAT-2"
+    start_cycle = 1
+    end_cycle = 2
+    offset_s = 100
+    [[events]]
+    kind = "controller_kill"
+    slice = 0
+    start_cycle = 2
+    end_cycle = 7
+    [[events]]
+    kind = "controller_rogue"
+    slice = 1
+    start_cycle = 3
+    end_cycle = 5
+    [[events]]
+    kind = "router_disk_loss"
+    site = "fra"
+    start_cycle = 7
+"""
+EXCLUDE_DIRECT = OperatorPolicy(exclusions=(ExclusionRule(("direct",)),))
+
+
+def simulate_policy(tmp_path, text, **scenario_options):
+    scenario = write_tagged_scenario(tmp_path / "scenario", CLASSES, **scenario_options)
+    policy = write_policy(tmp_path, text)
+    run_command("simulate", scenario, "--policy", policy, "--output", tmp_path / "run")
+    return json.loads((tmp_path / "run/report.json").read_text())
+
+
+def test_a_policy_holds_through_failures_fallback_and_a_rogue_controller(tmp_path):
+    text = HARD_CEILING + EXCLUSION + "classes = ['default', 'bulk']\n" + LATENCY_BOUND
+    report = simulate_policy(tmp_path, text, row_count=11, events=FAULTS)
+    for name in "ceilings", "exclusions", "latency_bounds":
+        assert report["operations"][name]["status"] == "held", report["operations"][name]
+    assert report["cycles"][-1]["optimum_gbps"] < 0.95 * report["cycles"][-1]["offered_gbps"]
+
+
+@pytest.mark.parametrize(
+    ("obeyed", "checked", "expected"),
+    [
+        ("", HARD_CEILING, "above its hard ceiling of 45.0% in cycle 0"),
+        ("", EXCLUSION, "used the excluded link from 'fra' to 'nyc' in cycle 0"),
+        (EXCLUSION, LATENCY_BOUND, "exceeded 20 ms, although a path of 10 ms had room"),
+    ],
+)
+def test_verify_finds_a_run_that_ignored_the_policy(tmp_path, capsys, obeyed, checked, expected):
+    simulate_policy(tmp_path, obeyed)
+    directory = RunDirectory(tmp_path / "run")
+    assert run_command("verify", directory.root) == 0
+    deployment = read_deployment(directory.deployment_directory)
+    policy = api.read_policy(write_policy(tmp_path, checked))
+    deployment = replace(deployment, network=replace(deployment.network, operator_policy=policy))
+    write_deployment(deployment, directory.deployment_directory)
+    assert run_command("verify", directory.root) == 1
+    assert expected in capsys.readouterr().out
+
+
+def add_policy(deployment, name, policy, tagged_links=(4,)):
+    topology = replace(TOPOLOGY, link_tags={"direct": tagged_links})
+    network = replace(deployment.network, topology=topology, operator_policy=policy)
+    return replace(deployment, deployment_id=name, network=network)
+
+
+def get_verdict(run, name, *deployments):
+    return check_run(write_directory(run, *deployments), EvaluationOptions()).operations[name]
+
+
+@pytest.mark.parametrize(("weight", "expected_status"), [(0, "held"), (1, "violated")])
+def test_a_repair_that_uses_an_excluded_backup_for_a_millisecond_is_found(
+    tmp_path, weight, expected_status
+):
+    run = RecordedRun(tmp_path, [[20, 20]] * 2)
+    run.deployment = add_policy(run.deployment, "test", EXCLUDE_DIRECT)
+    table = build_table(20, (0, 2, 3), (0, 3), weights=[9, 0])
+    run.install_plan(0, 1, table)
+    run.change_table(0, 150, replace(table, weight=np.array([9, weight], np.uint32)))
+    run.change_table(0, 150.001, table)
+    assert get_verdict(run, "exclusions").status == expected_status
+
+
+@pytest.mark.parametrize(("limit_gbps", "expected_status"), [(5, "held"), (11, "violated")])
+def test_a_hard_ceiling_is_of_live_capacity_after_the_first_second(
+    tmp_path, limit_gbps, expected_status
+):
+    run = RecordedRun(tmp_path, [[20, 20]] * 2, faults=(Fault(FaultKind.LINK_DOWN, 2, 1),))
+    policy = OperatorPolicy((CeilingRule(0.6, is_hard=True),))
+    run.deployment = add_policy(run.deployment, "test", policy)
+    run.change_table(0, 100.9, build_table(limit_gbps, (0, 2, 3)))
+    assert get_verdict(run, "ceilings").status == expected_status
+
+
+@pytest.mark.parametrize(
+    ("change", "expected_status"),
+    [
+        ("permitted plan", "held"),
+        ("excluded plan", "violated"),
+        ("excluded safe plan", "violated"),
+        ("finish without a plan", "violated"),
+    ],
+)
+@pytest.mark.parametrize("is_retagged", [False, True])
+def test_a_new_policy_binds_a_router_from_its_first_routing_after_the_commit(
+    tmp_path, change, expected_status, is_retagged
+):
+    run, direct_table = RecordedRun(tmp_path, [[20, 20]] * 4), build_table(20, (0, 3))
+    if is_retagged:  # The same rule, whose tag is at first on no link.
+        run.deployment = add_policy(run.deployment, "test", EXCLUDE_DIRECT, ())
+    run.log_router(0, events.MigrationStepApplied(50, "test", "new"))
+    run.install_plan(0, 101, direct_table)
+    run.log_router(0, events.MigrationStepApplied(150, "new", "test"))
+    run.change_table(0, 160, direct_table)
+    if change == "excluded safe plan":
+        run.change_table(0, 201, direct_table, ForwardingKind.SAFE)
+        run.change_table(0, 202, build_table(20, (0, 2, 3)))
+    elif change != "finish without a plan":
+        run.install_plan(0, 201, direct_table if change == "excluded plan" else 20)
+        run.install_plan(0, 202, 20)
+    log_migration(run, 250, "new")
+    new = add_policy(run.deployment, "new", EXCLUDE_DIRECT)
+    assert get_verdict(run, "exclusions", new).status == expected_status
+
+
+def test_the_optimum_follows_a_change_of_policy(tmp_path):
+    run = RecordedRun(tmp_path, [[100, 100]] * 2)
+    log_migration(run, 100, "new")
+    write_directory(run, add_policy(run.deployment, "new", EXCLUDE_DIRECT))
+    run_command("report", tmp_path)
+    cycles = json.loads((tmp_path / "report.json").read_text())["cycles"]
+    assert [each["optimum_gbps"] for each in cycles] == pytest.approx([140, 100], rel=1e-3)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_the_check_agrees_with_a_literal_reading_of_random_exclusions(seed):
+    rng = np.random.default_rng(seed)
+    links = [(first, second, 10, 1) for first in range(5) for second in range(first)]
+    topology = add_random_tags(rng, build_topology(links))
+    policy = draw_policy(rng, topology)
+    checker = PolicyChecker(Network(topology, 1, np.zeros(5, np.int32), 5, 15))
+    for _ in range(100):
+        sites, traffic_class = rng.permutation(5)[: rng.integers(2, 5)], rng.integers(3, size=1)
+        path = [topology.find_arc(f"s{a}", f"s{b}") for a, b in pairwise(sites)]
+        paths, findings = PathSet.from_lists([[path]]), PolicyFindings()
+        table = PolicyTable.from_flows(sites[-1:], paths, np.ones(1), traffic_class)
+        checker.check_exclusions(findings, [policy], sites[0], table)
+        expected = is_permitted(topology, policy, path, traffic_class[0])
+        assert (not findings.exclusion_violations) == expected
