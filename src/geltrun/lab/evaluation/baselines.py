@@ -1,10 +1,11 @@
 """The central baseline and the optimum. docs/reference/report.md defines both."""
 
+import heapq
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cached_property, partial
 
 import numpy as np
 
@@ -15,13 +16,15 @@ from geltrun.lab.evaluation.forwarding import compute_deliveries
 from geltrun.lab.evaluation.replay import CycleTraffic
 from geltrun.model.arrays import FloatArray, IntArray, select_rows, sum_by_index
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
+from geltrun.model.ingress import find_local_pairs
 from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, compute_pair_keys
+from geltrun.solver.paths import compute_distances
 from geltrun.solver.throughput import ThroughputSolution, Tiers, maximize_throughput
 
 GAP_TOLERANCE = 2e-4
-# A cycle with more states of live capacity gives the baselines its highest capacities in the rest.
+# Only a cycle's longest states are solved at first. A region's return has thousands of short ones.
 MAX_CAPACITY_STATE_COUNT = 16
 MIN_ADMITTED_FRACTION = 1e-3  # below it, the linear program has rejected a demand
 # The central baseline gives up a class only for ten times as much of the next one.
@@ -38,7 +41,8 @@ class BaselineRates:
     class_gbps: list[FloatArray] = field(
         default_factory=list
     )  # [segment][central or optimum, class]
-    has_merged_states: bool = False  # some segments got more capacity than they had
+    # The segments in which both baselines are an upper bound from another state's link prices.
+    unsolved_segments: list[int] = field(default_factory=list)
 
     def find_segment(self, time_s: float) -> int:
         return bisect_right(self.boundary_s, time_s) - 1
@@ -59,10 +63,12 @@ class BaselineRates:
 class _UsableNetwork:
     capacity_gbps: FloatArray  # [arc], without failed and drained links
     constraints: PathConstraints
+    fraction: FloatArray | None = None  # [router], of its site's traffic
 
-    @property
-    def key(self) -> tuple[bytes, PathConstraints]:
-        return self.capacity_gbps.tobytes(), self.constraints
+    @cached_property
+    def key(self) -> tuple[bytes, PathConstraints, bytes]:
+        fraction = b"" if self.fraction is None else self.fraction.tobytes()
+        return self.capacity_gbps.tobytes(), self.constraints, fraction
 
 
 class _Optimum:
@@ -71,7 +77,7 @@ class _Optimum:
     def __init__(self, topology: Topology, gap_tolerance: float = GAP_TOLERANCE) -> None:
         self._gap_tolerance = gap_tolerance
         self._topology = topology
-        self._solution: ThroughputSolution | None = None
+        self.solution: ThroughputSolution | None = None
         self._usable = _UsableNetwork(np.zeros(0), NO_CONSTRAINTS)
 
     def compute_bound(
@@ -79,20 +85,20 @@ class _Optimum:
     ) -> float:
         demands = usable.constraints.merge_classes(self._topology, demands)
         if not (
-            self._solution
+            self.solution
             and usable.key == self._usable.key
-            and np.array_equal(demands.rate_gbps, self._solution.demands.rate_gbps)
+            and np.array_equal(demands.rate_gbps, self.solution.demands.rate_gbps)
         ):
             self._usable = usable
-            self._solution = maximize_throughput(
+            self.solution = maximize_throughput(
                 self._topology,
                 usable.capacity_gbps,
                 demands,
-                self._solution or first_start,
+                self.solution or first_start,
                 self._gap_tolerance,
                 usable.constraints.remove_hop_limit(),
             )
-        return self._solution.upper_bound_gbps
+        return self.solution.upper_bound_gbps
 
 
 class Baselines:
@@ -108,31 +114,36 @@ class Baselines:
         ]
         # A start from the optimum would give the central baseline knowledge of true demand.
         self._central: ThroughputSolution | None = None
+        self._priced_input: object = None  # of the last bound's distances
 
     def compute_rates(
-        self, traffic: CycleTraffic, replans: Sequence[Replan], may_merge_states: bool = True
+        self, traffic: CycleTraffic, replans: Sequence[Replan], state_factor: int = 1
     ) -> BaselineRates:
+        """Solve the ``state_factor * MAX_CAPACITY_STATE_COUNT`` longest states of the network."""
         context, network = self._context, self._context.network
         replan_times_s = [replan.time_s for replan in replans]
         times_s = sorted({*dict(traffic.list_segments(context)), *replan_times_s})
-        boundary_s, planned_input = [*times_s, traffic.boundary_s[-1]], None
-        live_gbps = [context.compute_usable_conditions(each).capacity_gbps for each in times_s]
-        capacities_gbps = _merge_states(live_gbps, boundary_s) if may_merge_states else live_gbps
-        rates = BaselineRates(boundary_s, [], [], [], capacities_gbps is not live_gbps)
-        for time_s, capacity_gbps in zip(times_s, capacities_gbps, strict=True):
-            row = traffic.rows[traffic.find_row(time_s)]
+        rates, planned_input = BaselineRates([*times_s, traffic.boundary_s[-1]], [], []), None
+        states = [hash(self._build_usable_network(each).key) for each in times_s]
+        durations_s: dict[int, float] = defaultdict(float)
+        for state, duration_s in zip(states, np.diff(rates.boundary_s), strict=True):
+            durations_s[state] += duration_s
+        count = state_factor * MAX_CAPACITY_STATE_COUNT
+        solved_states = heapq.nlargest(count, durations_s, key=durations_s.__getitem__)
+        for segment, time_s in enumerate(times_s):
+            row, usable = traffic.rows[traffic.find_row(time_s)], self._build_usable_network(time_s)
+            if states[segment] not in solved_states:
+                self._add_bound(rates, usable, row)
+                continue
             index = bisect_right(replan_times_s, time_s) - 1
-            usable = _UsableNetwork(capacity_gbps, context.build_path_constraints(time_s))
-            fraction = context.ingress.get_fractions(time_s) if context.ingress else None
-            key = index, usable.key, None if fraction is None else fraction.tobytes()
-            if planned_input != key:
-                planned_input = key
-                estimates = (self._follow_moves(c, fraction) for c in replans[index].candidates)
+            if planned_input != (index, usable.key):
+                planned_input, candidates = (index, usable.key), replans[index].candidates
+                estimates = (self._follow_moves(each, usable.fraction) for each in candidates)
                 plans = [self._solve_central(usable, estimate) for estimate in estimates]
             find_demands = partial(usable.constraints.find_merged_demands, self._topology, row)
             self._central, central_gbps = max(
                 (
-                    (p, replay_central(p, row, capacity_gbps, find_demands(p.demands)))
+                    (p, replay_central(p, row, usable.capacity_gbps, find_demands(p.demands)))
                     for p in plans
                 ),
                 key=lambda item: item[1].sum(),
@@ -148,6 +159,41 @@ class Baselines:
                 class_optimum_gbps = self._divide_optimum(usable, row, bound_gbps)
                 rates.class_gbps.append(np.array([class_central_gbps, class_optimum_gbps]))
         return rates
+
+    def _build_usable_network(self, time_s: float) -> _UsableNetwork:
+        context = self._context
+        return _UsableNetwork(
+            context.compute_usable_conditions(time_s).capacity_gbps,
+            context.build_path_constraints(time_s),
+            context.ingress.get_fractions(time_s) if context.ingress else None,
+        )
+
+    def _add_bound(self, rates: BaselineRates, usable: _UsableNetwork, row: Demands) -> None:
+        """Any link prices bound the throughput, and the last solve's are nearly optimal."""
+        network, solution = self._context.network, self._optimum.solution or self._central
+        if self._priced_input != (usable.key, solution):
+            self._priced_input = usable.key, solution
+            price = solution.price if solution else np.zeros_like(usable.capacity_gbps)
+            weight = np.where(usable.capacity_gbps > 0, price, np.inf)
+            options = usable.constraints.remove_hop_limit(), row.traffic_class
+            distance = compute_distances(self._topology, weight, row.source, row.target, *options)
+            self._distance = np.where(find_local_pairs(row, self._topology), np.inf, distance)
+            self._capacity_cost_gbps = float(price @ usable.capacity_gbps)
+        connected_gbps = row.rate_gbps * np.isfinite(self._distance)
+        profit_gbps = row.rate_gbps * np.maximum(1 - self._distance, 0.0)
+        bounds_gbps = np.minimum(  # [class], with the classes above it
+            sum_by_index(row.pair_class, connected_gbps, CLASS_COUNT).cumsum(),
+            sum_by_index(row.pair_class, profit_gbps, CLASS_COUNT).cumsum()
+            + self._capacity_cost_gbps,
+        )
+        pair_slice = network.site_slice[row.source]
+        slice_gbps = sum_by_index(pair_slice, connected_gbps, network.slice_count)
+        rates.unsolved_segments.append(len(rates.central_gbps))
+        rates.central_gbps.append(slice_gbps * bounds_gbps[-1] / (slice_gbps.sum() or 1.0))
+        if self._has_optimum:
+            rates.optimum_gbps.append(float(bounds_gbps[-1]))
+            if row.has_classes:
+                rates.class_gbps.append(np.array([np.diff(bounds_gbps, prepend=0.0)] * 2))
 
     def _follow_moves(self, estimate: Demands, fraction: FloatArray | None) -> Demands:
         """Divide each site's estimated traffic among its routers as the true traffic divides."""
@@ -210,15 +256,3 @@ def replay_central(
         (compute_deliveries(paths, each, capacity_gbps, demands.traffic_class) for each in choices),
         key=np.sum,
     )
-
-
-def _merge_states(capacities: list[FloatArray], boundary_s: list[float]) -> list[FloatArray]:
-    """Return the list ``capacities`` itself if it has at most MAX_CAPACITY_STATE_COUNT states."""
-    total_s: dict[bytes, float] = defaultdict(float)
-    for capacity_gbps, duration_s in zip(capacities, np.diff(boundary_s), strict=True):
-        total_s[capacity_gbps.tobytes()] += duration_s
-    shortest = set(sorted(total_s, key=lambda key: -total_s[key])[MAX_CAPACITY_STATE_COUNT - 1 :])
-    if len(shortest) <= 1:
-        return capacities
-    merged_gbps = np.max([np.frombuffer(key) for key in shortest], axis=0)
-    return [merged_gbps if each.tobytes() in shortest else each for each in capacities]

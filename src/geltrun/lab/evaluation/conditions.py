@@ -6,6 +6,7 @@ import math
 from bisect import bisect_right
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from msgspec import UNSET
@@ -224,7 +225,9 @@ class RunContext:
         is_first_second, is_certain = np.zeros((2, topology.arc_count // 2), bool)
         is_down, has_restarted = np.zeros((2, topology.router_count), bool)
         is_rogue = np.zeros(self.network.slice_count, bool)
-        for fault in self.faults:
+        first_s, last_s = self._fault_periods_s
+        for index in np.flatnonzero((first_s <= time_s) & (time_s <= last_s)).tolist():
+            fault = self.faults[index]
             if any(start <= time_s < end for start, end in self._list_exempt_intervals(fault)):
                 is_first_second[bundle := topology.link_bundle[fault.target]] = True
                 is_certain[bundle] |= time_s < fault.start_s + FIRST_SECOND_S
@@ -265,6 +268,13 @@ class RunContext:
             np.repeat(is_first_second & ~is_certain, 2),
             time_s,
         )
+
+    @cached_property
+    def _fault_periods_s(self) -> FloatArray:
+        """[first or last, fault], bounds on the time in which it affects the conditions."""
+        periods_s = [(each.start_s, each.end_s) for each in self.faults]
+        margin_s = self._exempt_s + self.failure_skew_s
+        return np.asarray(np.add(np.reshape(periods_s, (-1, 2)), [0.0, margin_s]).T)
 
     def _list_exempt_intervals(self, fault: FaultInterval) -> list[tuple[float, float]]:
         """Return when, on some tolerated clock, a link has just failed or is already back."""

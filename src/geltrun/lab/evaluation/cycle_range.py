@@ -253,13 +253,32 @@ class _CycleEvaluation:
             self._update_summary(classes=classes)
 
     def _solve_baselines(self, baselines: Baselines, estimates: CycleEstimates) -> BaselineRates:
-        """A baseline with merged capacity states is too high, so it proves no violation."""
-        for may_merge_states in True, False:
-            rates = baselines.compute_rates(self._traffic, estimates.replans, may_merge_states)
-            self._add_central(rates.compute_mean_central())
-            if self.summary.is_throughput_proven or not rates.has_merged_states:
-                break
-        return rates
+        """An upper bound proves no violation, so solve more states until the verdict is certain."""
+        state_factor = 1
+        while True:
+            rates = baselines.compute_rates(self._traffic, estimates.replans, state_factor)
+            self._add_central(central_gbps := rates.compute_mean_central())
+            if self.summary.is_throughput_proven or not rates.unsolved_segments:
+                return rates
+            self._add_central(central_gbps * (1 - self._compute_unsolved_loss(rates)))
+            is_violated = not self.summary.is_throughput_proven
+            self._add_central(central_gbps)
+            if is_violated:
+                return rates
+            state_factor *= 4
+
+    def _compute_unsolved_loss(self, rates: BaselineRates) -> float:
+        """Return the fraction of central by which its unsolved segments exceed the deliveries."""
+        boundary_s, delivered_gbps = (
+            self._replay.boundary_s,
+            self._replay.interval_gbps["delivered"],
+        )
+        gigabits = np.cumsum([0.0, *np.diff(boundary_s) * delivered_gbps])
+        central_gigabits = np.sum(rates.central_gbps, axis=1) * np.diff(rates.boundary_s)
+        lost_gigabits = central_gigabits - np.diff(
+            np.interp(rates.boundary_s, boundary_s, gigabits)
+        )
+        return compute_ratio(lost_gigabits[rates.unsolved_segments].sum(), central_gigabits.sum())
 
     def _update_summary(self, **values: Any) -> None:
         self.summary = dataclasses.replace(self.summary, **values)
@@ -345,12 +364,12 @@ class _CycleEvaluation:
     def _attribute_loss(self, estimates: CycleEstimates, rates: BaselineRates) -> dict[str, float]:
         traffic = self._traffic
         estimated_at_s = max((each.time_s for each in estimates.settled.values()), default=-np.inf)
-        observed_rows = [traffic.previous_row] * self._job.has_telemetry_lag + traffic.rows
+        observed_row = traffic.find_row(estimated_at_s) - self._job.has_telemetry_lag
         replayed_gbps = self._replay.mean_rates.delivered
         return LossAnalysis(
             self._context,
             traffic.rows[traffic.find_row(self._settled_at_s)],
-            observed_rows[traffic.find_row(estimated_at_s)],
+            traffic.rows[observed_row] if observed_row >= 0 else traffic.previous_row,
             estimates.settled,
             self._settled_configuration or self.configuration,
             sorted(self._planned_sites),

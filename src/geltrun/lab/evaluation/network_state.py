@@ -77,7 +77,7 @@ class NetworkState:
         self.loads = ArcLoads(conditions, share, held_share, context.has_policer)
         self._tables = tables  # updated in place, so that the caller holds no replaced table
         self._context = context
-        self._has_classes = demands.has_classes
+        self._has_classes, self._rate_gbps = demands.has_classes, demands.rate_gbps
         self._site_slice = context.network.site_slice.tolist()
         self._workspace = Workspace(context.network.topology)
         self._load_conditions(conditions)
@@ -114,21 +114,26 @@ class NetworkState:
 
     def set_demands(self, demands: Demands) -> None:
         """The pairs must stay the same."""
-        self.compute_pair_totals()
-        for site, pairs in enumerate(self._site_pairs):
-            self._headends[site].set_rates(demands.rate_gbps[pairs])
+        is_changed, self._rate_gbps = demands.rate_gbps != self._rate_gbps, demands.rate_gbps
+        for site in np.unique(demands.source[is_changed]).tolist():
+            headend = self._headends[site]
+            headend.count_deliveries(self._elapsed_s)
+            headend.add_pair_totals()
+            headend.set_rates(demands.rate_gbps[self._site_pairs[site]])
             self.set_table(site, self._tables[site])
 
     def set_conditions(self, conditions: NetworkConditions) -> None:
-        old, was_live = self.conditions, self._is_live
+        old, old_latency_ms = self.conditions, self._workspace.arcs["latency_ms"].copy()
         self._load_conditions(conditions)
         self.loads.set_conditions(conditions)
         is_changed = (old.is_down != conditions.is_down) | (old.is_unknown != conditions.is_unknown)
-        if (was_live != self._is_live).any() or (old.latency_ms != conditions.latency_ms).any():
+        if (is_arc_changed := self._workspace.arcs["latency_ms"] != old_latency_ms).any():
             self._pass_fraction[:] = self._live_fraction[:] = self._is_live
-            self._forward_slices(range(len(self._pass_fraction)))
-            vars(self).pop("_max_latency_ms", None)
-            is_changed |= self._has_classes or (was_live != self._is_live).any()
+            self._forward_slices(self._congested_slices)
+            is_changed |= conditions.is_unknown  # Their loads are not kept.
+            is_changed |= [is_arc_changed.take(each.load["arc"]).any() for each in self._headends]
+            if (old_bound_ms := vars(self).pop("_max_latency_ms", None)) is not None:
+                is_changed |= (old_bound_ms != self._max_latency_ms).any(axis=1)
         for site in np.flatnonzero(is_changed).tolist():
             self.set_table(site, self._tables[site])
 

@@ -6,7 +6,8 @@ scenario's.
 
 import itertools
 import math
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Sequence
+from functools import lru_cache
 
 import numpy as np
 
@@ -67,14 +68,18 @@ class OfferedTrafficReader:
             times_s.update(step * SAMPLE_INTERVAL_S for step in steps)
             for period in itertools.chain(*self._driver_periods.values()):
                 times_s.update((period.since_s, period.time_s))
+        # Of each row: the scenario's row, and the readings of the drivers.
+        inputs: list[tuple[Demands, dict[int, FloatArray]]] = []
         boundary_s: list[float] = []
-        rows: list[Demands] = []
+        last_row = previous_row
         for time_s in sorted(each for each in times_s if start_s <= each < end_s):
-            row = self._build_row(traffic.rows[traffic.find_row(time_s)], time_s, stale)
-            if time_s in traffic.boundary_s or (row.rate_gbps != rows[-1].rate_gbps).any():
+            site_row, readings = traffic.rows[traffic.find_row(time_s)], self._read_drivers(time_s)
+            row = self._build_row(site_row, readings, time_s, stale)
+            if time_s in traffic.boundary_s or (row.rate_gbps != last_row.rate_gbps).any():
                 boundary_s.append(time_s)
-                rows.append(row)
-        self._previous_row = rows[-1]
+                inputs.append((site_row, readings))
+                self._previous_row = last_row = row
+        rows = _LazyRows(len(inputs), lambda i: self._build_row(*inputs[i], boundary_s[i], stale))
         unoffered_gbps = self._average_unoffered_traffic(traffic, [*boundary_s, end_s])
         return CycleTraffic(traffic.cycle, [*boundary_s, end_s], rows, previous_row, unoffered_gbps)
 
@@ -98,7 +103,22 @@ class OfferedTrafficReader:
                 gigabits += self._pairs.split_rates(rate_gbps, fraction) * (end_s - start_s)
         return gigabits / (boundary_s[-1] - boundary_s[0])
 
-    def _build_row(self, row: Demands, time_s: float, stale: list[StaleTraffic]) -> Demands:
+    def _read_drivers(self, time_s: float) -> dict[int, FloatArray]:
+        sampled_at_s = (time_s // SAMPLE_INTERVAL_S + 0.5) * SAMPLE_INTERVAL_S
+        return {
+            site: offered_gbps
+            for site, driver in self._drivers.items()
+            if (offered_gbps := driver.read_rates(sampled_at_s)) is not None
+            and is_in_gaps(time_s, self._driver_periods[site])
+        }
+
+    def _build_row(
+        self,
+        row: Demands,
+        readings: dict[int, FloatArray],
+        time_s: float,
+        stale: list[StaleTraffic],
+    ) -> Demands:
         row = self._split_row(row, time_s)
         rate_gbps = row.rate_gbps.copy()
         for each in stale:
@@ -106,13 +126,23 @@ class OfferedTrafficReader:
                 own = _find_site_pairs(row, each.site)
                 fraction = self._ingress.get_fractions(time_s)[each.site] if self._ingress else 1.0
                 rate_gbps[own] = each.rate_gbps[self._pairs.site_pair[own]] * fraction
-        sampled_at_s = (time_s // SAMPLE_INTERVAL_S + 0.5) * SAMPLE_INTERVAL_S
-        for site, driver in self._drivers.items():
-            offered_gbps = driver.read_rates(sampled_at_s)
-            if offered_gbps is not None and is_in_gaps(time_s, self._driver_periods[site]):
-                own = _find_site_pairs(row, site)
-                rate_gbps[own] = select_rates(offered_gbps, row.select_pairs(own), self._site_count)
+        for site, offered_gbps in readings.items():
+            own = _find_site_pairs(row, site)
+            rate_gbps[own] = select_rates(offered_gbps, row.select_pairs(own), self._site_count)
         return row.build_demands(rate_gbps)
+
+
+class _LazyRows(Sequence[Demands]):
+    """Holds one row. While a region returns, a cycle has hundreds of several megabytes each."""
+
+    def __init__(self, row_count: int, build_row: Callable[[int], Demands]) -> None:
+        self._indexes, self._build_row = range(row_count), lru_cache(maxsize=1)(build_row)
+
+    def __len__(self) -> int:
+        return len(self._indexes)
+
+    def __getitem__(self, index: int) -> Demands:  # type: ignore[override]  # no slices
+        return self._build_row(self._indexes[index])
 
 
 class _Driver:
@@ -129,4 +159,4 @@ class _Driver:
 
 
 def _find_site_pairs(pairs: Pairs, site: int) -> slice:
-    return slice(*np.searchsorted(pairs.source, [site, site + 1]))
+    return slice(*pairs.source.searchsorted(np.array([site, site + 1], pairs.source.dtype)))

@@ -4,7 +4,7 @@ import array
 import itertools
 import math
 from bisect import bisect_right
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -27,7 +27,7 @@ MAX_INSTANT_DROP_TOLERANCE = 1e-4
 class CycleTraffic:
     cycle: int
     boundary_s: list[float]  # [row + 1], node clock
-    rows: list[Demands]
+    rows: Sequence[Demands]
     previous_row: Demands
     # [pair], the mean of what enters nowhere, because its site has no router in service
     unoffered_gbps: FloatArray | float = 0.0
@@ -41,9 +41,11 @@ class CycleTraffic:
 
     @cached_property
     def mean(self) -> Demands:
-        rate_gbps = [row.rate_gbps for row in self.rows]
         weight = np.diff(self.boundary_s)
-        return self.previous_row.build_demands((weight / weight.sum()) @ rate_gbps)
+        parts = zip(weight / weight.sum(), self.rows, strict=True)
+        return self.previous_row.build_demands(
+            np.asarray(sum(w * row.rate_gbps for w, row in parts))
+        )
 
     @cached_property
     def offered(self) -> Demands:
@@ -94,13 +96,15 @@ class CycleReplay:
         self.site_drop_gbps: dict[float, FloatArray] = {}
         self._change_times_s = set(context.list_change_times(start_s, end_s))
         change_times_s = {*self._change_times_s, *context.list_unknown_boundaries(start_s, end_s)}
-        rows = dict(zip(traffic.boundary_s, traffic.rows, strict=False))
+        rows = {time_s: index for index, time_s in enumerate(traffic.boundary_s[:-1])}
         # A move between a site's routers is part of the event that caused it.
         move_times_s = context.ingress.list_move_times(start_s, end_s) if context.ingress else ()
         self.traffic_change_s = [
             time_s
-            for (time_s, row), previous in zip(
-                rows.items(), [traffic.previous_row, *traffic.rows], strict=False
+            for time_s, (previous, row) in zip(
+                rows,
+                itertools.pairwise(itertools.chain([traffic.previous_row], traffic.rows)),
+                strict=True,
             )
             if time_s not in move_times_s and not np.array_equal(row.rate_gbps, previous.rate_gbps)
         ]
@@ -112,7 +116,7 @@ class CycleReplay:
             if time_s in change_times_s:
                 state.set_conditions(context.compute_conditions(time_s))
             if time_s in rows:
-                state.set_demands(rows[time_s])
+                state.set_demands(traffic.rows[rows[time_s]])
         pair_mean = state.compute_pair_totals() / self._cycle_s
         self.pair_delivered_gbps: FloatArray = pair_mean[DELIVERED]
         self.pair_delay_gbps_ms: FloatArray = pair_mean[DELAY]

@@ -113,7 +113,8 @@ def find_faults(
         losses = list_all_signal_losses(topology, logs)
         faults += list(_infer_link_failures(topology, settings, logs, losses, faults))
         faults += list(_infer_pauses(topology, logs, losses, faults))
-        faults = [_extend_pause(fault, topology, logs, losses, faults) for fault in faults]
+        all_outages = _list_all_outages(topology, faults)
+        faults = [_extend_pause(fault, topology, logs, losses, all_outages) for fault in faults]
         faults += list(_infer_one_way_cuts(topology, logs, losses, faults))
     for index in range(network.slice_count):
         known = [f for f in faults if f.kind in CONTROLLER_FAULTS and f.target == index]
@@ -152,6 +153,10 @@ def list_outages(faults: Iterable[FaultInterval], site: int) -> list[LogGap]:
     """Return when the router of ``site`` forwards nothing."""
     own_faults = (f for f in faults if f.kind in ROUTER_FAULTS and f.target == site)
     return [LogGap(fault.end_s, fault.start_s) for fault in own_faults]
+
+
+def _list_all_outages(topology: Topology, faults: Sequence[FaultInterval]) -> list[list[LogGap]]:
+    return [list_outages(faults, router) for router in range(topology.router_count)]
 
 
 def _list_applied_intervals(
@@ -439,7 +444,7 @@ def _extend_pause(
     topology: Topology,
     logs: NodeLogs,
     losses: Sequence[SignalLosses],
-    faults: Sequence[FaultInterval],
+    outages: Sequence[list[LogGap]],
 ) -> FaultInterval:
     """A resumed router is out until it has withdrawn its old rate limits, and has a link."""
     if fault.kind is not FaultKind.ROUTER_PAUSE:
@@ -449,7 +454,7 @@ def _extend_pause(
         for state in logs.get_router_log(fault.target).select_events(ForwardingState)
         if 0 <= state.time_s - fault.end_s <= MAX_WITHDRAWAL_DELAY_S and not state.admits_traffic
     )
-    connected_at_s = _find_reconnection(fault, topology, losses, faults)
+    connected_at_s = _find_reconnection(fault, topology, losses, outages)
     return dataclasses.replace(fault, end_s=max(connected_at_s, next(withdrawn_at_s, fault.end_s)))
 
 
@@ -457,18 +462,15 @@ def _find_reconnection(
     fault: FaultInterval,
     topology: Topology,
     losses: Sequence[SignalLosses],
-    faults: Sequence[FaultInterval],
+    outages: Sequence[list[LogGap]],
 ) -> float:
     """Return when, after a router's ``fault``, a running neighbour has or is due a link to it."""
     middle_s = (fault.start_s + fault.end_s) / 2
-    stopped_sites = {
-        f.target for f in faults if f.kind in ROUTER_FAULTS and f.covers_time(middle_s)
-    }
     restored_at_s = []
     for link, neighbour in list_neighbours(topology, fault.target):
         ends_s = [end for start, end in losses[neighbour][link] if start < fault.end_s < end]
         # A neighbour that was stopped too could not take the link down.
-        if ends_s or neighbour not in stopped_sites:
+        if ends_s or not is_in_gaps(middle_s, outages[neighbour]):
             restored_at_s.append(max(ends_s, default=fault.end_s))
     return min(min(restored_at_s, default=fault.end_s), fault.end_s + MAX_RECONNECTION_S)
 
@@ -479,8 +481,9 @@ def list_disconnections(
     """Yield the time after each restart in which the neighbours still had all its links down."""
     crashes = [f for f in faults if f.kind in ROUTER_CRASHES and f.end_s < math.inf]
     losses = list_all_signal_losses(topology, logs) if crashes else []
+    outages = _list_all_outages(topology, faults)
     for fault in crashes:
-        if (end_s := _find_reconnection(fault, topology, losses, faults)) > fault.end_s:
+        if (end_s := _find_reconnection(fault, topology, losses, outages)) > fault.end_s:
             yield FaultInterval(
                 FaultKind.ROUTER_PAUSE, fault.target, fault.end_s, end_s, "inferred"
             )
@@ -491,7 +494,7 @@ def find_isolated_periods(
 ) -> dict[int, list[LogGap]]:
     """Return, by site, when a running router had no neighbour that would accept its traffic."""
     losses = list_all_signal_losses(topology, logs, is_backdated=False)
-    outages = [list_outages(faults, site) for site in range(topology.router_count)]
+    outages = _list_all_outages(topology, faults)
     down_periods, all_time = _list_down_periods(faults), LogGap(math.inf, -math.inf)
     periods = {}
     for site, own_outages in enumerate(outages):
@@ -509,10 +512,11 @@ def find_refused_periods(
 ) -> dict[int, list[LogGap]]:
     """Return, by link, when one end had timed it out too briefly for a fault to cover that."""
     down_periods, periods = _list_down_periods(faults), defaultdict(list)
+    outages = _list_all_outages(topology, faults)
     for site, losses in enumerate(list_all_signal_losses(topology, logs)):
         expired_at_s = _find_timeouts(logs.get_router_log(site))
         for link, peer in list_neighbours(topology, site) if expired_at_s else ():
-            known = down_periods[link] + list_outages(faults, peer) + list_outages(faults, site)
+            known = down_periods[link] + outages[peer] + outages[site]
             for start_s, end_s in losses[link]:
                 if (peer, start_s) in expired_at_s and not merge_gaps(known, start_s, end_s):
                     periods[link].append(LogGap(end_s, expired_at_s[peer, start_s]))

@@ -3,8 +3,9 @@
 import math
 from collections import defaultdict
 
+import numpy as np
+
 from geltrun.model.events import LinkStatusChanged, LogGap, NeighbourLost, RouterStarted
-from geltrun.model.link_state import select_own_links
 from geltrun.model.topology import Topology
 from geltrun.ops.history.interruptions import NO_RESTART
 from geltrun.ops.history.node_logs import NodeLog, NodeLogs
@@ -14,7 +15,7 @@ SignalLosses = dict[int, list[tuple[float, float]]]
 
 def list_neighbours(topology: Topology, site: int) -> list[tuple[int, int]]:
     """Return each link of ``site``, with the site at its other end."""
-    links = select_own_links(topology, site, range(topology.link_count))
+    links = np.flatnonzero((topology.link_source == site) | (topology.link_target == site)).tolist()
     return [(k, int(topology.link_source[k] + topology.link_target[k]) - site) for k in links]
 
 
