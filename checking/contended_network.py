@@ -13,6 +13,7 @@ from geltrun.controller.core import Controller
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import ControllerConfig, Deployment, Network, PlanningModel
 from geltrun.model.events import EventSink
+from geltrun.model.link_state import LinkState
 from geltrun.model.node import Instance
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, PolicyTable, Routing
@@ -74,8 +75,7 @@ class AdversarialPlanner:
         capacity_gbps: FloatArray,
         available_share: FloatArray,
         sites: list[int],
-        drained_sites: frozenset[int],
-        unusable_links: frozenset[int],
+        link_state: LinkState,
     ) -> SliceRouting:
         rotation = estimate.cycle + self._instance_nonce
         generator = random.Random(rotation)

@@ -45,7 +45,7 @@ def measure_variant(variant: str, workload: str, pattern: str, arguments) -> str
     def compute_own_bid(index, rate_gbps):
         view_gbps = rate_gbps * np.where(network.site_slice == index, factor, 1 / factor)[:, None]
         is_pooled = np.ones(len(slices), bool)
-        view = NetworkTraffic(view_gbps, capacity_gbps, frozenset(), is_pooled)
+        view = NetworkTraffic(view_gbps, capacity_gbps, network.build_path_constraints(), is_pooled)
         return allocators[index].compute_bids(allocators[index].allocate_flows(view), view)[
             :, index
         ]

@@ -7,6 +7,7 @@ import pytest
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import ControllerConfig, Network, PlanningModel
+from geltrun.model.link_state import LinkState
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import DemandEstimate, Demands
@@ -60,7 +61,7 @@ def plan_ladder(rates, mode=Mode.BUDGETED, down_links=(), share=1.0, drained=(),
             LADDER.compute_arc_capacity(down_links),
             np.full(LADDER.arc_count, share),
             [0, 1],
-            frozenset(drained),
+            LinkState(drained_sites=frozenset(drained)),
         )
         .routings
     )
@@ -263,7 +264,8 @@ def test_a_replan_has_the_shortest_paths_of_its_own_failures_and_drains():
         ([], [], [3]),
     ]:
         budget = LADDER.compute_arc_capacity(down_links), np.ones(LADDER.arc_count)
-        result = planner.compute_routings(estimate, *budget, [0], frozenset(drained_sites))
+        drains = LinkState(drained_sites=frozenset(drained_sites))
+        result = planner.compute_routings(estimate, *budget, [0], drains)
         policies = result.routings[0].policies
         paths = policies.paths.select_demands(np.flatnonzero(policies.endpoint == 3))
         assert list(LADDER.arc_head[paths.arc[: paths.path_offset[1]]]) == expected_sites

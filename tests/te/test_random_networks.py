@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from geltrun.model.classes import CLASS_COUNT
+from geltrun.model.link_state import LinkState
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import Demands
 from geltrun.router.headend import fit_policies
@@ -48,7 +49,7 @@ def test_plans_and_refits_are_valid(seed, has_classes):
         sites = rng.permutation(SITE_COUNT)[: rng.integers(SITE_COUNT)].tolist()
         drained = frozenset(rng.integers(SITE_COUNT, size=rng.integers(3)).tolist())
         result = planner.compute_routings(
-            build_estimate(demands), capacity_gbps, share, sites, drained
+            build_estimate(demands), capacity_gbps, share, sites, LinkState(drained_sites=drained)
         )
         for site, routing in result.routings.items():
             paths = routing.policies.paths

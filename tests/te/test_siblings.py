@@ -44,7 +44,8 @@ def split_traffic(rate_gbps, absent_router=-1):
 def plan_traffic(deployment, demands, drained=(), mode=Mode.BUDGETED):
     config = deployment.build_controller_config(0)
     inputs = build_estimate(demands), CAPACITY_GBPS, config.share, ROUTERS.tolist()
-    return Planner(config, mode).compute_routings(*inputs, frozenset(drained)).routings
+    drains = LinkState(drained_sites=frozenset(drained))
+    return Planner(config, mode).compute_routings(*inputs, drains).routings
 
 
 def admit_traffic(routings, demands, capacity_gbps=CAPACITY_GBPS):

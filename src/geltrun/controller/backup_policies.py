@@ -39,7 +39,7 @@ def add_backup_policies(
     unused_share = (available_share - sum(shares.values()) - ROUNDING_MARGIN).clip(min=0.0)
     is_in_service = topology.compute_arc_capacity(link_state.drained_links) > 0
     is_live = topology.compute_arc_capacity(link_state.down_links | link_state.drained_links) > 0
-    constraints = network.build_path_constraints(link_state.drained_sites)
+    constraints = network.build_path_constraints(link_state)
     new_paths: dict[int, dict[int, list[list[int]]]] = {}  # by router, then by index in its pairs
     pairs: dict[int, Demands] = {}
     request_gbps: dict[int, FloatArray] = {}

@@ -27,10 +27,7 @@ UNSEEN_RATE_GBPS = 0.001  # the initial rate limit of a pair that the forecast l
 def build_interim_routing(config: ControllerConfig, router: int, drains: LinkState) -> Routing:
     """A pair without a usable candidate, as after a change of circuits, gets a shortest path."""
     model, network, topology = config.planning_model, config.network, config.network.topology
-    allowance, constraints = (
-        config.safe_allowances[router],
-        network.build_path_constraints(drains.drained_sites),
-    )
+    allowance, constraints = config.safe_allowances[router], network.build_path_constraints(drains)
     is_live = topology.compute_arc_capacity(drains.drained_links) > 0
     is_live &= constraints.find_transit_routers(topology, router)[topology.arc_tail]
     is_live &= constraints.find_egress_routers(topology)[topology.arc_head]

@@ -18,7 +18,7 @@ from geltrun.model.deployment import ControllerConfig, Network
 from geltrun.model.limits import MAX_PATHS_PER_POLICY
 from geltrun.model.link_state import LinkState
 from geltrun.model.messages import RouterReply
-from geltrun.model.path_constraints import PathConstraints
+from geltrun.model.path_constraints import NO_CONSTRAINTS
 from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable, Routing
 from geltrun.model.settings import Mode
 from geltrun.model.topology import Topology
@@ -180,7 +180,7 @@ def can_renew_policies(
     policies: PolicyTable, topology: Topology, site: int, drains: LinkState
 ) -> bool:
     """A drain or a retirement does not wait for a routing that is not in force."""
-    paths, constraints = policies.paths, PathConstraints(None, drains.drained_sites)
+    paths, constraints = policies.paths, NO_CONSTRAINTS.replace_drains(drains)
     capacity_gbps = topology.compute_arc_capacity(drains.drained_links)
     width_gbps = paths.sum_by_demand(paths.compute_path_minimum(capacity_gbps))
     is_reachable = topology.find_sites_with(

@@ -39,8 +39,7 @@ class RoutingPlanner(Protocol):
         capacity_gbps: FloatArray,
         available_share: FloatArray,
         sites: list[int],
-        drained_sites: frozenset[int],
-        unusable_links: frozenset[int],
+        link_state: LinkState,
         /,
     ) -> SliceRouting: ...
 
@@ -120,14 +119,8 @@ class PlanningJob:
         share[share < _SHARE_TOLERANCE * self.available_share] = 0.0
         sites = [site for site in self.sites if site not in kept]
         link_state = self.inputs.link_state
-        unusable_links = link_state.down_links | link_state.drained_links
         solution = planner.compute_routings(
-            self.estimate,
-            self.capacity_gbps,
-            share,
-            sites,
-            link_state.drained_sites,
-            unusable_links,
+            self.estimate, self.capacity_gbps, share, sites, link_state
         )
         planned = {site: _drop_residue(routing) for site, routing in solution.routings.items()}
         routings = dict(sorted((kept | planned).items()))

@@ -8,7 +8,7 @@ from msgspec import UNSET, UnsetType
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.classes import LatencyBound
-from geltrun.model.path_constraints import PathConstraints
+from geltrun.model.path_constraints import Drains, PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, Routing
 from geltrun.model.policy import NO_POLICY, ArcCeilings, OperatorPolicy
@@ -46,11 +46,10 @@ class Network:
         """[router]; deployments store it as ``site_slice``."""
         return self.site_slice
 
-    def build_path_constraints(
-        self, drained_routers: frozenset[int] = frozenset()
-    ) -> PathConstraints:
+    def build_path_constraints(self, drains: Drains | None = None) -> PathConstraints:
         exclusions = self.get_operator_policy().exclusions
-        return PathConstraints(self.max_segment_depth, drained_routers, exclusions)
+        constraints = PathConstraints(self.max_segment_depth, exclusions=exclusions)
+        return constraints if drains is None else constraints.replace_drains(drains)
 
     def compute_latency_bound(
         self, lowest_latency_ms: FloatArray, source: IntArray | int, target: IntArray

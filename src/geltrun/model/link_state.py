@@ -38,6 +38,9 @@ class LinkState:
     withdrawn_routers: frozenset[int] = frozenset()  # the drained ones that take no ingress traffic
 
 
+INTACT_LINK_STATE = LinkState()
+
+
 class _ReportedLinks:
     """The links that either end lists in one field of its advertisement."""
 

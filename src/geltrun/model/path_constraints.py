@@ -9,6 +9,7 @@ one demand of a solve only as far as they have equal exclusions: see ``merge_cla
 
 from dataclasses import dataclass, replace
 from functools import lru_cache
+from typing import Protocol
 
 import numpy as np
 
@@ -22,11 +23,27 @@ from geltrun.model.traffic import Demands, match_pairs, split_pair_keys
 NOT_DRAINED = -1
 
 
+class Drains(Protocol):
+    """A ``LinkState`` or an ``Intent``."""
+
+    @property
+    def drained_sites(self) -> frozenset[int]: ...
+
+    @property
+    def withdrawn_routers(self) -> frozenset[int]: ...
+
+
 @dataclass(frozen=True)
 class PathConstraints:
     max_hops: int | None = None  # None: no limit
     drained_routers: frozenset[int] = frozenset()
     exclusions: tuple[ExclusionRule, ...] = ()
+    withdrawn_routers: frozenset[int] = frozenset()  # the drained ones without ingress traffic
+
+    def replace_drains(self, drains: Drains) -> "PathConstraints":
+        return replace(
+            self, drained_routers=drains.drained_sites, withdrawn_routers=drains.withdrawn_routers
+        )
 
     def remove_hop_limit(self) -> "PathConstraints":
         return replace(self, max_hops=None)
@@ -99,16 +116,23 @@ class PathConstraints:
         """Return the paths that use an excluded arc. ``traffic_class`` is by their demand."""
         is_violating = np.zeros(paths.path_count, bool)
         if self.exclusions:
-            excluded = self.compute_excluded_arcs(topology)
-            hops = np.flatnonzero(excluded.is_excluded.any(axis=0).take(paths.arc))
-            path = paths.hop_path.take(hops)
-            group = excluded.get_groups(
-                topology.router_site[topology.arc_tail[paths.arc[paths.path_offset[path]]]],
-                topology.arc_head_site[paths.arc[paths.path_offset[path + 1] - 1]],
-                select_classes(traffic_class, paths.path_demand[path]),
-            )
-            is_violating[path[excluded.is_excluded[group, paths.arc[hops]]]] = True
+            hops = self.find_excluded_hops(topology, paths, traffic_class)
+            is_violating[paths.hop_path[hops]] = True
         return is_violating
+
+    def find_excluded_hops(
+        self, topology: Topology, paths: PathSet, traffic_class: ClassArray
+    ) -> IntArray:
+        """Return the indexes in ``paths.arc`` of the arcs that are excluded for their path."""
+        excluded = self.compute_excluded_arcs(topology)
+        hops = np.flatnonzero(excluded.is_excluded.any(axis=0).take(paths.arc))
+        path = paths.hop_path.take(hops)
+        group = excluded.get_groups(
+            topology.router_site[topology.arc_tail[paths.arc[paths.path_offset[path]]]],
+            topology.arc_head_site[paths.arc[paths.path_offset[path + 1] - 1]],
+            select_classes(traffic_class, paths.path_demand[path]),
+        )
+        return hops.compress(excluded.is_excluded[group, paths.arc[hops]])
 
     def separates_classes(self, topology: Topology) -> bool:
         """Return whether two classes of any pair have different exclusions."""

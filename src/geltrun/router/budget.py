@@ -4,7 +4,7 @@ from functools import cached_property, lru_cache
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.plan import Allowance, Routing
 from geltrun.model.shares import SHARE_UNIT_COUNT, RouterShares
@@ -95,6 +95,8 @@ class RoutingBudget:
         self.capacity_gbps = hard_ceiling * capacity_gbps.take(arcs)
         if avoided_sites:
             self.capacity_gbps[np.isin(self._topology.arc_tail[arcs], list(avoided_sites))] = 0.0
+        if (superseded := self.config.superseded) and superseded.deployment_id == deployment_id:
+            self.capacity_gbps[self._find_excluded_arcs()] = 0.0
         self.latency_ms = self.fitter.compute_latency(links[0])
 
     def compute_budget(self) -> FloatArray:
@@ -106,6 +108,19 @@ class RoutingBudget:
     @cached_property
     def _bundles(self) -> frozenset[int]:
         return frozenset((self.fitter.arcs // 2).tolist())
+
+    def _find_excluded_arcs(self) -> BoolArray:
+        """Return which ``arcs`` a policy uses although the active deployment excludes them for it.
+
+        The migration has ended, so its exclusions do not wait for the router's next plan.
+        """
+        table, network = self.fitter.policies, self.config.network
+        arcs = table.paths.arc[
+            network.build_path_constraints().find_excluded_hops(
+                network.topology, table.paths, table.traffic_class
+            )
+        ]
+        return np.isin(self.fitter.arcs, arcs)
 
     def _select_own_links(self, links: frozenset[int]) -> frozenset[int]:
         """During a migration, the link state can name links of a later topology."""

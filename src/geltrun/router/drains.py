@@ -13,7 +13,7 @@ from dataclasses import replace
 from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, OperationalState
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import Refusal
-from geltrun.model.path_constraints import PathConstraints
+from geltrun.model.path_constraints import NO_CONSTRAINTS
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Plan
 from geltrun.model.topology import Topology
@@ -65,7 +65,7 @@ class DrainFilter:
 
     def list_used_routers(self, topology: Topology, headend: int, paths: PathSet) -> frozenset[int]:
         """Return ``OperationalState.transit_sites`` for ``paths``."""
-        constraints = PathConstraints(None, self._database.intent.drained_sites)
+        constraints = NO_CONSTRAINTS.replace_drains(self._database.intent)
         return constraints.list_used_routers(topology, headend, paths)
 
     def _include_plan(

@@ -4,11 +4,11 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
-from numpy.typing import ArrayLike
 
 from geltrun.model.arrays import FloatArray, take_matches
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.limits import PREFERRED_PATHS_PER_POLICY
+from geltrun.model.link_state import INTACT_LINK_STATE, LinkState
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.plan import Allowance, Routing
 from geltrun.model.settings import Mode
@@ -47,7 +47,7 @@ class Planner:
             settings = replace(settings, link_penalty=0.0, split_penalty=0.0)
         self._settings = settings
         self._network_solution: FlowSolution | None = None
-        self._path_inputs: tuple[ArrayLike, ...] = ()  # that determined its paths
+        self._path_inputs: tuple[object, ...] = ()  # that determined its paths
         self._selection: PolicyPaths | None = None
         self._headends: dict[int, HeadendState] = {}
 
@@ -57,12 +57,11 @@ class Planner:
         capacity_gbps: FloatArray,
         available_share: FloatArray,
         routers: Sequence[int],
-        drained_routers: frozenset[int] = frozenset(),
-        unusable_links: frozenset[int] = frozenset(),
+        link_state: LinkState = INTACT_LINK_STATE,
     ) -> SliceRouting:
         """Return a routing for each of ``routers``, or raise ``PlanningError``.
 
-        ``capacity_gbps`` already excludes ``unusable_links``. They set their bundles' latency.
+        ``capacity_gbps`` already lacks the failed and drained links. They set bundles' latency.
         """
         _require_non_negative(
             rate_gbps=estimate.demands.rate_gbps,
@@ -70,10 +69,10 @@ class Planner:
             capacity_gbps=capacity_gbps,
             available_share=available_share,
         )
-        self._update_latency(unusable_links)
-        constraints = self._network.build_path_constraints(drained_routers)
+        self._update_latency(link_state.down_links | link_state.drained_links)
+        constraints = self._network.build_path_constraints(link_state)
         if self._mode is not Mode.BUDGETED:
-            solution = self.solve_network(estimate.demands, capacity_gbps, drained_routers)
+            solution = self.solve_network(estimate.demands, capacity_gbps, constraints)
             return SliceRouting(
                 self._build_unlimited_routings(estimate, solution, routers, constraints),
                 {
@@ -100,18 +99,14 @@ class Planner:
         self,
         demands: Demands,
         capacity_gbps: FloatArray,
-        drained_routers: frozenset[int] = frozenset(),
+        constraints: PathConstraints | None = None,
     ) -> FlowSolution:
         """Route every slice's demands on the whole links, as this controller sees them."""
-        constraints = self._network.build_path_constraints(drained_routers)
+        constraints = constraints or self._network.build_path_constraints()
         demands = constraints.merge_classes(self._network.topology, demands)
-        inputs: tuple[ArrayLike, ...] = (
-            demands.pair_keys,
-            capacity_gbps > 0,
-            sorted(drained_routers),
-        )
+        inputs = demands.pair_keys.tobytes(), (capacity_gbps > 0).tobytes(), constraints
         finder = PathFinder(self._network, demands, capacity_gbps, constraints)
-        if self._network_solution and all(map(np.array_equal, inputs, self._path_inputs)):
+        if self._network_solution and inputs == self._path_inputs:
             paths = self._network_solution.problem.paths
         else:
             paths = finder.collect_paths(self._model.paths)

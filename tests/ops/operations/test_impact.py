@@ -7,6 +7,7 @@ import pytest
 
 from geltrun.model.errors import InputError
 from geltrun.model.link_state import LinkState
+from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, PolicyTable, Routing
 from geltrun.model.settings import ClusterSettings
@@ -85,8 +86,10 @@ def test_any_interactive_loss_or_over_one_percent_needs_force():
 
 def test_a_drain_may_not_break_a_ring_of_one_way_links(deployment):
     ring = RING.replace_capacity(np.tile([100.0, 0.0], (4, 1)))
-    assert find_connected_pairs(ring, []).all()
-    assert np.argwhere(~find_connected_pairs(ring, [1])).tolist() == [[0, 2], [0, 3], [3, 2]]
+    assert find_connected_pairs(ring, NO_CONSTRAINTS).all()
+    assert np.argwhere(
+        ~find_connected_pairs(ring, PathConstraints(None, frozenset([1])))
+    ).tolist() == [[0, 2], [0, 3], [3, 2]]
     deployment = replace(deployment, network=replace(deployment.network, topology=ring))
     before = build_model(deployment, Reaction.NEW_PLAN)
     with pytest.raises(InputError, match="'s0' from 3 sites, and 6 pairs"):

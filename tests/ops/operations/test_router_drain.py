@@ -14,6 +14,7 @@ from geltrun.cli.main import main
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.model.errors import InputError
 from geltrun.model.events import RouterStarted
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
@@ -180,8 +181,9 @@ def test_a_drain_is_refused_if_the_sibling_admits_no_traffic(kind):
 
 def test_a_drained_router_is_no_egress_and_a_drained_site_relays_its_own_traffic():
     topology = build_ladder((400, 0))
-    assert find_connected_pairs(topology, [2, 3]).all()
-    assert np.argwhere(~find_connected_pairs(topology, [2])).tolist() == [
+    assert find_connected_pairs(topology, PathConstraints(None, frozenset([2, 3]))).all()
+    constraints = PathConstraints(None, frozenset([2]))
+    assert np.argwhere(~find_connected_pairs(topology, constraints)).tolist() == [
         *([router, 1] for router in (0, 1)),
         [3, 0],
         [3, 2],

@@ -5,6 +5,7 @@ import asyncio
 import numpy as np
 import psutil
 
+from geltrun.model.path_constraints import NO_CONSTRAINTS
 from geltrun.model.shares import ClassPriority
 from geltrun.router.shares import solver_process
 from geltrun.router.shares.solver_process import SolverProcess
@@ -17,7 +18,7 @@ def build_job(bidder_id):
     deployment, rate_gbps = provision_ring(), np.zeros((1, 6, 6))
     rate_gbps[0, [1, 2], 3] = 10, 150
     config = BidderConfig(bidder_id, deployment.network, 0, deployment.share)
-    traffic = NetworkTraffic(rate_gbps, np.full(12, 100.0), frozenset(), np.ones(2, bool))
+    traffic = NetworkTraffic(rate_gbps, np.full(12, 100.0), NO_CONSTRAINTS, np.ones(2, bool))
     return BidJob(config, 0.0, traffic, deployment.share[0], False)
 
 

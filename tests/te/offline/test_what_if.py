@@ -10,6 +10,7 @@ from geltrun import api
 from geltrun.cli.main import main
 from geltrun.cli.plan_text import format_upgrades
 from geltrun.model.formatting import format_number
+from geltrun.model.link_state import LinkState
 from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats.scenario import write_scenario
@@ -119,7 +120,9 @@ def test_a_drained_site_keeps_its_own_traffic_and_relays_none(deployment):
         ([1], [], [1, 0, 1]),
         ([], [4], [1, 0, 0]),
     ):
-        predictor = Predictor(demands, deployment, drained_sites=frozenset(drained_sites))
+        predictor = Predictor(
+            demands, deployment, drains=LinkState(drained_sites=frozenset(drained_sites))
+        )
         routing = predictor.predict_baseline(TOPOLOGY.fail_links(down_links))
         assert routing.carried_gbps == pytest.approx(expected_gbps)
 

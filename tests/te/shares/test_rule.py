@@ -6,6 +6,7 @@ from msgspec import UNSET
 
 from geltrun.model.classes import LatencyBound
 from geltrun.model.deployment import Network
+from geltrun.model.link_state import LinkState
 from geltrun.model.shares import ClassPriority
 from geltrun.model.traffic import Demands
 from geltrun.te.shares.allocation import ShareAllocator
@@ -40,7 +41,8 @@ def compute_claims(
     for (source, target), class_gbps in rates.items():
         rate_gbps[:, source, target] = class_gbps
     capacity_gbps = topology.compute_arc_capacity(failed_links)
-    traffic = NetworkTraffic(rate_gbps, capacity_gbps, drained_sites, np.ones(2, bool))
+    constraints = network.build_path_constraints(LinkState(drained_sites=drained_sites))
+    traffic = NetworkTraffic(rate_gbps, capacity_gbps, constraints, np.ones(2, bool))
     share = EVEN_SHARE.repeat(topology.arc_count, axis=1)
     allocator = ShareAllocator(network, share, priority, settings)
     return allocator.compute_bids(allocator.allocate_flows(traffic), traffic)[:-1] * capacity_gbps

@@ -16,6 +16,7 @@ from geltrun.controller.scheduler import PlanningScheduler
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.events import EventSink
+from geltrun.model.link_state import LinkState
 from geltrun.model.node import Instance
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import WEIGHT_TOTAL, Allowance, PolicyTable, Routing
@@ -59,8 +60,7 @@ class _RoguePlanner:
         capacity_gbps: FloatArray,
         available_share: FloatArray,
         sites: list[int],
-        drained_sites: frozenset[int],
-        unusable_links: frozenset[int],
+        link_state: LinkState,
     ) -> SliceRouting:
         share = self._config.share
         self._intensity = min(self._intensity + self._intensity_step, 1.0)

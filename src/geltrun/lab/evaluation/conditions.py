@@ -20,6 +20,7 @@ from geltrun.model.events import (
     PlanSent,
 )
 from geltrun.model.ingress import IngressTimeline
+from geltrun.model.link_state import LinkState
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.scenario import ROUTER_CRASHES, FaultKind
 from geltrun.model.settings import ClusterSettings, Mode
@@ -196,7 +197,8 @@ class RunContext:
     def build_path_constraints(self, time_s: float) -> PathConstraints:
         networks = self.list_networks(time_s)
         exclusions = (rule for each in networks for rule in each.get_operator_policy().exclusions)
-        constraints = self.network.build_path_constraints(self.get_drains(time_s).sites)
+        drains = LinkState(drained_sites=self.get_drains(time_s).sites)
+        constraints = self.network.build_path_constraints(drains)
         return dataclasses.replace(constraints, exclusions=tuple(exclusions))
 
     def list_ungranted_sites(self, time_s: float) -> list[int]:

@@ -13,7 +13,7 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import CLASS_COUNT, CLASS_NAMES, NO_CLASSES, ClassName
-from geltrun.model.path_constraints import PathConstraints
+from geltrun.model.path_constraints import NO_CONSTRAINTS
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.settings import LEASE_CYCLES, Mode
 from geltrun.ops.inspection.snapshot import RouterSnapshot, Snapshot
@@ -208,7 +208,7 @@ def _find_plan_cause(snapshot: Snapshot, pair: tuple[int, int], arc: int) -> Cau
 def _needs_more_segments(snapshot: Snapshot, pair: tuple[int, int], is_usable: BoolArray) -> bool:
     """Return whether the arcs of ``is_usable`` join ``pair``, but only beyond the segment depth."""
     topology = snapshot.topology
-    constraints = PathConstraints(None, snapshot.link_state.drained_sites)
+    constraints = NO_CONSTRAINTS.replace_drains(snapshot.link_state)
     is_usable = is_usable & constraints.find_transit_routers(topology, pair[0])[topology.arc_tail]
     is_reached, hop_count = np.arange(topology.router_count) == pair[0], 0
     while not topology.find_sites_with(is_reached)[pair[1]]:

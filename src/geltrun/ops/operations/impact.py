@@ -19,7 +19,6 @@ from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
 from geltrun.model.ingress import compute_ingress_fractions, find_routers_in_service
-from geltrun.model.limits import MAX_SITE_COUNT
 from geltrun.model.link_state import LinkState
 from geltrun.model.path_constraints import NOT_DRAINED, PathConstraints
 from geltrun.model.plan import Routing
@@ -29,6 +28,7 @@ from geltrun.model.topology import Topology, compute_utilization
 from geltrun.model.traffic import Demands
 from geltrun.router.headend import fit_policies
 from geltrun.router.migration import compute_safe_allowance, rescale_allowance
+from geltrun.te.connectivity import find_disconnected_pairs
 from geltrun.te.offline.prediction import Predictor
 
 # Fractions of the offered traffic. A smaller loss than the minimum is the solver's tolerance.
@@ -170,16 +170,14 @@ class ClusterModel:
     @cached_property
     def delivered_gbps(self) -> FloatArray:
         """The predicted traffic by ``[source, class]``."""
-        drained_sites, share_mode = self.link_state.drained_sites, self.settings.share_mode
         demands, deployment = self._build_demands(), self.deployment
         if self.usable_share is not None:
             deployment = replace(deployment, share=self.usable_share)
         predictor = Predictor(
             demands,
             deployment,
-            share_mode=share_mode,
-            drained_sites=drained_sites,
-            withdrawn_routers=self.link_state.withdrawn_routers,
+            share_mode=self.settings.share_mode,
+            drains=self.link_state,
             held_share=self.held_share,
             class_priority=self.settings.class_priority,
         )
@@ -201,8 +199,8 @@ class ClusterModel:
 
     def find_routed_pairs(self) -> BoolArray:
         """Return ``[source site, target site]``: whether all of the pair's traffic has a path."""
-        topology, max_depth = self.usable_topology, self.deployment.network.max_segment_depth
-        is_routed = find_connected_pairs(topology, self.link_state.drained_sites, max_depth)
+        topology, network = self.usable_topology, self.deployment.network
+        is_routed = find_connected_pairs(topology, network.build_path_constraints(self.link_state))
         for site, headend in self.headends.items():
             if headend.reaction is not Reaction.NEW_PLAN and site < topology.router_count:
                 _, routing, capacity_gbps = self._select_routing(site, topology)
@@ -241,7 +239,7 @@ class ClusterModel:
         network, routing = headend.network or self.deployment.network, self._find_plan_routing(site)
         if routing is None:
             network, routing = self.deployment.network, self.deployment.safe_routings[site]
-            constraints = PathConstraints(None, self.link_state.drained_sites)
+            constraints = network.build_path_constraints(self.link_state)
             avoided_sites = list(constraints.list_avoided_routers(topology, site))
             capacity_gbps[np.isin(topology.arc_tail, avoided_sites)] = 0.0
         return network, routing, resize_with_zeros(capacity_gbps, network.topology.arc_count)
@@ -360,12 +358,9 @@ class Loss:
             )
 
 
-def find_connected_pairs(
-    topology: Topology, drained_sites: Collection[int], max_hop_count: int = MAX_SITE_COUNT
-) -> BoolArray:
-    """Return ``[router, site]``: whether a path within ``max_hop_count`` obeys the drains."""
+def find_connected_pairs(topology: Topology, constraints: PathConstraints) -> BoolArray:
+    """Return ``[router, site]``: whether each class has a path that obeys ``constraints``."""
     count, is_live = topology.router_count, topology.compute_arc_capacity() > 0
-    constraints = PathConstraints(None, frozenset(drained_sites))
     group = constraints.compute_drain_groups(topology)
     # A drained router sends from a second vertex, which only the routers of its group enter.
     sender = np.arange(count) + count * (group != NOT_DRAINED)
@@ -373,10 +368,14 @@ def find_connected_pairs(
     arcs = sender[tail], np.where(group[tail] == group[head], sender[head], head)
     graph = csr_array((np.ones(is_live.sum()), arcs), (2 * count, 2 * count))
     hop_count = shortest_path(graph, "D", unweighted=True, indices=sender)[:, :count]
-    is_reached = (hop_count <= max_hop_count) & constraints.find_egress_routers(topology)
+    is_reached = hop_count <= constraints.get_max_hops(topology)
+    is_reached &= constraints.find_egress_routers(topology)
     is_connected = np.zeros((count, topology.site_count), bool)
     np.logical_or.at(is_connected.T, topology.router_site, is_reached.T)
     is_connected[np.arange(count), topology.router_site] = True
+    if constraints.exclusions:
+        lost = find_disconnected_pairs(topology, constraints, has_classes=True)
+        is_connected[lost.source, lost.target] = False
     return is_connected
 
 

@@ -249,9 +249,8 @@ class SliceLending:
         for index in np.flatnonzero(has_rates).tolist():
             root = self._claims[index].rate_root if index in self._claims else own_root
             rate_gbps[:, config.network.site_slice == index] = _square(root)
-        traffic = NetworkTraffic(
-            rate_gbps, view.active_gbps, view.link_state.drained_sites, is_pooled
-        )
+        constraints = config.network.build_path_constraints(view.link_state)
+        traffic = NetworkTraffic(rate_gbps, view.active_gbps, constraints, is_pooled)
         granted_share = np.where(granted_share > 0, granted_share, config.own_share)
         self._job = BidJob(self._bidder, now_s, traffic, granted_share, self._is_requested)
         self._running_since_s, self._is_requested = now_s, False

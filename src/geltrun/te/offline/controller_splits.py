@@ -14,6 +14,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray, select_rows
 from geltrun.model.deployment import Network, PlanningModel
 from geltrun.model.packing import EPSILON_GBPS, USABLE_FRACTION, shrink_flows
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.traffic import DemandEstimate, Demands
 from geltrun.solver.compiled_paths import compute_demand_minimum, merge_flows
@@ -38,7 +39,7 @@ def replay_controller(
     steps: Sequence[PlanningStep],
     slice_index: int,
     model: PlanningModel,
-    drained_routers: frozenset[int],
+    constraints: PathConstraints,
 ) -> tuple[PathSet, FloatArray]:
     """Return the paths of the slice's demands in the last step, and their splits.
 
@@ -55,14 +56,13 @@ def replay_controller(
             network.topology.compute_arc_capacity() * factor,
             provisioned_share,
             network.find_slice_sites(slice_index),
-            constraints=network.build_path_constraints(drained_routers),
+            constraints=constraints,
             previous=result.selection,
             headends=result.headends,
         )
     assert result.selection is not None
     paths, traffic = result.selection.paths, result.selection.allocation.traffic
     demands = demands.select_pairs(network.router_slice[demands.source] == slice_index)
-    constraints = result.selection.allocation.finder.constraints
     pair = constraints.find_merged_demands(network.topology, demands, traffic.demands)
     path_index, paths = select_rows(paths.demand_offset, pair)[1], paths.select_demands(pair)
     row = (demands.pair_class * traffic.has_classes)[paths.path_demand]

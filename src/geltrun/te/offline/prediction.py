@@ -15,6 +15,7 @@ from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets
 from geltrun.model.classes import LatencyBound
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.ingress import find_routers_in_service, redivide_demands
+from geltrun.model.link_state import INTACT_LINK_STATE, LinkState
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
@@ -80,8 +81,7 @@ class Predictor:
     max_utilization: float = 1.0  # a hard ceiling on every link, beside the policy's
     share_mode: ShareMode = ShareMode.DYNAMIC
     latency_bound: LatencyBound | None = None  # replaces the deployment's
-    drained_sites: frozenset[int] = frozenset()
-    withdrawn_routers: frozenset[int] = frozenset()  # their siblings take their traffic
+    drains: LinkState = INTACT_LINK_STATE  # only its routers count; the topology has the links
     held_share: FloatArray | None = None  # [slice, arc], the dynamic shares that frozen slices keep
     earlier_demands: Sequence[Demands] = ()  # for which the controllers have planned, oldest first
     class_priority: ClassPriority = ClassPriority.NETWORK  # of the dynamic shares
@@ -122,7 +122,8 @@ class Predictor:
             is_own = demand_slice == index
             paths = routing.paths.select_demands(np.flatnonzero(is_own))
             feasible = paths, routing.flow_gbps[is_own[routing.paths.path_demand]]
-            splits = replay_controller(steps, index, deployment.planning_model, self.drained_sites)
+            model, constraints = deployment.planning_model, allocation.finder.constraints
+            splits = replay_controller(steps, index, model, constraints)
             flows = apply_splits(feasible, splits, allocation.budget_gbps)
             results.append(select_used_paths(*flows))
         paths, flow_gbps = _join_slices(results, demand_slice)
@@ -149,7 +150,7 @@ class Predictor:
         """Return the same pairs, with the traffic at the routers that are in service."""
         if not topology.has_routers:
             return demands
-        is_in_service = find_routers_in_service(topology, (), self.withdrawn_routers)
+        is_in_service = find_routers_in_service(topology, (), self.drains.withdrawn_routers)
         return redivide_demands(demands, topology, is_in_service)
 
     def _build_finders(
@@ -164,7 +165,7 @@ class Predictor:
                 network,
                 demands.select_pairs(demand_slice == index),
                 network.arc_ceilings.hard * slice_share * capacity_gbps,
-                network.build_path_constraints(self.drained_sites),
+                network.build_path_constraints(self.drains),
             )
             for index, slice_share in enumerate(share)
         ]
@@ -236,7 +237,7 @@ class Predictor:
             share,
             demands,
             capacity_gbps,
-            self.drained_sites,
+            network.build_path_constraints(self.drains),
             self.held_share,
             self.class_priority,
         )

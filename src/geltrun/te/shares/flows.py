@@ -105,8 +105,7 @@ class FlowSolver:
         is_in_group = np.equal.outer(np.arange(self._shape[0]), row.clip(max=self._shape[0] - 1))
         tier_gbps = (is_in_group[:, None] * width_gbps.T).reshape(-1, len(tiers))
         demand_gbps, limit_gbps = tier_gbps.sum(axis=1), share * traffic.capacity_gbps
-        constraints = self._network.build_path_constraints(traffic.drained_sites)
-        finder = PathFinder(self._network, self._demands, limit_gbps, constraints)
+        finder = PathFinder(self._network, self._demands, limit_gbps, traffic.constraints)
         search = _PathSearch(finder, self._arc_cost, demand_gbps, bound_cost * self._unit_value)
         paths, flow_gbps = search.select_first_paths(self.solution)
         churn_penalty = self._settings.churn_penalty if self.solution else 0.0

@@ -7,6 +7,7 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import TrafficClass
 from geltrun.model.deployment import Network
+from geltrun.model.path_constraints import PathConstraints
 
 
 class BidderConfig(NamedTuple):
@@ -21,7 +22,7 @@ class NetworkTraffic(NamedTuple):
 
     rate_gbps: FloatArray  # [class, router, site]; 0 for a slice that is not pooled
     capacity_gbps: FloatArray  # [arc]
-    drained_sites: frozenset[int]
+    constraints: PathConstraints
     is_pooled: BoolArray  # [slice]
 
     def scale_capacity(self, ceiling: FloatArray) -> "NetworkTraffic":

@@ -4,6 +4,7 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.shares import ClassPriority
 from geltrun.model.traffic import Demands
 from geltrun.te.shares.allocation import ShareAllocator
@@ -16,7 +17,7 @@ def compute_settled_shares(
     provisioned_share: FloatArray,
     demands: Demands,
     capacity_gbps: FloatArray,
-    drained_sites: frozenset[int] = frozenset(),
+    constraints: PathConstraints | None = None,
     held_share: FloatArray | None = None,
     priority: ClassPriority = ClassPriority.NETWORK,
 ) -> FloatArray:
@@ -25,7 +26,8 @@ def compute_settled_shares(
     rate_gbps = demands.to_dense(site_count, router_count).reshape(router_count, -1, site_count)
     rate_gbps = select_class_rows(rate_gbps.swapaxes(0, 1), network)
     is_pooled = np.ones(network.slice_count, bool)
-    traffic = NetworkTraffic(rate_gbps, capacity_gbps, drained_sites, is_pooled)
+    constraints = constraints or network.build_path_constraints()
+    traffic = NetworkTraffic(rate_gbps, capacity_gbps, constraints, is_pooled)
     allocator = ShareAllocator(network, provisioned_share, priority)
     traffic = traffic.scale_capacity(allocator.compute_ceiling(traffic))
     bid = allocator.compute_bids(allocator.allocate_flows(traffic), traffic)

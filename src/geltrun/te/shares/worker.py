@@ -26,7 +26,9 @@ def load_kernels() -> None:
     topology = Topology(("a", "b", "c"), values, values, sites, np.roll(sites, 1), values, values)
     network = Network(topology, 3, sites, 2, 3, LatencyBound())
     share, rate_gbps = np.full((3, 6), 1 / 3), np.tile(np.diag([9.0, 0], 1), (CLASS_COUNT, 1, 1))
-    traffic = NetworkTraffic(rate_gbps, np.ones(6), frozenset(), np.ones(3, bool))
+    traffic = NetworkTraffic(
+        rate_gbps, np.ones(6), network.build_path_constraints(), np.ones(3, bool)
+    )
     job = BidJob(BidderConfig(0, network, 0, share), 0, traffic, share[0], False)
     BidSolver(ClassPriority.NETWORK).run_job(job)
 
