@@ -375,10 +375,15 @@ class CheckedCluster(SimulatedCluster):
         """At the instant of its resumption, a process has yet to read its inputs."""
         return self._paused_until_s.get(process, -math.inf) >= self.scheduler.now_s
 
+    def get_active_deployment(self, router: RouterProcess) -> Deployment:
+        return self.deployment
+
     def _check_limits(self, router: RouterProcess) -> None:
         policies, allowance = router.core.policies, router.core.allowance
         if router.status.kind is ForwardingKind.SAFE:
-            safe_paths = self.deployment.safe_routings[router.node.index].policies.paths
+            safe_paths = (
+                self.get_active_deployment(router).safe_routings[router.node.index].policies.paths
+            )
             is_safe_plan = np.array_equal(policies.paths.arc, safe_paths.arc)
             self._check_invariant(is_safe_plan, "lease", router.node, "is not on its safe plan")
         if policies.paths.path_count == 0:

@@ -94,6 +94,9 @@ class OperatedCluster(CheckedCluster):
             is_prepared=selection.is_prepared,
         )
 
+    def get_active_deployment(self, router: RouterProcess) -> Deployment:
+        return self.deployment.deployments[router.core.config.deployment_id]
+
     def start_command(
         self,
         command: Command[None],

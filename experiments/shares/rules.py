@@ -54,7 +54,7 @@ class PriceBidSolver:
         bid = self._predictor.compute_bids(
             job.traffic.rate_gbps,
             job.traffic.capacity_gbps,
-            job.traffic.drained_sites,
+            job.traffic.constraints.drained_routers,
             PRICE_ROUND_COUNT,
         )
         return BidResult(config.bidder_id, bid[:, config.slice_index])

@@ -55,9 +55,8 @@ class ShareAllocator:
         source, target, row = np.indices(shape, np.int32).reshape(3, -1)
         traffic_class = row.astype(np.int8) if network.has_classes else NO_CLASSES
         demands = Demands(source, target, rate_gbps, traffic_class).select_pairs(rate_gbps > 0)
-        constraints = network.build_path_constraints(traffic.drained_sites)
-        demands = constraints.merge_classes(network.topology, demands)
-        finder = PathFinder(network, demands, traffic.capacity_gbps, constraints)
+        demands = traffic.constraints.merge_classes(network.topology, demands)
+        finder = PathFinder(network, demands, traffic.capacity_gbps, traffic.constraints)
         budget_gbps = self._compute_pooled_share(traffic) * traffic.capacity_gbps
         return compute_planned_ceiling(finder, budget_gbps, start and start.get_start_flows())
 
