@@ -81,7 +81,7 @@ def create_inputs(template: str, root: Path, is_quick: bool) -> dict[str, Path]:
     """Create the inputs that ``template`` needs, unless an earlier benchmark did."""
     scenario, deployment, run = paths = [root / name for name in INPUT_NAMES]
     if "{" in template and not deployment.exists():
-        run_geltrun("generate", "demo" if is_quick else "backbone", scenario, "--seed", 101)
+        run_geltrun("generate", "small" if is_quick else "backbone", scenario, "--seed", 101)
         run_geltrun("provision", scenario, deployment)
     if "{run}" in template and not run.exists():
         options = "--deployment", deployment, "--output", run, "--cycles", 2 if is_quick else 12

@@ -45,7 +45,7 @@ def sample_admitted(cluster: DynamicShareCluster) -> float:
 
 
 def measure_changes(seed: int, share_mode: ShareMode) -> list[list[object]]:
-    scenario = generate_scenario("demo", seed)
+    scenario = generate_scenario("small", seed)
     rate_gbps, names = scenario.traffic.rate_gbps, scenario.topology.site_names
     peak_gbps = np.tile(rate_gbps[rate_gbps.sum(axis=1).argmax()], (len(rate_gbps), 1))
     scenario = replace(scenario, traffic=replace(scenario.traffic, rate_gbps=peak_gbps))

@@ -34,7 +34,7 @@ Outcome = tuple[Counter[str], list[str]]
 
 
 def build_demo_network() -> tuple[Scenario, Deployment]:
-    scenario = generate_scenario("demo")
+    scenario = generate_scenario("small")
     return scenario, provision_scenario(scenario, worker_count=1)
 
 

@@ -121,7 +121,7 @@ def run_commands(scenario: Scenario, root: Path, cycle_s: float) -> None:
 
 def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--preset", default="demo")
+    parser.add_argument("--preset", default="small")
     parser.add_argument("--seed", type=int, default=101)
     parser.add_argument("--load", type=float, default=1.0)
     parser.add_argument("--cycle-seconds", type=float, default=8.0)

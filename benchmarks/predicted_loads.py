@@ -75,7 +75,7 @@ def compare_network(arguments: argparse.Namespace, seed: int) -> list[Utilizatio
 
 def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--preset", choices=PRESETS, default="demo")
+    parser.add_argument("--preset", choices=PRESETS, default="small")
     parser.add_argument("--seeds", type=int, nargs="+", default=range(101, 109))
     parser.add_argument("--load", type=float, default=0.75)
     parser.add_argument("--cycles", type=int, default=8)

@@ -47,7 +47,7 @@ runpy.run_module("geltrun", run_name="__main__")
 
 class ProcessCluster:
     def __init__(self, root: Path, stack: ExitStack, observation_s: float) -> None:
-        run_geltrun("generate", "demo", root / "scenario")
+        run_geltrun("generate", "small", root / "scenario")
         run_geltrun("provision", root / "scenario", root / "deployment")
         self.network = read_network(root / "deployment")
         self.nodes = list_nodes(self.network)

@@ -55,7 +55,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--scrape-ms", type=int, default=15_000)
     arguments, options = parser.parse_known_args(argv)
     path = arguments.scenario
-    scenario = read_scenario(path) if path else generate_scenario("demo")
+    scenario = read_scenario(path) if path else generate_scenario("small")
     demands, names = scenario.traffic.merge_classes().get_demands(0), scenario.topology.site_names
     pairs = zip(demands.source, demands.target, demands.rate_gbps.tolist(), strict=True)
     exporter = Exporter(

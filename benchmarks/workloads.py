@@ -273,7 +273,8 @@ WORKLOADS: dict[str, Workload] = {
     "longhaul-failures": SyntheticWorkload("longhaul", has_bundle_failures=True),
     "growth": SyntheticWorkload("growth"),
     "fleet": SyntheticWorkload("fleet"),
-    "demo": SyntheticWorkload("demo"),
+    "demo": SyntheticWorkload("small"),  # the demo with one router per site
+    "demo-routers": SyntheticWorkload("demo"),
     **{f"abilene-{level}": PublicWorkload("abilene", level, 2016) for level in (0.3, 0.6, 0.9)},
     **{network: PublicWorkload(network) for network in (*REPETITA_FILES, *ZOO_FILES)},
     "ring": RingWorkload(),

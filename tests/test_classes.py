@@ -224,11 +224,11 @@ def test_a_deployment_without_the_classes_of_the_scenario_is_refused(tmp_path, c
 
 
 def test_generated_classes_have_the_mix_and_keep_the_total_of_each_pair(tmp_path):
-    assert run_command("generate", "demo", tmp_path, "--classes") == 0
+    assert run_command("generate", "small", tmp_path, "--classes") == 0
     traffic = read_scenario(tmp_path).traffic
     class_gbps = np.bincount(traffic.pair_class, traffic.rate_gbps.sum(axis=0))
     assert class_gbps / class_gbps.sum() == approx([0.15, 0.45, 0.40], abs=0.01)
-    expected_gbps = generate_scenario("demo").traffic.rate_gbps
+    expected_gbps = generate_scenario("small").traffic.rate_gbps
     assert traffic.merge_classes().rate_gbps == approx(expected_gbps, rel=1e-5)
 
 
@@ -251,7 +251,7 @@ def test_malformed_classes_are_refused(tmp_path, capsys, names, expected):
 
 
 def test_the_promises_hold_with_classes_under_the_faults_of_the_demo(tmp_path):
-    scenario = assign_classes(generate_scenario("demo"))
+    scenario = assign_classes(generate_scenario("small"))
     rogue = Fault(FaultKind.CONTROLLER_ROGUE, 2, 9, 10)
     report = run_scenario(tmp_path, replace(scenario, faults=(*scenario.faults, rogue)))
     assert [each for each in report["promises"].values() if each["status"] != "held"] == []

@@ -26,7 +26,7 @@ VARIANTS = {
 
 def measure_variant(variant, seed, load):
     constants, stresses = VARIANTS[variant]
-    scenario = replace(generate_scenario("demo", seed, 12, load), faults=())
+    scenario = replace(generate_scenario("small", seed, 12, load), faults=())
     settings = ProvisionSettings(scenario.slice_count, stress_mix=STRESS_MIXES["all"] + stresses)
     with patch.multiple(training, **constants):
         deployment = provision_deployment(scenario.topology, scenario.history, settings)

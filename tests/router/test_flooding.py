@@ -162,7 +162,7 @@ def test_an_echo_is_sent_only_over_the_tree():
 
 @pytest.mark.parametrize("down_fraction", [0.0, 0.3, 0.8])
 def test_the_flooding_tree_is_sparse_and_connects_every_component(down_fraction):
-    topology = generate_scenario("demo").topology
+    topology = generate_scenario("small").topology
     is_down = np.random.default_rng(0).random(topology.arc_count // 2) < down_fraction
     down_links = np.flatnonzero(is_down[topology.link_bundle]).tolist()
     sites, is_live = range(topology.site_count), topology.find_connecting_arcs(down_links)

@@ -45,7 +45,7 @@ def test_equal_cost_paths_share_traffic(
 
 
 def test_without_ties_the_baseline_equals_forwarding_along_single_paths():
-    scenario = generate_scenario("demo")
+    scenario = generate_scenario("small")
     topology, demands = scenario.topology, scenario.traffic.merge_classes().get_demands(0)
     demands = demands.build_demands(3 * demands.rate_gbps)
     paths = find_shortest_paths(topology, topology.arc_latency_ms, demands.source, demands.target)

@@ -26,7 +26,7 @@ LADDER = build_topology(
     [(0, 3, 10, 1), (0, 1, 10, 1), (1, 3, 10, 1), (0, 2, 10, 1), (2, 4, 10, 1), (4, 3, 10, 1)],
     site_count=6,
 )
-DEMO = generate_scenario("demo", cycle_count=20, load=1.3)
+DEMO = generate_scenario("small", cycle_count=20, load=1.3)
 DEMO_SITES = list(range(DEMO.topology.site_count))
 
 

@@ -54,7 +54,6 @@ def run_command(arguments: argparse.Namespace) -> None:
         asyncio.run(_serve_page(render_page(name, Query()), runs, arguments))
         return
     cluster = inspection_options.read_cluster(arguments)
-    cluster.network.topology.check_one_router_per_site("geltrun web")
     query = _choose_first_query(cluster, arguments)
     runs = [_read_compared_run(path, cluster) for path in arguments.compare]
     if not arguments.output:

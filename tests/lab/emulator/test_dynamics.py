@@ -13,7 +13,7 @@ from geltrun.model.codec import compute_digest
 from geltrun.model.errors import InputError
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
 
-BASE = generate_scenario("demo", cycle_count=8)
+BASE = generate_scenario("small", cycle_count=8)
 DIVIDED = replace(divide_cycles(BASE, 10), faults=())
 
 
@@ -48,7 +48,7 @@ def test_a_shift_starts_and_ends_in_mid_cycle():
 
 def test_generate_writes_rows_inside_cycles(tmp_path):
     options = ["--cycles", "3", "--rows-per-cycle", "10", "--on-off", "0.25"]
-    assert main(["generate", "demo", str(tmp_path), *options]) == 0
+    assert main(["generate", "small", str(tmp_path), *options]) == 0
     scenario = read_scenario(tmp_path)
     assert (scenario.cycle_s, scenario.cycle_count, scenario.traffic.row_count) == (300, 3, 30)
     assert not scenario.traffic.rate_gbps.all()

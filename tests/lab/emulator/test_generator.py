@@ -51,7 +51,7 @@ def test_step_changes_are_heavy_tailed(backbone):
     assert quantiles == pytest.approx([0.065, 0.21, 0.62], rel=0.15)
 
 
-@pytest.mark.parametrize("preset", ["demo", "longhaul"])
+@pytest.mark.parametrize("preset", ["small", "longhaul"])
 def test_no_single_site_disconnects_a_preset(preset):
     topology = generate_scenario(preset, seed=101).topology
     edges = list(zip(topology.link_source, topology.link_target, strict=True))
@@ -69,7 +69,7 @@ def test_a_day_starts_at_the_peak_and_hold_peak_stays_there():
 
 
 def test_load_and_cycle_count_change_only_the_traffic():
-    base, loaded = generate_scenario("demo", 5, 4), generate_scenario("demo", 5, 20, load=1.3)
+    base, loaded = generate_scenario("small", 5, 4), generate_scenario("small", 5, 20, load=1.3)
     assert loaded.traffic.rate_gbps[:4] == pytest.approx(1.3 * base.traffic.rate_gbps, rel=1e-5)
     assert compute_digest(loaded.topology) == compute_digest(base.topology)
     assert compute_digest(loaded.history) == compute_digest(base.history)

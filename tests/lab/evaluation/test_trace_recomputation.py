@@ -54,7 +54,7 @@ def forward_flows(flows, capacity_gbps):
 
 @pytest.fixture(scope="module")
 def scenario_and_deployment():
-    scenario = replace(generate_scenario("demo", cycle_count=3, load=1.6), faults=())
+    scenario = replace(generate_scenario("small", cycle_count=3, load=1.6), faults=())
     scenario = divide_cycles(scenario, 2)
     settings = ProvisionSettings(scenario.slice_count, scenario.paths_per_demand)
     return scenario, provision_deployment(scenario.topology, scenario.history, settings)

@@ -25,7 +25,7 @@ pytestmark = pytest.mark.usefixtures("silence_logging")
 
 @pytest.fixture(scope="module")
 def demo():
-    scenario = generate_scenario("demo", hold_peak=True)
+    scenario = generate_scenario("small", hold_peak=True)
     settings = ProvisionSettings(scenario.slice_count, worker_count=1)
     return scenario, provision_deployment(scenario.topology, scenario.history, settings)
 

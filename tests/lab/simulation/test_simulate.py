@@ -39,7 +39,7 @@ SETTINGS = ClusterSettings()
 
 @pytest.fixture(scope="module")
 def demo():
-    scenario = generate_scenario("demo")
+    scenario = generate_scenario("small")
     settings = ProvisionSettings(scenario.slice_count)
     return scenario, provision_deployment(scenario.topology, scenario.history, settings)
 

@@ -50,7 +50,7 @@ def test_minimal_scenario_gets_defaults_and_sorted_pairs(directory):
 
 
 def test_round_trip_preserves_every_value(tmp_path):
-    scenario = generate_scenario("demo", seed=3)
+    scenario = generate_scenario("small", seed=3)
     scenario = replace(
         scenario,
         faults=(
@@ -64,13 +64,13 @@ def test_round_trip_preserves_every_value(tmp_path):
         controllers_per_slice=2,
         telemetry=TelemetrySettings(TelemetryModel.OWN_LOW, 0.3, 0.0),
     )
-    write_scenario(generate_scenario("demo"), tmp_path)
+    write_scenario(generate_scenario("small"), tmp_path)
     write_scenario(scenario, tmp_path)
     assert compute_digest(read_scenario(tmp_path)) == compute_digest(scenario)
 
 
 def test_an_event_can_be_appended_to_a_written_scenario(tmp_path):
-    write_scenario(generate_scenario("demo"), tmp_path)
+    write_scenario(generate_scenario("small"), tmp_path)
     with (tmp_path / "scenario.toml").open("a") as file:
         file.write(KILL_EVENT + "slice = 0")
     assert read_scenario(tmp_path).faults[-1] == Fault(FaultKind.CONTROLLER_KILL, 0, 3)
@@ -114,9 +114,9 @@ def test_excess_slices_and_events_without_effect_are_dropped(directory):
 
 def test_user_files_are_not_overwritten(directory):
     with pytest.raises(InputError, match="did not write"):
-        write_scenario(generate_scenario("demo"), directory)
+        write_scenario(generate_scenario("small"), directory)
     with pytest.raises(InputError, match="is a file"):
-        write_scenario(generate_scenario("demo"), directory / "sites.csv")
+        write_scenario(generate_scenario("small"), directory / "sites.csv")
     assert read_scenario(directory).topology.site_names == ("a", "b", "c")
 
 

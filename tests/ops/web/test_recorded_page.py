@@ -215,7 +215,7 @@ def test_the_keyboard_finds_opens_follows_and_closes(page, fault_url):
 
 
 def test_the_search_box_agrees_with_show_find(page, fault_url):
-    topology = generate_scenario("demo", cycle_count=1).topology
+    topology = generate_scenario("small", cycle_count=1).topology
     topology = replace(topology, circuit_ids={3: "Straße_7", 4: "Łódź-Ærø"})
     network = Network(topology, 2, np.arange(topology.site_count, dtype=np.int32) % 2, 8, 8)
     layout = json.loads(msgspec.json.encode(build_layout(network)))

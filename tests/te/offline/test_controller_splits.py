@@ -34,7 +34,7 @@ def test_flows_follow_the_splits_as_far_as_they_fit(limit_gbps, min_gbps):
 
 @pytest.mark.parametrize("load", [0.8, 2])
 def test_the_controllers_splits_fit_the_links_that_are_up(load):
-    scenario = generate_scenario("demo", cycle_count=3)
+    scenario = generate_scenario("small", cycle_count=3)
     topology, rows = scenario.topology, list(map(scenario.traffic.get_demands, range(3)))
     deployment = provision_scenario(scenario, 1)
     options = {"deployment": deployment, "load": load, "max_utilization": 0.9}

@@ -52,7 +52,7 @@ def test_a_very_small_link_is_used_in_full():
 
 
 def test_json_link_loads_follow_from_the_splits_and_are_near_the_bound(tmp_path, capsys):
-    assert main(["generate", "demo", str(tmp_path)]) == 0
+    assert main(["generate", "small", str(tmp_path)]) == 0
     capsys.readouterr()
     assert main(["plan", str(tmp_path), "--json", "--load=2", "--fail-site=paris"]) == 0
     plan = json.loads(capsys.readouterr().out)
@@ -81,6 +81,6 @@ def test_json_link_loads_follow_from_the_splits_and_are_near_the_bound(tmp_path,
     ],
 )
 def test_command_reports_its_outcome(tmp_path, capsys, option, exit_status, expected):
-    assert main(["generate", "demo", str(tmp_path)]) == 0
+    assert main(["generate", "small", str(tmp_path)]) == 0
     assert main(["plan", str(tmp_path), option]) == exit_status
     assert expected in "".join(capsys.readouterr())

@@ -60,7 +60,7 @@ def test_safe_plans_serve_every_reachable_pair_inside_the_shares(name):
 
 
 def test_safe_plans_starve_no_pair_that_the_history_lacks():
-    scenario = generate_scenario("demo", cycle_count=1)
+    scenario = generate_scenario("small", cycle_count=1)
     topology, history = scenario.topology, scenario.history
     history = history.select_pairs(np.arange(len(history.source)) % 10 > 0)
     settings = ProvisionSettings(3, training_sample_count=18)
@@ -130,10 +130,10 @@ def test_deployment_id_depends_on_the_history_and_not_on_the_worker_count(monkey
 
 
 def test_command_writes_a_deployment_that_ignores_the_future_traffic(tmp_path):
-    scenario = generate_scenario("demo")
+    scenario = generate_scenario("small")
     settings = ProvisionSettings(scenario.slice_count, training_sample_count=9)
     expected = provision_reproducibly(scenario.topology, scenario.history, settings)
-    write_scenario(replace(generate_scenario("demo", load=2.0), seed=5), tmp_path / "scenario")
+    write_scenario(replace(generate_scenario("small", load=2.0), seed=5), tmp_path / "scenario")
     directories = str(tmp_path / "scenario"), str(tmp_path / "deployment")
     assert main(["provision", *directories, "--training-samples", "9"]) == 0
     assert read_deployment(tmp_path / "deployment").deployment_id == expected.deployment_id

@@ -12,7 +12,7 @@ from geltrun.storage.deployment import read_manifest
 
 
 def test_the_deployment_id_does_not_depend_on_vector_extensions(tmp_path):
-    assert main(["generate", "demo", str(tmp_path / "scenario")]) == 0
+    assert main(["generate", "small", str(tmp_path / "scenario")]) == 0
     features = np.show_config(mode="dicts")["SIMD Extensions"].get("found", [])
     for name, disabled in {"all": "", "baseline": " ".join(features)}.items():
         subprocess.run(
@@ -25,7 +25,7 @@ def test_the_deployment_id_does_not_depend_on_vector_extensions(tmp_path):
 
 
 def test_provision_imports_no_module_of_the_working_directory(tmp_path):
-    assert main(["generate", "demo", str(tmp_path / "scenario")]) == 0
+    assert main(["generate", "small", str(tmp_path / "scenario")]) == 0
     for name in "signal", "random", "joblib":
         (tmp_path / f"{name}.py").write_text("open('executed', 'w').close()\n")
     command = Path(sys.executable).with_name("geltrun"), "provision", "scenario", "deployment"
@@ -50,7 +50,7 @@ def test_parallel_workers_import_no_module_of_the_working_directory(tmp_path, co
 @pytest.mark.skipif(not get_host_cpu_features().get("fma"), reason="the CPU lacks x86's FMA")
 def test_the_deployment_id_does_not_depend_on_fused_multiply_add(tmp_path):
     command = Path(sys.executable).with_name("geltrun")
-    subprocess.run([command, "generate", "demo", "scenario"], cwd=tmp_path, check=True)
+    subprocess.run([command, "generate", "small", "scenario"], cwd=tmp_path, check=True)
     generic = {"NUMBA_CPU_NAME": "generic", "NUMBA_CACHE_DIR": str(tmp_path / "cache")}
     for name, variables in {"host": {}, "generic": generic}.items():
         arguments = command, "provision", "scenario", name

@@ -32,14 +32,16 @@ class Preset:
     slice_count: int
     traffic: TrafficSettings = field(default_factory=TrafficSettings)
     router_count: int | None = None  # None for one router per site
+    has_faults: bool = False
 
 
 PRESETS = {
-    "demo": Preset(
+    "small": Preset(
         NetworkShape(site_count=14, bundle_count=28, link_count=96, mean_utilization=0.6),
         max_pair_count=14 * 13,
         peak_gbps=16e3,
         slice_count=3,
+        has_faults=True,
     ),
     "backbone": Preset(
         NetworkShape(site_count=180, bundle_count=850, link_count=2400, mean_utilization=0.73),
@@ -67,6 +69,7 @@ PRESETS = {
         slice_count=6,
     ),
 }
+PRESETS["demo"] = replace(PRESETS["small"], router_count=17)
 PRESETS["fleet"] = replace(PRESETS["backbone"], router_count=1000)
 
 
@@ -113,7 +116,7 @@ def generate_scenario(
     history, traffic = generate_traffic(
         traffic_rng, matrix, sites.longitude, definition.peak_gbps, settings
     )
-    faults = _build_demo_faults(topology) if preset == "demo" else ()
+    faults = _build_demo_faults(topology) if definition.has_faults else ()
     faults = tuple(fault for fault in faults if fault.start_cycle < traffic.row_count)
     return Scenario(topology, traffic, history, definition.slice_count, seed=seed, faults=faults)
 

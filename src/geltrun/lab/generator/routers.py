@@ -23,10 +23,13 @@ MESH_LATENCY_MS = 0.01
 
 
 def add_routers(topology: Topology, router_count: int) -> Topology:
-    """Return ``topology`` on ``router_count`` routers. Its links keep their indexes."""
+    """Return ``topology`` on ``router_count`` routers. Its links keep their indexes.
+
+    A site's only router has the site's name.
+    """
     site_router_count = _allocate_routers(topology, router_count)
     names = tuple(
-        f"{name}-r{number + 1}"
+        f"{name}-r{number + 1}" if count > 1 else name
         for name, count in zip(topology.site_names, site_router_count, strict=True)
         for number in range(count)
     )

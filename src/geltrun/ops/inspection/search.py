@@ -20,12 +20,17 @@ MAX_QUERY_LENGTH = 200
 ASCII_LETTERS = str.maketrans(
     {"Ł": "L", "Ø": "O", "Đ": "D", "Ð": "D", "Ħ": "H", "Æ": "AE", "Œ": "OE", "Þ": "TH", "ẞ": "SS"}
 )
-SUBJECT_WORDS = {"SITE": "router", "ROUTER": "router", "LINK": "link", "DEMAND": "demand"}
+SUBJECT_WORDS = {
+    "SITE": ("site", "router"),
+    "ROUTER": ("router",),
+    "LINK": ("link",),
+    "DEMAND": ("demand",),
+}
 
 
 @dataclass(frozen=True)
 class Match:
-    subject: Literal["router", "slice", "link", "demand"]
+    subject: Literal["site", "router", "slice", "link", "demand"]
     sites: tuple[str, ...]  # the arguments of ``geltrun show SUBJECT``
     alias: str | None = None  # the name that matched, unless it is a site's
     slice: int | None = None
@@ -34,8 +39,10 @@ class Match:
 def list_named_matches(network: Network) -> Iterator[Match]:
     """Yield one match for each name by which the commands, logs and alerts refer to something."""
     topology = network.topology
-    for site, name in enumerate(topology.router_names):
-        for alias in None, str(NodeId(Role.ROUTER, site)):
+    router_names = set(topology.router_names)
+    yield from (Match("site", (name,)) for name in topology.site_names if name not in router_names)
+    for router, name in enumerate(topology.router_names):
+        for alias in None, str(NodeId(Role.ROUTER, router)):
             yield Match("router", (name,), alias)
     for index in range(network.slice_count):
         for alias in f"slice {index}", str(NodeId(Role.CONTROLLER, index)):
@@ -58,15 +65,16 @@ def find_matches(network: Network, query: str, row_count: int) -> list[Match]:
         raise InputError(f"query has {len(query)} characters; expected at most {MAX_QUERY_LENGTH}")
     words = _split_words(query)
     matches = _match_words(network, words, row_count)
-    if matches or not words or not (subject := SUBJECT_WORDS.get(words[0])):
+    if matches or not words or not (subjects := SUBJECT_WORDS.get(words[0])):
         return matches
     matches = _match_words(network, words[1:], row_count)
-    return [match for match in matches if match.subject == subject]
+    return [match for match in matches if match.subject in subjects]
 
 
 def _match_words(network: Network, words: list[str], row_count: int) -> list[Match]:
     named_matches = list(list_named_matches(network))
     sites = [match for match in named_matches if match.alias is None]
+    routers = [match for match in sites if match.subject == "router"]
     arcs = set(map(network.topology.get_arc_routers, range(network.topology.arc_count)))
 
     targets = [Match("router", (name,)) for name in network.topology.site_names]
@@ -75,13 +83,13 @@ def _match_words(network: Network, words: list[str], row_count: int) -> list[Mat
 
     def list_pairs(targets: list[Match]) -> Iterator[tuple[str, ...]]:
         for index in range(len(words), 0, -1):
-            ends = _select_matches(sites, words[:index]), _select_matches(targets, words[index:])
+            ends = _select_matches(routers, words[:index]), _select_matches(targets, words[index:])
             yield from (a.sites + b.sites for a, b in itertools.product(*ends) if a != b)
 
     groups = (
         _select_matches(sites, words),
         _select_matches([match for match in named_matches if match.alias], words),
-        (Match("link", pair) for pair in list_pairs(sites) if pair in arcs),
+        (Match("link", pair) for pair in list_pairs(routers) if pair in arcs),
         (Match("demand", pair) for pair in list_pairs(targets) if own_sites[pair[0]] != pair[1:]),
     )
     matches = (match for group in groups for match in itertools.islice(group, row_count))

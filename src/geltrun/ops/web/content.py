@@ -22,7 +22,7 @@ class Overview:
     status: ClusterStatus
     problems: list[Problem]
     arc_utilization: list[float]  # NaN where it is unknown
-    site_states: list[str]
+    router_states: list[str]
     limited_demands: list[DemandDetail]
 
 
@@ -49,10 +49,15 @@ def build_overview(snapshot: Snapshot) -> Overview:
         list_problems(snapshot, status),
         snapshot.utilization.round(6).tolist(),
         [
-            routers[site].lease_state.value if site in routers else "unreachable"
-            for site in range(topology.router_count)
+            routers[router].lease_state.value if router in routers else "unreachable"
+            for router in range(topology.router_count)
         ],
-        [describe_demand(snapshot, *map(topology.get_site_index, pair)) for pair in pairs],
+        [
+            describe_demand(
+                snapshot, topology.get_router_index(source), topology.get_site_index(target)
+            )
+            for source, target in pairs
+        ],
     )
 
 

@@ -17,9 +17,9 @@ from geltrun.ops.web.source import Context, PageState, Query, RunSource
 
 MAX_CYCLE_COUNT = 48
 MAX_DETAIL_COUNT = 10_000
-# A response's cost grows with the network, so its count times the site count is bounded too.
-MAX_SITE_CYCLE_COUNT = 4_000
-MAX_SITE_DETAIL_COUNT = 400_000
+# A response's cost grows with the network, so its count times the router count is bounded too.
+MAX_ROUTER_CYCLE_COUNT = 4_000
+MAX_ROUTER_DETAIL_COUNT = 400_000
 
 ShowArguments = tuple[str, ...]  # a subject of ``geltrun show``, and its sites
 
@@ -41,17 +41,17 @@ class Export:
 
 def build_export(source: RunSource, first_query: Query) -> Export:
     """Return the instant of ``first_query``, then the last cycle, then the nearest cycles."""
-    site_count = source.cluster.network.topology.router_count
+    router_count = source.cluster.network.topology.router_count
     first_cycle = source.select_view(first_query)[0].cycle
     recording = source.get_recording()
     last_cycle = recording.settings.get_cycle(recording.last_time_s)
     all_cycles = range(recording.history.started_cycle_count)
     nearest_cycles = sorted(all_cycles, key=lambda cycle: abs(cycle - first_cycle))
     cycles = list(dict.fromkeys([first_cycle, last_cycle, *nearest_cycles]))
-    cycle_count = min(MAX_CYCLE_COUNT, max(MAX_SITE_CYCLE_COUNT // site_count, 2))
+    cycle_count = min(MAX_CYCLE_COUNT, max(MAX_ROUTER_CYCLE_COUNT // router_count, 2))
     queries = [first_query] if first_query.time else []
     queries += map(Query, cycles[:cycle_count])
-    detail_count = min(MAX_DETAIL_COUNT, MAX_SITE_DETAIL_COUNT // site_count)
+    detail_count = min(MAX_DETAIL_COUNT, MAX_ROUTER_DETAIL_COUNT // router_count)
     export = Export(last_cycle, {}, [], [])
     for query in queries:
         state, (snapshot, overview) = source.build_state(query), source.select_view(query)
@@ -78,8 +78,10 @@ def _list_linked_selections(overview: Overview) -> Iterator[ShowArguments]:
 
 
 def _list_all_selections(snapshot: Snapshot) -> Iterator[ShowArguments]:
-    names = snapshot.topology.router_names
-    yield from (("router", name) for name in names)
+    topology = snapshot.topology
+    yield from (("router", name) for name in topology.router_names)
     for arc in np.argsort(-snapshot.utilization):
-        yield "link", *snapshot.topology.get_arc_routers(arc)
-    yield from (("demand", *pair) for pair in itertools.permutations(names, 2))
+        yield "link", *topology.get_arc_routers(arc)
+    for source, own_site in zip(topology.router_names, topology.router_site, strict=True):
+        targets = (name for site, name in enumerate(topology.site_names) if site != own_site)
+        yield from (("demand", source, target) for target in targets)

@@ -17,10 +17,13 @@ SPACING_DEGREES = 0.5
 @dataclass(frozen=True)
 class MapLayout:
     site_names: tuple[str, ...]
-    site_slice: list[int]
+    router_names: tuple[str, ...]
+    has_routers: bool
+    router_site: list[int]
+    router_slice: list[int]
     positions: list[list[float]]  # [site, (x, y)]; degrees east and north if is_geographic
     is_geographic: bool
-    arc_tail: list[int]
+    arc_tail: list[int]  # [arc], a router
     link_bundle: list[int]
     retired_links: list[int]
     named_matches: list[Match]
@@ -36,6 +39,9 @@ def build_layout(network: Network) -> MapLayout:
         )
     return MapLayout(
         topology.site_names,
+        topology.router_names,
+        topology.has_routers,
+        topology.router_site.tolist(),
         network.site_slice.tolist(),
         positions.round(4).tolist(),
         bool(located_sites),
@@ -48,11 +54,11 @@ def build_layout(network: Network) -> MapLayout:
 
 def _compute_site_positions(network: Network, fixed_positions: dict[int, FloatArray]) -> FloatArray:
     """Return a force-directed layout in which the sites that have coordinates keep them."""
-    topology, site_slice = network.topology, network.site_slice
+    topology, router_slice = network.topology, network.site_slice
     graph = nx.empty_graph(topology.site_count)
     for tail, head in topology.arc_tail.reshape(-1, 2).tolist():
-        weight = 1.0 if site_slice[tail] == site_slice[head] else CROSS_SLICE_WEIGHT
-        graph.add_edge(tail, head, weight=weight)
+        weight = 1.0 if router_slice[tail] == router_slice[head] else CROSS_SLICE_WEIGHT
+        graph.add_edge(*topology.router_site[[tail, head]].tolist(), weight=weight)
     if fixed_positions:
         positions = nx.spring_layout(
             graph, k=SPACING_DEGREES, pos=fixed_positions, fixed=list(fixed_positions), seed=1

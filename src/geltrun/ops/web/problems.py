@@ -46,9 +46,10 @@ def list_problems(snapshot: Snapshot, status: ClusterStatus) -> list[Problem]:
     for row in status.slices:
         problems += _list_slice_problems(row, snapshot.settings.cycle_s)
     problems += _list_link_problems(snapshot, status)
+    kind = "router_drained" if snapshot.topology.has_routers else "site_drained"
     problems += [
-        Problem(Severity.INTENDED, "site_drained", "closed to transit traffic", sites=(name,))
-        for name in status.drained_sites
+        Problem(Severity.INTENDED, kind, "closed to transit traffic", sites=(name,))
+        for name in status.drained_routers or status.drained_sites
     ]
     if len(status.deployments) > 1:
         detail = f"routers run {len(status.deployments)} deployments"
@@ -88,6 +89,8 @@ def _list_node_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[P
 def _describe_lost_traffic(snapshot: Snapshot, site: int) -> str:
     if site not in snapshot.unreachable_gbps:
         return "its traffic is unknown, and not in the totals"
+    if snapshot.topology.has_routers and not snapshot.unreachable_gbps[site]:
+        return "no traffic enters at it"
     text = f"its last known {format_number(snapshot.unreachable_gbps[site])} Gbps count as lost"
     arcs = snapshot.topology.find_outgoing_arcs(site)
     return f"{text}, though it has live links" if snapshot.capacity_gbps[arcs].any() else text

@@ -17,7 +17,7 @@ def check_promises(
 
     ``regressed_count`` routers have a lower plan version than they reported earlier.
     """
-    states, kinds = overview.site_states, [problem.kind for problem in overview.problems]
+    states, kinds = overview.router_states, [problem.kind for problem in overview.problems]
     down_count = sum(row.controller == "unreachable" for row in overview.status.slices)
     policed_count = kinds.count("policer_drops")
     lost_count = max(regressed_count, states.count("empty"))

@@ -81,7 +81,6 @@ class RunSource:
         self, cluster: Cluster, is_live: bool, compared_runs: Sequence[reports.ComparedRun]
     ) -> None:
         """If ``is_live``, the caller calls ``add_snapshot`` and ``read_logs`` periodically."""
-        cluster.network.topology.check_one_router_per_site("geltrun web")
         self.cluster = cluster
         self.samples: Samples | None = None
         self.max_age_s: float | None = None

@@ -60,7 +60,7 @@ def test_page_after_added_site(cluster):
     expected = cluster.read_json("show", "router", "gva")["lease_state"]
     state = cluster.fetch_page_state()
     print(state["phase"], state["overview"]["problems"], state["promises"])
-    site_state = state["overview"]["site_states"][6]
+    site_state = state["overview"]["router_states"][6]
     try:
         panel = cluster.fetch_page_state(show="router", site="gva")["detail"]["view"]["lease_state"]
     except (urllib.error.URLError, ConnectionError) as error:

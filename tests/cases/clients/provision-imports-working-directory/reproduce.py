@@ -11,7 +11,7 @@ import harness
 
 
 def check_promise(workspace):
-    workspace.run_geltrun("generate", "demo", "scenario")
+    workspace.run_geltrun("generate", "small", "scenario")
     script_path = workspace.root / ("my_signal.py" if harness.IS_CONTROL else "signal.py")
     script_path.write_text("open('executed', 'w').close()\n")
     options = () if "--default-workers" in sys.argv else ("--workers", 1)

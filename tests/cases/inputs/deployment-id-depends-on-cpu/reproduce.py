@@ -16,7 +16,7 @@ def check_deployment_ids(workspace):
     features = [name for name in found if name == "X86_V4" or name.startswith("AVX512")]
     if not features:
         raise RuntimeError("this reproduction needs a CPU with AVX-512")
-    workspace.run_command("generate", "demo", "scenario", check=True)
+    workspace.run_command("generate", "small", "scenario", check=True)
     first_id = workspace.run_command("provision", "scenario", "first", check=True).stdout.split()[
         -3
     ]

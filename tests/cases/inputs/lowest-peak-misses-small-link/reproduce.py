@@ -44,7 +44,7 @@ def check_backbone_with_10_gbps_link(workspace):
 
 
 def check_demo_with_1_gbps_link(workspace):
-    return check_peak(workspace, "demo", 1, 1.1)
+    return check_peak(workspace, "small", 1, 1.1)
 
 
 def check_import_utilization(workspace):

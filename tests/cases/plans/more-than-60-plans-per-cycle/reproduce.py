@@ -18,7 +18,7 @@ MAX_PLAN_COUNT = 60
 def run_test(is_control):
     def write_scenario(directory, *_):
         options = [] if is_control else ["--rows-per-cycle=30", "--on-off=0.7", "--load=1.3"]
-        run_command(GELTRUN, "generate", "demo", directory, "--cycles=2", *options)
+        run_command(GELTRUN, "generate", "small", directory, "--cycles=2", *options)
 
     harness.write_scenario = write_scenario
     with Cluster(cycle_s=300, site_count=14, slice_count=3, start_delay_s=20) as cluster:

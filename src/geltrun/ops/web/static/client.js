@@ -2,6 +2,7 @@
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 30000;
+const LOCAL_SUBJECTS = ["site", "slice"]; // their panels need only the overview
 const IS_EXPORTED = Boolean(PAGE.export_gzip);
 
 class ServerClient {
@@ -9,7 +10,7 @@ class ServerClient {
 
   async fetchState({ cycle, time, show, site }) {
     const { context_id, context } = this.#lastState;
-    const fields = { cycle, time, show: show === "slice" ? null : show, site, context_id };
+    const fields = { cycle, time, show: LOCAL_SUBJECTS.includes(show) ? null : show, site, context_id };
     const state = await this.#fetchJson("state.json", fields);
     if (state.overview) state.context ??= context;
     this.#lastState = state;

@@ -28,28 +28,34 @@ function LinkHistory({ route, status }) {
 
 /** It needs only the layout, so a router that does not respond still leads to its links. */
 function RelatedLinks({ route: { show, site: names }, layout, hasView }) {
-  const [source, target] = names.map((name) => layout.site_names.indexOf(name));
+  const source = layout.router_names.indexOf(names[0]);
   const neighbours = layout.arc_tail.filter((_, arc) => layout.arc_tail[arc ^ 1] === source);
+  const getSiteName = (router) => layout.site_names[layout.router_site[router]];
   const targets = [];
-  if (source >= 0 && target >= 0) {
-    targets.push(
-      ["router", [names[0]]],
-      ["router", [names[1]]],
-      [show, names.toReversed(), "reverse"],
-    );
-    if (show === "link") targets.push(["demand", names, "demand between these sites"]);
-    else if (neighbours.includes(target)) targets.push(["link", names, "direct link"]);
+  const addTarget = (subject, sites, label = sites.join(" → ")) =>
+    targets.push([selectSubject(subject, ...sites), label]);
+  const target = (show === "link" ? layout.router_names : layout.site_names).indexOf(names[1]);
+  if (source >= 0 && target >= 0 && show === "link") {
+    for (const name of names) addTarget("router", [name]);
+    addTarget("link", names.toReversed(), "reverse");
+    if (getSiteName(source) !== getSiteName(target))
+      addTarget("demand", [names[0], getSiteName(target)], "demand between these sites");
+  } else if (source >= 0 && target >= 0) {
+    const routers = listSiteRouters(layout, target);
+    addTarget("router", [names[0]]);
+    targets.push([selectSite(layout, target), names[1]]);
+    addTarget("demand", [layout.router_names[routers[0]], getSiteName(source)], "reverse");
+    const neighbour = routers.find((router) => neighbours.includes(router));
+    if (neighbour !== undefined)
+      addTarget("link", [names[0], layout.router_names[neighbour]], "direct link");
   } else if (!hasView) {
-    targets.push(...neighbours.map((site) => ["link", [layout.site_names[site], names[0]]]));
+    for (const router of neighbours) addTarget("link", [layout.router_names[router], names[0]]);
   }
   return (
     targets.length > 0 &&
     html`
     <nav aria-label="Related">
-      ${targets.map(
-        ([subject, sites, label]) =>
-          html`<${SubjectLink} show=${subject} sites=${sites} children=${label} />`,
-      )}
+      ${targets.map(([changes, label]) => html`<${RouteLink} changes=${changes}>${label}<//>`)}
     </nav>`
   );
 }
@@ -63,10 +69,41 @@ function SliceDetail({
 }) {
   const row = overview.status.slices[slice];
   if (!row) return html`<p class="empty">There is no slice ${slice}.</p>`;
-  const sites = layout.site_names
-    .map((name, site) => ({ sites: [name], lease_state: overview.site_states[site] }))
-    .filter((_, site) => layout.site_slice[site] === slice);
-  return html`<${View} view=${{ ...row, routers: formatCounts(row.routers), sites }} />`;
+  const members = layout.router_names
+    .map((name, router) => ({ router: name, lease_state: overview.router_states[router] }))
+    .filter((_, router) => layout.router_slice[router] === slice);
+  const table = { [layout.has_routers ? "members" : "sites"]: members };
+  return html`<${View} view=${{ ...row, routers: formatCounts(row.routers), ...table }} />`;
+}
+
+function SiteDetail({
+  name,
+  state: {
+    overview: { status, router_states: states, arc_utilization: utilization },
+    context: { layout },
+  },
+}) {
+  const { router_names: names, router_site: routerSite, arc_tail: arcTail } = layout;
+  const site = layout.site_names.indexOf(name);
+  if (site < 0) return html`<p class="empty">There is no site ${name}.</p>`;
+  const routers = listSiteRouters(layout, site);
+  const links = [...arcTail.keys()]
+    .filter((arc) => routerSite[arcTail[arc]] === site && routerSite[arcTail[arc ^ 1]] !== site)
+    .map((arc) => ({
+      source: names[arcTail[arc]],
+      target: names[arcTail[arc ^ 1]],
+      utilization: utilization[arc],
+    }));
+  const view = {
+    slice: layout.router_slice[routers[0]],
+    routers: routers.map((router) => ({
+      router: names[router],
+      lease_state: states[router],
+      is_drained: listDrainedRouters(status).includes(names[router]),
+    })),
+    links_to_other_sites: links.sort((a, b) => b.utilization - a.utilization),
+  };
+  return html`<${View} view=${view} />`;
 }
 
 function DetailContent({ state }) {
@@ -77,6 +114,7 @@ function DetailContent({ state }) {
     context: { layout },
   } = state;
   if (route.show === "slice") return html`<${SliceDetail} slice=${route.slice} state=${state} />`;
+  if (route.show === "site") return html`<${SiteDetail} name=${route.site[0]} state=${state} />`;
   return html`
     <${RelatedLinks} route=${route} layout=${layout} hasView=${Boolean(detail.view)} />
     ${detail.view && html`<${View} view=${detail.view} />`}
@@ -103,9 +141,7 @@ function DetailPanel({ route, state, staleText }) {
     heading.current.focus({ preventScroll: true });
     document.getElementById("network").scrollIntoView({ block: "nearest" });
   }, [selectionKey]);
-  const subject = Object.hasOwn(SUBJECT_LABELS, route.show)
-    ? SUBJECT_LABELS[route.show]
-    : route.show;
+  const subject = getSubjectLabel(state.context.layout, route.show);
   return html`
     <aside id="detail" aria-labelledby="detail-title">
       <div class="heading">
@@ -116,7 +152,9 @@ function DetailPanel({ route, state, staleText }) {
         <button onClick=${() => changeRoute(NO_SELECTION)} aria-keyshortcuts="Escape">Close</button>
       </div>
       <div class="content" key=${selectionKey}>
-        ${isLoaded && html`<${DetailContent} state=${state} />`}
+        <${LayoutContext.Provider} value=${state.context.layout}>
+          ${isLoaded && html`<${DetailContent} state=${state} />`}
+        <//>
         ${!isLoaded && html`<p class="empty">Loading.</p>`}
       </div>
     </aside>`;

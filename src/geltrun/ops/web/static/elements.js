@@ -2,7 +2,7 @@
 // Colours, number formats and basic components. Preact never parses a string as HTML.
 
 const html = htm.bind(preact.h);
-const { useEffect, useLayoutEffect, useMemo, useRef, useState } = preactHooks;
+const { useContext, useEffect, useLayoutEffect, useMemo, useRef, useState } = preactHooks;
 
 const PAGE = JSON.parse(document.getElementById("data").textContent);
 const UNKNOWN = "–";

@@ -3,7 +3,7 @@
 const describeRunPeriod = (report) => `cycles 0 to ${report.cycle_count - 1}`;
 const getOverloadClass = (utilization) => (utilization > OVERLOAD_UTILIZATION ? "violated" : "");
 const isWholeRun = ({ phase, route }) => phase === "finished" && isLatest(route);
-const hasRouters = (overview) => overview.site_states.some((state) => state !== "unreachable");
+const hasRouters = (overview) => overview.router_states.some((state) => state !== "unreachable");
 
 function describeInstant(status, route) {
   if (status.cycle < 0) return "before cycle 0";
@@ -25,7 +25,7 @@ function describeWorstCycle(report, baseline) {
 function WorstLink({ report: { link_peak_utilization: peaks, cycles }, layout }) {
   const findPeak = (values) => values.indexOf(values.reduce((a, b) => Math.max(a, b ?? 0), 0));
   const bundle = layout.link_bundle[findPeak(peaks)];
-  const sites = listBundleSites(layout)[bundle]?.map((site) => layout.site_names[site]);
+  const sites = listBundleRouters(layout)[bundle]?.map((router) => layout.router_names[router]);
   if (!sites) return null;
   const cycle = cycles[findPeak(cycles.map((figures) => figures.max_utilization))]?.cycle;
   const changes = { ...selectSubject("link", ...sites), ...selectCycle(cycle) };
@@ -112,8 +112,8 @@ function listInstantFigures(status) {
 }
 
 function listEquipmentFigures(overview, instant) {
-  const { status, site_states: siteStates } = overview;
-  const plannedCount = siteStates.filter((state) => state === "plan").length;
+  const { status, router_states: routerStates } = overview;
+  const plannedCount = routerStates.filter((state) => state === "plan").length;
   const upCount = status.slices.filter((slice) => slice.controller !== "unreachable").length;
   const countKnown = (items) => (hasRouters(overview) ? items.length : UNKNOWN);
   return [
@@ -125,22 +125,24 @@ function listEquipmentFigures(overview, instant) {
     ],
     [
       "Routers on plan",
-      `${hasRouters(overview) ? plannedCount : UNKNOWN} / ${siteStates.length}`,
+      `${hasRouters(overview) ? plannedCount : UNKNOWN} / ${routerStates.length}`,
       instant,
-      plannedCount < siteStates.length ? "attention" : "",
+      plannedCount < routerStates.length ? "attention" : "",
     ],
     [
       "Links down",
       countKnown(status.down_links),
       `drained links: ${countKnown(status.drained_links)}, ` +
-        `sites: ${countKnown(status.drained_sites)}`,
+        (status.drained_routers
+          ? `routers: ${countKnown(status.drained_routers)}`
+          : `sites: ${countKnown(status.drained_sites)}`),
       status.down_links.length ? "attention" : "",
     ],
   ];
 }
 
-function describeMissingRouters({ status, site_states: siteStates }) {
-  const count = siteStates.filter((state) => state === "unreachable").length;
+function describeMissingRouters({ status, router_states: routerStates }) {
+  const count = routerStates.filter((state) => state === "unreachable").length;
   const omittedCount = count + (status.unreadable_routers?.length ?? 0);
   if (!status.unreachable_gbps) {
     return omittedCount ? `; routers not in the totals: ${omittedCount}` : "";

@@ -16,6 +16,7 @@ function describeCluster({ context: { layout }, overview: { status } }) {
       (name) => `${name} shares`,
     ),
     `${formatCount(layout.site_names.length)} sites`,
+    ...(layout.has_routers ? [`${formatCount(layout.router_names.length)} routers`] : []),
     `${formatCount(layout.link_bundle.length)} links`,
     `${status.slices.length} slices`,
     ...Object.keys(status.deployments).map((id) => `deployment ${id}`),

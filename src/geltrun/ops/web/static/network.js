@@ -3,6 +3,7 @@
 const DOWN_COLOR = "#e879f9";
 const DRAINED_COLOR = "#f8fafc";
 const SITE_COLOR = "#c3cee0";
+const MAX_TOOLTIP_ROW_COUNT = 8;
 const MAP_BACKGROUND_COLOR = "#0d121b";
 // A line with more emphasis is more opaque and drawn later, so that it stands out among thousands.
 const ALERT = { emphasis: 10, isAlert: true, shape: "line" };
@@ -22,7 +23,7 @@ const BUNDLE_STYLES = {
 };
 const CROSS_SLICE_STYLE = { color: COLORS.gray, emphasis: 0.25 };
 const SITE_LEGEND = [
-  { label: "site drained", color: DRAINED_COLOR, shape: "ring" },
+  { label: "drained", color: DRAINED_COLOR, shape: "ring" },
   { label: "fallback", color: STATE_COLORS.safe, shape: "dot" },
   { label: "unreachable", color: STATE_COLORS.unreachable, shape: "dot" },
 ];
@@ -41,17 +42,19 @@ function getBundleStyle(utilizations, members, memberCount) {
   return BUNDLE_STYLES[`${members.length < memberCount ? "member" : "link"}_${state}`];
 }
 
+const listDrainedRouters = (status) => status.drained_routers ?? status.drained_sites;
+
 function buildUtilizationLayer(
   layout,
-  { status, arc_utilization: utilization, site_states: states },
+  { status, arc_utilization: utilization, router_states: states },
 ) {
-  const names = layout.site_names;
-  const bundles = listBundleSites(layout).map(() => ({ members: [], memberCount: 0 }));
+  const names = layout.router_names;
+  const bundles = listBundleRouters(layout).map(() => ({ members: [], memberCount: 0 }));
   for (const bundle of layout.link_bundle) bundles[bundle].memberCount += 1;
   for (const link of layout.retired_links) bundles[layout.link_bundle[link]].memberCount -= 1;
   for (const row of status.unusable_links ?? [])
     bundles[layout.link_bundle[row.link]].members.push(row);
-  const isDrained = (site) => status.drained_sites.includes(names[site]);
+  const isDrained = (router) => listDrainedRouters(status).includes(names[router]);
   const describeArc = (arc) =>
     `${names[layout.arc_tail[arc]]} → ${names[layout.arc_tail[arc ^ 1]]}: ` +
     formatPercent(utilization[arc]);
@@ -59,18 +62,18 @@ function buildUtilizationLayer(
     bundleStyles: bundles.map(({ members, memberCount }, bundle) =>
       getBundleStyle(utilization.slice(2 * bundle, 2 * bundle + 2), members, memberCount),
     ),
-    siteStyles: states.map((state, site) => ({
+    routerStyles: states.map((state, router) => ({
       color:
         state !== "plan"
           ? STATE_COLORS[state]
-          : isDrained(site)
+          : isDrained(router)
             ? MAP_BACKGROUND_COLOR
             : SITE_COLOR,
-      isDrained: isDrained(site),
-      isAlert: state !== "plan" || isDrained(site),
+      isDrained: isDrained(router),
+      isAlert: state !== "plan" || isDrained(router),
     })),
     legend: [...UTILIZATION_BANDS, ...Object.values(BUNDLE_STYLES), ...SITE_LEGEND],
-    describeSite: (site) => `${states[site]}${isDrained(site) ? ", drained" : ""}`,
+    describeRouter: (router) => `${states[router]}${isDrained(router) ? ", drained" : ""}`,
     describeBundle: (bundle) =>
       [
         describeArc(2 * bundle),
@@ -84,18 +87,18 @@ function buildUtilizationLayer(
 }
 
 function buildPeakLayer(layout, report) {
-  const bundleSites = listBundleSites(layout);
-  const peaks = bundleSites.map(() => null);
+  const bundleRouters = listBundleRouters(layout);
+  const peaks = bundleRouters.map(() => null);
   layout.link_bundle.forEach((bundle, link) => {
     peaks[bundle] = report.link_peak_utilization[link];
   });
   return {
     bundleStyles: peaks.map(getUtilizationStyle),
-    siteStyles: layout.site_names.map(() => ({ color: SITE_COLOR })),
+    routerStyles: layout.router_names.map(() => ({ color: SITE_COLOR })),
     legend: UTILIZATION_BANDS,
-    describeSite: (site) => `slice ${layout.site_slice[site]}`,
+    describeRouter: (router) => `slice ${layout.router_slice[router]}`,
     describeBundle: (bundle) => {
-      const names = bundleSites[bundle].map((site) => layout.site_names[site]);
+      const names = bundleRouters[bundle].map((router) => layout.router_names[router]);
       return `${names.join(" ↔ ")}: peak ${formatPercent(peaks[bundle])}`;
     },
   };
@@ -104,44 +107,64 @@ function buildPeakLayer(layout, report) {
 function buildSliceLayer(layout, overview) {
   return {
     ...buildUtilizationLayer(layout, overview),
-    bundleStyles: listBundleSites(layout).map((sites) => {
-      const [first, second] = sites.map((site) => layout.site_slice[site]);
+    bundleStyles: listBundleRouters(layout).map((routers) => {
+      const [first, second] = routers.map((router) => layout.router_slice[router]);
       return first === second ? { color: getSliceColor(first), emphasis: 2 } : CROSS_SLICE_STYLE;
     }),
-    siteStyles: layout.site_slice.map((slice) => ({ color: getSliceColor(slice) })),
+    routerStyles: layout.router_slice.map((slice) => ({ color: getSliceColor(slice) })),
     legend: overview.status.slices.map(({ slice }) => ({
       label: `slice ${slice}`,
       color: getSliceColor(slice),
     })),
-    describeSite: (site) => `slice ${layout.site_slice[site]}`,
+    describeRouter: (router) => `slice ${layout.router_slice[router]}`,
   };
 }
 
-function describeMapTarget(layout, layer, { site, bundle }) {
-  if (site === undefined) return layer.describeBundle(bundle);
-  return `${layout.site_names[site]}: ${layer.describeSite(site)}`;
+function describeMapTarget(layout, layer, { name, routers, bundles }) {
+  const rows = bundles
+    ? bundles.map(layer.describeBundle)
+    : routers.map((router) => `${layout.router_names[router]}: ${layer.describeRouter(router)}`);
+  if (rows.length > MAX_TOOLTIP_ROW_COUNT)
+    rows.splice(MAX_TOOLTIP_ROW_COUNT, Infinity, `and ${rows.length - MAX_TOOLTIP_ROW_COUNT} more`);
+  return [...(routers?.length > 1 ? [name] : []), ...rows].join("\n");
 }
 
-function listHighlightedPaths(layout, { show, site: names, slice }, view) {
-  const findSites = (siteNames) => siteNames.map((name) => layout.site_names.indexOf(name));
-  const sites = findSites(names);
-  if (!show || sites.includes(-1)) return [];
-  if (show === "demand") {
-    const paths = (view?.paths ?? []).map((path) => ({
-      sites: findSites(path.sites),
-      split: path.split,
-    }));
-    return [...sites.map((site) => ({ sites: [site] })), ...paths];
+/** Return the sites that the map opens to their routers, and the paths that it highlights. */
+function describeSelection(layout, { show, site: names, slice }, view) {
+  const findRouters = (routerNames) => routerNames.map((name) => layout.router_names.indexOf(name));
+  const listBundles = (isSelected, style) =>
+    listBundleRouters(layout)
+      .filter(isSelected)
+      .map((routers) => ({ routers, ...style }));
+  if (show === "slice") {
+    const isInside = (ends) => ends.every((end) => layout.router_slice[end] === slice);
+    return { openSites: [], paths: listBundles(isInside) };
   }
-  const isSelected = (ends) =>
-    show === "router"
-      ? ends.includes(sites[0])
-      : ends.every((end) =>
-          show === "slice" ? layout.site_slice[end] === slice : sites.includes(end),
-        );
-  return listBundleSites(layout)
-    .filter(isSelected)
-    .map((ends) => ({ sites: ends, ...(show === "link" && { split: 1 }) }));
+  const routers =
+    show === "site"
+      ? listSiteRouters(layout, layout.site_names.indexOf(names[0]))
+      : findRouters(show === "demand" ? names.slice(0, 1) : names);
+  if (!show || routers.includes(-1)) return { openSites: [], paths: [] };
+  const openSites = routers.map((router) => layout.router_site[router]);
+  const isSelected = (router) => routers.includes(router);
+  if (show === "link")
+    return { openSites, paths: listBundles((ends) => ends.every(isSelected), { split: 1 }) };
+  if (show !== "demand") return { openSites, paths: listBundles((ends) => ends.some(isSelected)) };
+  const ends = [...routers, ...listSiteRouters(layout, layout.site_names.indexOf(names[1]))];
+  const paths = (view?.paths ?? []).map(({ sites, split }) => ({
+    routers: findRouters(sites),
+    split,
+  }));
+  return { openSites, paths: [...ends.map((router) => ({ routers: [router] })), ...paths] };
+}
+
+/** A line of several bundles opens the one that it is drawn for, in its busier direction. */
+function selectMapTarget(layout, utilization, { site, routers, bundles }) {
+  if (routers?.length > 1) return selectSite(layout, site);
+  if (routers) return selectSubject("router", layout.router_names[routers[0]]);
+  const arc = 2 * bundles[0] + Number(utilization[2 * bundles[0] + 1] > utilization[2 * bundles[0]]);
+  const names = [arc, arc ^ 1].map((each) => layout.router_names[layout.arc_tail[each]]);
+  return selectSubject("link", ...names);
 }
 
 function NetworkPanel({
@@ -164,17 +187,12 @@ function NetworkPanel({
   const scene = useMemo(
     () => ({
       ...layerBuilders[layerName](),
-      paths: listHighlightedPaths(layout, route, detail?.view),
+      ...describeSelection(layout, route, detail?.view),
     }),
     [layout, layerName, selectionKey, overview.status.time],
   );
-  const onSelect = ({ site, bundle }) => {
-    const sites = site === undefined ? listBundleSites(layout)[bundle] : [site];
-    if (overview.arc_utilization[2 * bundle + 1] > overview.arc_utilization[2 * bundle])
-      sites.reverse();
-    const names = sites.map((index) => layout.site_names[index]);
-    changeRoute(selectSubject(site === undefined ? "link" : "router", ...names));
-  };
+  const onSelect = (target) =>
+    changeRoute(selectMapTarget(layout, overview.arc_utilization, target));
   const controls = html`
     <div class="buttons" role="group" aria-label="Colour by">
       ${Object.keys(layerBuilders).map(

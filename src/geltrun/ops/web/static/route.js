@@ -49,6 +49,14 @@ const selectCycle = (cycle) => ({ ...LATEST, cycle });
 const selectSubject = (show, ...site) => ({ ...NO_SELECTION, show, site });
 const selectSlice = (slice) => ({ ...NO_SELECTION, show: "slice", slice });
 
+/** A site with one router stands for that router. */
+function selectSite(layout, site) {
+  const routers = listSiteRouters(layout, site);
+  return routers.length === 1
+    ? selectSubject("router", layout.router_names[routers[0]])
+    : selectSubject("site", layout.site_names[site]);
+}
+
 function RouteLink({ changes, children, ...attributes }) {
   const onClick = (event) => {
     if (event.ctrlKey || event.metaKey || event.shiftKey) return;

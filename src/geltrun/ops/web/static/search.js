@@ -6,8 +6,13 @@ const MAX_QUERY_LENGTH = 200;
 const ASCII_LETTERS = {
   Ł: "L", Ø: "O", Đ: "D", Ð: "D", Ħ: "H", Æ: "AE", Œ: "OE", Þ: "TH", ẞ: "SS",
 };
-const SUBJECT_LABELS = { router: "site", link: "link", demand: "demand", slice: "slice" };
-const SUBJECT_WORDS = { SITE: "router", ROUTER: "router", LINK: "link", DEMAND: "demand" };
+const SUBJECT_WORDS = {
+  SITE: ["site", "router"], ROUTER: ["router"], LINK: ["link"], DEMAND: ["demand"],
+};
+
+/** Without routers.csv, the page calls a router its site. */
+const getSubjectLabel = (layout, subject) =>
+  subject === "router" && !layout.has_routers ? "site" : subject;
 
 function splitWords(text) {
   const letters = [...text.toUpperCase().normalize("NFKD")];
@@ -28,20 +33,27 @@ function selectMatches(matches, words) {
 function findMatches(layout, query, rowCount) {
   const words = splitWords(query);
   const matches = matchWords(layout, words, rowCount);
-  const subject = SUBJECT_WORDS[words[0]];
-  if (matches.length || !subject) return matches;
-  return matchWords(layout, words.slice(1), rowCount).filter((match) => match.subject === subject);
+  const subjects = SUBJECT_WORDS[words[0]];
+  if (matches.length || !subjects) return matches;
+  return matchWords(layout, words.slice(1), rowCount).filter(({ subject }) =>
+    subjects.includes(subject),
+  );
 }
 
 function matchWords(layout, words, rowCount) {
-  const { named_matches: namedMatches, site_names: names, arc_tail: arcTail } = layout;
+  const { named_matches: namedMatches, router_names: names, arc_tail: arcTail } = layout;
   const sites = namedMatches.filter((match) => match.alias == null);
   const aliases = namedMatches.filter((match) => match.alias);
-  const arcs = new Set(arcTail.map((site, arc) => `${names[site]}\n${names[arcTail[arc ^ 1]]}`));
-  function* listPairs(subject) {
+  const routers = sites.filter((match) => match.subject === "router");
+  const targetSites = layout.site_names.map((name) => ({ sites: [name] }));
+  const ownSites = new Map(
+    names.map((name, router) => [name, layout.site_names[layout.router_site[router]]]),
+  );
+  const arcs = new Set(arcTail.map((tail, arc) => `${names[tail]}\n${names[arcTail[arc ^ 1]]}`));
+  function* listPairs(subject, allTargets) {
     for (let index = words.length; index > 0; index--) {
-      const targets = selectMatches(sites, words.slice(index));
-      for (const a of selectMatches(sites, words.slice(0, index))) {
+      const targets = selectMatches(allTargets, words.slice(index));
+      for (const a of selectMatches(routers, words.slice(0, index))) {
         for (const b of targets) if (a !== b) yield { subject, sites: [...a.sites, ...b.sites] };
       }
     }
@@ -49,8 +61,8 @@ function matchWords(layout, words, rowCount) {
   const matches = [
     selectMatches(sites, words).values(),
     selectMatches(aliases, words).values(),
-    listPairs("link").filter((match) => arcs.has(match.sites.join("\n"))),
-    listPairs("demand"),
+    listPairs("link", routers).filter((match) => arcs.has(match.sites.join("\n"))),
+    listPairs("demand", targetSites).filter(({ sites: [a, b] }) => ownSites.get(a) !== b),
   ].flatMap((group) => [...group.take(rowCount)]);
   return [...new Map(matches.map((match) => [JSON.stringify(match), match])).values()];
 }
@@ -80,7 +92,8 @@ function Search({ layout }) {
   const renderMatch = (match, row) => html`
     <li id="match-${row}" role="option" aria-selected=${row === index}
       onClick=${() => openMatch(match)}>
-      <small>${SUBJECT_LABELS[match.subject]}</small> ${match.slice ?? match.sites.join(" → ")}
+      <small>${getSubjectLabel(layout, match.subject)}</small>${" "}
+      ${match.slice ?? match.sites.join(" → ")}
       ${match.alias && ` (${match.alias})`}
     </li>`;
   return html`

@@ -6,7 +6,15 @@ const LINK_FIELDS = ["bottleneck", "limiting_link"];
 
 const formatFieldName = (name) => formatName(name.replace(UNIT_SUFFIX, ""));
 
-/** Each site leads to its router, and each arrow to its link. */
+const LayoutContext = preact.createContext();
+
+function SiteLink({ name }) {
+  const layout = useContext(LayoutContext);
+  const changes = selectSite(layout, layout.site_names.indexOf(name));
+  return html`<${RouteLink} changes=${changes}>${name}<//>`;
+}
+
+/** Each name leads to its router, and each arrow to its link. */
 function Path({ sites }) {
   return sites.map((site, hop) => {
     const pair = sites.slice(hop - 1, hop + 1);
@@ -23,8 +31,9 @@ function Path({ sites }) {
 
 function renderField(name, value) {
   if (value == null) return name === "rate_limit_gbps" ? "no limit" : UNKNOWN;
-  if (["source", "target"].includes(name))
+  if (name === "source" || name === "router")
     return html`<${SubjectLink} show="router" sites=${[value]} />`;
+  if (name === "site" || name === "target") return html`<${SiteLink} name=${value} />`;
   if (LINK_FIELDS.includes(name)) return html`<${SubjectLink} show="link" sites=${value} />`;
   if (name === "sites") return html`<${Path} sites=${value} />`;
   if (name === "slice") return html`<${SliceLink} slice=${value} />`;
@@ -63,7 +72,8 @@ function ViewTable({ rows }) {
 /** The scalar fields, and then a table for each list of rows. */
 function View({ view }) {
   const isTable = ([, value]) => Array.isArray(value) && typeof value[0] === "object";
-  const scalars = Object.entries(view).filter((field) => !isTable(field) && field[0] !== "classes");
+  const isOmitted = { classes: true, router: view.router == null };
+  const scalars = Object.entries(view).filter((field) => !isTable(field) && !isOmitted[field[0]]);
   const renderScalar = ([name, value]) => html`
     <div class=${name}><dt>${formatFieldName(name)}</dt><dd>${renderField(name, value)}</dd></div>`;
   return html`
