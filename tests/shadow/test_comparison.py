@@ -14,6 +14,7 @@ from geltrun.shadow.comparison import Comparison, Outcome, PeakLoad, compare_rou
 from geltrun.shadow.report import summarize_rows
 from geltrun.shadow.shortest_path import ShortestPathRouting
 from geltrun.solver.paths import find_shortest_paths
+from tests.triangle_network import write_router_triangle
 
 # A reaches D through B, with 100 Gbps, and through C, with 40 Gbps. E has no link.
 DIAMOND = Topology(
@@ -100,3 +101,14 @@ def test_forwarding_like_the_baseline_has_its_figures_after_drains():
     figures = summarize_rows([row], ClusterSettings())
     for routing in figures.geltrun, figures.shortest_path:
         assert (routing.max_utilization, routing.latency_stretch) == pytest.approx((0.9, 1))
+
+
+def test_the_baseline_delivers_at_the_nearest_router_of_a_site(tmp_path):
+    topology = write_router_triangle(tmp_path)
+    offered_gbps = np.zeros((1, 5, 3))
+    sources = list(map(topology.get_router_index, ("a1", "a2", "c")))
+    offered_gbps[0, sources, topology.get_site_index("B")] = 70
+    delivered_gbps, load_gbps = ShortestPathRouting(topology, (), ()).route_traffic(offered_gbps)
+    assert delivered_gbps == pytest.approx([170])
+    loads = {topology.get_arc_routers(arc): load_gbps[arc] for arc in np.flatnonzero(load_gbps)}
+    assert loads == pytest.approx({("a1", "b1"): 140, ("a2", "a1"): 70, ("c", "b2"): 70})

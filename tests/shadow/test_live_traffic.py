@@ -12,7 +12,7 @@ SETTINGS, POLL_S = ClusterSettings(epoch_s=0.0), 30.0
 
 def estimate_traffic(polled_rates):
     """Each of ``polled_rates`` maps pairs to Gbps. Return the last estimate and the traffic."""
-    traffic = LiveTraffic((4, 4), SETTINGS, POLL_S)
+    traffic = LiveTraffic((4, 4), DEPLOYMENT.network.topology, SETTINGS, POLL_S)
     estimator = Estimator(DEPLOYMENT.build_controller_config(0), SETTINGS.interval_s)
     for index, rates in enumerate(polled_rates, 1):
         rate_gbps, cycle = np.full((4, 4), np.nan), SETTINGS.get_cycle(index * POLL_S)

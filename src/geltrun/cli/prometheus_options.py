@@ -74,7 +74,12 @@ def build_traffic_source(
     sum_labels, replica_labels = set(arguments.sum_label), set(arguments.replica_label)
     if conflicts := sorted(replica_labels & {*labels, *sum_labels}):
         raise InputError(f"--replica-label {conflicts[0]} names a label whose series add up")
-    site_index = index_names(identifiers.addresses if identifiers else ())
+    site_index = {
+        name: int(topology.router_site[router])
+        for names in (identifiers.router_addresses if identifiers else (), topology.router_names)
+        for name, router in index_names(names).items()
+    }
+    site_index |= index_names(identifiers.addresses if identifiers else ())
     site_index |= index_names(topology.site_names)
     if arguments.site_labels:
         site_index |= _read_site_labels(arguments.site_labels, topology)
@@ -93,7 +98,9 @@ def build_traffic_source(
     mapping = LabelMapping(
         *labels, topology.site_count, site_index, class_index, max_gbps, *declared
     )
-    return TrafficSource(query, mapping, poll_s, cache_s=cache_s)
+    return TrafficSource(
+        query, mapping, poll_s, cache_s=cache_s, router_count=topology.router_count
+    )
 
 
 def _parse_header(text: str) -> tuple[str, str]:

@@ -159,9 +159,6 @@ def prepare_run(
             f"--cycles is {cycle_count}, but traffic.npz has only {scenario.traffic.row_count} "
             f"rows, which last {scenario.cycle_count} cycles"
         )
-    for option in "gnmi_reads", "gobgp_port", "identifiers":
-        if getattr(arguments, option):
-            scenario.topology.check_one_router_per_site("--" + option.replace("_", "-"))
     identifier_path = arguments.identifiers
     identifiers = identifier_path and import_identifiers(identifier_path, scenario.topology)
     lock = OutputLock(directory, input_paths)

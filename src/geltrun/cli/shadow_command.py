@@ -72,10 +72,12 @@ def run_command(arguments: argparse.Namespace) -> None:
         raise InputError(f"{directory.root} is neither empty nor a shadow cluster; choose another")
     if arguments.gobgp_port and not arguments.identifiers:
         raise InputError("--gobgp-port requires --identifiers, the network's addresses and SIDs")
-    arguments.one_router_per_site = True
+    paths = _list_deployments(directory, arguments.deployment)
+    deployed_topologies = [read_network(path).topology for path in paths]
+    if paths and not any(each.has_routers for each in deployed_topologies):
+        arguments.one_router_per_site = True  # as when it was provisioned
     topology = import_topology(arguments.topology, build_topology_options(arguments))
-    topology.check_one_router_per_site("geltrun shadow")
-    topology = _align_topology(topology, directory, arguments.deployment)
+    topology = _align_topology(topology, deployed_topologies)
     identifiers = arguments.identifiers and import_identifiers(arguments.identifiers, topology)
     with hold_lock(directory.root / LOCK_NAME):
         is_resumed = directory.manifest_path.exists()
@@ -100,14 +102,14 @@ def run_command(arguments: argparse.Namespace) -> None:
         asyncio.run(run_until_terminated(run_cluster(directory, source.poll_s, *options)))
 
 
-def _align_topology(
-    topology: Topology, directory: RunDirectory, deployment_directory: Path | None
-) -> Topology:
-    """Return ``topology`` with the indexes of a deployment that differs only in its row order."""
-    paths = [deployment_directory] if deployment_directory else []
+def _list_deployments(directory: RunDirectory, deployment_directory: Path | None) -> list[Path]:
     if directory.manifest_path.exists():
-        paths = list(DeploymentCatalog(directory.deployment_directory).list_directories())
-    deployed_topologies = [read_network(path).topology for path in paths]
+        return list(DeploymentCatalog(directory.deployment_directory).list_directories())
+    return [deployment_directory] if deployment_directory else []
+
+
+def _align_topology(topology: Topology, deployed_topologies: list[Topology]) -> Topology:
+    """Return ``topology`` with the indexes of a deployment that differs only in its row order."""
     if not any(map(topology.is_same_network, deployed_topologies)):
         for deployed in deployed_topologies:
             with suppress(InputError):  # _check_networks refuses a topology that matches none.
@@ -180,10 +182,11 @@ def _check_resumable(
     catalog = DeploymentCatalog(directory.deployment_directory)
     paths = catalog.list_directories()
     _check_networks(arguments, topology, list(map(read_network, paths)), directory.root)
-    if (site_count := catalog.read_active_network().topology.site_count) > topology.site_count:
+    if (count := catalog.read_active_network().topology.router_count) > topology.router_count:
+        noun = "routers" if topology.has_routers else "sites"
         raise InputError(
-            f"{directory.root} runs a deployment of {site_count} sites, but {arguments.topology}"
-            f" has {topology.site_count}; pass the topology with the added sites"
+            f"{directory.root} runs a deployment of {count} {noun}, but {arguments.topology}"
+            f" has {topology.router_count}; pass the topology with the added {noun}"
         )
     cycle_s = directory.read_manifest().settings.cycle_s
     if arguments.cycle_seconds not in (None, cycle_s):

@@ -133,7 +133,9 @@ async def _serve_deployment(
             nodes = [NodeId(Role.ROUTER, site) for site in range(site_count)]
             grpc_channels = map(context.connector.open_channel, nodes)
             channels = [await stack.enter_async_context(each) for each in grpc_channels]
-            feed = GnmiReader(channels, context.settings)
+            feed = GnmiReader(
+                channels, context.settings, site_count=config.network.topology.site_count
+            )
         else:
             feed_channel = context.open_channel(NodeId(Role.REPLAYER, config.slice_index))
             feed = TelemetryClient(await stack.enter_async_context(feed_channel), site_count)

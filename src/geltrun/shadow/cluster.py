@@ -82,23 +82,23 @@ async def run_cluster(
             for node in nodes
         ]
         async with supervise_nodes(options, SUPERVISOR_NAME, write_settings, load_shadow_role):
-            cluster, site_count = Cluster.from_directory(directory), network.topology.site_count
-            await _sample_forever(cluster, site_count, poll_s, on_sample)
+            cluster, router_count = Cluster.from_directory(directory), network.topology.router_count
+            await _sample_forever(cluster, router_count, poll_s, on_sample)
 
 
 async def _sample_forever(
-    cluster: Cluster, site_count: int, poll_s: float, on_sample: OnSample
+    cluster: Cluster, router_count: int, poll_s: float, on_sample: OnSample
 ) -> None:
     """Sample a random instant of each interval: a fixed phase would miss or favor rollouts."""
     settings = cluster.manifest.settings
     await asyncio.sleep(settings.epoch_s - time.time())
     async with open_poller(cluster, None) as poller:
-        await _wait_for_start(poller, settings, site_count, min(poll_s, START_POLL_S), on_sample)
+        await _wait_for_start(poller, settings, router_count, min(poll_s, START_POLL_S), on_sample)
         while True:
             interval_end_s = time.monotonic() + poll_s
             await asyncio.sleep(random.uniform(0, poll_s))
             snapshot = await poller.poll_snapshot()
-            if error := _find_sample_error(snapshot, site_count):
+            if error := _find_sample_error(snapshot, router_count):
                 on_sample(snapshot.cycle, error)
             else:
                 on_sample(snapshot.cycle, await asyncio.to_thread(_record_sample, snapshot, poll_s))
@@ -108,7 +108,7 @@ async def _sample_forever(
 async def _wait_for_start(
     poller: Poller,
     settings: ClusterSettings,
-    site_count: int,
+    router_count: int,
     interval_s: float,
     on_sample: OnSample,
 ) -> None:
@@ -117,7 +117,7 @@ async def _wait_for_start(
     was_ready = False  # Traffic takes a moment to follow the plans and grants.
     while time.time() < deadline_s:
         snapshot = await poller.poll_snapshot()
-        if error := _find_sample_error(snapshot, site_count):
+        if error := _find_sample_error(snapshot, router_count):
             deadline_s = math.inf
             if snapshot.time_s >= report_at_s:
                 on_sample(snapshot.cycle, error)
@@ -136,11 +136,12 @@ def _is_ready(router: RouterSnapshot) -> bool:
     return router.has_lease and (has_grants or router.share_mode is not ShareMode.DYNAMIC)
 
 
-def _find_sample_error(snapshot: Snapshot, site_count: int) -> str | None:
+def _find_sample_error(snapshot: Snapshot, router_count: int) -> str | None:
     """The traffic is unknown without a router or a replayer. A controller's failure counts."""
-    if (migrated_count := snapshot.topology.site_count) != site_count:
+    if (migrated_count := snapshot.topology.router_count) != router_count:
+        noun = "routers" if snapshot.topology.has_routers else "sites"
         return (
-            f"the deployment has {migrated_count} sites, not {site_count}; "
+            f"the deployment has {migrated_count} {noun}, not {router_count}; "
             "start `geltrun shadow` again with its topology"
         )
     errors = snapshot.node_errors.items()

@@ -1,4 +1,4 @@
-"""The sites that a shadow cluster runs: those of the topology with which it was last started."""
+"""The routers that a shadow cluster runs: those of the topology with which it was last started."""
 
 from geltrun.model.deployment import Network
 from geltrun.shadow.prometheus.source import TrafficSource
@@ -8,7 +8,8 @@ from geltrun.storage.selection import DeploymentCatalog
 
 
 def read_emulated_network(directory: RunDirectory) -> Network:
-    """The command has checked that some deployment has the traffic source's sites."""
-    site_count = read_json(directory.traffic_source_path, TrafficSource).mapping.site_count
+    """The command has checked that some deployment has the traffic source's routers."""
+    source = read_json(directory.traffic_source_path, TrafficSource)
+    count = source.router_count or source.mapping.site_count
     paths = DeploymentCatalog(directory.deployment_directory).list_directories()
-    return next(each for each in map(read_network, paths) if each.topology.site_count == site_count)
+    return next(each for each in map(read_network, paths) if each.topology.router_count == count)

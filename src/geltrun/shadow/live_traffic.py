@@ -9,7 +9,9 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import TrafficClass
 from geltrun.model.flows import SiteConditions, TrafficReading
+from geltrun.model.ingress import compute_ingress_fractions
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.topology import Topology
 from geltrun.model.traffic import BYTES_PER_GIGABIT, CounterReads
 from geltrun.shadow.prometheus.matrix import build_demands
 
@@ -19,17 +21,30 @@ MAX_READINGS_PER_POLL = 90  # bounds the size of one SiteConditions message
 
 
 class LiveTraffic:
-    """Arrays are [source, target] or [source, class, target]."""
+    """Arrays are [source, target] or [source, class, target].
 
-    def __init__(self, shape: tuple[int, ...], settings: ClusterSettings, poll_s: float) -> None:
+    Measurements are between sites. Counters and conditions are of routers, each of which has its
+    ``ingress_fraction`` of its site's traffic.
+    """
+
+    def __init__(
+        self, shape: tuple[int, ...], topology: Topology, settings: ClusterSettings, poll_s: float
+    ) -> None:
         self._settings = settings
+        self._router_site = topology.router_site
+        self.ingress_fraction = compute_ingress_fractions(topology)  # [router]
         self._poll_s = poll_s
         self.polled_at_s = -math.inf
         self.offered_gbps: FloatArray = np.zeros(shape)
         self.held_gbps: FloatArray = np.zeros(shape)  # the part that no counter confirms
         self._measured_at_s = np.full(shape, -math.inf)
-        self._byte_count = np.zeros(shape, np.uint64)  # over scenario seconds
+        self._byte_count = np.zeros_like(self.router_gbps, np.uint64)  # over scenario seconds
         self._reads = deque[CounterReads](maxlen=2)
+
+    @property
+    def router_gbps(self) -> FloatArray:
+        """``offered_gbps`` by ingress router."""
+        return np.asarray((self.offered_gbps[self._router_site].T * self.ingress_fraction).T)
 
     @property
     def held_pair_count(self) -> int:
@@ -45,7 +60,7 @@ class LiveTraffic:
         self.offered_gbps = np.where(is_measured, rate_gbps, self.offered_gbps * is_recent)
         self.held_gbps = np.where(is_measured, held_gbps, self.offered_gbps)
         elapsed_s = (now_s - self.polled_at_s) * settings.interval_s / settings.cycle_s
-        increment = np.minimum(self.offered_gbps * elapsed_s * BYTES_PER_GIGABIT, 2.0**63)
+        increment = np.minimum(self.router_gbps * elapsed_s * BYTES_PER_GIGABIT, 2.0**63)
         self._byte_count += increment.astype(np.uint64)
         # A held pair's counter grows at its last rate, and an idle pair's does not change.
         self._append_read(np.where(self._select_read_pairs(), self.offered_gbps, np.nan), now_s)
@@ -54,9 +69,9 @@ class LiveTraffic:
         """Return the counters at the last two polls, as reads of ``cycle``."""
         return [replace(read, cycle=cycle) for read in self._reads]
 
-    def build_conditions(self, site: int) -> SiteConditions:
+    def build_conditions(self, router: int, moved_at_s: float = -math.inf) -> SiteConditions:
         """A router needs readings more often than polls arrive, so each poll is repeated."""
-        reading_gbps = self.offered_gbps[site]
+        reading_gbps = self.offered_gbps[self._router_site[router]] * self.ingress_fraction[router]
         count = min(
             math.ceil(self._poll_s / self._settings.share_reading_interval_s), MAX_READINGS_PER_POLL
         )
@@ -64,7 +79,7 @@ class LiveTraffic:
             TrafficReading(self.polled_at_s + self._poll_s * index / count, reading_gbps)
             for index in range(count)
         )
-        return SiteConditions(self.polled_at_s, self.offered_gbps[site], (), readings)
+        return SiteConditions(max(self.polled_at_s, moved_at_s), reading_gbps, (), readings)
 
     def _select_read_pairs(self) -> BoolArray:
         """A site without any series gets one counter, or its forecast would stay in force."""
@@ -76,7 +91,7 @@ class LiveTraffic:
         return is_read
 
     def _append_read(self, rate_gbps: FloatArray, time_s: float) -> None:
-        pairs, self.polled_at_s = build_demands(rate_gbps), time_s
+        pairs, self.polled_at_s = build_demands(rate_gbps[self._router_site]), time_s
         read_time_s = np.full(len(pairs.source), self._settings.to_scenario_seconds(time_s))
         values = self._byte_count[pairs.dense_index], read_time_s, pairs.traffic_class
         self._reads.append(CounterReads(0, pairs.source, pairs.target, *values))

@@ -7,16 +7,19 @@ plans then expire, as they would in a deployment without telemetry.
 import asyncio
 import logging
 import math
-from collections.abc import AsyncGenerator, Iterator, Sequence
+from collections.abc import AsyncGenerator, Iterator
 from pathlib import Path
 
 import numpy as np
 
 from geltrun.clock import node_clock
+from geltrun.lab.emulator.announcements import AnnouncementWatcher
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.events import TrafficPolled
 from geltrun.model.flows import SiteConditions
 from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import Scenario
+from geltrun.model.topology import Topology
 from geltrun.model.traffic import CounterReads
 from geltrun.node.context import NodeContext
 from geltrun.node.metrics import Metric, Sample, label_samples
@@ -42,13 +45,15 @@ async def serve_live_replayer(context: NodeContext, source_path: Path) -> None:
     source = read_json(source_path, TrafficSource)
     network = read_emulated_network(context.cluster_directory)
     sites = network.find_slice_sites(context.node.index)
-    replayer = _LiveReplayer(context, source, sites, network.topology.site_names)
+    replayer = _LiveReplayer(context, source, sites, network.topology)
     context.sample_sources.append(replayer.collect_samples)
     service = TelemetryService(context, replayer.read_counters, replayer.get_error)
     async with context.serve(service.add_to_server), asyncio.TaskGroup() as tasks:
         tasks.create_task(replayer.poll_forever())
+        tasks.create_task(replayer.watcher.run())
         for site in sites:
             tasks.create_task(replayer.stream_conditions(site))
+            tasks.create_task(replayer.follow_moves(site))
 
 
 class _LiveReplayer:
@@ -57,15 +62,20 @@ class _LiveReplayer:
         context: NodeContext,
         source: TrafficSource,
         sites: list[int],
-        site_names: Sequence[str],
+        topology: Topology,
     ) -> None:
-        self._site_names = site_names
+        self._site_names = topology.site_names
+        no_traffic = build_demands(np.zeros((0, 0))).build_series(np.zeros((0, 0)), 0.0, 1.0)
+        self.watcher = AnnouncementWatcher(
+            context, Scenario(topology, no_traffic, no_traffic), sites
+        )
+        self._moved_at_s = dict.fromkeys(sites, -math.inf)  # by router
         self._context = context
         self._source = source
         self._stored_series_count = source.series_count
         self._site_limits = SiteLimits(source, context.deployment_directory)
         self._sites = sites
-        self._traffic = LiveTraffic(source.mapping.shape, context.settings, source.poll_s)
+        self._traffic = LiveTraffic(source.mapping.shape, topology, context.settings, source.poll_s)
         self._has_polled = asyncio.Condition()
         self._series_counts: dict[str, int] = {}
         self._warnings: list[str] = []
@@ -125,15 +135,28 @@ class _LiveReplayer:
 
     async def stream_conditions(self, site: int) -> None:
         async def generate_conditions() -> AsyncGenerator[SiteConditions]:
-            sent_at_s = -math.inf
+            await self._wait_for_poll(-math.inf)
             while True:
-                await self._wait_for_poll(sent_at_s)
-                sent_at_s = self._traffic.polled_at_s
-                yield self._traffic.build_conditions(site)
+                conditions = self._traffic.build_conditions(site, self._moved_at_s[site])
+                yield conditions
+                await self._wait_for_change(site, conditions.effective_at_s)
 
         context = self._context
         async with context.open_channel(NodeId(Role.ROUTER, site)) as channel:
             await ForwardingClient(channel, context.node).stream_conditions(generate_conditions)
+
+    async def follow_moves(self, router: int) -> None:
+        """Apply each change of the router's part of its site's traffic, as after a drain."""
+        emulator, has_moved = self.watcher.emulator, self.watcher.move_events[router]
+        while emulator.has_moves:
+            now_s = self._moved_at_s[router] = node_clock.read_time()
+            fractions = emulator.timeline.get_fractions(self._context.settings.get_offset(0, now_s))
+            self._traffic.ingress_fraction[router] = fractions[router]
+            async with self._has_polled:
+                self._has_polled.notify_all()
+            await has_moved.wait()
+            has_moved.clear()
+            await asyncio.sleep(emulator.delay_s)
 
     def collect_samples(self) -> Iterator[Sample]:
         yield Sample(Metric.SHADOW_POLL_TIMESTAMP_SECONDS, max(self._traffic.polled_at_s, 0.0))
@@ -147,6 +170,12 @@ class _LiveReplayer:
     async def _wait_for_poll(self, after_s: float) -> None:
         async with self._has_polled:
             await self._has_polled.wait_for(lambda: self._traffic.polled_at_s > after_s)
+
+    async def _wait_for_change(self, router: int, after_s: float) -> None:
+        async with self._has_polled:
+            await self._has_polled.wait_for(
+                lambda: max(self._traffic.polled_at_s, self._moved_at_s[router]) > after_s
+            )
 
     def _store_series_count(self) -> None:
         """After a restart, a partial result is compared with the stored count."""
@@ -164,7 +193,8 @@ class _LiveReplayer:
                 logger.warning("%s", warning)
         self._series_counts, self._warnings = measurement.series_counts, warnings
         self._traffic.add_poll(measurement.rate_gbps, measurement.held_gbps, node_clock.read_time())
-        own_gbps = np.zeros(measurement.rate_gbps.shape, np.float32)
-        own_gbps[self._sites] = self._traffic.offered_gbps[self._sites]
+        router_gbps = self._traffic.router_gbps
+        own_gbps = np.zeros(router_gbps.shape, np.float32)
+        own_gbps[self._sites] = router_gbps[self._sites]
         demands = build_demands(np.where(own_gbps > 0, own_gbps, np.nan))
         self._context.event_log.append(TrafficPolled(self._traffic.polled_at_s, demands))

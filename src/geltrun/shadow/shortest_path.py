@@ -1,8 +1,9 @@
 """Shortest-path routing as an IGP does it, with latency as the metric.
 
 Each router divides the traffic to a target equally over its next hops of least cost (ECMP). There
-is no rate limit: a link drops its excess, lowest class first. A *state* is ``site * site_count +
-target``, and a *hop* is an arc that is a next hop of one state.
+is no rate limit: a link drops its excess, lowest class first. A target is a site, whose routers
+share an anycast address. A *state* is ``router * site_count + target``, and a *hop* is an arc that
+is a next hop of one state.
 """
 
 from collections.abc import Collection
@@ -24,16 +25,16 @@ class ShortestPathRouting:
     def __init__(
         self, topology: Topology, unused_links: Collection[int], drained_sites: Collection[int]
     ) -> None:
-        site_count, tail, head = topology.router_count, topology.arc_tail, topology.arc_head
+        site_count, tail, head = topology.site_count, topology.arc_tail, topology.arc_head
         self.capacity_gbps = topology.compute_arc_capacity(unused_links)
         self.latency_ms = topology.compute_arc_latency(unused_links)
         latency_ms = np.where(self.capacity_gbps > 0, self.latency_ms, np.inf)
         metric = np.maximum(np.round(latency_ms * METRIC_UNITS_PER_MS), 1.0)
         is_drained = np.isin(tail, list(drained_sites))
         metric += DRAINED_SITE_METRIC * is_drained
-        source, target = np.indices((site_count, site_count)).reshape(2, -1)
+        source, target = np.indices((topology.router_count, site_count)).reshape(2, -1)
         path_ms, cost = (  # [source, target]
-            compute_distances(topology, weight, source, target).reshape(site_count, -1)
+            compute_distances(topology, weight, source, target).reshape(-1, site_count)
             for weight in (latency_ms + DRAINED_SITE_LATENCY_MS * is_drained, metric)
         )
         # Of the paths that this routing takes; 0 without one.
@@ -42,12 +43,13 @@ class ShortestPathRouting:
         self._hop_arc, hop_target = np.nonzero(is_hop)
         self._hop_state = tail[self._hop_arc] * site_count + hop_target
         self._next_state = head[self._hop_arc] * site_count + hop_target
+        self._final_state = np.arange(topology.router_count) * site_count + topology.router_site
         self._hop_split = 1 / np.bincount(self._hop_state)[self._hop_state]
 
     def route_traffic(self, offered_gbps: FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return the delivered Gbps by class, and the Gbps that arrive at each arc.
 
-        ``offered_gbps`` is [class, source, target].
+        ``offered_gbps`` is [class, source router, target site].
         """
 
         def forward_classes(pass_fraction: FloatArray, arriving_gbps: FloatArray) -> None:
@@ -67,5 +69,5 @@ class ShortestPathRouting:
             arriving_gbps += sum_by_index(self._hop_arc, hop_gbps, len(arriving_gbps))
             passed_gbps = hop_gbps * pass_fraction[self._hop_arc]
             state_gbps = sum_by_index(self._next_state, passed_gbps, len(state_gbps))
-            delivered_gbps += float(state_gbps.reshape(offered_gbps.shape).trace())
+            delivered_gbps += float(state_gbps[self._final_state].sum())
         return delivered_gbps

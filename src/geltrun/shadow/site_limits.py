@@ -19,8 +19,8 @@ MAX_SITE_UTILIZATION = 1.25
 
 def compute_site_limits(topology: Topology) -> FloatArray:
     """Return the Gbps by site."""
-    arc_gbps = MAX_SITE_UTILIZATION * topology.compute_arc_capacity()
-    return sum_by_index(topology.arc_tail, arc_gbps, topology.router_count)
+    arc_gbps = MAX_SITE_UTILIZATION * topology.compute_arc_capacity() * topology.is_long_haul
+    return sum_by_index(topology.router_site[topology.arc_tail], arc_gbps, topology.site_count)
 
 
 class SiteLimits:

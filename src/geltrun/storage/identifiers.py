@@ -11,7 +11,7 @@ import numpy as np
 from geltrun.model.arrays import IntArray
 from geltrun.model.codec import decode_value, encode_value
 from geltrun.model.errors import InputError
-from geltrun.model.segments import DERIVED_IDENTIFIERS, NO_LABEL, Identifiers
+from geltrun.model.segments import NO_LABEL, Identifiers, derive_identifiers
 from geltrun.model.topology import Topology
 from geltrun.storage.files import read_file, replace_file
 from geltrun.storage.run_directory import RunDirectory
@@ -23,7 +23,8 @@ class IdentifierTables:
     colors: tuple[int, ...]  # [class]
     adjacency_sids: IntArray  # rows of (tail, head, label); the bundle may not exist yet
     binding_sids: IntArray  # rows of (headend, endpoint, class, label)
-    format_version: Literal[1] = 1
+    router_addresses: tuple[str, ...] = ()  # [router]; empty without routers.csv, as in version 1
+    format_version: Literal[1, 2] = 2
 
 
 def write_identifiers(directory: RunDirectory, tables: IdentifierTables | None) -> None:
@@ -39,7 +40,7 @@ def read_identifiers(
 ) -> Identifiers:
     """Return the identifiers for ``topology``, with the binding SIDs of ``headends``."""
     if not directory.identifier_path.exists():
-        return DERIVED_IDENTIFIERS
+        return derive_identifiers(topology)
     try:
         tables = decode_value(read_file(directory.identifier_path), IdentifierTables)
     except (msgspec.DecodeError, ValueError, TypeError) as error:
@@ -52,4 +53,5 @@ def read_identifiers(
         tuple(map(IPv4Address, tables.addresses)),
         np.array([labels.get(arc, NO_LABEL) for arc in arcs], np.int64),
         {(headend, endpoint, each): label for headend, endpoint, each, label in rows},
+        tuple(map(IPv4Address, tables.router_addresses)) or None,
     )

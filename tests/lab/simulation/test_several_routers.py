@@ -13,7 +13,8 @@ from scipy.optimize import linprog
 from checking.siblings import SiblingSchedule
 from geltrun.lab.generator.network import NetworkShape
 from geltrun.lab.generator.presets import Preset, generate_scenario
-from geltrun.model.events import IngressChanged, PlanAccepted
+from geltrun.model.events import DemandEstimated, IngressChanged, PlanAccepted
+from geltrun.model.ingress import split_demands
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.ops.formats.scenario import write_scenario
 from geltrun.storage.deployment import read_network, write_deployment
@@ -246,3 +247,12 @@ def test_random_fault_schedules_keep_every_invariant(seed):
 
 def test_grants_resume_when_a_router_returns_without_its_disk_while_others_are_down():
     SiblingSchedule(117).run()
+
+
+def test_controllers_read_the_counters_of_every_router_over_gnmi(tmp_path, network):
+    command = "run", "--cycle-seconds", 10, "--gnmi-reads"
+    scenario, _ = run_scenario(network, tmp_path, [], command=command)
+    estimate = list_events(tmp_path / "output", "controller-0", DemandEstimated)[-1].demands
+    expected = split_demands(scenario.traffic.get_demands(0), scenario.topology)
+    actual_gbps, expected_gbps = (np.bincount(e.source, e.rate_gbps) for e in (estimate, expected))
+    assert actual_gbps == pytest.approx(expected_gbps, rel=0.1)

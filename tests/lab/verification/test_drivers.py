@@ -11,7 +11,10 @@ from pytest import approx
 from geltrun.lab.evaluation import report
 from geltrun.lab.evaluation.report import EvaluationOptions, check_run
 from geltrun.model import events
+from geltrun.model.deployment import Network
+from geltrun.model.plan import NO_ALLOWANCE, ForwardingKind, Routing
 from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.topology import Routers
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.log_segments import Retention
 from tests.lab.verification.test_history import (
@@ -26,7 +29,8 @@ from tests.lab.verification.test_logged_conditions import (
     log_link_failure,
     log_offered_rate,
 )
-from tests.recorded_runs import SAFE_TABLES, RecordedRun
+from tests.recorded_runs import LINKS, SAFE_TABLES, TOPOLOGY, RecordedRun, build_table
+from tests.topologies import build_topology
 
 
 @pytest.mark.parametrize("value", [math.nan, math.inf, -math.inf])
@@ -134,3 +138,32 @@ def test_an_evaluation_holds_no_rows_of_driver_traffic_in_memory(tmp_path):
             tracemalloc.stop()
 
     assert measure_array_bytes(2000) - measure_array_bytes(2) < 2000 * 8
+
+
+@pytest.mark.parametrize(("sibling_gbps", "expected_gbps"), [(7, 4 + 7 + 20), (None, 4 + 15 + 20)])
+def test_each_router_of_a_site_has_its_drivers_traffic_or_its_part_of_the_scenarios(
+    tmp_path, sibling_gbps, expected_gbps
+):
+    run = RecordedRun(tmp_path, [[30, 20]], is_simulated=False)
+    topology = replace(
+        build_topology([*LINKS, (4, 2, 400, 1), (0, 4, 400, 0)]),
+        **{name: getattr(TOPOLOGY, name) for name in ("site_names", "latitude", "longitude")},
+        routers=Routers(tuple("abcde"), np.int32([0, 1, 2, 3, 0])),
+    )
+    table = build_table(30, (4, 2, 3), topology=topology)
+    run.scenario = replace(run.scenario, topology=topology)
+    run.deployment = replace(
+        run.deployment,
+        network=Network(topology, 2, np.int32([0, 1, 1, 1, 0]), 10, 100),
+        share=np.full((2, topology.arc_count), 0.5),
+        safe_routings=(*run.deployment.safe_routings, Routing(table, NO_ALLOWANCE)),
+    )
+    run.versions.append(0)
+    run.log_router(4, events.RouterStarted(-5, True, 0, ""))
+    run.change_table(4, -5, table, ForwardingKind.SAFE)
+    for router, gbps in (0, 4), (4, sibling_gbps):
+        if gbps:
+            run.log_router(router, events.DriverStarted(-1))
+            log_offered_rate(run, router, -1, gbps)
+    [cycle] = run.compute_report(has_baselines=False).cycles
+    assert (cycle.offered_gbps, cycle.delivered_gbps) == approx((expected_gbps, expected_gbps))

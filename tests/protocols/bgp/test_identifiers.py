@@ -4,6 +4,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from geltrun.model.codec import encode_value
 from geltrun.model.errors import InputError
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import PolicyTable
@@ -12,7 +13,7 @@ from geltrun.protocols.bgp.sr_policy import decode_nlri, encode_policies
 from geltrun.protocols.gnmi.tree import build_columns
 from geltrun.storage.identifiers import read_identifiers, write_identifiers
 from geltrun.storage.run_directory import RunDirectory
-from tests.triangle_network import write_triangle
+from tests.triangle_network import write_router_triangle, write_triangle
 
 # From A, directly to B and to C.
 TABLE = PolicyTable.from_flows(np.int32([1, 2]), PathSet.from_lists([[[0]], [[2]]]), np.ones(2))
@@ -57,3 +58,47 @@ def test_an_inconsistent_file_is_refused(tmp_path, name, text, message):
     (tmp_path / f"{name}.csv").write_text(text.replace(" ", "\n"))
     with pytest.raises(InputError, match=message):
         import_identifiers(tmp_path, topology)
+
+
+def test_a_policy_ends_at_the_anycast_address_of_its_site(tmp_path):
+    topology = write_router_triangle(tmp_path)
+    write_identifiers(RunDirectory(tmp_path), import_identifiers(tmp_path, topology))
+    headend = topology.get_router_index("a2")
+    identifiers = read_identifiers(RunDirectory(tmp_path), topology, [headend])
+    hops = [("a2", "a1"), ("a1", "b1")], [("a2", "c"), ("c", "b2")]
+    paths = PathSet.from_lists([[[topology.find_arc(*hop) for hop in path] for path in hops]])
+    table = PolicyTable.from_flows(np.int32([topology.get_site_index("B")]), paths, np.ones(2))
+    [(nlri, sub_tlvs)] = encode_policies(headend, table, identifiers).items()
+    assert nlri.endswith(bytes([192, 0, 2, 2]))
+    assert sub_tlvs.startswith(bytes.fromhex("0d 06 00 00 03a9a000"))  # binding SID 15002
+    assert str(identifiers.get_router_address(headend)) == "192.0.2.12"
+
+
+def test_derived_addresses_of_sites_and_routers_are_distinct(tmp_path):
+    identifiers = read_identifiers(RunDirectory(tmp_path), write_router_triangle(tmp_path))
+    addresses = {*map(identifiers.get_address, range(3))}
+    assert len(addresses | {*map(identifiers.get_router_address, range(5))}) == 8
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "message"),
+    [
+        ("router_addresses", "router,address a1,192.0.2.11", "no address for 'c', 'b1'"),
+        ("router_addresses", "router,address a1,192.0.2.1", "row 2.*anycast address of 'A'"),
+        ("router_addresses", "router,address A,192.0.2.9", "row 2.*a router of the topology"),
+        ("binding_sids", "source,target,sid a1,b1,99", "row 2.*a site of the topology"),
+    ],
+)
+def test_an_inconsistent_file_of_routers_is_refused(tmp_path, name, text, message):
+    topology = write_router_triangle(tmp_path)
+    (tmp_path / f"{name}.csv").write_text(text.replace(" ", "\n"))
+    with pytest.raises(InputError, match=message):
+        import_identifiers(tmp_path, topology)
+
+
+def test_a_stored_file_of_version_1_opens(tmp_path):
+    topology, directory = write_triangle(tmp_path), RunDirectory(tmp_path)
+    fields = vars(import_identifiers(tmp_path, topology)) | {"format_version": 1}
+    del fields["router_addresses"]
+    directory.identifier_path.write_bytes(encode_value(fields))
+    assert str(read_identifiers(directory, topology).get_router_address(1)) == "192.0.2.2"

@@ -75,7 +75,9 @@ def compute_loss_to_shares(scenario, settings):
 
 
 def test_training_reduces_the_mean_loss_under_heavy_drift():
-    scenarios = [generate_scenario("small", seed, 1, 1.3, drift=HEAVY_DRIFT) for seed in range(1, 7)]
+    scenarios = [
+        generate_scenario("small", seed, 1, 1.3, drift=HEAVY_DRIFT) for seed in range(1, 7)
+    ]
     untrained_gbps, trained_gbps = (
         sum(compute_loss_to_shares(scenario, settings) for scenario in scenarios)
         for settings in (ProvisionSettings(3, training_sample_count=0), ProvisionSettings(3))

@@ -4,6 +4,7 @@ from collections.abc import Hashable, Iterable
 from contextlib import suppress
 from ipaddress import IPv4Interface
 from pathlib import Path
+from typing import Literal
 
 import numpy as np
 
@@ -18,32 +19,47 @@ from geltrun.ops.formats.topology_csv import index_names
 from geltrun.storage.identifiers import IdentifierTables
 
 FILE_NAMES = ("addresses.csv", "colors.csv", "adjacency_sids.csv", "binding_sids.csv")
+ROUTER_ADDRESS_FILE_NAME = "router_addresses.csv"
 
 
 def import_identifiers(directory: Path, topology: Topology) -> IdentifierTables:
-    """Raise ``InputError`` unless each site has an address, and each usable arc a SID."""
+    """Raise ``InputError`` unless each site and router has an address, and each arc a SID."""
     address_path, color_path, adjacency_path, binding_path = map(directory.joinpath, FILE_NAMES)
-    labels: set[Hashable] = set()  # (site, label): both kinds of SID share a router's label space
-    addresses = _read_addresses(address_path, topology)
+    labels: set[Hashable] = set()  # (router, label): both kinds of SID share a router's label space
+    owners: dict[str, int] = {}  # the site of each address
+    addresses = _read_addresses(address_path, "site", topology, owners)
+    router_addresses: tuple[str, ...] = ()
+    if topology.has_routers:
+        path = directory / ROUTER_ADDRESS_FILE_NAME
+        router_addresses = _read_addresses(path, "router", topology, owners)
     columns = "source", "target", "sid"
     adjacency_sids = _parse_sids(read_table(adjacency_path, columns), topology, labels, False)
     binding_rows = read_table(binding_path, columns) if binding_path.exists() else ()
     binding_sids = _parse_sids(binding_rows, topology, labels, True)
     _check_adjacencies(adjacency_path, adjacency_sids, topology)
     colors = _read_colors(color_path) if color_path.exists() else POLICY_COLORS
-    return IdentifierTables(addresses, colors, adjacency_sids, binding_sids)
+    return IdentifierTables(addresses, colors, adjacency_sids, binding_sids, router_addresses)
 
 
-def _read_addresses(path: Path, topology: Topology) -> tuple[str, ...]:
-    site_index, addresses, seen = index_names(topology.router_names), {}, set[Hashable]()
-    for row in read_table(path, ("site", "address")):
-        site, address = row.parse_site("site", site_index), _parse_address(row)
-        _add_unique(seen, site, row, "site", "one row per site")
-        _add_unique(seen, address, row, "address", "an address that no other site has")
-        addresses[site] = address
-    if missing := [name for name, site in site_index.items() if site not in addresses]:
+def _read_addresses(
+    path: Path, column: Literal["site", "router"], topology: Topology, owners: dict[str, int]
+) -> tuple[str, ...]:
+    """Only a site's sole router may have the site's address. ``owners`` gains those of sites."""
+    names = topology.site_names if column == "site" else topology.router_names
+    name_index, addresses, seen = index_names(names), {}, set[Hashable]()
+    for row in read_table(path, (column, "address")):
+        index = row.parse_site(column, name_index, f"a {column} of the topology")
+        addresses[index] = address = _parse_address(row)
+        _add_unique(seen, index, row, column, f"one row per {column}")
+        _add_unique(seen, address, row, "address", f"an address that no other {column} has")
+        if column == "site":
+            owners[address] = index
+        elif address in owners and topology.find_site_routers(owners[address]) != [index]:
+            site_name = topology.site_names[owners[address]]
+            raise row.build_error("address", f"another than the anycast address of {site_name!r}")
+    if missing := [name for name, index in name_index.items() if index not in addresses]:
         raise InputError(f"{path} has no address for {format_names(missing)}")
-    return tuple(addresses[site] for site in range(topology.router_count))
+    return tuple(addresses[index] for index in range(len(names)))
 
 
 def _parse_address(row: Row) -> str:
@@ -68,9 +84,13 @@ def _read_colors(path: Path) -> tuple[int, ...]:
 def _parse_sids(
     rows: Iterable[Row], topology: Topology, labels: set[Hashable], has_class: bool
 ) -> IntArray:
-    site_index, seen, values = index_names(topology.router_names), set[Hashable](), []
+    """With ``has_class`` a row is of a policy, whose target is a site."""
+    routers = index_names(topology.router_names), "a router of the topology"
+    sites = index_names(topology.site_names), "a site of the topology"
+    source = routers if topology.has_routers else sites
+    target, seen, values = sites if has_class else source, set[Hashable](), []
     for row in rows:
-        key = [row.parse_site(column, site_index) for column in ("source", "target")]
+        key = [row.parse_site("source", *source), row.parse_site("target", *target)]
         key += [_parse_class(row)] if has_class else []
         label = row.parse_integer("sid", MIN_LABEL, MAX_LABEL)
         expected = "one SID per policy" if has_class else "one SID for all links to a neighbour"

@@ -3,6 +3,7 @@
 import itertools
 import math
 from bisect import bisect_left, bisect_right
+from collections.abc import Iterator
 from dataclasses import replace
 from pathlib import Path
 
@@ -69,12 +70,16 @@ def find_driver_periods(history: History) -> dict[int, list[LogGap]]:
 def apply_driver_traffic(
     scenario: Scenario, history: History, directory: RunDirectory, spill_directory: Path
 ) -> Scenario:
-    """Return ``scenario`` with each driver's mean offered rates in the rows that it spans."""
-    site_count, settings = history.network.topology.site_count, history.manifest.settings
-    periods = find_driver_periods(history)
-    if not (sites := list(periods)) or not history.logged_cycles:
+    """Return ``scenario`` with each site's mean offered rates, as its drivers measured them.
+
+    That applies to the rows in which all routers of the site have a driver. In the others, an
+    emulated router still carries its part of the scenario's traffic.
+    """
+    topology, settings = history.network.topology, history.manifest.settings
+    periods, site_count = find_driver_periods(history), topology.site_count
+    if not periods or not history.logged_cycles:
         return scenario
-    scenario.topology.check_one_router_per_site("the evaluation of a data plane driver")
+    sites = np.unique(topology.router_site[list(periods)]).tolist()
     pairs, row_count = _list_pairs(scenario, sites, site_count), scenario.rows_per_cycle
     rows = [cycle * row_count + row for cycle in history.logged_cycles for row in range(row_count)]
     shape = rows[-1] + 1, len(pairs.source)
@@ -85,20 +90,19 @@ def apply_driver_traffic(
         rate_gbps[row, columns] = scenario.traffic.rate_gbps[scenario_row]
     starts_s = [settings.epoch_s + row * row_s for row in rows]
     for site in sites:
-        path = directory.get_event_log_path(NodeId(Role.ROUTER, site))
-        corrections = history.logs.get_router_log(site).clock_corrections
-        events = read_corrected_events(path, [OfferedRatesChanged], -math.inf, corrections)
-        readings = (event for event in events if isinstance(event, OfferedRatesChanged))
+        routers = topology.find_site_routers(site)
         own = slice(*pairs.source.searchsorted([site, site + 1]))
         own_pairs, cleared_rows = pairs.select_pairs(own), set()
-        last = OfferedRatesChanged(math.inf, np.zeros(0))
-        for reading, following in itertools.pairwise(itertools.chain(readings, [last])):
+        for reading, end_s in (
+            each for r in routers for each in _read_rates(history, directory, r)
+        ):
             offered_gbps = select_rates(reading.offered_gbps, own_pairs, site_count)
             first = max(bisect_right(starts_s, reading.time_s) - 1, 0)
-            for index in range(first, bisect_left(starts_s, following.time_s)):
+            for index in range(first, bisect_left(starts_s, end_s)):
                 row, start_s = rows[index], starts_s[index]
-                overlap_s = min(start_s + row_s, following.time_s) - max(start_s, reading.time_s)
-                if subtract_gaps(LogGap(start_s + row_s, start_s), periods[site]):
+                overlap_s = min(start_s + row_s, end_s) - max(start_s, reading.time_s)
+                span = LogGap(start_s + row_s, start_s)
+                if any(subtract_gaps(span, periods.get(router, [])) for router in routers):
                     continue
                 if row not in cleared_rows:
                     cleared_rows.add(row)
@@ -108,6 +112,19 @@ def apply_driver_traffic(
         rate_gbps, scenario.traffic.start_time_s, scenario.traffic.interval_s
     )
     return replace(scenario, traffic=traffic)
+
+
+def _read_rates(
+    history: History, directory: RunDirectory, router: int
+) -> Iterator[tuple[OfferedRatesChanged, float]]:
+    """Yield each reading of ``router`` with the time of its next one."""
+    path = directory.get_event_log_path(NodeId(Role.ROUTER, router))
+    corrections = history.logs.get_router_log(router).clock_corrections
+    events = read_corrected_events(path, [OfferedRatesChanged], -math.inf, corrections)
+    readings = (event for event in events if isinstance(event, OfferedRatesChanged))
+    last = OfferedRatesChanged(math.inf, np.zeros(0))
+    for reading, following in itertools.pairwise(itertools.chain(readings, [last])):
+        yield reading, following.time_s
 
 
 def _list_pairs(scenario: Scenario, sources: list[int], site_count: int) -> Demands:

@@ -179,7 +179,7 @@ class Announcer:
     def _encode_paths(self, site: int, table: _Announcement) -> _Paths:
         if table is _WITHDRAWAL:  # A removed site may have no address.
             return {}
-        address = self._identifiers.get_address(site)
+        address = self._identifiers.get_router_address(site)
         contents = sr_policy.encode_policies(site, table.policies, self._identifiers)
         return {
             (nlri, self._path_id): sr_policy.build_attributes(

@@ -81,9 +81,13 @@ class GnmiReader:
         channels: Sequence[grpc.aio.Channel],
         settings: ClusterSettings,
         max_timeout_s: float = READ_TIMEOUT_S,
+        site_count: int | None = None,
     ) -> None:
-        """``channels`` has one channel per site. Each connects ahead of the first read."""
-        self._routers = [_Router(channel, len(channels)) for channel in channels]
+        """``channels`` has one per router, and by default each router is a site.
+
+        Each channel connects ahead of the first read.
+        """
+        self._routers = [_Router(channel, site_count or len(channels)) for channel in channels]
         read_interval_s = MIN_READ_INTERVAL_S * settings.reaction_scale
         self._history = CounterHistory(len(channels), settings.gnmi_cache_s, read_interval_s)
         self._settings = settings

@@ -54,6 +54,7 @@ class TrafficSource:
     format_version: Literal[1, 2] = field(default=2, compare=False)
     series_count: int = field(default=0, compare=False)  # of the last usable poll
     cache_s: float | None = None  # the greatest age of a sample's value, if that is declared
+    router_count: int = field(default=0, compare=False)  # 0 in older files, for one per site
 
     @cached_property
     def _live_state(self) -> _PollState:
