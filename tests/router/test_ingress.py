@@ -1,7 +1,6 @@
 from types import SimpleNamespace
 
 import numpy as np
-import pytest
 
 from checking.siblings import build_sibling_network
 from geltrun.model.ingress import IngressState
@@ -25,7 +24,6 @@ def test_a_returning_router_attracts_no_traffic_until_it_is_granted_an_allowance
     assert compute_state(0.0) is IngressState.UNREADY
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no path transits a drained router")
 def test_a_router_whose_only_exit_is_a_drained_sibling_attracts_no_traffic():
     topology = build_sibling_network(1)[0].topology
     [(sibling, sibling_links)] = topology.find_sibling_links(0).items()

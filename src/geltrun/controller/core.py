@@ -344,7 +344,7 @@ class Controller:
         ends = self._link_state.find_silent_ends()
         self._scheduler.set_unconfirmed_links(self._link_state.select_unconfirmed_links(ends))
         self._move_ingress_traffic(database.link_state, now_s)
-        self._scheduler.set_link_state(database.link_state, now_s)
+        self._scheduler.set_link_state(database.routing_state, now_s)
         self._monitor.set_down_links(database.link_state.down_links, now_s, set(ends.values()))
         self.is_frozen = self.config.slice_index in database.intent.frozen_slices
         self._timer_at_s = now_s
@@ -392,7 +392,7 @@ class Controller:
 
     def _reuse_last_routings(self, now_s: float) -> None:
         """A frozen slice renews them. Empty routers get them while there is no usable result."""
-        link_state, last_routings = self._link_state.database.link_state, self._last_routings
+        link_state, last_routings = self._link_state.database.routing_state, self._last_routings
         kinds = {session.status and session.status.kind for session in self._sessions.values()}
         needs_interim = ForwardingKind.EMPTY in kinds and now_s > self._result_expires_at_s
         if self.is_frozen or needs_interim:
@@ -430,7 +430,7 @@ class Controller:
 
     def _open_plans(self, rollout: Rollout, is_phase_over: bool, now_s: float) -> None:
         """Withhold a result that predates a drain or a freeze. Its successor is being planned."""
-        routings, link_state = rollout.result.routings, self._link_state.database.link_state
+        routings, link_state = rollout.result.routings, self._link_state.database.routing_state
         if self.is_frozen and not routings.items() <= self._last_routings.by_site.items():
             return
         if rollout.avoids_drains(link_state) and (

@@ -8,6 +8,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Collection
 from dataclasses import dataclass
 from enum import StrEnum
+from functools import lru_cache
 
 import numpy as np
 
@@ -19,6 +20,8 @@ from geltrun.model.traffic import Demands, Pairs, TrafficSeries
 
 # Scenario seconds from a router's leaving or entering service until its part of the traffic moves.
 MOVE_DELAY_S = 1.0
+MAX_CACHED_SITE_COUNT = 256
+_OTHER_SITE = -1  # stands for the routers of all other sites
 
 
 @dataclass(frozen=True, eq=False)
@@ -54,14 +57,63 @@ def find_routers_in_service(
 ) -> BoolArray:
     """Return whether each router has a live path to another site, and has not withdrawn.
 
-    A router that is down has all of its links in ``down_links``.
+    A router that is down has all of its links in ``down_links``. One whose paths all cross a
+    withdrawn sibling is in service only if no sibling has a better one.
     """
     is_live = topology.compute_arc_capacity(down_links) > 0
     border_routers = topology.arc_tail[is_live & topology.is_long_haul]
     is_reverse_usable = (is_live & ~topology.is_long_haul)[np.arange(topology.arc_count) ^ 1]
     is_in_service = topology.find_reachable_routers(border_routers, is_reverse_usable)
     is_in_service[list(withdrawn_routers)] = False
+    for site in {topology.router_site.item(router) for router in withdrawn_routers}:
+        if routers := find_routers_with_exit(topology, site, down_links, withdrawn_routers):
+            is_in_service[list(set(topology.find_site_routers(site)) - routers)] = False
     return is_in_service
+
+
+def find_routers_with_exit(
+    topology: Topology, site: int, down_links: Collection[int], closed_routers: Collection[int] = ()
+) -> set[int]:
+    """Return the routers of ``site`` with a live path to another site, avoiding the closed ones.
+
+    Its cost does not depend on the rest of the network.
+    """
+    arcs = [
+        (tail, head)
+        for link, tail, head in _list_site_arcs(topology, site)
+        if link not in down_links and tail not in closed_routers
+    ]
+    routers, frontier = set[int](), {_OTHER_SITE}
+    while frontier := {tail for tail, head in arcs if head in frontier} - routers:
+        routers |= frontier
+    return routers
+
+
+def find_stranded_routers(
+    topology: Topology, down_links: Collection[int], withdrawn_routers: Collection[int]
+) -> set[int]:
+    """Return the routers to close with the withdrawn ones, where those are a sibling's only exit.
+
+    Paths then avoid both. If that closes a whole site, its routers still relay its own traffic.
+    """
+    stranded = set[int]()
+    for site in {topology.router_site.item(router) for router in withdrawn_routers}:
+        routers = set(topology.find_site_routers(site)).difference(withdrawn_routers)
+        routers -= find_routers_with_exit(topology, site, down_links, withdrawn_routers)
+        if routers and routers & find_routers_with_exit(topology, site, down_links):
+            stranded |= routers
+    return stranded
+
+
+@lru_cache(maxsize=MAX_CACHED_SITE_COUNT)
+def _list_site_arcs(topology: Topology, site: int) -> list[tuple[int, int, int]]:
+    """Return (link, tail, head) for each direction with capacity whose tail is in ``site``."""
+    arcs = topology.link_arcs
+    is_own = topology.router_site[topology.arc_tail[arcs]] == site
+    link, direction = np.nonzero(is_own & (topology.compute_link_capacity() > 0))
+    arc = arcs[link, direction]
+    head = np.where(topology.is_long_haul[arc], _OTHER_SITE, topology.arc_head[arc])
+    return list(zip(link.tolist(), topology.arc_tail[arc].tolist(), head.tolist(), strict=True))
 
 
 def compute_ingress_fractions(

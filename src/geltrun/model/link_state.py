@@ -7,9 +7,10 @@ duplication of messages. An origin that has never had anything to report has no 
 
 import math
 from collections.abc import Hashable, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from geltrun.model.arrays import BoolArray
+from geltrun.model.ingress import find_stranded_routers
 from geltrun.model.intent import TURN_KEY, Intent, IntentRecord
 from geltrun.model.limits import MAX_SITE_COUNT, MAX_TIME_S
 from geltrun.model.messages import (
@@ -81,10 +82,23 @@ class LinkStateDatabase:
         self.revocations: dict[int, LoanRevocation] = {}  # likewise
         self.share_records: dict[Hashable, ShareRecord] = {}  # by key; likewise
         self._cuts: dict[int, list[ShareRecord]] = {}  # by origin, oldest first
+        self._routing_state: LinkState | None = None
         self._reachability: dict[int, BoolArray] = {}  # by source, for the current down links
 
+    @property
+    def routing_state(self) -> LinkState:
+        """``link_state``, in which a router that needs a drained sibling counts as drained too."""
+        if self._routing_state is None:
+            state = self._routing_state = self.link_state
+            if state.withdrawn_routers and self.topology.has_routers:
+                links = state.down_links | state.drained_links
+                if routers := find_stranded_routers(self.topology, links, state.withdrawn_routers):
+                    drained_sites = state.drained_sites | routers
+                    self._routing_state = replace(state, drained_sites=drained_sites)
+        return self._routing_state
+
     def set_topology(self, topology: Topology) -> None:
-        self.topology, self._reachability = topology, {}
+        self.topology, self._reachability, self._routing_state = topology, {}, None
         self._down_links, self._unverified_links = _ReportedLinks(), _ReportedLinks()
         self._update_link_state(self.advertisements.values())
 
@@ -203,6 +217,7 @@ class LinkStateDatabase:
             frozenset(each for each in intent.withdrawn_routers if each < topology.router_count),
         )
         self.link_state = previous if link_state == previous else link_state
+        self._routing_state = self._routing_state if link_state == previous else None
 
 
 def is_later_version(advertisement: Advertisement, current: Advertisement | None) -> bool:

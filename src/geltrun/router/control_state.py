@@ -394,7 +394,7 @@ class ControlState:
             self._log_change(events.IntentChanged(self._now_s, *sorted_flags), value)
 
     def _update_forwarding(self) -> None:
-        link_state, intent = self._database.link_state, self._database.intent
+        link_state, intent = self._database.routing_state, self._database.intent
         links = intent.enforced_links & link_state.drained_links
         sites = intent.enforced_sites & link_state.drained_sites
         state = self._record, link_state, self.shares, self.admits_traffic, self._now_s

@@ -1,6 +1,6 @@
 """Whether a router attracts its site's traffic, as a real one does by announcing routes. No I/O."""
 
-from geltrun.model.ingress import IngressState, find_routers_in_service
+from geltrun.model.ingress import IngressState, find_routers_with_exit
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.plan import Plan
 from geltrun.model.topology import Topology
@@ -33,7 +33,10 @@ class IngressAnnouncement:
         if has_policies and link_state is not self._link_state:
             self._link_state = link_state
             unusable_links = link_state.down_links | link_state.drained_links
-            self._has_exit = bool(find_routers_in_service(topology, unusable_links)[self._router])
+            site = topology.router_site.item(self._router)
+            self._has_exit = self._router in find_routers_with_exit(
+                topology, site, unusable_links, link_state.withdrawn_routers
+            )
         return IngressState.READY if has_policies and self._has_exit else IngressState.UNREADY
 
 

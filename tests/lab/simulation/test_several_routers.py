@@ -256,3 +256,21 @@ def test_controllers_read_the_counters_of_every_router_over_gnmi(tmp_path, netwo
     expected = split_demands(scenario.traffic.get_demands(0), scenario.topology)
     actual_gbps, expected_gbps = (np.bincount(e.source, e.rate_gbps) for e in (estimate, expected))
     assert actual_gbps == pytest.approx(expected_gbps, rel=0.1)
+
+
+@pytest.mark.parametrize("router_count", [2, 3])
+def test_router_whose_only_exit_is_a_drained_sibling_loses_no_traffic(
+    tmp_path, network, router_count
+):
+    """With a third router that one takes the traffic, and otherwise the drained one relays it."""
+    topology = network[0].topology
+    site = topology.site_router_count.tolist().index(router_count)
+    stranded, drained, *others = topology.find_site_routers(site)
+    links = set(topology.find_router_links(stranded)) - set(topology.find_router_links(drained))
+    faults = [Fault(FaultKind.LINK_DOWN, link, 0, offset_s=10.0) for link in links]
+    faults.append(Fault(FaultKind.ROUTER_DRAIN, drained, 0, offset_s=20.0))
+    _, report = run_scenario(network, tmp_path, faults, load=0.15)
+    fraction = np.load(tmp_path / "output" / "trace" / "cycle-00001.npz")["ingress_fraction"][-1]
+    assert fraction[others[0] if others else stranded] == 1
+    cycle = report["cycles"][1]
+    assert cycle["delivered_gbps"] == pytest.approx(cycle["offered_gbps"], rel=1e-3)

@@ -115,7 +115,7 @@ def test_the_whole_run_has_the_worst_cycles_the_worst_link_and_each_cost(page, t
             9,
         ),
         (costs.get_by_text("start controller kill in slice 1"), "slice 1", 3),
-        (costs.get_by_text("fail site frankfurt, and 1 more"), "site frankfurt", 2),
+        (costs.get_by_text("fail router frankfurt, and 1 more"), "router frankfurt", 2),
     ):
         link.click()
         expect(page.locator("#detail h2")).to_have_text(title)

@@ -66,7 +66,7 @@ def test_the_map_shows_sites_and_opens_one_to_its_routers(page, url):
 
 def test_a_closed_site_shows_the_state_of_its_worst_router(page, url):
     page.goto(url)
-    select_cycle(page, 0)
+    select_cycle(page, 2)
     normal_style = pages.read_site_style(page, SEATTLE)
     select_cycle(page, 1)
     expect(get_problem(page, "router drained")).to_contain_text("dallas-r2")

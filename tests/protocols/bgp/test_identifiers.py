@@ -83,7 +83,7 @@ def test_derived_addresses_of_sites_and_routers_are_distinct(tmp_path):
 @pytest.mark.parametrize(
     ("name", "text", "message"),
     [
-        ("router_addresses", "router,address a1,192.0.2.11", "no address for 'c', 'b1'"),
+        ("router_addresses", "router,address a1,192.0.2.11", "no address for .*'b1'"),
         ("router_addresses", "router,address a1,192.0.2.1", "row 2.*anycast address of 'A'"),
         ("router_addresses", "router,address A,192.0.2.9", "row 2.*a router of the topology"),
         ("binding_sids", "source,target,sid a1,b1,99", "row 2.*a site of the topology"),

@@ -13,8 +13,10 @@ from operator import attrgetter, itemgetter
 from geltrun.lab.verification.traffic import UTILIZATION_TOLERANCE
 from geltrun.lab.verification.verdict import Verdict, build_verdict
 from geltrun.model import events
+from geltrun.model.ingress import find_stranded_routers
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES, Mode
+from geltrun.ops.history.faults import ROUTER_FAULTS
 from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import LoggedIntent, find_intent
 from geltrun.ops.history.node_logs import DrainUse, ForwardingState, PlanPaths
@@ -54,11 +56,26 @@ def check_drains(history: History) -> Verdict:
 def _check_transit(
     history: History, intent: LoggedIntent, uses: dict[int, DrainUse], time_s: float
 ) -> Iterator[str]:
-    """A frozen plan keeps its paths, also those through a drained site."""
-    network = history.network
+    """A frozen plan keeps its paths, also those through a drained site.
+
+    A router may cross a drained sibling that is its only way to other sites.
+    """
+    network, topology = history.network, history.network.topology
+    down_links = set(intent.links)
+    for fault in (each for each in history.faults if each.covers_time(time_s)):
+        if fault.kind is FaultKind.LINK_DOWN:
+            down_links.add(fault.target)
+        elif fault.kind in ROUTER_FAULTS:
+            down_links.update(topology.find_router_links(fault.target))
+    drained_routers = intent.sites.intersection(range(topology.router_count))
+    stranded_routers = find_stranded_routers(topology, down_links, drained_routers)
     for headend, use in uses.items():
         if not (use.is_leased and network.site_slice[headend] in use.frozen_slices):
-            for site in sorted(use.transit_sites & intent.sites):
+            transit_routers = use.transit_sites & intent.sites
+            if headend in stranded_routers:
+                siblings = topology.find_site_routers(topology.router_site[headend])
+                transit_routers = transit_routers.difference(siblings)
+            for site in sorted(transit_routers):
                 router, name = (
                     history.describe_router(headend, time_s),
                     network.topology.router_names,

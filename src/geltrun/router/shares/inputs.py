@@ -45,7 +45,7 @@ class ShareInputs(NamedTuple):
         return cls(
             config,
             database.intent.selections,
-            database.link_state,
+            database.routing_state,
             database.intent.share_mode or settings.share_mode,
             cast(IntentRecord | None, database.advertisements.get(SHARE_MODE_KEY)),
             database.get_frozen_shares(config.site),

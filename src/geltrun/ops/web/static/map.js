@@ -100,7 +100,8 @@ class NetworkMap {
       L.polyline(this.listSegments(...edge.ends), { target: edge }),
     );
     this.markers = this.nodes.map((target, node) => L.circleMarker(this.points[node], { target }));
-    this.features.closeTooltip().clearLayers();
+    this.features.closeTooltip();
+    this.features.clearLayers();
     for (const layer of [...this.lines, ...this.markers]) this.features.addLayer(layer);
     const degree = this.nodes.map(() => 0);
     for (const node of this.edges.flatMap((edge) => edge.ends)) degree[node] += 1;

@@ -95,7 +95,7 @@ const describeRepair = ({ repair_s: repairS, window_s: windowS }) =>
 /** Return the route changes and the text for a report's change, such as "fail link 74". */
 function describeChange(change, { named_matches: matches }) {
   const [, verb, kind, name] = change.match(/^(\S+) (\S+) (.*)$/s);
-  if (["site", "clock"].includes(kind)) return [selectSubject("router", name), change];
+  if (["site", "router", "clock"].includes(kind)) return [selectSubject("router", name), change];
   if (kind !== "link") {
     return [selectSlice(Number(name)), `${verb} ${formatName(kind)} in slice ${name}`];
   }
