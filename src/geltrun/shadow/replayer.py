@@ -13,7 +13,7 @@ from pathlib import Path
 import numpy as np
 
 from geltrun.clock import node_clock
-from geltrun.lab.emulator.announcements import AnnouncementWatcher
+from geltrun.lab.ingress.announcements import AnnouncementWatcher
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.events import TrafficPolled
 from geltrun.model.flows import SiteConditions

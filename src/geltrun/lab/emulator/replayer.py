@@ -7,10 +7,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
 from geltrun.clock import node_clock
-from geltrun.lab.emulator.announcements import AnnouncementWatcher
 from geltrun.lab.emulator.conditions import ConditionSchedule
 from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.lab.emulator.router_time import correct_clock
+from geltrun.lab.ingress.announcements import AnnouncementWatcher
 from geltrun.model.flows import SiteConditions
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario

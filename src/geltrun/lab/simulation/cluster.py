@@ -16,8 +16,8 @@ from scipy.sparse.csgraph import dijkstra
 
 from geltrun.controller.core import BuildController, Controller
 from geltrun.lab.emulator.feed import TelemetryFeed
-from geltrun.lab.emulator.ingress import IngressEmulator
 from geltrun.lab.emulator.readings import RouterReadings
+from geltrun.lab.ingress.emulator import IngressEmulator
 from geltrun.lab.simulation.environment import Environment, Machine
 from geltrun.lab.simulation.flooding import LinkLayer, LinkStateSpeaker, TransitSpeaker
 from geltrun.lab.simulation.processes import ControllerProcess, Process, RouterProcess

@@ -7,7 +7,7 @@ from contextlib import suppress
 from functools import partial
 
 from geltrun.clock import node_clock
-from geltrun.lab.emulator.ingress import IngressEmulator
+from geltrun.lab.ingress.emulator import IngressEmulator
 from geltrun.model.events import IngressChanged
 from geltrun.model.ingress import IngressReport, IngressState
 from geltrun.model.node import NodeId, Role

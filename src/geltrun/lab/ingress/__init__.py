@@ -1,0 +1,1 @@
+"""The networks that attach to a site, and move its traffic among its routers."""
