@@ -40,6 +40,12 @@ groups:
         annotations:
           summary: The driver of {{ $labels.node }} cannot read its device.
 
+      - alert: GeltrunDeviceBehind
+        expr: geltrun_router_device_lag_seconds > 10
+        labels: {severity: critical}
+        annotations:
+          summary: The driver of {{ $labels.node }} cannot program its device.
+
       - alert: GeltrunWallClockWrong
         expr: abs(geltrun_wall_clock_offset_seconds) > 1
         for: 1m

@@ -1,6 +1,7 @@
 """The values that a router's agent and the driver of its device exchange."""
 
 import math
+from collections.abc import Collection
 from dataclasses import dataclass
 
 import numpy as np
@@ -10,7 +11,8 @@ from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.ingress import IngressState
 from geltrun.model.limits import MAX_PATHS_PER_POLICY
-from geltrun.model.plan import WEIGHT_TOTAL, PolicyTable
+from geltrun.model.messages import RouterState, RouterStatus
+from geltrun.model.plan import WEIGHT_TOTAL, Allowance, PolicyTable
 
 
 @dataclass(frozen=True)
@@ -22,18 +24,30 @@ class DeviceLimits:
     # The weights of a policy that admits traffic sum to exactly this. None for any uint32 weights.
     bucket_count: int | None = None
     min_rate_gbps: float = 0.0  # a rate limit is 0, or at least this
+    # A plan's policies are replaced this long before they expire. It must cover two calls of
+    # ``apply_state``, and the resolution of the device's timer.
+    expiry_lead_s: float = 2.0
 
     def __post_init__(self) -> None:
         for name in "max_segment_depth", "max_paths_per_policy", "bucket_count":
             if (value := getattr(self, name)) is not None and not 1 <= value <= WEIGHT_TOTAL:
                 raise InputError(f"the driver's {name} is {value}; expected 1 to {WEIGHT_TOTAL}")
-        if not 0 <= self.min_rate_gbps < math.inf:
-            raise InputError(
-                f"the driver's min_rate_gbps is {self.min_rate_gbps}; expected a finite rate"
-            )
+        for name in "min_rate_gbps", "expiry_lead_s":
+            if not 0 <= (value := getattr(self, name)) < math.inf:
+                raise InputError(f"the driver's {name} is {value}; expected finite and at least 0")
+
+    def check_config(self, config: RouterConfig) -> None:
+        """Raise ``InputError`` if a deployment of ``config`` permits paths that are too long."""
+        for each in filter(None, [config, config.other]):
+            if (depth := each.network.max_segment_depth) > (self.max_segment_depth or depth):
+                raise InputError(
+                    f"deployment {each.deployment_id} permits paths of {depth} segments, and the "
+                    f"driver at most {self.max_segment_depth}; provision with "
+                    f"--max-segment-depth {self.max_segment_depth}"
+                )
 
 
-NO_LIMITS = DeviceLimits()
+NO_LIMITS = DeviceLimits(expiry_lead_s=0.0)
 
 
 @dataclass(frozen=True, eq=False)
@@ -71,7 +85,7 @@ class Measurements:
 
 
 def build_idle_measurements(
-    config: RouterConfig, blocked_links: frozenset[int] = frozenset()
+    config: RouterConfig, blocked_links: Collection[int] = ()
 ) -> Measurements:
     """Return those of a device without traffic. A driver replaces the fields that it measures."""
     topology = config.network.topology
@@ -86,4 +100,18 @@ def build_idle_measurements(
         sent_byte_count=np.zeros(len(outgoing_arc), np.uint64),
         dropped_byte_count=np.zeros(len(outgoing_arc), np.uint64),
         delivered_gbps=0.0,
+    )
+
+
+def build_router_state(
+    config: RouterConfig,
+    status: RouterStatus,
+    policies: PolicyTable,
+    allowance: Allowance,
+    measurements: Measurements,
+    now_s: float,
+) -> RouterState:
+    outgoing_arc = config.network.topology.find_outgoing_arcs(config.site)
+    return RouterState(
+        status, policies, allowance, now_s, outgoing_arc=outgoing_arc, **vars(measurements)
     )

@@ -244,6 +244,8 @@ class RouterState:
     # Of a plan that is not in force, but that the controller of its frozen slice would renew.
     expired_routing: Routing | None = None
     data_plane_error: str = ""  # if not empty, the rates and counters are no measurements
+    device_lag_s: float = 0.0  # the age of the oldest change that the device lacks
+    device_error: str = ""  # of the last attempt to program the device, if that failed
 
 
 @dataclass(frozen=True)

@@ -39,6 +39,7 @@ class Metric(Enum):
     )
     ROUTER_POLICIES = "Policies in force."
     ROUTER_DATA_PLANE_READABLE = "0 while a driver cannot be read; traffic metrics are then absent."
+    ROUTER_DEVICE_LAG_SECONDS = "The age of the oldest change that the device lacks; 0 if none."
     ROUTER_REFUSED_PLANS_TOTAL = "Plans refused.", "reason"
     ROUTER_OFFERED_BYTES_TOTAL = "Traffic offered to this headend for other sites."
     ROUTER_ADMITTED_BYTES_TOTAL = "Offered traffic that passed the rate limits."

@@ -16,6 +16,7 @@ from geltrun.model import events
 from geltrun.model.arrays import FloatArray
 from geltrun.model.codec import compute_digest, decode_value
 from geltrun.model.deployment import RouterConfig
+from geltrun.model.device import NO_LIMITS, DeviceLimits
 from geltrun.model.ingress import IngressState
 from geltrun.model.intent import IntentWrite, OperationalState
 from geltrun.model.messages import (
@@ -62,6 +63,7 @@ class ControlState:
         is_first_start: bool = False,
         load_config: LoadConfig = refuse_migration,
         marker: WriteMarker = WriteMarker.INVALID,
+        limits: DeviceLimits = NO_LIMITS,
     ) -> None:
         """``record`` is empty if the store was lost. ``boot_nonce`` differs at every start.
 
@@ -96,7 +98,7 @@ class ControlState:
         self._reconnection = ReconnectionDelay(config.site, self._database)
         self._drains = DrainFilter(self._database)
         self._ingress = IngressAnnouncement(config.site, self._database)
-        self.forwarding = Forwarding(settings, log)
+        self.forwarding = Forwarding(settings, log, limits)
         self._recovery.follow_generation(self._record.generation)
         self.synchronizer.merge_advertisements(filter(None, [self._record.frozen_shares]))
         self._flood_stored_generation(is_clock_trusted=True)

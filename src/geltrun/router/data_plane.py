@@ -1,69 +1,89 @@
-"""The interface between a router's control plane and whatever forwards its traffic."""
+"""A driver whose settings take effect at once, such as the emulator or one for version 0.5.0."""
 
-from collections.abc import Callable, Collection
-from typing import Protocol
+from collections.abc import Collection
 
-import numpy as np
-
+from geltrun.clock import node_clock
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import RouterConfig
-from geltrun.model.flows import TrafficReading
+from geltrun.model.device import (
+    NO_LIMITS,
+    DesiredState,
+    Measurements,
+    build_idle_measurements,
+    build_router_state,
+)
 from geltrun.model.ingress import IngressState
 from geltrun.model.messages import RouterState, RouterStatus
 from geltrun.model.plan import NO_POLICIES, Allowance, PolicyTable
 from geltrun.node.context import NodeContext
+from geltrun.router.bundles import find_partial_failures
+from geltrun.router.driver import DataPlaneListener as DataPlaneListener
+from geltrun.router.driver import Driver
+
+_NO_LINKS = frozenset[int](), frozenset[int]()
 
 
-class DataPlaneListener(Protocol):
-    def set_conditions(self, offered_gbps: FloatArray, failed_links: Collection[int]) -> None:
-        """Take the rate offered to each endpoint, and the router's links that have no signal."""
+class DataPlane(Driver):
+    """A data plane without traffic. A subclass overrides the setters that it supports.
 
-    def receive_reading(self, reading_gbps: FloatArray) -> None:
-        """Take a measurement of the offered rates that other nodes may learn; NaN where lost."""
-
-    def receive_short_reading(self, reading: TrafficReading) -> None:
-        """Take such a measurement of under a second. With these, plans follow steps sooner."""
-
-
-class DataPlane:
-    """A data plane without traffic. A driver overrides the methods that its device supports.
-
-    Every method runs on the router's event loop, and a setting is in force when it returns.
+    The router calls ``set_state`` directly and holds no output, so any error ends its process.
+    ``DesiredState`` describes the setters' arguments.
     """
 
-    is_emulated = False  # it logs its own measurements, and carries the scenario's traffic
-    # Without a report for this long after a restart, every link counts as having a signal.
-    first_report_timeout_s = 3.0
+    limits = NO_LIMITS
+    __state: DesiredState | None = None  # the mangled name cannot clash with a subclass's
 
     def __init__(self, context: NodeContext, config: RouterConfig) -> None:
-        self.context = context
-        self.config = config
+        super().__init__(context, config)
         self.policies = NO_POLICIES
         self.down_links: Collection[int] = ()
+
+    async def apply_state(self, state: DesiredState) -> None:
+        self.set_state(state, node_clock.read_time())
 
     async def run(self, listener: DataPlaneListener) -> None:
         """Report to ``listener`` until cancelled."""
 
+    def get_measurements(self, now_s: float) -> Measurements:
+        return build_idle_measurements(self.config, self.down_links)
+
+    def set_state(self, state: DesiredState, now_s: float) -> None:
+        """Call ``set_policies``, and the setters of the other parts that have changed."""
+        last, self.__state = self.__state, state
+        if state is last:
+            self.set_policies(state.policies, state.expires_at_s, now_s)
+            return
+        blocked_links, down_links = (last.blocked_links, last.down_links) if last else _NO_LINKS
+        if not last or state.config is not last.config:
+            self.set_config(state.config, now_s)
+            last = None
+        if state.blocked_links != blocked_links:
+            self.set_down_links(state.blocked_links, now_s)
+        self.set_policies(state.policies, state.expires_at_s, now_s)
+        if not last or state.ingress_state is not last.ingress_state:
+            self.set_ingress_state(state.ingress_state, now_s)
+        if not last or state.policer_share is not last.policer_share:
+            self.set_policer_share(state.policer_share, now_s)
+        if state.down_links != down_links:
+            self.set_link_state(state.down_links, now_s)
+        if not state.down_links <= down_links:
+            failed_links = find_partial_failures(state.config.network.topology, state.down_links)
+            self.expedite_repair(failed_links - down_links, now_s)
+
     def set_config(self, config: RouterConfig, now_s: float) -> None:
-        """Take a migration's topology, in which links and sites may be added, resized or gone."""
         self.config = config
 
     def set_policies(self, policies: PolicyTable, expires_at_s: float, now_s: float) -> None:
-        """Replace all policies. After ``expires_at_s - now_s`` they must admit nothing, even if
-        the control plane has stopped running.
-        """
         self.policies = policies
 
     def set_ingress_state(self, state: IngressState, now_s: float) -> None:
-        """Announce the routes that attract the site's traffic: as usual if ``state`` is ``READY``,
-        as a last resort if it is ``UNREADY``, and not at all if it is ``DRAINED``.
-        """
+        pass
 
     def set_policer_share(self, policer_share: FloatArray, now_s: float) -> None:
-        """Hold each slice to ``policer_share[slice, outgoing arc]`` of the live capacity."""
+        pass
 
     def set_down_links(self, own_down_links: Collection[int], now_s: float) -> None:
-        """Neither send nor accept traffic on these links."""
+        """Take ``blocked_links``."""
         self.down_links = own_down_links
 
     def set_link_state(self, down_links: Collection[int], now_s: float) -> None:
@@ -74,24 +94,7 @@ class DataPlane:
 
     def read_state(self, status: RouterStatus, allowance: Allowance, now_s: float) -> RouterState:
         """Return the control plane's state together with the policies and the counters."""
-        topology = self.config.network.topology
-        outgoing_arc = topology.find_outgoing_arcs(self.config.site)
-        return RouterState(
-            status=status,
-            policies=self.policies,
-            allowance=allowance,
-            time_s=now_s,
-            offered_gbps=np.zeros(topology.site_count),
-            offered_byte_count=np.zeros(topology.site_count, np.uint64),
-            admitted_byte_count=np.zeros(topology.site_count, np.uint64),
-            outgoing_arc=outgoing_arc,
-            capacity_gbps=topology.compute_arc_capacity(self.down_links)[outgoing_arc],
-            slice_load_gbps=np.zeros_like(self.config.policer_share),
-            policer_drop_gbps=np.zeros_like(self.config.policer_share),
-            sent_byte_count=np.zeros(len(outgoing_arc), np.uint64),
-            dropped_byte_count=np.zeros(len(outgoing_arc), np.uint64),
-            delivered_gbps=0.0,
+        measurements = self.get_measurements(now_s)
+        return build_router_state(
+            self.config, status, self.policies, allowance, measurements, now_s
         )
-
-
-BuildDataPlane = Callable[[NodeContext, RouterConfig], DataPlane]

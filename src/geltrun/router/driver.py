@@ -4,15 +4,15 @@ from abc import ABC, abstractmethod
 from collections.abc import Callable, Collection
 from typing import Protocol
 
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.deployment import RouterConfig
-from geltrun.model.device import NO_LIMITS, DesiredState, Measurements
+from geltrun.model.device import DesiredState, DeviceLimits, Measurements
 from geltrun.model.flows import TrafficReading
 from geltrun.node.context import NodeContext
 
 
-class DriverListener(Protocol):
-    """What a driver reports. Rates are ``[site]`` or ``[class, site]``, by endpoint."""
+class DataPlaneListener(Protocol):
+    """For a driver that meters rates itself. They are ``[site]`` or ``[class, site]``."""
 
     def set_conditions(self, offered_gbps: FloatArray, failed_links: Collection[int]) -> None:
         """Take the rate offered to each endpoint, and the router's links that have no signal."""
@@ -22,6 +22,16 @@ class DriverListener(Protocol):
 
     def receive_short_reading(self, reading: TrafficReading) -> None:
         """Take such a measurement of under a second. With these, plans follow steps sooner."""
+
+
+class DriverListener(DataPlaneListener, Protocol):
+    """What a driver reports. The first two methods replace the three of ``DataPlaneListener``."""
+
+    def set_failed_links(self, failed_links: Collection[int]) -> None:
+        """Take the router's links that have no signal: at the start, and at each change."""
+
+    def receive_counters(self, offered_byte_count: IntArray, counted_at_s: float) -> None:
+        """Take ``Measurements.offered_byte_count`` and its node time, at least twice a second."""
 
     def record_state_loss(self) -> None:
         """The device has restarted or was reconfigured, so the agent applies its state again."""
@@ -34,7 +44,7 @@ class Driver(ABC):
     by its last state until the first ``apply_state``. Nor does the end of ``run`` clear it.
     """
 
-    limits = NO_LIMITS  # the constructor may replace them
+    limits = DeviceLimits()  # the constructor may replace them
     apply_timeout_s = 10.0  # the agent then cancels ``apply_state``, and counts it as failed
     # Without a report for this long after a restart, every link counts as having a signal.
     first_report_timeout_s = 3.0

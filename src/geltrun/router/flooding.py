@@ -213,6 +213,12 @@ class Flooder:
             if self._merge_priority is Priority.LATENT:
                 self._merge_priority = Priority.NORMAL
 
+    def repeat_advertisements(self, advertisements: Collection[Advertisement]) -> None:
+        """Send them to all neighbours at once, since earlier updates have omitted them."""
+        for backlog in self._backlogs.values():
+            backlog |= {each.key: each for each in advertisements}
+        self._send_priority = Priority.URGENT
+
     def discard_advertisement(self, key: Hashable) -> None:
         for advertisements in self._unmerged, *self._backlogs.values():
             advertisements.pop(key, None)

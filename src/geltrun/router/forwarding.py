@@ -22,6 +22,7 @@ import numpy as np
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
+from geltrun.model.device import NO_LIMITS, DeviceLimits
 from geltrun.model.ingress import MOVE_DELAY_S
 from geltrun.model.link_state import LinkState
 from geltrun.model.path_constraints import PathConstraints
@@ -70,8 +71,10 @@ class Forwarding:
     A new routing is fitted at once. All other changes of a step share one ``refit_policies``.
     """
 
-    def __init__(self, settings: ClusterSettings, log: events.EventSink) -> None:
-        self._settings = settings
+    def __init__(
+        self, settings: ClusterSettings, log: events.EventSink, limits: DeviceLimits = NO_LIMITS
+    ) -> None:
+        self._settings, self._limits = settings, limits
         self._log = log
         self._offered_gbps: FloatArray = np.zeros(0)
         self._measured_gbps: FloatArray = self._offered_gbps
@@ -120,6 +123,9 @@ class Forwarding:
         config, record, link_state, shares, admits_traffic, now_s, delayed_sites, *drains = inputs
         self._inputs = inputs
         self.kind, lease_end_s = record.get_lease_state(now_s)
+        lead_s = self._limits.expiry_lead_s * (self.kind is ForwardingKind.PLAN)
+        if lead_s and record.plan and now_s >= lease_end_s - lead_s:  # An early bridge is safe.
+            self.kind, lease_end_s, lead_s = ForwardingKind.BRIDGE, record.plan.safe_at_s, 0.0
         moves = self._anticipate_move(inputs)
         if now_s >= self._meter_at_s:
             moves.record_metering()
@@ -149,7 +155,8 @@ class Forwarding:
         is_plan = self.kind is ForwardingKind.PLAN
         self.expires_at_s = min(lease_end_s if is_plan else math.inf, shares.expires_at_s)
         grants_end_s = shares.expires_at_s if has_grants else math.inf
-        self.next_deadline_s = min(lease_end_s, grants_end_s, self._meter_at_s, self._refit_at_s)
+        timer_at_s = min(self._meter_at_s, self._refit_at_s)
+        self.next_deadline_s = min(lease_end_s - lead_s, grants_end_s, timer_at_s)
 
     def refit_policies(self, now_s: float) -> None:
         """Apply the changes since the last call. Call it at the end of each step."""
@@ -240,7 +247,8 @@ class Forwarding:
             self.get_avoided_sites(),
         )
         if self._settings.mode is not Mode.BUDGETED:
-            return fitter.avoid_dead_arcs(budget.capacity_gbps * inputs.admits_traffic)
+            policies = fitter.avoid_dead_arcs(budget.capacity_gbps * inputs.admits_traffic)
+            return fitter.round_policies(policies, self._limits, None)
         budget_gbps = budget.compute_budget() * inputs.admits_traffic
         key = budget.latency_ms.tobytes(), bool(inputs.shares.granted_units)
         # The rate limits do not show whether the traffic exceeds a smaller soft budget.
@@ -256,6 +264,7 @@ class Forwarding:
         policies = fitter.fit_budget(budget_gbps, budget.latency_ms, budget.soft_fraction)
         if policies is fitter.policies and inputs.shares.granted_units:
             policies = fitter.raise_limits(budget_gbps)
+        policies = fitter.round_policies(policies, self._limits, budget_gbps)
         self._fit = _Fit(fitter, policies, budget_gbps, key) if inputs.admits_traffic else None
         self._refit_at_s = math.inf
         return policies

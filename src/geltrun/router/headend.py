@@ -18,6 +18,7 @@ from geltrun.model.arrays import (
 )
 from geltrun.model.classes import TrafficClass
 from geltrun.model.deployment import Network
+from geltrun.model.device import NO_LIMITS, DeviceLimits
 from geltrun.model.packing import (
     EPSILON_GBPS,
     MAX_FLOOR_WIDTH,
@@ -46,6 +47,7 @@ from geltrun.router.fitting import (
     serve_traffic_floors,
 )
 from geltrun.router.native.kernel import LocalPaths, Traffic
+from geltrun.router.rounding import round_policies
 
 MIN_LIMIT_GROWTH = 0.01  # of the sum of a plan's limits; less does not justify a change
 # A headend meters its traffic one second late, and drops what exceeds a rate limit until then. So
@@ -212,6 +214,16 @@ class PolicyFitter:
         local = replace(self.policies, paths=self._paths)
         live = avoid_dead_arcs(local, capacity_gbps)
         return self.policies if live is local else replace(live, paths=self.policies.paths)
+
+    def round_policies(
+        self, policies: PolicyTable, limits: DeviceLimits, budget_gbps: FloatArray | None
+    ) -> PolicyTable:
+        """Return ``policies``, which has the same paths, as a device with ``limits`` takes them."""
+        if limits is NO_LIMITS:
+            return policies
+        if budget_gbps is None:
+            return round_policies(policies, limits, self._paths)
+        return round_policies(policies, limits, self._paths, (budget_gbps, self.demand_gbps))
 
     def raise_limits(self, budget_gbps: FloatArray) -> PolicyTable:
         """Raise the rate limits into a budget that has grown since they were planned.

@@ -1,4 +1,4 @@
-"""Runs a router's control plane on the real clock and disk, and programs its data plane."""
+"""Runs a router's control plane on the real clock and disk, and programs its device."""
 
 import asyncio
 import logging
@@ -12,9 +12,9 @@ from functools import partial
 from geltrun.clock import node_clock
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import RouterConfig
+from geltrun.model.device import Measurements, build_idle_measurements, build_router_state
 from geltrun.model.events import NeighbourLost, QuarantineChanged, TimerDelayed
 from geltrun.model.flows import TrafficReading
-from geltrun.model.ingress import IngressState
 from geltrun.model.intent import IntentWrite, OperationalState
 from geltrun.model.messages import (
     Advertisement,
@@ -25,16 +25,17 @@ from geltrun.model.messages import (
     RouterStatus,
     is_status_poll,
 )
-from geltrun.model.plan import Allowance, ForwardingKind, Routing
+from geltrun.model.plan import NO_POLICIES, ForwardingKind, Routing
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
 from geltrun.model.topology import Topology
 from geltrun.node.cpu_contention import read_cpu_slowdown
 from geltrun.node.timer import DeadlineTimer
 from geltrun.router.adjacency import Adjacency
-from geltrun.router.bundles import find_partial_failures
 from geltrun.router.core import Router
 from geltrun.router.data_plane import DataPlane
+from geltrun.router.driver import Driver
+from geltrun.router.driver_adapter import DriverAdapter
 from geltrun.router.intent import LoadConfig, refuse_migration
 from geltrun.router.liveness import OVERLOADED_HELLO_INTERVAL_S
 from geltrun.router.overload import OverloadDetector
@@ -58,7 +59,7 @@ class RouterRuntime:
         settings: ClusterSettings,
         store: SqliteStore,
         log: EventLogWriter,
-        data_plane: DataPlane,
+        data_plane: Driver,
         load_config: LoadConfig = refuse_migration,
         send_share_message: Callable[[int, ShareMessage], None] = lambda *_: None,
         locked_at_monotonic_s: float = math.inf,
@@ -84,11 +85,18 @@ class RouterRuntime:
             is_first_start,
             load_config,
             store.marker,
+            data_plane.limits,
         )
         if is_first_start and now_s > settings.epoch_s:
             self._core.record_pause(now_s)
         self._core.synchronizer.set_signal_unknown(not self._core.is_first_start)
-        self._sequencer = Sequencer(self._core, node_clock)
+        self._driver: DataPlane | DriverAdapter = (
+            data_plane
+            if isinstance(data_plane, DataPlane)
+            else DriverAdapter(data_plane, self, self._finish_apply, self._record_state_loss)
+        )
+        self._sequencer = Sequencer(self._core, node_clock, has_gate=self._driver is not data_plane)
+        self.is_withdrawn = False  # see ``device_gate``
         self._solver = SolverProcess(
             settings.class_priority,
             self._sequencer.get_relay_rank,
@@ -104,14 +112,13 @@ class RouterRuntime:
         self.adjacencies: dict[int, Adjacency] = {}  # by neighbour
         self.adjacencies_changed = asyncio.Event()
         self._own_down_links: frozenset[int] = frozenset()
-        self._unused_links: frozenset[int] = frozenset()  # also those that await a response
         self._unsaved_records: asyncio.Queue[bytes] = asyncio.Queue(1)
         self._is_log_synced = asyncio.Event()
         self._is_log_synced.set()
         self._signalless_links: frozenset[int] = frozenset()
-        self._status = self._core.get_status()
-        log.append(QuarantineChanged(now_s, self._status.kind is ForwardingKind.EMPTY))
-        self._down_links: frozenset[int] = frozenset()  # anywhere, as of that status
+        self._status: RouterStatus | None = None
+        self._is_empty = self._core.get_status().kind is ForwardingKind.EMPTY
+        log.append(QuarantineChanged(now_s, self._is_empty))
         self._status_changed = asyncio.Event()
         self._flooder = self._synchronizer.flooder
         # Synchronizations that await the timer task, by neighbour:
@@ -123,7 +130,7 @@ class RouterRuntime:
         self._polled_at_s = time.monotonic()
         self._timer = DeadlineTimer()
         self._failure: Exception | None = None  # the timer task raises it
-        self._follow_config(now_s)
+        self._follow_config()
 
     @property
     def topology(self) -> Topology:
@@ -135,7 +142,10 @@ class RouterRuntime:
             tasks.create_task(self._run_flooding())
             tasks.create_task(self._save_records())
             tasks.create_task(self._solver.run_forever())
-            tasks.create_task(self.data_plane.run(self))
+            driver = self._driver
+            tasks.create_task(
+                driver.run(self) if isinstance(driver, DataPlane) else driver.run_forever()
+            )
             tasks.create_task(self._expire_first_report())
 
     async def process_request(self, request: RouterRequest) -> RouterReply:
@@ -161,6 +171,12 @@ class RouterRuntime:
 
     def get_operational_state(self) -> OperationalState:
         return self._core.get_operational_state()
+
+    async def confirm_operational_state(self) -> OperationalState:
+        """Return it once the device has it, since a command proceeds on the strength of it."""
+        state = self._core.get_operational_state()
+        await self._wait_for_device(partial(self._sequencer.call_when_applied, object()))
+        return state
 
     def set_conditions(self, offered_gbps: FloatArray, failed_links: Collection[int]) -> None:
         now_s = self._read_clock()
@@ -217,7 +233,7 @@ class RouterRuntime:
             synchronizer.record_update(neighbour, update, now_s)
             self._publish_changes(now_s)
 
-    def respond_to_synchronization(
+    async def respond_to_synchronization(
         self, neighbour: int, update: LinkStateUpdate
     ) -> LinkStateUpdate:
         """Answer the call of version 0.5.0. Repair first: the neighbour then accepts its flows."""
@@ -226,6 +242,7 @@ class RouterRuntime:
         self._synchronizer.receive_advertisements(neighbour, update, now_s)
         self._core.receive_advertisements(self._flooder.take_batch(now_s, is_forced=True), now_s)
         self._publish_changes(now_s)
+        await self._wait_for_device(partial(self._sequencer.release_response, neighbour))
         return self._synchronizer.build_update(neighbour, self._read_clock())
 
     async def watch_status(self) -> AsyncGenerator[RouterStatus]:
@@ -233,31 +250,54 @@ class RouterRuntime:
         sent: set[Advertisement] = set()
         while True:
             status, status_changed = self._status, self._status_changed
-            unsent = tuple(each for each in status.advertisements if each not in sent)
-            sent = set(status.advertisements)
-            yield replace(status, advertisements=unsent, clock_s=self._read_clock())
+            if status:
+                unsent = tuple(each for each in status.advertisements if each not in sent)
+                sent = set(status.advertisements)
+                yield replace(status, advertisements=unsent, clock_s=self._read_clock())
             await status_changed.wait()
-
-    def get_state(self) -> RouterState:
-        return self._build_state(self.data_plane.read_state)
 
     def find_expired_routing(self) -> Routing | None:
         return self._core.find_expired_routing()
 
     def get_control_state(self) -> RouterState:
         """Return the state without reading the device. Its rates and counters are 0."""
-        return self._build_state(partial(DataPlane.read_state, self.data_plane))
+        return self._build_state(False)
 
-    def _build_state(
-        self, read_state: Callable[[RouterStatus, Allowance, float], RouterState]
-    ) -> RouterState:
-        now_s = self._read_clock()
-        if self.data_plane.policies is not self._core.policies:  # The reading caused a refit.
-            self._publish_changes(now_s)
-        status = replace(self._core.get_status(), clock_s=now_s)
-        state = read_state(status, self._core.allowance, now_s)
-        arc_count = self._core.shares.ungranted_arc_count
-        return replace(state, policer_share=self._policer_share, ungranted_arc_count=arc_count)
+    def get_state(self) -> RouterState:
+        return self._build_state(True)
+
+    def _build_state(self, is_measured: bool) -> RouterState:
+        now_s, core, driver, gate = (
+            self._read_clock(),
+            self._core,
+            self._driver,
+            self._sequencer.gate,
+        )
+        if isinstance(driver, DataPlane) and driver.policies is not core.policies:
+            self._publish_changes(now_s)  # The reading caused a refit.
+        status = replace(core.get_status(), clock_s=now_s)
+        if isinstance(driver, DataPlane) and is_measured:
+            state = driver.read_state(status, core.allowance, now_s)
+        else:
+            policies = core.policies
+            if gate:
+                policies = gate.installed.policies if gate.installed else NO_POLICIES
+            measurements: Measurements = (
+                driver.get_measurements(self.config, now_s)
+                if isinstance(driver, DriverAdapter) and is_measured
+                else build_idle_measurements(self.config, self._synchronizer.blocked_links)
+            )
+            state = build_router_state(
+                self.config, status, policies, core.allowance, measurements, now_s
+            )
+        share = core.shares.policer_share
+        return replace(
+            state,
+            policer_share=share if share.shape == self.config.policer_share.shape else None,
+            ungranted_arc_count=core.shares.ungranted_arc_count,
+            device_lag_s=gate.compute_lag(now_s) if gate else 0.0,
+            device_error=gate.error if gate else "",
+        )
 
     async def _expire_first_report(self) -> None:
         await asyncio.sleep(self.data_plane.first_report_timeout_s)
@@ -324,7 +364,8 @@ class RouterRuntime:
             self._core.receive_response(neighbour, response, round_trip_s, now_s)
         self._publish_changes(now_s)
         for neighbour in self._request_ids.keys() & self.adjacencies.keys():
-            self.adjacencies[neighbour].send_response(self._request_ids[neighbour])
+            send = partial(self.adjacencies[neighbour].send_response, self._request_ids[neighbour])
+            self._sequencer.release_response(neighbour, send)
         self._request_ids.clear()
         if batch:
             self._flooder.record_merge_end(node_clock.read_time())
@@ -339,11 +380,9 @@ class RouterRuntime:
         if now_s > due_at_s + self._clock_error_s:
             self._log.append(TimerDelayed(now_s, due_at_s))
 
-    def _follow_config(self, now_s: float) -> None:
+    def _follow_config(self) -> None:
         """Apply a migration step in place: no stream to a remaining neighbour is interrupted."""
-        self.data_plane.set_config(self._core.forwarding_config, now_s)
-        self._policer_share: FloatArray | None = None
-        self._ingress_state: IngressState | None = None
+        self.config = self._core.forwarding_config
         self.adjacencies = {
             neighbour: self.adjacencies.get(neighbour)
             or Adjacency(neighbour, self._synchronizer, self._receive_response, self._wake_timer)
@@ -404,6 +443,22 @@ class RouterRuntime:
         self._responses[neighbour] = response, sent_at_s
         self._wake_timer()
 
+    async def _wait_for_device(self, hold_action: Callable[[Callable[[], None]], None]) -> None:
+        hold_action((is_applied := asyncio.Event()).set)
+        if not is_applied.is_set():
+            self._publish_changes(self._read_clock())
+            await is_applied.wait()
+
+    def _finish_apply(self, error: str) -> None:
+        assert self._sequencer.gate, "a DriverAdapter has one"
+        self._sequencer.gate.finish_apply(error, now_s := self._read_clock())
+        self._publish_changes(now_s)
+
+    def _record_state_loss(self) -> None:
+        assert self._sequencer.gate, "a DriverAdapter has one"
+        self._sequencer.gate.record_state_loss(now_s := self._read_clock())
+        self._publish_changes(now_s)
+
     def _wake_timer(self) -> None:
         self._timer.limit_deadline(-math.inf)
 
@@ -423,7 +478,7 @@ class RouterRuntime:
             self.is_synchronized.set()
 
     def _publish_changes(self, now_s: float, defers_shares: bool = True) -> None:
-        """An error loses output and leaves the data plane unknown, so it must end the process."""
+        """An error loses output, so it must end the process."""
         if self._failure:
             raise self._failure
         try:
@@ -436,22 +491,20 @@ class RouterRuntime:
     def _publish_output(self, now_s: float, defers_shares: bool) -> None:
         """Pass the core's output on to the store, neighbours, data plane, watchers and timers."""
         output = self._sequencer.advance(now_s, defers_shares)
-        if self.data_plane.config is not self._core.forwarding_config:
-            self._follow_config(now_s)
+        if self.config is not self._core.forwarding_config:
+            self._follow_config()
         if output.record is not None:
             self._unsaved_records.put_nowait(output.record)
         self._send_link_state()
-        if self._synchronizer.blocked_links != self._unused_links:
-            self._unused_links = self._synchronizer.blocked_links
-            self.data_plane.set_down_links(self._unused_links, now_s)
-        forwarding = self._core.forwarding
-        self.data_plane.set_policies(forwarding.policies, forwarding.expires_at_s, now_s)
-        if (ingress_state := self._core.ingress_state) is not self._ingress_state:
-            self._ingress_state = ingress_state
-            self.data_plane.set_ingress_state(ingress_state, now_s)
-        if self._core.shares.policer_share is not self._policer_share:
-            self._policer_share = self._core.shares.policer_share
-            self.data_plane.set_policer_share(self._policer_share, now_s)
+        if isinstance(self._driver, DataPlane):
+            self._driver.set_state(self._sequencer.get_desired_state(), now_s)
+        elif output.state:
+            self._driver.states.put_nowait(output.state)
+        if (gate := self._sequencer.gate) and gate.is_withdrawn != self.is_withdrawn:
+            self.is_withdrawn = gate.is_withdrawn
+            if self.is_withdrawn:
+                logger.error("leaving the network until the device has the current link state")
+            self.adjacencies_changed.set()
         for receiver, message in output.envelopes:
             self._send_share_message(receiver, message)
         if output.bid_job:
@@ -464,13 +517,7 @@ class RouterRuntime:
         self._timer.limit_deadline(self._get_next_deadline())
 
     def _follow_status(self, status: RouterStatus, now_s: float) -> None:
-        down_links, previous = self._synchronizer.database.link_state.down_links, self._down_links
-        if down_links != previous:
-            self.data_plane.set_link_state(down_links, now_s)
-        if not down_links <= previous:
-            failed_links = find_partial_failures(self.topology, down_links) - previous
-            self.data_plane.expedite_repair(failed_links, now_s)
-        is_empty = status.kind is ForwardingKind.EMPTY
-        if is_empty != (self._status.kind is ForwardingKind.EMPTY):
+        self._status = status
+        if (is_empty := status.kind is ForwardingKind.EMPTY) != self._is_empty:
+            self._is_empty = is_empty
             self._log.append(QuarantineChanged(now_s, is_empty))
-        self._status, self._down_links = status, down_links

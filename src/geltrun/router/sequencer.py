@@ -2,7 +2,7 @@
 
 A request passes through these stages, and at most one is being written::
 
-    queued --> being written --> awaiting witnesses --> replied
+    queued --> being written --> awaiting witnesses --> awaiting the device --> replied
 
 The adapter takes each ``now_s`` from ``observe_clock``. It calls ``advance`` after each input to
 the sequencer or its router, and at ``get_next_deadline()``, and acts on the ``Output``.
@@ -12,12 +12,13 @@ it.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Hashable
 from dataclasses import dataclass, replace
 from functools import partial
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
+from geltrun.model.device import DesiredState
 from geltrun.model.errors import RunError
 from geltrun.model.flows import TrafficReading
 from geltrun.model.messages import (
@@ -30,6 +31,7 @@ from geltrun.model.messages import (
 )
 from geltrun.model.shares import Envelope, ShareMessage
 from geltrun.router.core import PendingWrite, Router
+from geltrun.router.device_gate import Action, DeviceGate
 from geltrun.router.pauses import PauseDetector
 from geltrun.router.shares.agent import ShareAgent
 from geltrun.router.status_pacing import StatusPacer
@@ -56,13 +58,19 @@ class Output:
     record: bytes | None  # to save; the adapter then calls ``finish_write``
     status: RouterStatus | None  # if it has changed
     pushes_status: bool  # to the watchers
-    envelopes: list[Envelope]  # to send once the data plane has the router's state
+    envelopes: list[Envelope]  # to send
     bid_job: BidJob | None  # to solve; the adapter then calls ``receive_bid``
+    state: DesiredState | None = None  # to apply; the adapter then calls ``gate.finish_apply``
 
 
 class Sequencer:
-    def __init__(self, router: Router, clock: NodeClock, has_share_agent: bool = True) -> None:
-        """Without a share agent, the adapter sets the router's shares."""
+    def __init__(
+        self, router: Router, clock: NodeClock, has_share_agent: bool = True, has_gate: bool = False
+    ) -> None:
+        """Without a share agent, the adapter sets the router's shares.
+
+        Without a gate, it applies ``get_desired_state()`` at once, before it sends any output.
+        """
         self._router = router
         self._synchronizer = router.synchronizer
         self._clock, clock.peers = clock, router.synchronizer.clocks
@@ -78,6 +86,13 @@ class Sequencer:
         self.steps = StepDetector(router.settings)
         self._share_inbox: dict[object, ShareMessage] = {}
         self.is_overloaded = False  # set by the adapter
+        self._desired_state: DesiredState | None = None
+        self.gate: DeviceGate | None = None
+        if has_gate:
+            self.gate = DeviceGate(router.synchronizer, router.config.site, clock.read_time())
+        self._unheld_actions: list[tuple[Hashable, Action]] = []  # until the next ``advance``
+        self._released_statuses: list[tuple[RouterStatus, bool]] = []  # with whether to push it
+        self._released_envelopes: list[Envelope] = []
         self._advance_shares(clock.read_time())
 
     def observe_clock(self, cpu_s: float) -> float:
@@ -87,6 +102,8 @@ class Sequencer:
         if step_s := synchronizer.clocks.correction_s:
             clock.correct_offset(step_s)
             self._router.record_clock_step(step_s, clock.read_time())
+            if self.gate:
+                self.gate.record_clock_step(step_s, clock.read_time())
         now_s = clock.read_time()
         is_pause = self._pause_detector.detect_pause(clock.read_boot_clock(), cpu_s)
         if is_pause and now_s > self._router.settings.epoch_s:
@@ -103,6 +120,44 @@ class Sequencer:
     def cancel_request(self, send_reply: SendReply) -> None:
         """Discard the request if it is still queued. A write is never interrupted."""
         self._requests.pop(send_reply, None)
+
+    def call_when_applied(self, key: Hashable, action: Action) -> None:
+        """Call ``action`` once the device has the router's present state; see ``hold_action``."""
+        if self.gate:
+            self._unheld_actions.append((key, action))
+        else:
+            action()
+
+    def release_response(self, neighbour: int, send_response: Action) -> None:
+        """The response of a synchronized router makes ``neighbour`` accept its traffic."""
+        if self._synchronizer.is_synchronized:
+            self.call_when_applied(("response", neighbour), send_response)
+        else:
+            send_response()
+
+    def get_desired_state(self) -> DesiredState:
+        """Return the same object until a part of it changes."""
+        router, synchronizer, last = self._router, self._synchronizer, self._desired_state
+        down_links = last.down_links if last else frozenset()
+        if synchronizer.is_synchronized:
+            down_links = synchronizer.database.link_state.down_links
+        config, policies, share = (
+            router.forwarding_config,
+            router.policies,
+            router.shares.policer_share,
+        )
+        values = synchronizer.blocked_links, down_links, router.ingress_state
+        expires_at_s = router.forwarding.expires_at_s
+        if not (
+            last
+            and (last.config, last.policies, last.expires_at_s) == (config, policies, expires_at_s)
+            and last.policer_share is share
+            and (last.blocked_links, last.down_links, last.ingress_state) == values
+        ):
+            last = self._desired_state = DesiredState(
+                config, policies, expires_at_s, share, *values
+            )
+        return last
 
     def request_status(self) -> None:
         """Push the status even if it has not changed, because a watcher has connected."""
@@ -163,7 +218,8 @@ class Sequencer:
             self.request_status()
         status, job = self._take_status(), agent.take_bid_job() if agent else None
         is_pushed = status and self._status_pacer.decide_push(status, self._router.config, now_s)
-        return Output(record, status, bool(is_pushed), envelopes, job)
+        output = Output(record, status, bool(is_pushed), envelopes, job)
+        return self._pass_gate(self.gate, output, now_s) if self.gate else output
 
     def get_next_deadline(self) -> float:
         if self._synchronizer.clocks.correction_s:
@@ -173,6 +229,8 @@ class Sequencer:
             self._synchronizer.witnesses.get_next_deadline(),
         ]
         deadlines_s.append(self._status_pacer.due_at_s)
+        if self.gate:
+            deadlines_s.append(-math.inf if self._unheld_actions else self.gate.get_next_deadline())
         if self.share_agent:
             deadlines_s += self.share_agent.get_safety_deadline(), self.get_share_deadline()
         return min(deadlines_s)
@@ -182,6 +240,29 @@ class Sequencer:
         if not self.share_agent:
             return math.inf
         return -math.inf if self._share_inbox else self.share_agent.get_protocol_deadline()
+
+    def _pass_gate(self, gate: DeviceGate, output: Output, now_s: float) -> Output:
+        """Hold the status and the envelopes of ``output``, and return those that are released."""
+        gate.set_desired(self.get_desired_state(), self._router.admits_traffic, now_s)
+        statuses, envelopes = self._released_statuses, self._released_envelopes
+        actions, self._unheld_actions = self._unheld_actions, []
+        if output.status:
+            action = partial(statuses.append, (output.status, output.pushes_status))
+            actions.append((("status", output.pushes_status), action))
+        # A receiver also keeps only the newest message of each type.
+        actions += (((e[0], type(e[1])), partial(envelopes.append, e)) for e in output.envelopes)
+        for each in actions:
+            gate.hold_action(*each)
+        output = replace(
+            output,
+            status=replace(statuses[-1][0], clock_s=now_s) if statuses else None,
+            pushes_status=any(is_pushed for _, is_pushed in statuses),
+            envelopes=envelopes.copy(),
+            state=gate.take_state(now_s),
+        )
+        statuses.clear()
+        envelopes.clear()
+        return output
 
     def _compute_expiry_batch(self) -> float:
         """It must grow faster than the delay of the router's timers, or it batches nothing."""
@@ -229,14 +310,18 @@ class Sequencer:
             if is_status_poll(request) and self._synchronizer.is_synchronized:
                 reply = self._router.begin_request(self._requests.pop(send_reply), now_s)
                 assert isinstance(reply, RouterReply), "a poll writes nothing"
-                send_reply(reply)
+                self._hold_reply(reply, send_reply, now_s)
 
     def _hold_reply(self, reply: RouterReply, send_reply: SendReply, now_s: float) -> None:
         if reply.refusal or not reply.election_id:  # It acknowledges nothing.
+            if self.gate:
+                entries = tuple(self.gate.filter_advertisements(reply.status.advertisements))
+                reply = replace(reply, status=replace(reply.status, advertisements=entries))
             send_reply(reply)
         else:
             timeout_s = OVERLOADED_INTERVAL_S if self.is_overloaded else CONFIRMATION_TIMEOUT_S
-            self._synchronizer.witnesses.hold_reply(partial(send_reply, reply), timeout_s, now_s)
+            release = partial(self.call_when_applied, send_reply, partial(send_reply, reply))
+            self._synchronizer.witnesses.hold_reply(release, timeout_s, now_s)
 
     def _take_status(self) -> RouterStatus | None:
         if not self._synchronizer.is_synchronized:

@@ -46,7 +46,7 @@ from geltrun.protocols.rpc.request_deltas import ServerState
 from geltrun.protocols.rpc.share_streams import ShareTransport
 from geltrun.protocols.rpc.streams import ForwardingClient, StreamReceiver
 from geltrun.router.adjacency import Adjacency
-from geltrun.router.data_plane import BuildDataPlane
+from geltrun.router.driver import BuildDriver
 from geltrun.router.driver_readings import log_driver_readings
 from geltrun.router.liveness import HELLO_INTERVAL_S, compute_local_hello_interval
 from geltrun.router.migration import build_forwarding_config
@@ -69,7 +69,7 @@ class RouterService:
     """The services ``Router``, ``RouterOperations`` and ``Forwarding``."""
 
     def __init__(
-        self, context: NodeContext, locked_at_monotonic_s: float, build_data_plane: BuildDataPlane
+        self, context: NodeContext, locked_at_monotonic_s: float, build_data_plane: BuildDriver
     ) -> None:
         self._context = context
         self._catalog = catalog = DeploymentCatalog(context.deployment_directory)
@@ -82,6 +82,7 @@ class RouterService:
         self._stream_opened = defaultdict[int, asyncio.Event](asyncio.Event)  # by neighbour
         context.event_log.state.record_config(build_forwarding_config(config))
         self._data_plane = build_data_plane(context, build_forwarding_config(config))
+        self._data_plane.limits.check_config(config)
         self._shares = self._build_share_transport()
         self._runtime: RouterRuntime = RouterRuntime(
             config,
@@ -130,6 +131,7 @@ class RouterService:
                 expected = {
                     (adjacency, get_entry(NodeId(Role.ROUTER, site)).address)
                     for site, adjacency in runtime.adjacencies.items()
+                    if not runtime.is_withdrawn
                 }
                 for key in running.keys() - expected:
                     running.pop(key).cancel()
@@ -176,7 +178,7 @@ class RouterService:
     async def GetOperationalState(self, _: object, call: Call) -> operations_pb2.OperationalState:
         routers = (NodeId(Role.ROUTER, site) for site in range(self._runtime.topology.router_count))
         await self._context.authorize(call, [OBSERVER, OPERATOR, *routers])
-        return encode_operational_state(self._runtime.get_operational_state())
+        return encode_operational_state(await self._runtime.confirm_operational_state())
 
     async def WriteIntent(
         self, message: operations_pb2.IntentWrite, call: Call
@@ -186,9 +188,9 @@ class RouterService:
         if write.required_deployment_id:
             active_id = self._runtime.get_operational_state().selection.active_id
             selection = LoadedDeployments(active_id, write.required_deployment_id)
-            read_usable_config(self._context, selection)
+            self._read_config(selection)
         self._runtime.receive_intent(write)
-        return encode_operational_state(self._runtime.get_operational_state())
+        return encode_operational_state(await self._runtime.confirm_operational_state())
 
     async def ExchangeLinkState(
         self, message: forwarding_pb2.LinkStateUpdate, call: Call
@@ -196,7 +198,8 @@ class RouterService:
         sender = await self.StreamLinkState.authorize_sender(call)
         update = decode_link_state(message)
         await self._runtime.adjacencies[sender.index].has_signal.wait()
-        return encode_link_state(self._runtime.respond_to_synchronization(sender.index, update))
+        response = await self._runtime.respond_to_synchronization(sender.index, update)
+        return encode_link_state(response)
 
     async def _refuse_stream(self, _: AsyncIterator[Any], call: Call) -> object:
         await call.abort(grpc.StatusCode.UNIMPLEMENTED, "this router's data plane is not emulated")
@@ -211,14 +214,14 @@ class RouterService:
         control_pb2_grpc.add_RouterServicer_to_server(self, server)
         forwarding_pb2_grpc.add_ForwardingServicer_to_server(self, server)
         operations_pb2_grpc.add_RouterOperationsServicer_to_server(self, server)
-        gnmi = GnmiService(self._context, lambda: self._data_plane.config, self._states.read_state)
+        gnmi = GnmiService(self._context, lambda: self._runtime.config, self._states.read_state)
         files = DeploymentFileService(self._context, self._runtime.adjacencies_changed.set)
         for service in gnmi, files, self._shares:
             service.add_to_server(server)
 
     def _collect_samples(self) -> Iterator[Sample]:
         """The lease's alerts must also fire while the device cannot be read."""
-        config = self._data_plane.config
+        config = self._runtime.config
         try:
             state = self._states.read_state()
         except Exception:  # noqa: BLE001 (log_driver_readings reports it)
@@ -226,7 +229,7 @@ class RouterService:
         return collect_router_samples(config, state)
 
     def _build_share_transport(self) -> ShareTransport:
-        return ShareTransport(self._context, lambda: self._data_plane.config.network)
+        return ShareTransport(self._context, lambda: self._runtime.config.network)
 
     def _list_neighbours(self) -> list[NodeId]:
         return [NodeId(Role.ROUTER, site) for site in self._runtime.adjacencies]
@@ -272,9 +275,14 @@ class RouterService:
     async def _run_streams(self, adjacency: Adjacency, client: ForwardingClient) -> None:
         await adjacency.run_streams(client)
 
+    def _read_config(self, selection: LoadedDeployments) -> RouterConfig:
+        config = read_usable_config(self._context, selection)
+        self._data_plane.limits.check_config(config)
+        return config
+
     def _load_config(self, selection: LoadedDeployments) -> RouterConfig:
         try:
-            config = read_usable_config(self._context, selection)
+            config = self._read_config(selection)
         except InputError:
             with suppress(asyncio.QueueFull):  # The core retries, and so repeats the request.
                 self._incomplete_selections.put_nowait(selection)
@@ -303,7 +311,7 @@ class RouterService:
             await asyncio.sleep(FETCH_INTERVAL_S)
             if not self._runtime.is_isolated.is_set():
                 continue
-            mirrors = list_mirrors(self._data_plane.config.network)
+            mirrors = list_mirrors(self._runtime.config.network)
             if record := await fetch_step(self._context, mirrors[attempt % len(mirrors)]):
                 nonce = self._runtime.get_operational_state().boot_nonce
                 for each in IntentRecord(BALLOT_KEY, record.version._replace(step=0)), record:
@@ -326,13 +334,13 @@ class RouterService:
         while True:
             await asyncio.sleep(FETCH_INTERVAL_S)
             if str(self._get_last_router()) not in self._context.connector.inventory.entries:
-                await fetch_deployment(self._context, self._data_plane.config.deployment_id)
+                await fetch_deployment(self._context, self._runtime.config.deployment_id)
                 self._context = self._context.reload_inventory()
 
     async def _correct_addresses(self) -> None:
         while True:
             context = self._context.reload_inventory()
-            await wait_for_new_address(context, lambda: self._data_plane.config.network)
+            await wait_for_new_address(context, lambda: self._runtime.config.network)
             self._runtime.adjacencies_changed.set()
 
 

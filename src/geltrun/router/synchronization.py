@@ -31,7 +31,7 @@ The states of the router, and of each adjacency::
 
 import math
 from collections import defaultdict
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import replace
 from enum import Enum, auto
 
@@ -53,6 +53,8 @@ RESPONSE_TIMEOUT_S = 1.0
 MAX_START_WAIT_S = 4.0  # from the first response
 MAX_START_SLOWDOWN = 10.0  # the largest factor of those two
 TIME_RESOLUTION_S = 0.001  # above the slewing of the clock during a round trip
+
+AdvertisementFilter = Callable[[Iterable[Advertisement]], Iterable[Advertisement]]
 
 
 class SynchronizationState(Enum):
@@ -83,6 +85,7 @@ class Synchronizer:
         self.flooder.set_neighbours(self.bundles)
         self.clocks = ClockVoting(settings.clock_error_s, topology, site, is_first_start)
         self.witnesses = Witnesses()
+        self.filter_advertisements: AdvertisementFilter = tuple  # see ``device_gate``
         self.probes = Probes()
         self._heal_delay = HealDelay(site, self.database)
         self._heal_checks = HealChecks(site, self.database)
@@ -381,7 +384,7 @@ class Synchronizer:
             advertisements = self.database.advertisements.values()
         votes = self.clocks.get_votes(neighbour)
         return LinkStateUpdate(
-            tuple(advertisements),
+            tuple(self.filter_advertisements(advertisements)),
             self.witnesses.sequence if self.is_synchronized else 0,
             self.witnesses.heard_sequences.get(neighbour, 0),
             self.probes.is_probing(neighbour)

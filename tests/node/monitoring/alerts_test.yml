@@ -84,7 +84,14 @@ tests:
       - {series: 'geltrun_link_utilization_ratio{site="a",neighbour="b"}', values: 1.02+0x5}
       - {series: 'geltrun_router_data_plane_readable{node="router-3"}', values: 0+0x5}
       - {series: 'geltrun_router_data_plane_readable{node="router-4"}', values: 1+0x5}
+      - {series: 'geltrun_router_device_lag_seconds{node="router-3"}', values: 0+60x5}
+      - {series: 'geltrun_router_device_lag_seconds{node="router-4"}', values: 2+0x5}
     alert_rule_test:
+      - alertname: GeltrunDeviceBehind
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {node: router-3, severity: critical}
+            exp_annotations: {summary: The driver of router-3 cannot program its device.}
       - alertname: GeltrunDataPlaneUnreadable
         eval_time: 3m
         exp_alerts:

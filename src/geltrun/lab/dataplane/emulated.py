@@ -13,14 +13,14 @@ from geltrun.clock import node_clock
 from geltrun.lab.dataplane.forwarder import Forwarder
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
+from geltrun.model.device import Measurements
 from geltrun.model.errors import InputError
 from geltrun.model.events import ConditionsApplied
 from geltrun.model.flows import FlowUpdate, SiteConditions, TrafficReading
 from geltrun.model.ingress import IngressReport, IngressState
 from geltrun.model.link_state import select_own_links
-from geltrun.model.messages import RouterState, RouterStatus
 from geltrun.model.node import NodeId, Role
-from geltrun.model.plan import Allowance, PolicyTable
+from geltrun.model.plan import PolicyTable
 from geltrun.node.context import NodeContext
 from geltrun.node.timer import DeadlineTimer
 from geltrun.protocols.rpc.forwarding_messages import decode_conditions, decode_flow_update
@@ -165,10 +165,9 @@ class EmulatedDataPlane(DataPlane):
         self.forwarder.expedite_repair(failed_links, now_s)
         self._reschedule_timer()
 
-    def read_state(self, status: RouterStatus, allowance: Allowance, now_s: float) -> RouterState:
+    def get_measurements(self, now_s: float) -> Measurements:
         forwarder = self.forwarder
-        return replace(
-            super().read_state(status, allowance, now_s),
+        return Measurements(
             offered_gbps=self.conditions.offered_gbps,
             offered_byte_count=forwarder.offered.read_counts(now_s),
             admitted_byte_count=forwarder.admitted.read_counts(now_s),

@@ -31,6 +31,7 @@ def collect_router_samples(
         yield Sample(Metric.ROUTER_LEASE_REMAINING_SECONDS, remaining_s)
     yield Sample(Metric.ROUTER_POLICIES, len(state.policies.endpoint))
     yield Sample(Metric.ROUTER_DATA_PLANE_READABLE, is_measured)
+    yield Sample(Metric.ROUTER_DEVICE_LAG_SECONDS, state.device_lag_s)
     if not is_measured:
         return
     # The uint64 sums wrap to near 0, which Prometheus treats as a counter reset.

@@ -170,6 +170,8 @@ def encode_state(state: RouterState) -> control_pb2.RouterState:
         expired_policies=expired_fields["policies"],
         expired_allowance=expired_fields["allowance"],
         data_plane_error=state.data_plane_error,
+        device_lag_s=state.device_lag_s,
+        device_error=state.device_error,
     )
 
 
@@ -211,6 +213,8 @@ def decode_state(message: control_pb2.RouterState) -> RouterState:
         ungranted_arc_count=message.ungranted_arc_count,
         expired_routing=expired_routing,
         data_plane_error=message.data_plane_error,
+        device_lag_s=message.device_lag_s,
+        device_error=message.device_error,
     )
 
 

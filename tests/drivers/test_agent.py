@@ -1,0 +1,198 @@
+"""Four real agents, each with a slow or failing device."""
+
+import asyncio
+import math
+import time
+from contextlib import asynccontextmanager
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from geltrun.model.device import DeviceLimits
+from geltrun.model.errors import InputError
+from geltrun.model.plan import ForwardingKind
+from geltrun.node.transport import OBSERVER
+from geltrun.protocols.rpc.clients import RouterClient
+from geltrun.router import device_gate
+from geltrun.router.service import RouterService
+from tests.drivers.fake_device import FakeDriver, FakeNetwork
+from tests.router.loopback_cluster import (
+    DEPLOYMENT,
+    OFFERED_GBPS,
+    ROUTING,
+    LoopbackCluster,
+    run_in_event_loop,
+)
+
+ROUTERS = [f"router-{index}" for index in range(4)]
+
+
+class FakeCluster(LoopbackCluster):
+    def __init__(self, root, cycle_s):
+        super().__init__(root, ROUTERS, cycle_s=cycle_s)
+        self.network = FakeNetwork(DEPLOYMENT.network, write_duration_s=0.01)
+        self.device = self.network.devices[0]
+        self.device.offered_gbps[3] = OFFERED_GBPS
+
+    def start_node(self, name):
+        service = RouterService(self._build_context(name), math.inf, self.network.build_driver)
+        self._tasks[name] = asyncio.create_task(service.run_forever())
+
+    def get_delivered_rate(self):
+        return self.network.compute_traffic()[1][3]
+
+    async def wait_for_delivery(self, gbps=OFFERED_GBPS):
+        await wait_until(lambda: self.get_delivered_rate() == pytest.approx(gbps, rel=1e-3))
+
+    def install_limit(self, version, gbps):
+        """The allowance is as small as the limit, so the router cannot raise that."""
+        policies = replace(ROUTING.policies, rate_limit_gbps=np.array([float(gbps)]))
+        fraction = np.isin(ROUTING.allowance.arc, policies.paths.arc[:2]) * gbps / 100
+        routing = replace(
+            ROUTING, policies=policies, allowance=replace(ROUTING.allowance, fraction=fraction)
+        )
+        return asyncio.create_task(self.install_plan(version, routing=routing))
+
+
+async def wait_until(is_done):
+    while not is_done():
+        await asyncio.sleep(0.01)
+
+
+@asynccontextmanager
+async def start_cluster(root, cycle_s=60.0):
+    async with FakeCluster(root, cycle_s) as cluster:
+        assert not (await cluster.install_plan()).refusal
+        await cluster.wait_for_delivery()
+        yield cluster
+
+
+@run_in_event_loop
+async def test_a_plan_is_acknowledged_only_once_a_slow_device_has_it(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        cluster.device.write_duration_s = 0.3
+        assert not (await cluster.install_limit(2, 10)).refusal
+        assert cluster.get_delivered_rate() == pytest.approx(10, rel=1e-3)
+
+
+@run_in_event_loop
+async def test_a_failing_device_keeps_forwarding_and_then_gets_only_the_newest_plan(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        cluster.device.failure_probability, installs = 1.0, []
+        for version, gbps in (2, 5), (3, 20), (4, 10):
+            installs.append(cluster.install_limit(version, gbps))
+            state = await cluster.wait_for_state(
+                "router-0", lambda e, v=version: e.status.version == v and e.device_error
+            )
+        assert state.device_error == "ConnectionError: the device rejected the write"
+        assert state.device_lag_s > 0
+        assert state.policies.rate_limit_gbps >= OFFERED_GBPS
+        assert not any(each.done() for each in installs)
+        assert cluster.get_delivered_rate() == pytest.approx(OFFERED_GBPS)
+
+        cluster.device.failure_probability, cluster.network.peak_gbps[:] = 0.0, 0.0
+        await asyncio.gather(*installs)
+        assert cluster.network.peak_gbps.max() == pytest.approx(10, rel=1e-3)
+        await cluster.wait_for_state("router-0", lambda e: not (e.device_error or e.device_lag_s))
+
+
+@run_in_event_loop
+async def test_a_call_that_never_returns_is_cancelled_and_repeated(tmp_path, monkeypatch):
+    monkeypatch.setattr(FakeDriver, "apply_timeout_s", 0.5)
+    async with start_cluster(tmp_path) as cluster:
+        cluster.device.write_duration_s = 3600.0
+        install = cluster.install_limit(2, 10)
+        state = await cluster.wait_for_state("router-0", lambda state: state.device_error)
+        assert state.device_error == "apply_state did not return within 0.5 s"
+        cluster.device.write_duration_s = 0.0
+        assert not (await install).refusal
+
+
+@run_in_event_loop
+async def test_traffic_continues_while_each_agent_restarts(tmp_path):
+    async def sample_deliveries():
+        while True:
+            rates_gbps.append(cluster.get_delivered_rate())
+            await asyncio.sleep(0.002)
+
+    async with start_cluster(tmp_path) as cluster:
+        rates_gbps, sampler = [], asyncio.create_task(sample_deliveries())
+        for name, device in zip(ROUTERS, cluster.network.devices, strict=True):
+            await cluster.stop_node(name)
+            old_config = device.state.config
+            cluster.start_node(name)
+            await wait_until(lambda d=device, old=old_config: d.state.config is not old)
+            await cluster.wait_for_state(name, lambda state: not state.device_lag_s)
+        sampler.cancel()
+        assert min(rates_gbps) == pytest.approx(OFFERED_GBPS)
+
+
+@run_in_event_loop
+async def test_a_device_that_has_restarted_gets_its_state_again(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        device = cluster.network.devices[1]
+        device.state, device.boot_count = None, 1
+        assert cluster.get_delivered_rate() == 0
+        await cluster.wait_for_delivery()
+
+
+@run_in_event_loop
+async def test_a_cut_link_is_repaired(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        cluster.network.failed_links.add(1)
+        assert cluster.get_delivered_rate() == 0
+        await cluster.wait_for_delivery()
+
+
+@run_in_event_loop
+async def test_a_device_that_misses_link_state_is_cut_off_until_it_recovers(tmp_path, monkeypatch):
+    async with start_cluster(tmp_path) as cluster:
+        monkeypatch.setattr(device_gate, "MAX_LAG_S", 0.5)
+        cluster.device.failure_probability = 1.0
+        cluster.network.failed_links.add(3)
+        await wait_until(lambda: 0 in cluster.network.devices[1].state.blocked_links)
+        assert cluster.get_delivered_rate() == 0
+        cluster.device.failure_probability = 0.0
+        await cluster.wait_for_delivery()
+
+
+@run_in_event_loop
+async def test_a_driver_that_stops_reporting_is_started_again(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        cluster.device.is_readable = False
+        client = RouterClient(await cluster.connect(OBSERVER, "router-0"))
+        while not (error := (await client.get_state(allows_unmeasured=True)).data_plane_error):
+            await asyncio.sleep(0.01)
+        assert "the device closed the session" in error
+        cluster.device.is_readable = True
+        while (await client.get_state(allows_unmeasured=True)).data_plane_error:
+            await asyncio.sleep(0.01)
+
+
+@run_in_event_loop
+async def test_counters_make_a_router_follow_its_traffic(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        cluster.network.count_bytes()
+        cluster.device.offered_gbps[3] = 80.0  # The plan's limit is 40, and each path allows 50.
+        await cluster.wait_for_delivery(80.0)
+        assert cluster.device.state.policies.weight.sum() == FakeDriver.limits.bucket_count
+
+
+@run_in_event_loop
+async def test_the_bridge_reaches_a_slow_device_before_its_plan_expires(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        bridge_at_s = time.time() + 2.0
+        await cluster.install_plan(2, bridge_at_s=bridge_at_s)
+        assert cluster.device.state.expires_at_s == bridge_at_s
+        await wait_until(lambda: cluster.device.state.expires_at_s == math.inf)
+        state = await cluster.wait_for_state("router-0", lambda _: True)
+        assert state.status.kind is ForwardingKind.BRIDGE
+        assert state.time_s < bridge_at_s
+
+
+@run_in_event_loop
+async def test_a_router_refuses_a_deployment_that_its_device_cannot_hold(tmp_path, monkeypatch):
+    monkeypatch.setattr(FakeDriver, "limits", DeviceLimits(max_segment_depth=3))
+    with pytest.raises(InputError, match="--max-segment-depth 3"):
+        FakeCluster(tmp_path, 60.0).start_node("router-0")
