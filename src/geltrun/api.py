@@ -1,4 +1,4 @@
-"""The public Python API: plans and what-if questions for one matrix. See docs/reference/api.md."""
+"""The public Python API: planning and operator commands. See docs/reference/api.md."""
 
 from collections.abc import Collection, Mapping, Sequence
 from dataclasses import replace
@@ -12,7 +12,7 @@ from geltrun.model.alignment import Alignment
 from geltrun.model.arrays import BoolArray
 from geltrun.model.classes import CLASS_NAMES, LatencyBound
 from geltrun.model.deployment import Deployment
-from geltrun.model.errors import InputError
+from geltrun.model.errors import InputError, RunError
 from geltrun.model.ingress import find_routers_in_service, split_demands
 from geltrun.model.limits import MAX_RATE_GBPS, check_load
 from geltrun.model.path_constraints import PathConstraints
@@ -26,6 +26,16 @@ from geltrun.ops.formats.scenario import read_scenario
 from geltrun.ops.formats.topology_import import TopologyOptions, import_topology
 from geltrun.ops.formats.traffic_import import import_traffic
 from geltrun.ops.formats.traffic_npz import normalize_traffic
+from geltrun.ops.operations.circuit_commands import add_circuit, resize_circuit, retire_circuit
+from geltrun.ops.operations.intent_commands import (
+    drain_equipment,
+    freeze_slice,
+    set_share_mode,
+    undrain_equipment,
+    unfreeze_slice,
+)
+from geltrun.ops.operations.migration_commands import fetch_migration_status, run_migration_step
+from geltrun.ops.operations.result import CommandFailedError, CommandRefusedError, CommandResult
 from geltrun.solver.peak_utilization import compute_least_peak_utilization
 from geltrun.storage import deployment as deployment_files
 from geltrun.te.offline.prediction import Predictor, find_routed_demands
@@ -44,6 +54,9 @@ from geltrun.te.operator_policy import check_operator_policy
 __all__ = [
     "ClassPriority",
     "ClassSummary",
+    "CommandFailedError",
+    "CommandRefusedError",
+    "CommandResult",
     "DemandPlan",
     "Demands",
     "FailureImpact",
@@ -54,14 +67,19 @@ __all__ = [
     "PathSplit",
     "PlanSummary",
     "PollOptions",
+    "RunError",
     "ShareMode",
     "Topology",
     "TopologyOptions",
     "TrafficPlan",
     "Upgrade",
+    "add_circuit",
     "build_demands",
+    "drain_equipment",
+    "fetch_migration_status",
     "find_links",
     "find_lowest_peak_utilization",
+    "freeze_slice",
     "import_topology",
     "import_traffic",
     "plan_traffic",
@@ -69,7 +87,13 @@ __all__ = [
     "read_deployment",
     "read_policy",
     "read_scenario",
+    "resize_circuit",
+    "retire_circuit",
+    "run_migration_step",
+    "set_share_mode",
     "sweep_failures",
+    "undrain_equipment",
+    "unfreeze_slice",
 ]
 
 Item = TypeVar("Item")

@@ -9,7 +9,6 @@ import grpc
 import numpy as np
 import pytest
 
-from geltrun.lab.dataplane.causal_context import CONTEXT_ENTRY, ContextInterceptor
 from geltrun.lab.dataplane.emulated import EmulatedDataPlane
 from geltrun.lab.dataplane.forwarder import Forwarder
 from geltrun.lab.dataplane.service import EmulatedRouterService
@@ -24,6 +23,7 @@ from geltrun.model.node import NodeId
 from geltrun.model.plan import ForwardingKind, Plan
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.shares import ShareMode, decode_granted_share
+from geltrun.node.causal_context import CONTEXT_ENTRY, ContextInterceptor
 from geltrun.node.context import NodeContext
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient

@@ -1,27 +1,36 @@
 """What the commands that change a running cluster have in common."""
 
 import argparse
-from collections.abc import Awaitable, Callable
-from contextlib import aclosing
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
+
+from tabulate import tabulate
 
 from geltrun.cli.argument_types import parse_positive_number
 from geltrun.cli.parser import Options
-from geltrun.lab.dataplane.causal_context import ContextInterceptor
-from geltrun.model.node import NodeId
-from geltrun.ops.operations.client import OperatorClient
-from geltrun.ops.operations.commands import Result, States
-from geltrun.ops.operations.turn import run_in_turn
-from geltrun.storage.run_directory import RunDirectory
+from geltrun.model.intent import MAX_ORIGIN_TEXT_LENGTH
+from geltrun.ops.operations.result import CommandFailedError, CommandRefusedError, CommandResult
+from geltrun.ops.operations.runner import DEFAULT_TIMEOUT_S
+from geltrun.storage.run_directory import format_json
 
-# A commit waits for a controller to load the new deployment and to plan from a cold start.
-MIGRATION_TIMEOUT_S = 120.0
+MIGRATION_STATE_FORMATS = {
+    "active": "{deployment_id}",
+    "prepared": "{deployment_id}, prepared for {other_deployment_id}",
+    "committed": "{deployment_id}, committed from {other_deployment_id}",
+    "not_loaded": "has not loaded its deployment, and admits nothing",
+    "no_response": "no response",
+}
 
 
-def add_cluster_arguments(parser: argparse.ArgumentParser, default_timeout_s: float = 15.0) -> None:
+def add_cluster_arguments(
+    parser: argparse.ArgumentParser, default_timeout_s: float = DEFAULT_TIMEOUT_S
+) -> None:
     add = Options(parser).add
     add("CLUSTER_DIRECTORY", Path)
     add("--timeout S", parse_positive_number, "to wait for the nodes", default=default_timeout_s)
+    add("--reason TEXT", str, f"for `geltrun events`; at most {MAX_ORIGIN_TEXT_LENGTH} characters")
+    add("--json", bool, "print the result as JSON, also if the command is refused or fails")
 
 
 def add_force_argument(parser: argparse.ArgumentParser) -> None:
@@ -34,19 +43,36 @@ def add_preview_arguments(parser: argparse.ArgumentParser) -> None:
     add_force_argument(parser)
 
 
-def open_client(arguments: argparse.Namespace) -> aclosing[OperatorClient]:
-    directory = RunDirectory(arguments.cluster_directory)
-    return aclosing(OperatorClient(directory, arguments.timeout, (ContextInterceptor(),)))
+def print_operation(
+    arguments: argparse.Namespace,
+    operation: Callable[..., CommandResult],
+    *values: object,
+    **options: object,
+) -> None:
+    """Call a function of the Python API with the common options, and print its result."""
+    options |= {"reason": arguments.reason or "", "timeout_s": arguments.timeout}
+    if not arguments.json:
+        options["on_message"] = partial(print, flush=True)
+    try:
+        result = operation(arguments.cluster_directory, *values, **options)
+    except (CommandRefusedError, CommandFailedError) as error:
+        _print_result(error.result, arguments.json)
+        raise
+    _print_result(result, arguments.json)
 
 
-async def run_change(
-    client: OperatorClient, apply_change: Callable[[States], Awaitable[Result]], needs_turn: bool
-) -> Result:
-    if needs_turn:
-        return await run_in_turn(client, apply_change)
-    return await apply_change(await client.fetch_quorum())
-
-
-def print_skipped_nodes(nodes: list[NodeId]) -> None:
-    if names := ", ".join(map(str, sorted(nodes))):
-        print(f"No response from {names}. A node fetches the deployment's files when it returns.")
+def _print_result(result: CommandResult, is_json: bool) -> None:
+    if is_json:
+        print(format_json(result).decode())
+    elif result.slices:
+        rows = [
+            (
+                row.slice,
+                row.controller,
+                row.router_count,
+                MIGRATION_STATE_FORMATS[row.state].format_map(vars(row)),
+            )
+            for row in result.slices
+        ]
+        headers = "slice", "controller", "routers", "deployment"
+        print(tabulate(rows, headers, disable_numparse=True))

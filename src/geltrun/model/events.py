@@ -8,6 +8,7 @@ import msgspec
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
+from geltrun.model.intent import CommandOrigin
 from geltrun.model.messages import Refusal
 from geltrun.model.plan import ForwardingKind, PolicyTable
 from geltrun.model.scenario import FaultKind
@@ -64,6 +65,15 @@ class IntentChanged(Event, frozen=True):
     drained_links: tuple[int, ...]
     drained_sites: tuple[int, ...]
     frozen_slices: tuple[int, ...]
+
+
+class CommandReceived(Event, frozen=True):
+    """A router accepted the first write of an operator's command, with these drains and freezes."""
+
+    origin: CommandOrigin
+    drained_links: tuple[int, ...] = ()
+    drained_sites: tuple[int, ...] = ()
+    frozen_slices: tuple[int, ...] = ()
 
 
 class PlanAccepted(Event, frozen=True):

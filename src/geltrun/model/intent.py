@@ -19,6 +19,7 @@ MAX_SEQUENCE = 2**62
 MAX_STEP = 2**31 - 1
 # A command is confirmed once this many routers, or all if there are fewer, have it on disk.
 COPY_COUNT = 3
+MAX_ORIGIN_TEXT_LENGTH = 500  # in characters, of each text of a ``CommandOrigin``
 
 
 class IntentKind(StrEnum):
@@ -166,6 +167,20 @@ class Intent:
 
 
 @dataclass(frozen=True)
+class CommandOrigin:
+    """Who ran a command and why, as its client states. Routers log it, but do not flood it."""
+
+    command_id: int  # random; equal in all writes of one command
+    user: str
+    command: str
+    reason: str
+
+    @property
+    def is_valid(self) -> bool:
+        return max(map(len, (self.user, self.command, self.reason))) <= MAX_ORIGIN_TEXT_LENGTH
+
+
+@dataclass(frozen=True)
 class IntentWrite:
     """An operator's request to store ``records``. Without any, it only asks for the state."""
 
@@ -174,6 +189,7 @@ class IntentWrite:
     # reach a restored store, which has forgotten later ballots.
     boot_nonce: int = 0
     required_deployment_id: str = ""  # the write is refused unless the router can load this one
+    origin: CommandOrigin | None = None  # None from version 0.5.0
 
 
 @dataclass(frozen=True)

@@ -239,6 +239,11 @@ class Topology:
         """Return for each site whether it has one of ``tags``."""
         return _select_tagged(self.site_tags or {}, tags, self.site_count)
 
+    def find_groups_within(self, links: Collection[int]) -> list[str]:
+        """Return the groups whose links are all in ``links``, apart from retired ones."""
+        members = {name: set(each) - self.retired_links for name, each in self.group_links.items()}
+        return [name for name, each in members.items() if each and all(e in links for e in each)]
+
     def is_same_network(self, other: "Topology") -> bool:
         """Shared-risk groups, circuit IDs and tags may differ: they change no site or link."""
         renamed = replace(self, risk_groups=other.risk_groups, circuit_ids=other.circuit_ids)

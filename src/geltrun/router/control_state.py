@@ -149,7 +149,9 @@ class ControlState:
         return self.forwarding.allowance
 
     def receive_intent(self, write: IntentWrite, now_s: float) -> None:
-        self.receive_advertisements(self._intent.select_accepted(write, self._boot_nonce), now_s)
+        records = self._intent.select_accepted(write, self._boot_nonce)
+        self._intent.log_command(write.origin, records, now_s)
+        self.receive_advertisements(records, now_s)
 
     def clear_shares(self) -> None:
         """Admit nothing until the next ``set_shares``, and police at the provisioned shares."""

@@ -9,6 +9,7 @@ whichever it started on.
 
 import logging
 import math
+from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -21,6 +22,7 @@ from geltrun.model.intent import (
     BALLOT_KEY,
     DEPLOYMENT_KEY,
     TURN_KEY,
+    CommandOrigin,
     Intent,
     IntentRecord,
     IntentWrite,
@@ -37,6 +39,7 @@ RETRY_DELAY_S = 1.0  # after a failed write or a failed load
 # For a record to reach every router (1 s), for the neighbours of one that is paused to take its
 # links down (0.7 s), and for that to reach every router too.
 FLOODING_TIME_S = 3.0
+MAX_CONCURRENT_COMMAND_COUNT = 32  # With more, a command can be logged twice.
 
 # Raises ``InputError`` or ``OSError`` if this machine lacks a deployment's files.
 LoadConfig = Callable[[LoadedDeployments], RouterConfig]
@@ -60,6 +63,7 @@ class IntentReplica:
         self._database = database
         self._load_config = load_config
         self._log = log
+        self._logged_command_ids: deque[int] = deque(maxlen=MAX_CONCURRENT_COMMAND_COUNT)
         self.saved_records = record.intent
         other_id = config.other.deployment_id if config.other else ""
         self.loaded = LoadedDeployments(config.deployment_id, other_id, config.is_prepared)
@@ -131,6 +135,17 @@ class IntentReplica:
 
         records = keep_enforcement(write.records, stored)
         return [each for each in records if each.key != DEPLOYMENT_KEY or has_ballot(each)]
+
+    def log_command(
+        self, origin: CommandOrigin | None, records: Sequence[IntentRecord], now_s: float
+    ) -> None:
+        """A command repeats its writes. One that has only taken its turn has changed nothing."""
+        is_change = any(each.key != TURN_KEY for each in records)
+        if origin and is_change and origin.command_id not in self._logged_command_ids:
+            self._logged_command_ids.append(origin.command_id)
+            intent = Intent.from_records(records)
+            targets = intent.drained_links, intent.drained_sites, intent.frozen_slices
+            self._log(events.CommandReceived(now_s, origin, *(tuple(sorted(e)) for e in targets)))
 
     def follow_selection(
         self, config: RouterConfig, now_s: float, is_starting: bool, is_isolated: bool = False

@@ -1,8 +1,5 @@
 """``freeze`` beside a change that its slice has yet to follow, on the states of ``test_guard``."""
 
-import asyncio
-from argparse import Namespace
-from contextlib import nullcontext
 from itertools import pairwise
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
@@ -10,7 +7,6 @@ from unittest.mock import AsyncMock
 import numpy as np
 import pytest
 
-from geltrun.cli import change_preview, freeze_command
 from geltrun.model.errors import InputError
 from geltrun.model.intent import TURN_KEY, IntentKind, Version
 from geltrun.model.messages import ControllerState
@@ -18,7 +14,7 @@ from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, PolicyTable, Routing
-from geltrun.ops.operations import circuits, drain
+from geltrun.ops.operations import circuits, drain, intent_commands, preview, runner
 from geltrun.ops.operations.commands import collect_intent, collect_records
 from tests.ops.operations import test_guard
 from tests.ops.operations.test_guard import TOPOLOGY, build_policies
@@ -44,6 +40,8 @@ def run_freeze(cluster, monkeypatch):
             start_states=cluster.states,
             version=Version(2),
             timeout_s=60,
+            report_message=print,
+            aclose=AsyncMock(),
             fetch_quorum=AsyncMock(side_effect=lambda: cluster.states),
             run_command=AsyncMock(side_effect=cluster.run_command),
             fetch_controller_states=AsyncMock(return_value=CONTROLLER_STATES),
@@ -51,12 +49,12 @@ def run_freeze(cluster, monkeypatch):
             fetch_frozen_routings=AsyncMock(return_value=cluster.controller_plans),
             probe_routers=AsyncMock(side_effect=lambda _, sites: sites),
         )
-        monkeypatch.setattr(freeze_command, "open_client", lambda _: nullcontext(client))
-        asyncio.run(freeze_command.run_command(Namespace(command="freeze", slice=0, force=force)))
+        monkeypatch.setattr(runner, "OperatorClient", lambda *_: client)
+        intent_commands.freeze_slice("cluster", 0, force=force)
         assert collect_intent(cluster.states).frozen_slices == {0}
 
     cluster.policies[1] = build_policies(TOPOLOGY.find_arc("s1", "s0"))
-    monkeypatch.setattr(change_preview, "read_deployment", cluster.deployments.get)
+    monkeypatch.setattr(preview, "read_deployment", cluster.deployments.get)
     monkeypatch.setattr(drain, "_poll_freeze", AsyncMock(return_value={True}))
     return run_command
 

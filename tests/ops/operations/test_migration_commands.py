@@ -1,7 +1,6 @@
 """``migrate`` and ``circuit`` beside other commands and faulty controllers."""
 
 import asyncio
-from argparse import Namespace
 from dataclasses import replace
 from unittest.mock import AsyncMock, patch
 
@@ -9,11 +8,11 @@ import numpy as np
 import pytest
 
 from checking.contended_network import build_contended_network
-from geltrun.cli.circuit_command import _select_deployments
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import Intent, OperationalState, Version, select_latest
 from geltrun.model.migration import LoadedDeployments, Step
 from geltrun.model.node import NodeId, Role
+from geltrun.ops.operations.circuit_commands import CircuitEdit, _select_deployments
 from geltrun.ops.operations.circuits import replace_topology, set_capacity
 from geltrun.ops.operations.commands import collect_intent
 from geltrun.ops.operations.migrate import Migration, find_lagging_nodes
@@ -166,9 +165,7 @@ def test_circuit_command_resumes_only_its_own_migration():
     def resize_link(deployment, link):
         return replace_topology(deployment, set_capacity(deployment.network.topology, link, 7.0))
 
-    arguments = Namespace(
-        change="resize", circuit="0", capacity_gbps=7.0, reverse_capacity_gbps=None
-    )
+    arguments = CircuitEdit("resize", "0", capacity_gbps=7.0, reverse_capacity_gbps=None)
     resized = resize_link(OLD, "0")
     assert _select_deployments(arguments, [resized, OLD]) == (OLD, resized)
     for other in resize_link(resized, "1"), replace(resized, share=resized.share / 2):

@@ -9,13 +9,13 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from geltrun.cli.change_preview import Preview
 from geltrun.model.errors import InputError
 from geltrun.model.migration import Step
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.ops.operations import client, turn
 from geltrun.ops.operations.circuits import set_capacity
 from geltrun.ops.operations.migrate import Migration
+from geltrun.ops.operations.preview import Preview
 from geltrun.storage.deployment import read_deployment, write_deployment
 from geltrun.storage.selection import DeploymentCatalog
 from tests.commands import run_command

@@ -15,7 +15,6 @@ from itertools import count
 import numpy as np
 import pytest
 
-from geltrun.cli.change_preview import Preview
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.model.errors import InputError
 from geltrun.model.events import (
@@ -32,6 +31,7 @@ from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.ops.operations import impact, turn
 from geltrun.ops.operations.circuits import set_capacity
 from geltrun.ops.operations.client import OperatorClient
+from geltrun.ops.operations.preview import Preview
 from geltrun.storage.deployment import read_network
 from geltrun.storage.selection import DeploymentCatalog
 from tests.commands import list_events, read_view, run_command, start_command, wait_until

@@ -12,11 +12,6 @@ from typing import TypeVar
 
 import numpy as np
 
-from geltrun.lab.dataplane.causal_context import (
-    CONTEXT_ENTRY,
-    CONTEXT_METADATA_KEY,
-    get_causal_context,
-)
 from geltrun.lab.dataplane.emulated import EmulatedDataPlane
 from geltrun.lab.emulator.share_faults import apply_share_faults
 from geltrun.model.arrays import BoolArray
@@ -24,6 +19,11 @@ from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind
 from geltrun.model.shares import ShareMessage, SliceClaims
+from geltrun.node.causal_context import (
+    CONTEXT_ENTRY,
+    CONTEXT_METADATA_KEY,
+    get_causal_context,
+)
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.transport import OPERATOR
 from geltrun.protocols.rpc.forwarding_messages import decode_link_state, encode_link_state

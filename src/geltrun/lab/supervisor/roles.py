@@ -4,9 +4,9 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from importlib import import_module
 
-from geltrun.lab.dataplane.causal_context import add_context_interceptor
 from geltrun.model.node import Role
 from geltrun.model.scenario import Fault
+from geltrun.node.causal_context import add_context_interceptor
 from geltrun.node.entry import NodeOptions, Serve
 from geltrun.protocols.rpc.deployment_repair import repair_first_deployment
 

@@ -132,7 +132,7 @@ class EventRenumberer:
                 self._load_indexes(self._indexes[name])
         elif isinstance(event, events.LinkStatusChanged):
             changes["link"] = _map_indexes(self._link_index, [event.link]).item()
-        elif isinstance(event, events.IntentChanged):
+        elif isinstance(event, events.IntentChanged | events.CommandReceived):
             links = _map_indexes(self._link_index, event.drained_links)
             changes["drained_links"] = tuple(sorted(links.tolist()))
         elif isinstance(event, events.ForwardingChanged):

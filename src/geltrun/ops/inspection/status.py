@@ -96,7 +96,9 @@ class ClusterStatus:
     delivered_gbps: float | None
     max_utilization: float | None
     down_links: list[int]
+    down_groups: list[str] | None  # shared-risk groups; None if the topology has none
     drained_links: list[int]
+    drained_groups: list[str] | None
     drained_sites: list[str]  # all of whose routers are drained
     drained_routers: list[str] | None  # None without routers.csv
     frozen_slices: list[int]
@@ -122,6 +124,7 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
     unusable_links = down_links | snapshot.link_state.drained_links - network.topology.retired_links
     topology, drained_routers = network.topology, sorted(snapshot.link_state.drained_sites)
     is_in_transit = topology.find_sites_with(~np.isin(np.arange(len(names)), drained_routers))
+    drained_groups = topology.find_groups_within(snapshot.link_state.drained_links)
     routers = snapshot.reached_routers.values()
     errors = {
         node: NodeError(str(node), router_names.get(node), error)
@@ -145,7 +148,9 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
         delivered_gbps=_compute_delivered_rate(snapshot),
         max_utilization=float(snapshot.utilization[arcs].max()) if len(arcs) else None,
         down_links=sorted(down_links),
+        down_groups=list_down_groups(snapshot) if topology.risk_groups else None,
         drained_links=sorted(snapshot.link_state.drained_links),
+        drained_groups=drained_groups if topology.risk_groups else None,
         drained_sites=[topology.site_names[site] for site in np.flatnonzero(~is_in_transit)],
         drained_routers=[names[each] for each in drained_routers] if topology.has_routers else None,
         frozen_slices=sorted(snapshot.frozen_slices),
@@ -157,6 +162,17 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
         unreachable_nodes=list(errors.values()),
         unreadable_routers=device_errors or None,
     )
+
+
+def list_down_groups(snapshot: Snapshot) -> list[str]:
+    """Return the groups whose links are all down, unless stopped routers explain all of those."""
+    topology, down_links = snapshot.topology, snapshot.link_state.down_links
+    own_links = (set(topology.find_router_links(router)) for router in snapshot.unreachable_sites)
+    stopped_links = [links for links in own_links if links <= down_links | topology.retired_links]
+    explained_groups = topology.find_groups_within(set[int]().union(*stopped_links))
+    return [
+        name for name in topology.find_groups_within(down_links) if name not in explained_groups
+    ]
 
 
 def describe_classes(

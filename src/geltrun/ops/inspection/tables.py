@@ -9,6 +9,7 @@ from tabulate import tabulate
 from geltrun.model.formatting import format_number
 
 FRACTION_SUFFIXES = ("utilization", "share", "share_use", "split")
+OPTIONAL_COLUMNS = ("traffic_class", "group", "user", "reason")  # omitted if they are empty
 
 
 def format_view(view: object) -> str:
@@ -25,7 +26,11 @@ def format_view(view: object) -> str:
 
 
 def _format_rows(rows: list[Any]) -> str:
-    names = [name for name, value in vars(rows[0]).items() if value or name != "traffic_class"]
+    names = [
+        name
+        for name in vars(rows[0])
+        if name not in OPTIONAL_COLUMNS or any(getattr(row, name) for row in rows)
+    ]
     return tabulate(
         [[_format_value(name, getattr(row, name)) for name in names] for row in rows],
         [format_name(name) for name in names],

@@ -1,4 +1,4 @@
-"""What happened in a period: faults, drains, freezes, fallbacks, migrations and refusals.
+"""What happened in a period: faults, commands, drains, freezes, fallbacks, migrations and refusals.
 
 Field names are the keys of ``geltrun events --json``.
 """
@@ -12,6 +12,7 @@ from typing import Literal, NamedTuple
 
 from geltrun.model import events
 from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import FaultKind
 from geltrun.ops.history.controller_activity import list_terms
 from geltrun.ops.history.driver_traffic import list_unreadable_periods
 from geltrun.ops.history.faults import CONTROLLER_FAULTS, FaultInterval, list_outages
@@ -23,8 +24,10 @@ from geltrun.ops.inspection.recording import Recording
 
 # A router gets its first grants within this time of its start or of a change of share mode.
 FIRST_GRANT_TIMEOUT_S = 30.0
+# From the first router that learns of a command, which may run 0.5.0, to the first that logs it.
+MAX_COMMAND_DELAY_S = 5.0
 
-Subject = Literal["slice", "site", "link", "log"]
+Subject = Literal["slice", "site", "link", "group", "log"]
 FAULT_ORIGINS = {
     "scenario": "scheduled by the scenario",
     "external": "seen by a supervisor",
@@ -43,6 +46,10 @@ class TimelineEntry:
     sites: tuple[str, ...] | None  # a router's site, or the two of a link
     link: str | None  # a circuit ID or a row of links.csv
     detail: str
+    group: str | None = None  # a shared-risk group
+    # Of a command, and of the drains and freezes that it began.
+    user: str | None = None
+    reason: str | None = None
 
 
 class _Interval(NamedTuple):
@@ -52,6 +59,8 @@ class _Interval(NamedTuple):
     subject: Subject
     target: int
     detail: str = ""
+    user: str = ""
+    reason: str = ""
 
 
 def list_timeline(
@@ -65,7 +74,22 @@ def list_timeline(
         )
         for f in history.faults
     ]
-    intervals += _list_intent(history)
+    commands = _list_commands(history)
+    intervals += _list_group_failures(history)
+    intervals += [
+        _Interval(
+            e.time_s,
+            e.time_s,
+            "command",
+            "log",
+            0,
+            e.origin.command,
+            e.origin.user,
+            e.origin.reason,
+        )
+        for e in commands
+    ]
+    intervals += [_add_origin(each, commands) for each in _list_intent(history)]
     for index in range(history.network.slice_count):
         intervals += _merge_intervals(_list_slice_intervals(history, index), recording)
         intervals += _list_takeovers(history, index)
@@ -103,6 +127,72 @@ def _list_takeovers(history: History, slice_index: int) -> list[_Interval]:
         _Interval(time_s, time_s, "takeover", "slice", slice_index, f"{node} leads")
         for time_s, node in list_terms(history.logs, slice_index)[1:]
     ]
+
+
+def _list_group_failures(history: History) -> Iterator[_Interval]:
+    """A shared-risk group has failed while all of its links have."""
+    topology, periods_s = history.network.topology, defaultdict(list)
+    for fault in history.faults + history.absences:
+        if fault.kind is FaultKind.LINK_DOWN:
+            periods_s[fault.target].append((fault.start_s, fault.end_s))
+    failed_links = {each.target for each in history.faults if each.kind is FaultKind.LINK_DOWN}
+    for index, members in enumerate(topology.group_links.values()):
+        links = set(members) - topology.retired_links
+        if links.isdisjoint(failed_links):
+            continue
+        times_s = sorted({time_s for e in links for period in periods_s[e] for time_s in period})
+        start_s = None
+        for time_s in times_s:
+            is_down = all(any(a <= time_s < b for a, b in periods_s[link]) for link in links)
+            if is_down and start_s is None:
+                start_s = time_s
+            elif not is_down and start_s is not None:
+                if start_s > -math.inf:  # Otherwise a migration has yet to add the links.
+                    detail = f"{len(links)} of {len(links)} links down"
+                    yield _Interval(start_s, time_s, "group_down", "group", index, detail)
+                start_s = None
+
+
+def _list_commands(history: History) -> list[events.CommandReceived]:
+    """Return each command's first record in any router's log, ascending in time."""
+    records = (
+        record
+        for router in range(history.network.topology.router_count)
+        for record in history.logs.get_router_log(router).select_events(events.CommandReceived)
+    )
+    commands: dict[int, events.CommandReceived] = {}
+    for record in sorted(records, key=lambda each: each.time_s):
+        commands.setdefault(record.origin.command_id, record)
+    return list(commands.values())
+
+
+def _add_origin(interval: _Interval, commands: list[events.CommandReceived]) -> _Interval:
+    """Name the command for this drain or freeze that is nearest to its start."""
+    field = {"link": "drained_links", "site": "drained_sites", "slice": "frozen_slices"}
+    candidates = [
+        (delay_s, each.origin.user, each.origin.reason)
+        for each in commands
+        if (delay_s := abs(each.time_s - interval.start_s)) < MAX_COMMAND_DELAY_S
+        and interval.target in getattr(each, field[interval.subject])
+    ]
+    _, user, reason = min(candidates, default=(0.0, "", ""))
+    return interval._replace(user=user, reason=reason)
+
+
+def _list_migration_steps(history: History, router: int) -> Iterator[tuple[str, events.Event]]:
+    """Yield a description of each step, which follows from the deployments before and after it."""
+    previous, gaps = None, history.deleted_periods[router]
+    for step in history.logs.get_router_log(router).select_events(events.MigrationStepApplied):
+        active_id = previous.deployment_id if previous else step.deployment_id
+        if not step.other_id:
+            detail = f"finish deployment {step.deployment_id}"
+        elif step.deployment_id != active_id:
+            detail = f"commit deployment {step.deployment_id}"
+        else:
+            detail = f"prepare deployment {step.other_id}"
+        previous = step
+        if not any(gap.time_s == step.time_s for gap in gaps):  # A checkpoint has repeated it.
+            yield detail, step
 
 
 def _list_intent(history: History) -> Iterator[_Interval]:
@@ -145,10 +235,8 @@ def _list_slice_intervals(history: History, slice_index: int) -> Iterator[tuple[
                 yield build_instant("revocation", "allowance released", revocation), site
         for refusal in log.select_events(events.PlanRefused):
             yield build_instant("plan_refused", refusal.refusal, refusal), site
-        for step in log.select_events(events.MigrationStepApplied):
-            if any(gap.time_s == step.time_s for gap in gaps):  # A checkpoint has repeated it.
-                continue
-            yield build_instant("migration", f"step on deployment {step.deployment_id}", step), site
+        for detail, step in _list_migration_steps(history, site):
+            yield build_instant("migration", detail, step), site
         for delay in log.select_events(events.TimerDelayed):
             yield (
                 build_interval("timer_delay", "timer ran late", delay.due_at_s, delay.time_s),
@@ -219,4 +307,7 @@ def _build_entry(recording: Recording, interval: _Interval) -> TimelineEntry:
         sites,
         network.topology.get_link_name(target) if interval.subject == "link" else None,
         interval.detail,
+        list(network.topology.group_links)[target] if interval.subject == "group" else None,
+        interval.user or None,
+        interval.reason or None,
     )

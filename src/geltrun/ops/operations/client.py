@@ -5,7 +5,7 @@ import secrets
 import statistics
 import time
 from collections import Counter
-from collections.abc import Awaitable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
@@ -16,6 +16,7 @@ import grpc
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import (
+    CommandOrigin,
     IntentRecord,
     IntentWrite,
     OperationalState,
@@ -37,6 +38,7 @@ from geltrun.ops.operations.commands import (
     omit_later_records,
     read_quorum,
 )
+from geltrun.ops.operations.result import CommandResult
 from geltrun.protocols.rpc.clients import RouterClient, fetch_controller_state
 from geltrun.protocols.rpc.control_messages import decode_routings
 from geltrun.protocols.rpc.deployment_files import download_deployment, send_deployment
@@ -95,6 +97,14 @@ class OperatorClient:
         # While this is set, every write carries it, and every round fails if it is superseded.
         self.turn_record: IntentRecord | None = None
         self._first_response_at_ms: dict[int, int] = {}  # by site
+        self.origin: CommandOrigin | None = None  # every write carries it
+        self.result = CommandResult("", "", "")
+        self.on_message: Callable[[str], object] | None = None
+
+    def report_message(self, message: str) -> None:
+        self.result.messages.append(message)
+        if self.on_message:
+            self.on_message(message)
 
     def find_active_directory(self, states: States) -> Path:
         """Return the directory of the deployment that most of ``states`` have in force."""
@@ -299,7 +309,8 @@ class OperatorClient:
         if write.records:
             if self.turn_record:
                 write = replace(write, records=(self.turn_record, *write.records))
-            call = stub.WriteIntent(encode_intent_write(write), timeout=self.timeout_s)
+            message = encode_intent_write(replace(write, origin=self.origin))
+            call = stub.WriteIntent(message, timeout=self.timeout_s)
         else:
             request = operations_pb2.GetOperationalStateRequest()
             call = stub.GetOperationalState(request, timeout=self.timeout_s)

@@ -53,6 +53,13 @@ def find_link(networks: Mapping[str, Network], name: str) -> int:
     return next(matches, largest).get_link_index(name)
 
 
+def find_group_links(networks: Mapping[str, Network], name: str) -> frozenset[int]:
+    """Return the links that any of ``networks`` has in the shared-risk group ``name``."""
+    topologies = [e.topology for e in networks.values() if name in e.topology.group_links]
+    topologies = topologies or [get_largest_topology(networks)]  # which raises the error
+    return frozenset(link for each in topologies for link in each.get_group_links(name))
+
+
 def write_drains(
     states: States,
     topology: Topology,

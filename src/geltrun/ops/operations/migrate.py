@@ -103,9 +103,9 @@ class Migration:
 
         ``inventory`` has the addresses of the routers that the target adds.
         """
-        if max(slices, default=0) >= self._source.slice_count:
+        if unknown_slices := set(slices).difference(range(self._source.slice_count)):
             raise InputError(
-                f"slice is {max(slices)}; expected 0 to {self._source.slice_count - 1}"
+                f"slice is {max(unknown_slices)!r}; expected 0 to {self._source.slice_count - 1}"
             )
         # A slice that gains a site plans only once that router has started, so it is the last.
         added_slices = [self._all_slices[site] for site in self._added_sites]
@@ -135,6 +135,14 @@ class Migration:
                 await self._run_steps(apply_migration_step(ballot, Step.FINISH, *ids[::-1], ()))
             raise
         await self._run_steps(complete_migration(ballot, *ids, controlled_slices))
+
+    def report_skipped_nodes(self) -> None:
+        names = self._client.result.unresponsive_nodes = list(map(str, self.skipped_nodes))
+        if names:
+            self._client.report_message(
+                f"No response from {', '.join(names)}. "
+                "A node fetches the deployment's files when it returns."
+            )
 
     async def _commit_slices(
         self, slices: Collection[int], controlled_slices: Collection[int], check: Check | None

@@ -52,7 +52,7 @@ async def _wait_for_release(client: OperatorClient) -> States:
         if not (record and record.is_set):
             return states
         if previous is None:
-            print("Waiting for another command to end.", flush=True)
+            client.report_message("Waiting for another command to end.")
         if record != previous:
             previous, timeout_at_s = record, time.monotonic() + TURN_TIMEOUT_S
         elif time.monotonic() > timeout_at_s:

@@ -79,7 +79,8 @@ function SliceLink({ slice }) {
 }
 
 /** Return the route changes and the name of what a problem or a timeline entry concerns. */
-function describeSubject({ slice, sites, link }) {
+function describeSubject({ slice, sites, link, group }) {
+  if (group != null) return [{}, `group ${group}`];
   if (sites?.length === 1) return [selectSubject("router", ...sites), sites[0]];
   if (sites) {
     const name = link == null ? sites.join(" → ") : `${sites.join(" ↔ ")} (link ${link})`;

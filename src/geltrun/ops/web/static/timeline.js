@@ -154,7 +154,7 @@ function EventPanel({ state }) {
       "number",
     ],
     ["start", (entry) => formatTime(entry.start)],
-    ["detail", (entry) => entry.detail],
+    ["detail", (entry) => [entry.detail, entry.user, entry.reason].filter(Boolean).join(" · ")],
   ];
   const note = omittedCount ? `\`geltrun events\` lists ${omittedCount} more` : "latest first";
   return html`

@@ -39,14 +39,28 @@ class OperationalState(_message.Message):
     def __init__(self, active_deployment_id: _Optional[str] = ..., other_deployment_id: _Optional[str] = ..., is_prepared: bool = ..., has_foreign_lease: bool = ..., avoided_links: _Optional[_Iterable[int]] = ..., transit_sites: _Optional[_Iterable[int]] = ..., records: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ..., boot_nonce: _Optional[int] = ..., live_neighbours: _Optional[_Iterable[int]] = ..., share_mode: _Optional[str] = ..., software_version: _Optional[str] = ..., lacks_plan: bool = ...) -> None: ...
 
 class IntentWrite(_message.Message):
-    __slots__ = ("records", "boot_nonce", "required_deployment_id")
+    __slots__ = ("records", "boot_nonce", "required_deployment_id", "origin")
     RECORDS_FIELD_NUMBER: _ClassVar[int]
     BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
     REQUIRED_DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
     records: _containers.RepeatedCompositeFieldContainer[_control_pb2.IntentRecord]
     boot_nonce: int
     required_deployment_id: str
-    def __init__(self, records: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ..., boot_nonce: _Optional[int] = ..., required_deployment_id: _Optional[str] = ...) -> None: ...
+    origin: CommandOrigin
+    def __init__(self, records: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ..., boot_nonce: _Optional[int] = ..., required_deployment_id: _Optional[str] = ..., origin: _Optional[_Union[CommandOrigin, _Mapping]] = ...) -> None: ...
+
+class CommandOrigin(_message.Message):
+    __slots__ = ("command_id", "user", "command", "reason")
+    COMMAND_ID_FIELD_NUMBER: _ClassVar[int]
+    USER_FIELD_NUMBER: _ClassVar[int]
+    COMMAND_FIELD_NUMBER: _ClassVar[int]
+    REASON_FIELD_NUMBER: _ClassVar[int]
+    command_id: int
+    user: str
+    command: str
+    reason: str
+    def __init__(self, command_id: _Optional[int] = ..., user: _Optional[str] = ..., command: _Optional[str] = ..., reason: _Optional[str] = ...) -> None: ...
 
 class DeploymentFile(_message.Message):
     __slots__ = ("deployment_id", "name", "content")

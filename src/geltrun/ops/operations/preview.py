@@ -3,7 +3,6 @@
 Predictions run in a thread, so that the command keeps renewing its turn.
 """
 
-import argparse
 import asyncio
 from collections import Counter
 from collections.abc import Collection
@@ -18,6 +17,8 @@ from geltrun.ops.operations.commands import States, format_routers
 from geltrun.ops.operations.guard import Change, Guard
 from geltrun.ops.operations.impact import Reaction
 from geltrun.ops.operations.migrate import find_migrated_sites, list_loaded_ids
+from geltrun.ops.operations.result import PredictedLoss
+from geltrun.ops.operations.runner import PreviewOptions
 from geltrun.ops.operations.snapshot import ControllerPlan, Snapshot
 from geltrun.storage.deployment import read_deployment
 
@@ -35,15 +36,16 @@ class Preview:
     client: OperatorClient
     guard: Guard  # of the last check
 
-    async def review_change(self, arguments: argparse.Namespace) -> bool:
+    async def review_change(self, options: PreviewOptions) -> bool:
         """Return whether to apply the change. Raise ``InputError`` if it is refused."""
-        if arguments.dry_run or not arguments.force:
-            await self.print_prediction()
-        if not arguments.force:
+        is_forced, is_dry_run = options.get("force"), options.get("dry_run")
+        if is_dry_run or not is_forced:
+            await self.report_prediction()
+        if not is_forced:
             await self.check_change()
-        if not (arguments.dry_run or arguments.force):
+        if not (is_dry_run or is_forced):
             await self.repeat_check()
-        return not arguments.dry_run
+        return not is_dry_run
 
     async def check_change(self) -> None:
         try:
@@ -64,23 +66,29 @@ class Preview:
             await self.check_change()
         raise InputError("other commands changed the cluster during each prediction; repeat it")
 
-    async def print_prediction(self) -> None:
+    async def report_prediction(self) -> None:
         snapshot, network = self.guard.snapshot, self.guard.deployment.network
+        report_message = self.client.report_message
         for index in range(network.slice_count):
             sites = network.find_slice_sites(index)
             responding_sites = snapshot.routers.keys() & sites
             counts = Counter(snapshot.find_reaction(e, snapshot.faults) for e in responding_sites)
             for reaction, warning in REACTION_WARNINGS.items():
                 if counts[reaction]:
-                    print(warning.format(index, f"{counts[reaction]} of its {len(sites)}"))
+                    report_message(warning.format(index, f"{counts[reaction]} of its {len(sites)}"))
         silent_sites, stopped_sites = self.guard.silent_sites, snapshot.stopped_sites
         for silent_group, text in (
             (silent_sites & stopped_sites, "is not counted"),
             (silent_sites - stopped_sites, "is taken from the deployment's forecast"),
         ):
             if silent_group:
-                print(f"No response from {format_routers(silent_group)}, whose traffic {text}.")
-        print(f"Predicted loss: {await asyncio.to_thread(self.guard.predict_loss)}.", flush=True)
+                report_message(
+                    f"No response from {format_routers(silent_group)}, whose traffic {text}."
+                )
+        loss = await asyncio.to_thread(self.guard.predict_loss)
+        rates_gbps = loss.offered_gbps, loss.total_gbps, loss.interactive_gbps
+        self.client.result.predicted_loss = PredictedLoss(*map(float, rates_gbps))
+        report_message(f"Predicted loss: {loss}.")
 
 
 async def fetch_preview(client: OperatorClient, change: Change, states: States) -> Preview:

@@ -1,0 +1,176 @@
+"""The commands that add, resize or retire a circuit of a running cluster."""
+
+import asyncio
+from collections.abc import Collection
+from contextlib import suppress
+from dataclasses import dataclass
+from functools import partial
+from pathlib import Path
+from typing import Literal, Unpack
+
+from geltrun.model.deployment import Deployment
+from geltrun.model.errors import InputError, RunError
+from geltrun.model.limits import MAX_LATENCY_MS, MAX_RATE_GBPS, MIN_CAPACITY_GBPS
+from geltrun.model.migration import find_reversed_links
+from geltrun.model.topology import Topology
+from geltrun.ops.operations import circuits
+from geltrun.ops.operations.ballot import has_later_step
+from geltrun.ops.operations.client import OperatorClient
+from geltrun.ops.operations.commands import States
+from geltrun.ops.operations.guard import Change
+from geltrun.ops.operations.migrate import Migration, list_loaded_ids
+from geltrun.ops.operations.preview import fetch_preview
+from geltrun.ops.operations.result import CommandResult
+from geltrun.ops.operations.runner import (
+    MIGRATION_TIMEOUT_S,
+    PreviewOptions,
+    format_option,
+    run_change,
+    run_operation,
+)
+from geltrun.storage.deployment import read_deployment
+
+
+@dataclass(frozen=True)
+class CircuitEdit:
+    change: Literal["add", "resize", "retire"]
+    circuit: str
+    capacity_gbps: float = 0.0
+    reverse_capacity_gbps: float | None = 0.0  # None: equal to ``capacity_gbps``
+    ends: tuple[str, ...] = ()
+    latency_ms: float = 0.0
+    groups: tuple[str, ...] = ()
+
+    def list_words(self) -> list[object]:
+        words: list[object] = ["circuit", self.change, self.circuit, *self.ends]
+        if self.change != "retire":
+            words += "--capacity-gbps", self.capacity_gbps
+            if self.reverse_capacity_gbps is not None:
+                words += "--reverse-capacity-gbps", self.reverse_capacity_gbps
+        if self.change == "add":
+            words += "--latency-ms", self.latency_ms, *format_option("--srlg", self.groups)
+        return words
+
+    def check_values(self) -> None:
+        min_gbps = 0.0 if self.change == "retire" else MIN_CAPACITY_GBPS
+        for name, value, minimum, maximum in (
+            ("capacity_gbps", self.capacity_gbps, min_gbps, MAX_RATE_GBPS),
+            ("reverse_capacity_gbps", self.reverse_capacity_gbps or 0, 0, MAX_RATE_GBPS),
+            ("latency_ms", self.latency_ms, 0, MAX_LATENCY_MS),
+        ):
+            if not minimum <= value <= maximum:
+                raise InputError(f"{name} is {value}; expected {minimum:g} to {maximum:g}")
+
+
+def add_circuit(
+    cluster_directory: Path | str,
+    circuit_id: str,
+    source: str,
+    target: str,
+    *,
+    capacity_gbps: float,
+    latency_ms: float,
+    reverse_capacity_gbps: float | None = None,
+    groups: Collection[str] = (),
+    **options: Unpack[PreviewOptions],
+) -> CommandResult:
+    """Use a circuit that has been turned up. ``groups`` are its shared-risk groups."""
+    capacities_gbps = capacity_gbps, reverse_capacity_gbps
+    groups = (groups,) if isinstance(groups, str) else tuple(groups)
+    edit = CircuitEdit("add", circuit_id, *capacities_gbps, (source, target), latency_ms, groups)
+    return _run_edit(cluster_directory, edit, options)
+
+
+def resize_circuit(
+    cluster_directory: Path | str,
+    circuit: str | int,
+    *,
+    capacity_gbps: float,
+    reverse_capacity_gbps: float | None = None,
+    **options: Unpack[PreviewOptions],
+) -> CommandResult:
+    """Change a circuit's capacity: after it is raised, or before it is lowered."""
+    edit = CircuitEdit("resize", _get_name(circuit), capacity_gbps, reverse_capacity_gbps)
+    return _run_edit(cluster_directory, edit, options)
+
+
+def retire_circuit(
+    cluster_directory: Path | str, circuit: str | int, **options: Unpack[PreviewOptions]
+) -> CommandResult:
+    """Stop using a circuit."""
+    return _run_edit(cluster_directory, CircuitEdit("retire", _get_name(circuit)), options)
+
+
+def _get_name(circuit: str | int) -> str:
+    return circuit if isinstance(circuit, str) else f"row:{circuit}"
+
+
+def _run_edit(
+    cluster_directory: Path | str, edit: CircuitEdit, options: PreviewOptions
+) -> CommandResult:
+    async def run_edit(client: OperatorClient) -> None:
+        edit.check_values()
+        start_topology = client.catalog.read_active_network().topology
+        apply_change = partial(_change_circuit, client, edit, options, start_topology)
+        await run_change(client, apply_change, needs_turn=not options.get("dry_run"))
+
+    words, known_names = edit.list_words(), PreviewOptions.__optional_keys__
+    return run_operation(
+        cluster_directory, words, run_edit, options, known_names, MIGRATION_TIMEOUT_S
+    )
+
+
+async def _change_circuit(
+    client: OperatorClient,
+    edit: CircuitEdit,
+    options: PreviewOptions,
+    start_topology: Topology,
+    states: States,
+) -> None:
+    """A command that started later can have had its turn first. This one then keeps its change."""
+    loaded = [read_deployment(client.catalog.get_directory(e)) for e in list_loaded_ids(states)]
+    source, target = _select_deployments(edit, loaded)
+    topologies = start_topology, source.network.topology, target.network.topology
+    is_overtaken = has_later_step(states, client.start_states, client.version)
+    if is_overtaken and find_reversed_links(*topologies):
+        raise RunError(f"a later command has changed circuit {edit.circuit}")
+    if target not in loaded:
+        target = await asyncio.to_thread(circuits.recompute_safe_plans, target)
+    client.result.deployment_id = target.deployment_id
+    preview = await fetch_preview(client, Change(migration=(source, target)), states)
+    if not await preview.review_change(options):
+        return
+    if is_forced := options.get("force", False):
+        await preview.report_prediction()
+    migration = Migration(client, source.deployment_id, target, is_forced, states)
+    await migration.apply_all_steps(None if is_forced else preview.repeat_check)
+    client.report_message(f"The cluster runs {client.catalog.get_directory(target.deployment_id)}.")
+    migration.report_skipped_nodes()
+
+
+def _edit_topology(edit: CircuitEdit, topology: Topology) -> Topology:
+    topology.check_one_router_per_site("geltrun circuit")
+    capacities_gbps = edit.capacity_gbps, edit.reverse_capacity_gbps
+    if edit.change != "add":
+        return circuits.set_capacity(topology, edit.circuit, *capacities_gbps)
+    topology = circuits.add_circuit(
+        topology, edit.circuit, list(edit.ends), edit.latency_ms, *capacities_gbps
+    )
+    if edit.groups:
+        return circuits.set_risk_groups(topology, f"id:{edit.circuit}", list(edit.groups))
+    return topology
+
+
+def _select_deployments(
+    edit: CircuitEdit, loaded: list[Deployment]
+) -> tuple[Deployment, Deployment]:
+    """Return the source and the target. A repeated command resumes its open migration."""
+    for source, target in zip(loaded, reversed(loaded), strict=True):
+        with suppress(InputError):
+            topology = _edit_topology(edit, source.network.topology)
+            if circuits.has_same_inputs(circuits.replace_topology(source, topology), target):
+                return source, target
+    if len(loaded) > 1:
+        raise InputError("a migration is open; finish it first (see `geltrun migrate status`)")
+    topology = _edit_topology(edit, loaded[0].network.topology)
+    return loaded[0], circuits.replace_topology(loaded[0], topology)

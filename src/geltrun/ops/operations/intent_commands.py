@@ -1,0 +1,249 @@
+"""The commands that write one kind of intent record: drains, freezes and the share mode."""
+
+from collections.abc import Collection
+from dataclasses import dataclass, fields
+from functools import partial
+from pathlib import Path
+from typing import Unpack
+
+from geltrun.model.deployment import Network
+from geltrun.model.errors import InputError, RunError
+from geltrun.model.node import NodeId, Role
+from geltrun.model.shares import ShareMode
+from geltrun.model.topology import Topology
+from geltrun.ops.operations import drain
+from geltrun.ops.operations.client import OperatorClient
+from geltrun.ops.operations.commands import (
+    Command,
+    States,
+    change_share_mode,
+    collect_intent,
+    format_routers,
+)
+from geltrun.ops.operations.migrate import list_loaded_ids
+from geltrun.ops.operations.result import CommandResult
+from geltrun.ops.operations.runner import (
+    CommandOptions,
+    GuardedOptions,
+    PreviewOptions,
+    format_option,
+    run_change,
+    run_operation,
+)
+from geltrun.storage.deployment import read_network
+
+
+@dataclass(frozen=True)
+class _Equipment:
+    """The names in a drain or an undrain."""
+
+    links: list[str]
+    groups: list[str]
+    sites: list[str]
+    routers: list[str]
+
+    @classmethod
+    def from_arguments(cls, *arguments: Collection[int | str]) -> "_Equipment":
+        """A string is one name, and an ``int`` is a row of ``links.csv``."""
+        lists = ([names] if isinstance(names, str | int) else names for names in arguments)
+        return cls(*([e if isinstance(e, str) else f"row:{e}" for e in names] for names in lists))
+
+    def list_words(self) -> list[object]:
+        options = (format_option(f"--{e.name[:-1]}", getattr(self, e.name)) for e in fields(self))
+        return [word for option in options for word in option]
+
+    def check_kind(self) -> None:
+        if sum(map(bool, (self.links or self.groups, self.sites, self.routers))) != 1:
+            raise InputError("expected exactly one of links or groups, sites, and routers")
+
+
+@dataclass(frozen=True)
+class _Targets:
+    networks: dict[str, Network]  # the loaded ones, by deployment ID
+    links: frozenset[int]
+    site_routers: frozenset[int]
+    routers: frozenset[int]
+
+    @property
+    def topology(self) -> Topology:
+        return drain.get_largest_topology(self.networks)
+
+
+def drain_equipment(
+    cluster_directory: Path | str,
+    *,
+    links: Collection[int | str] = (),
+    groups: Collection[str] = (),
+    sites: Collection[str] = (),
+    routers: Collection[str] = (),
+    **options: Unpack[PreviewOptions],
+) -> CommandResult:
+    """Move traffic off links and shared-risk groups, off sites, or off routers."""
+    equipment = _Equipment.from_arguments(links, groups, sites, routers)
+    operation = partial(_run_drain, equipment, options)
+    words = "drain", *equipment.list_words()
+    known_names = PreviewOptions.__optional_keys__
+    return run_operation(cluster_directory, words, operation, options, known_names)
+
+
+def undrain_equipment(
+    cluster_directory: Path | str,
+    *,
+    links: Collection[int | str] = (),
+    groups: Collection[str] = (),
+    sites: Collection[str] = (),
+    routers: Collection[str] = (),
+    **options: Unpack[CommandOptions],
+) -> CommandResult:
+    """Let traffic return. A group's link stays drained while another drained group has it."""
+    equipment = _Equipment.from_arguments(links, groups, sites, routers)
+    words = "undrain", *equipment.list_words()
+    return run_operation(cluster_directory, words, partial(_run_undrain, equipment), options)
+
+
+def freeze_slice(
+    cluster_directory: Path | str, slice_index: int, **options: Unpack[GuardedOptions]
+) -> CommandResult:
+    """Keep a slice on its current plan."""
+    operation = partial(_run_freeze, slice_index, True, not options.get("force"))
+    words, known_names = ("freeze", "--slice", slice_index), GuardedOptions.__optional_keys__
+    return run_operation(cluster_directory, words, operation, options, known_names)
+
+
+def unfreeze_slice(
+    cluster_directory: Path | str, slice_index: int, **options: Unpack[CommandOptions]
+) -> CommandResult:
+    """Let a slice plan again."""
+    operation = partial(_run_freeze, slice_index, False, False)
+    words = "unfreeze", "--slice", slice_index
+    return run_operation(cluster_directory, words, operation, options)
+
+
+def set_share_mode(
+    cluster_directory: Path | str, mode: ShareMode | str, **options: Unpack[CommandOptions]
+) -> CommandResult:
+    """Switch between static and dynamic shares."""
+    operation = partial(_run_share_change, mode)
+    return run_operation(cluster_directory, ("shares", mode), operation, options)
+
+
+async def _run_drain(
+    equipment: _Equipment, options: PreviewOptions, client: OperatorClient
+) -> None:
+    equipment.check_kind()
+    needs_turn = not (options.get("force") or options.get("dry_run"))
+    record_drain = partial(_record_drain, client, equipment, options)
+    if (result := await run_change(client, record_drain, needs_turn)) is None:
+        return
+    wait, routers = result
+    try:
+        await client.run_command(wait)
+        await drain.wait_until_withdrawn(client, routers)
+    except (InputError, RunError) as error:
+        raise RunError(f"the drain is recorded, but not complete: {error}") from error
+    if equipment.routers:
+        client.report_message(
+            "Drained: these routers carry no traffic that another router can take."
+        )
+    else:
+        noun = "sites" if equipment.sites else "links"
+        client.report_message(f"Drained: no router sends traffic through these {noun}.")
+
+
+async def _record_drain(
+    client: OperatorClient, equipment: _Equipment, options: PreviewOptions, states: States
+) -> tuple[Command[None], frozenset[int]] | None:
+    """Return the command that waits for the drain, and the withdrawn routers; None in a dry run."""
+    targets = _find_targets(client, equipment, states)
+    from geltrun.ops.operations.guard import Change  # loads the solver
+    from geltrun.ops.operations.preview import fetch_preview
+
+    links, sites, routers = targets.links, targets.site_routers, targets.routers
+    client.result.links = list(map(targets.topology.get_link_name, sorted(links)))
+    change = Change(links, sites | routers, withdrawn_routers=routers)
+    preview = await fetch_preview(client, change, states)
+    if not await preview.review_change(options):
+        return None
+    # The version is that of the command's start, so it reverses no later ``undrain``.
+    command = drain.write_drains(
+        client.start_states, targets.topology, links, sites, client.version, routers
+    )
+    records = await client.run_command(command)
+    if options.get("force"):  # The solver must not delay a forced drain.
+        await preview.report_prediction()
+    return drain.wait_until_drained(states, targets.networks, records), routers
+
+
+async def _run_undrain(equipment: _Equipment, client: OperatorClient) -> None:
+    equipment.check_kind()
+    states = await client.fetch_quorum()
+    targets = _find_targets(client, equipment, states)
+    topology, links = targets.topology, targets.links
+    if equipment.groups:
+        named_links = {drain.find_link(targets.networks, name) for name in equipment.links}
+        for name in topology.find_groups_within(collect_intent(states).drained_links):
+            members = set(topology.get_group_links(name)) - topology.retired_links
+            if not members <= targets.links and (kept_links := links & members - named_links):
+                links -= kept_links
+                names = ", ".join(map(topology.get_link_name, sorted(kept_links)))
+                client.report_message(f"Group {name!r} is drained too, and keeps link {names}.")
+    client.result.links = list(map(topology.get_link_name, sorted(links)))
+    await client.run_command(
+        drain.write_undrains(
+            client.start_states, links, targets.site_routers, client.version, targets.routers
+        )
+    )
+    client.report_message("Undrained.")
+
+
+def _find_targets(client: OperatorClient, equipment: _Equipment, states: States) -> _Targets:
+    networks = {
+        each: read_network(client.catalog.get_directory(each)) for each in list_loaded_ids(states)
+    }
+    links = frozenset(drain.find_link(networks, name) for name in equipment.links)
+    links = links.union(*(drain.find_group_links(networks, name) for name in equipment.groups))
+    topology = drain.get_largest_topology(networks)
+    site_routers = (topology.find_site_routers(topology.get_site_index(e)) for e in equipment.sites)
+    routers = frozenset(map(topology.get_router_index, equipment.routers))
+    old_routers = [index for index, each in states.items() if each.software_version == "0.5.0"]
+    if routers and old_routers:
+        raise InputError(f"--router needs version 0.6.0; upgrade {format_routers(old_routers)}")
+    return _Targets(networks, links, frozenset[int]().union(*site_routers), routers)
+
+
+async def _run_freeze(
+    index: int, is_frozen: bool, is_checked: bool, client: OperatorClient
+) -> None:
+    async def apply_change(states: States) -> None:
+        is_new = is_checked and index not in collect_intent(states).frozen_slices
+        if is_new and drain.awaits_new_plans(client.catalog.read_active_network(), index, states):
+            from geltrun.ops.operations.guard import Change  # loads the solver
+            from geltrun.ops.operations.preview import fetch_preview
+
+            preview = await fetch_preview(client, Change(frozen_slice=index), states)
+            await preview.check_change()
+            await preview.repeat_check()
+        await drain.set_freeze(client, states, index, is_frozen)
+
+    if index not in range(slice_count := client.catalog.read_active_network().slice_count):
+        raise InputError(f"slice is {index!r}; expected 0 to {slice_count - 1}")
+    await run_change(client, apply_change, needs_turn=is_checked)
+    client.report_message(f"Slice {index} is {'frozen' if is_frozen else 'planning'}.")
+
+
+async def _run_share_change(mode: ShareMode | str, client: OperatorClient) -> None:
+    if mode not in list(ShareMode):
+        raise InputError(f"mode is {mode!r}; expected {', '.join(ShareMode)}")
+    states, mode = await client.fetch_quorum(), ShareMode(mode)
+    network = read_network(client.find_active_directory(states))
+    # The router of a site whose circuits are all retired may be gone for good.
+    routers = network.topology.linked_routers.union(states)
+    await client.run_command(change_share_mode(routers, mode, client.version, client.start_states))
+    client.report_message(f"The shares are {mode}.")
+    if mode is ShareMode.STATIC and (missing_routers := routers - states.keys()):
+        nodes = (NodeId(Role.ROUTER, router) for router in sorted(missing_routers))
+        client.result.unresponsive_nodes = list(map(str, nodes))
+        client.report_message(
+            f"No response from {format_routers(missing_routers)}. "
+            "Each one switches when it next hears from a neighbour."
+        )

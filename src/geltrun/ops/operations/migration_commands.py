@@ -1,0 +1,241 @@
+"""The commands that move a running cluster to another deployment."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Collection
+from dataclasses import dataclass, replace
+from functools import partial
+from pathlib import Path
+from typing import Unpack
+
+from geltrun.model.deployment import Deployment
+from geltrun.model.errors import InputError, RunError
+from geltrun.model.intent import OperationalState
+from geltrun.model.migration import Step, find_reversed_links
+from geltrun.model.node import NodeId, Role
+from geltrun.model.topology import Topology
+from geltrun.node.inventory import Inventory, list_nodes
+from geltrun.ops.formats.inventory_csv import read_inventory_csv
+from geltrun.ops.operations.ballot import is_migration_forced
+from geltrun.ops.operations.client import OperatorClient
+from geltrun.ops.operations.commands import (
+    States,
+    collect_intent,
+    read_states,
+)
+from geltrun.ops.operations.migrate import Check, Migration, find_lagging_nodes, list_loaded_ids
+from geltrun.ops.operations.result import CommandResult, SliceMigrationRow
+from geltrun.ops.operations.runner import (
+    MIGRATION_TIMEOUT_S,
+    CommandOptions,
+    GuardedOptions,
+    format_option,
+    run_operation,
+)
+from geltrun.ops.operations.turn import run_in_turn
+from geltrun.storage.deployment import read_deployment, read_manifest, read_network
+from geltrun.storage.run_directory import RunDirectory
+
+
+@dataclass(frozen=True)
+class _StepRequest:
+    step: Step
+    target_directory: Path
+    slices: list[int]  # empty: all
+    is_forced: bool
+
+
+def run_migration_step(
+    cluster_directory: Path | str,
+    step: Step | str,
+    target_directory: Path | str,
+    *,
+    slices: Collection[int] = (),
+    inventory_path: Path | str | None = None,
+    **options: Unpack[GuardedOptions],
+) -> CommandResult:
+    """Prepare, commit or finish the deployment in ``target_directory``, by default in all slices.
+
+    ``inventory_path`` is the inventory CSV with the routers that it adds.
+    """
+
+    async def run_step(client: OperatorClient) -> None:
+        if step not in list(Step):
+            raise InputError(f"step is {step!r}; expected {', '.join(Step)}")
+        is_forced = options.get("force", False)
+        request = _StepRequest(Step(step), Path(target_directory), list(slices), is_forced)
+        target, inventory = read_deployment(request.target_directory), None
+        client.result.deployment_id = target.deployment_id
+        target.network.topology.check_one_router_per_site("geltrun migrate")
+        _check_shadow_classes(RunDirectory(Path(cluster_directory)), target)
+        if inventory_path:
+            nodes = list_nodes(target.network)
+            inventory = read_inventory_csv(Path(inventory_path), nodes, needs_replayers=False)
+        await run_in_turn(client, partial(_apply_step, client, request, target, inventory))
+        await _read_slices(client)
+
+    words = "migrate", step, "--to", target_directory, *format_option("--slice", slices)
+    known_names = GuardedOptions.__optional_keys__
+    return run_operation(
+        cluster_directory, words, run_step, options, known_names, MIGRATION_TIMEOUT_S
+    )
+
+
+def fetch_migration_status(
+    cluster_directory: Path | str, **options: Unpack[CommandOptions]
+) -> CommandResult:
+    """Read ``CommandResult.slices``. It fails if a node cannot load its deployment."""
+    words = "migrate", "status"
+    return run_operation(
+        cluster_directory, words, _check_status, options, default_timeout_s=MIGRATION_TIMEOUT_S
+    )
+
+
+async def _apply_step(
+    client: OperatorClient,
+    request: _StepRequest,
+    target: Deployment,
+    inventory: Inventory | None,
+    states: States,
+) -> None:
+    other_ids = set(list_loaded_ids(states)) - {target.deployment_id}
+    source_id = min(other_ids, default=target.deployment_id)
+    client.catalog.read_active_network().topology.check_one_router_per_site("geltrun migrate")
+    migration = Migration(client, source_id, target, request.is_forced)
+    repeat_check = await _review_step(client, request, states, source_id, target)
+    await migration.apply_step(request.step, request.slices, inventory, repeat_check)
+    migration.report_skipped_nodes()
+
+
+def _check_shadow_classes(directory: RunDirectory, target: Deployment) -> None:
+    """The traffic source and the stored samples have the classes of the first deployment."""
+    if not directory.is_shadow:
+        return
+    has_classes = read_network(directory.deployment_directory).has_classes
+    if target.network.has_classes != has_classes:
+        raise InputError(
+            f"this shadow cluster has {'classes' if has_classes else 'no classes'}, unlike the "
+            "new deployment; pass that to `geltrun shadow --deployment` with another --output"
+        )
+
+
+async def _review_step(
+    client: OperatorClient,
+    request: _StepRequest,
+    states: States,
+    source_id: str,
+    target: Deployment,
+) -> Check | None:
+    """Check a step that changes the forwarding. Return the check to repeat before each commit.
+
+    The ``--force`` of ``prepare`` covers the commit too.
+    """
+    step, target_id = request.step, target.deployment_id
+    selections = collect_intent(states).selections or [each.selection for each in states.values()]
+    if all(each.is_ready_for(target_id) for each in selections):
+        is_pending = any(each.active_id != target_id for each in selections)
+        is_checked = step is Step.COMMIT and is_pending and not is_migration_forced(states)
+    else:
+        is_checked = step is Step.PREPARE
+    if not is_checked or source_id == target_id:
+        return None
+    from geltrun.ops.operations.guard import Change  # loads the solver
+    from geltrun.ops.operations.preview import fetch_preview
+
+    source = read_deployment(client.catalog.get_directory(source_id))
+    change = Change(migration=(source, target))
+    if step is Step.COMMIT and request.slices:
+        slices = frozenset(index for index, each in enumerate(selections) if each.is_prepared)
+        change = replace(change, deferred_slices=slices.difference(request.slices))
+    preview = await fetch_preview(client, change, states)
+    await preview.review_change({"force": request.is_forced})
+    if step is Step.PREPARE:
+        await _review_circuits(client, request, states, source.network.topology, target)
+    return None if request.is_forced else preview.repeat_check
+
+
+async def _review_circuits(
+    client: OperatorClient,
+    request: _StepRequest,
+    states: States,
+    current: Topology,
+    target: Deployment,
+) -> None:
+    """Only ``--force`` or going back may reverse a change that ``target`` predates."""
+    catalog, target_id, topology = client.catalog, target.deployment_id, target.network.topology
+    links = set(range(topology.link_count, current.link_count))
+    first_directory = catalog.list_directories()[0]
+    base_id = read_manifest(request.target_directory).base_deployment_id
+    base = await client.fetch_network(base_id, states) if base_id else None
+    # A target whose base is unknown may predate every change since the first deployment.
+    base = base or read_network(first_directory)
+    links.update(find_reversed_links(base.topology, current, topology))
+    # A provisioned directory that has run before can also be a second attempt at its migration.
+    directory, was_committed = catalog.get_directory(target_id), catalog.was_committed(target_id)
+    is_going_back = was_committed and (
+        directory == first_directory
+        or request.target_directory.resolve().name == target_id
+        or target_id in list_loaded_ids(states)
+    )
+    for link in sorted(links):
+        subject = current.describe_link(link)
+        if link < topology.link_count:
+            subject = f"the last change of {subject}"
+        if not (request.is_forced or is_going_back):
+            advice = f"go back with `--to {directory}`, " if was_committed else ""
+            raise InputError(
+                f"deployment {target_id} lacks {subject}; provision again "
+                f"with `--from CLUSTER_DIRECTORY`, {advice}or pass --force to remove it"
+            )
+        client.report_message(f"This migration removes {subject}.")
+
+
+async def _check_status(client: OperatorClient) -> None:
+    if lagging_nodes := await _read_slices(client):
+        node = min(lagging_nodes)
+        other_count = len(lagging_nodes) - 1
+        raise RunError(
+            f"{node}{f' and {other_count} more' if other_count else ''} cannot load deployment "
+            f"{lagging_nodes[node]}; send the files with `geltrun migrate prepare --to "
+            f"{client.catalog.get_directory(lagging_nodes[node])}`"
+        )
+
+
+async def _read_slices(client: OperatorClient) -> dict[NodeId, str]:
+    """Set the result's ``slices``. Return the lagging nodes, with their slices' deployment IDs."""
+    network = client.catalog.read_active_network()
+    states, controllers = await asyncio.gather(
+        client.run_command(read_states(range(network.topology.router_count))),
+        client.fetch_controller_states(),
+    )
+    if not states:
+        raise RunError("no router responds")
+    lagging_nodes = find_lagging_nodes(network, states, controllers)
+    for index in range(network.slice_count):
+        nodes = {node for node in controllers if node.index == index}
+        if ready_nodes := nodes - lagging_nodes.keys():
+            controller = "frozen" if controllers[min(ready_nodes)].is_frozen else "planning"
+        else:
+            controller = "has not loaded its deployment" if nodes else "no response"
+        counts = Counter(
+            ("not_loaded", None, None)
+            if NodeId(Role.ROUTER, site) in lagging_nodes
+            else _describe_state(states.get(site))
+            for site in network.find_slice_sites(index)
+        )
+        client.result.slices += [
+            SliceMigrationRow(index, controller, counts[key], *key)
+            for key in sorted(counts, key=str)
+        ]
+    return lagging_nodes
+
+
+def _describe_state(state: OperationalState | None) -> tuple[str, str | None, str | None]:
+    """Return the last three fields of a ``SliceMigrationRow``."""
+    if state is None:
+        return "no_response", None, None
+    selection = state.selection
+    if not selection.other_id:
+        return "active", selection.active_id, None
+    name = "prepared" if selection.is_prepared else "committed"
+    return name, selection.active_id, selection.other_id
