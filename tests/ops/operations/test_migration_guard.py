@@ -14,6 +14,7 @@ from geltrun.model.migration import Step
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.ops.operations import client, turn
 from geltrun.ops.operations.circuits import set_capacity
+from geltrun.ops.operations.client import OperatorClient
 from geltrun.ops.operations.migrate import Migration
 from geltrun.ops.operations.preview import Preview
 from geltrun.storage.deployment import read_deployment, write_deployment
@@ -106,10 +107,14 @@ def overlap_resizes(cluster, monkeypatch):
             assert await asyncio.to_thread(may_resume.wait, 300)
             return await function(*arguments)
 
+        def resume_if_waiting(_, message):
+            if message.startswith("Waiting for another command"):
+                may_resume.set()
+
         function = getattr(owner, name)
         is_reached, may_resume = threading.Event(), threading.Event()
         monkeypatch.setattr(owner, name, pause_call)
-        monkeypatch.setattr(turn, "print", lambda *_, **__: may_resume.set(), raising=False)
+        monkeypatch.setattr(OperatorClient, "report_message", resume_if_waiting)
         with ThreadPoolExecutor(2) as executor:
             first = start_resize(*earlier)
             assert is_reached.wait(300)
