@@ -9,6 +9,7 @@ import pytest
 from benchmarks.predicted_loads import compare_loads
 from benchmarks.simulated_run import provision_scenario
 from geltrun import api
+from geltrun.lab.generator.classes import DEFAULT_CLASS_MIX, assign_classes
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.paths import PathSet
 from geltrun.te.offline.controller_splits import apply_splits
@@ -20,6 +21,15 @@ def test_the_busiest_link_and_its_utilization_are_those_of_a_simulation():
     scenario = api.read_scenario(Path(__file__).parent / "intercontinental")
     predicted, simulated = compare_loads(scenario, provision_scenario(scenario, 1))
     assert predicted.argmax() == simulated.argmax()
+    assert predicted.max() == pytest.approx(simulated.max(), abs=0.03)
+
+
+@pytest.mark.parametrize(("seed", "load", "has_classes"), [(316, 0.75, True), (322, 0.6, False)])
+def test_the_peak_follows_shares_that_the_relays_keep_after_a_shift(seed, load, has_classes):
+    scenario = generate_scenario("small", seed, 8, load)
+    if has_classes:
+        scenario = assign_classes(scenario, DEFAULT_CLASS_MIX)
+    predicted, simulated = compare_loads(scenario, provision_scenario(scenario, 1))
     assert predicted.max() == pytest.approx(simulated.max(), abs=0.03)
 
 

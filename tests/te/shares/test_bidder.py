@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from geltrun.model.shares import ClassPriority
+from geltrun.te.shares.allocation import ShareAllocator
 from geltrun.te.shares.bidder import MAX_SOLVE_INTERVAL_S, SliceBidder
 from tests.router.shares.test_solver_process import build_job
 
@@ -17,7 +17,9 @@ def test_a_bid_is_published_only_if_its_shares_carry_more(rate_gbps, is_publishe
         return bidder.compute_bid(job._replace(time_s=time_s, traffic=traffic))
 
     job = build_job(1.0)
-    bidder = SliceBidder(job.config, ClassPriority.NETWORK)
+    bidder = SliceBidder(
+        job.config, ShareAllocator(job.config.network, job.config.provisioned_share)
+    )
     assert compute_bid(0.0, 40).is_request
     job = job._replace(granted_share=bidder._published.own_share)
     result = compute_bid(MAX_SOLVE_INTERVAL_S + 1, rate_gbps)

@@ -4,7 +4,7 @@ With a deployment, each slice's demands are routed inside its shares and its seg
 one, the whole network is a single slice.
 """
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property
 from itertools import pairwise
@@ -36,7 +36,7 @@ from geltrun.te.offline.routing import (
     select_used_paths,
 )
 from geltrun.te.path_finder import PathFinder
-from geltrun.te.shares.settled import compute_settled_shares
+from geltrun.te.shares.settled import compute_settled_shares, replay_relays
 
 
 @dataclass(frozen=True, eq=False)
@@ -117,16 +117,13 @@ class Predictor:
         if (deployment := self.deployment) is None:
             return routing
         steps = self._list_planning_steps(deployment, routing, intact)
-        demand_slice, results = deployment.network.router_slice[self.demands.source], []
-        for index, allocation in enumerate(routing.allocations):
-            is_own = demand_slice == index
-            paths = routing.paths.select_demands(np.flatnonzero(is_own))
-            feasible = paths, routing.flow_gbps[is_own[routing.paths.path_demand]]
-            model, constraints = deployment.planning_model, allocation.finder.constraints
-            splits = replay_controller(steps, index, model, constraints)
-            flows = apply_splits(feasible, splits, allocation.budget_gbps)
-            results.append(select_used_paths(*flows))
-        paths, flow_gbps = _join_slices(results, demand_slice)
+        splits = [
+            replay_controller(steps, index, deployment.planning_model, each.finder.constraints)
+            for index, each in enumerate(routing.allocations)
+        ]
+        joined = _join_slices(splits, deployment.network.router_slice[self.demands.source])
+        flows = apply_splits((routing.paths, routing.flow_gbps), joined, routing.limit_gbps)
+        paths, flow_gbps = select_used_paths(*flows)
         return replace(routing, paths=paths, flow_gbps=flow_gbps)
 
     def _list_planning_steps(
@@ -137,9 +134,16 @@ class Predictor:
         capacity_gbps = intact.compute_arc_capacity()
         if not np.array_equal(capacity_gbps, routing.topology.compute_arc_capacity()):
             states.append((intact, self.demands))
-        shares = [self._settle_shares(demands, capacity_gbps) for _, demands in states]
-        share_pairs = pairwise([deployment.share, *shares, routing.share])
         states.append((routing.topology, routing.demands))
+        shares: Iterable[FloatArray] = [deployment.share] * len(states)
+        if self.share_mode is ShareMode.DYNAMIC:
+            network = self._build_network(intact)
+            inputs = ((demands, topology.compute_arc_capacity()) for topology, demands in states)
+            constraints = network.build_path_constraints(self.drains)
+            shares = replay_relays(
+                network, deployment.share, inputs, constraints, self.held_share, self.class_priority
+            )
+        share_pairs = pairwise([deployment.share, *shares])
         return [
             PlanningStep(self._build_network(topology), demands, share)
             for (topology, demands), (old, new) in zip(states, share_pairs, strict=True)

@@ -10,6 +10,7 @@ convex combination loses at most its part. Rates are ``[class, pair]``, by route
 from collections import defaultdict
 from collections.abc import Callable
 from functools import cache, partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -25,6 +26,12 @@ from geltrun.te.path_finder import PathFinder
 from geltrun.te.shares.flows import GAP_TOLERANCE, Flows, FlowSolver, Tier
 from geltrun.te.shares.jobs import NetworkTraffic
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, MIN_SHARE_FRACTION, ShareRuleSettings
+
+
+class NetworkBids(NamedTuple):
+    ceiling: FloatArray  # [arc]; shares are fractions of this part of the capacity
+    flows: Flows
+    bid: FloatArray  # [row, slice, arc]
 
 
 class ShareAllocator:
@@ -44,8 +51,19 @@ class ShareAllocator:
         self._static = [FlowSolver(network, is_member, settings) for is_member in self._is_member]
         create_solver = partial(FlowSolver, network, network.router_slice >= 0, settings)
         self._solvers = defaultdict[int, FlowSolver](create_solver)  # by stage
+        self._last: tuple[NetworkTraffic, NetworkBids] | None = None
 
-    def compute_ceiling(self, traffic: NetworkTraffic, start: Flows | None = None) -> FloatArray:
+    def solve_network(
+        self, traffic: NetworkTraffic, peaks: FloatArray | None = None
+    ) -> NetworkBids:
+        """A repeated ``traffic`` object has the last result, so bidders can share an allocator."""
+        if self._last is None or self._last[0] is not traffic:
+            ceiling = self._compute_ceiling(traffic, self._last[1].flows if self._last else None)
+            flows = self.allocate_flows(limited := traffic.scale_capacity(ceiling), peaks)
+            self._last = traffic, NetworkBids(ceiling, flows, self.compute_bids(flows, limited))
+        return self._last[1]
+
+    def _compute_ceiling(self, traffic: NetworkTraffic, start: Flows | None) -> FloatArray:
         """Return the fraction of each arc's capacity that the slices' traffic should stay in."""
         network = self._network
         if not network.arc_ceilings.has_soft_ceiling:
@@ -63,7 +81,7 @@ class ShareAllocator:
     def allocate_flows(self, traffic: NetworkTraffic, peaks: FloatArray | None = None) -> Flows:
         """``peaks`` has each rate's distance from its recent maximum, and from a recent burst.
 
-        The capacities of ``traffic`` are already scaled by ``compute_ceiling``.
+        The capacities of ``traffic`` are already scaled by the ceilings.
         """
         rows = np.zeros((3, *traffic.rate_gbps.shape))
         rows[0], rows[1:] = (

@@ -47,7 +47,10 @@ class BidSolver:
         """Return None after an error."""
         try:
             if not self._bidder or self._bidder.config.bidder_id != job.config.bidder_id:
-                self._bidder = SliceBidder(job.config, self._priority)
+                network, share = job.config.network, job.config.provisioned_share
+                self._bidder = SliceBidder(
+                    job.config, ShareAllocator(network, share, self._priority)
+                )
             return self._bidder.compute_bid(job)
         except Exception:
             logger.exception("a bid failed; the slice lends nothing until the next one")
@@ -57,7 +60,7 @@ class BidSolver:
 
 class _Solution(NamedTuple):
     job: BidJob
-    ceiling: FloatArray  # [arc]; shares are fractions of this part of the capacity
+    ceiling: FloatArray  # as in ``NetworkBids``
     flows: Flows
     bid: FloatArray  # [row, slice, arc]
     own_share: FloatArray  # [arc], what the owners would grant this slice
@@ -68,10 +71,10 @@ class _Solution(NamedTuple):
 
 
 class SliceBidder:
-    def __init__(self, config: BidderConfig, priority: ClassPriority) -> None:
+    def __init__(self, config: BidderConfig, allocator: ShareAllocator) -> None:
         self.config, self._index, network = config, config.slice_index, config.network
         self._provisioned_share = config.provisioned_share[self._index]
-        self._allocator = allocator = ShareAllocator(network, config.provisioned_share, priority)
+        self._allocator = allocator
         self._solver = FlowSolver(network, network.router_slice == self._index, allocator.settings)
         self._is_own = allocator.pair_slice == self._index
         self._peaks: dict[int, FloatArray] = {}  # by window
@@ -116,10 +119,7 @@ class SliceBidder:
         return BidResult(self.config.bidder_id, None if is_same else bid, is_request)
 
     def _solve_network(self, job: BidJob, peaks: FloatArray) -> _Solution:
-        ceiling = self._allocator.compute_ceiling(job.traffic, self._solved and self._solved.flows)
-        traffic = job.traffic.scale_capacity(ceiling)
-        flows = self._allocator.allocate_flows(traffic, peaks)
-        bid = self._allocator.compute_bids(flows, traffic)
+        ceiling, flows, bid = self._allocator.solve_network(job.traffic, peaks)
         share = divide_arcs(bid[:-1], bid[-1], self.config.provisioned_share)[self._index]
         return _Solution(job, ceiling, flows, bid, share)
 
