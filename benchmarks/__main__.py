@@ -23,6 +23,7 @@ class Arguments(NamedTuple):
 
 
 BENCHMARKS = {
+    "ceilings": Arguments("", "demo --kinds soft --faults none --cycles 2 --workers 1"),
     "class_planning": Arguments("", "--workload demo --repeats 1"),
     "classes": Arguments("", "demo --faults links"),
     "cycle_latency": Arguments("{root}/cycles", "{root}/cycles --preset demo"),
