@@ -317,7 +317,7 @@ def get_provisioning_workload(name: str) -> str:
         return get_provisioning_workload(workload.base)
     if not isinstance(workload, SyntheticWorkload):
         return name
-    return "peak" if workload.preset == "backbone" else workload.preset
+    return {"backbone": "peak", "small": "demo"}.get(workload.preset, workload.preset)
 
 
 def main(argv: Sequence[str] | None = None) -> None:
