@@ -122,12 +122,26 @@ def test_only_a_group_that_waits_for_cpus_waits_longer_for_its_members(
 ):
     topology = build_topology([(0, 1, 100, 1), (0, 2, 100, 1)])
     synchronizer = Synchronizer(topology, 0, ClusterSettings(), is_first_start=False)
-    synchronizer.cpu_slowdown = cpu_slowdown
+    synchronizer.set_cpu_slowdown(cpu_slowdown)
     response = LinkStateUpdate(record_sequence=int(not is_neighbour_starting), clock_s=100.0)
     synchronizer.record_response(1, response, 0.0, 100.0)
     synchronizer.advance(100.0 + expected_s - 0.01)
     assert synchronizer.is_starting
     synchronizer.advance(100.0 + expected_s)
+    assert synchronizer.is_synchronized
+
+
+@pytest.mark.parametrize(("is_reported_down", "later_slowdown"), [(True, 10.0), (False, 1.0)])
+def test_a_group_waits_only_while_cpus_are_scarce_and_a_member_may_be_starting(
+    is_reported_down, later_slowdown
+):
+    topology = build_topology([(0, 1, 100, 1), (0, 2, 100, 1), (2, 3, 100, 1)])
+    synchronizer = Synchronizer(topology, 0, ClusterSettings(), is_first_start=False)
+    synchronizer.set_cpu_slowdown(10.0)
+    synchronizer.record_response(1, LinkStateUpdate(record_sequence=0, clock_s=100.0), 0.0, 100.0)
+    synchronizer.merge_advertisements([LinkAdvertisement(3, 1, (2,) * is_reported_down)])
+    synchronizer.set_cpu_slowdown(later_slowdown)
+    synchronizer.advance(101.0)
     assert synchronizer.is_synchronized
 
 

@@ -29,7 +29,7 @@ from geltrun.model.plan import NO_POLICIES, ForwardingKind, Routing
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
 from geltrun.model.topology import Topology
-from geltrun.node.cpu_contention import read_cpu_slowdown
+from geltrun.node.cpu_contention import CpuContention
 from geltrun.node.timer import DeadlineTimer
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.core import Router
@@ -103,7 +103,7 @@ class RouterRuntime:
             self._receive_bid,
             solver_server_path,
         )
-        self._overload = OverloadDetector()
+        self._overload, self._cpu_contention = OverloadDetector(), CpuContention()
         self._send_share_message = send_share_message
         self._synchronizer = self._core.synchronizer
         self.is_synchronized = asyncio.Event()
@@ -356,8 +356,8 @@ class RouterRuntime:
         """
         if batch := self._flooder.take_batch(now_s, bool(self._request_ids or self._responses)):
             self._core.receive_advertisements(batch, now_s)
-        if self._responses and self._synchronizer.is_starting:
-            self._synchronizer.cpu_slowdown = read_cpu_slowdown()
+        if self._synchronizer.is_starting:
+            self._synchronizer.set_cpu_slowdown(self._cpu_contention.read_slowdown())
         while self._responses:
             neighbour, (response, sent_at_s) = self._responses.popitem()
             now_s, round_trip_s = self._read_clock(), node_clock.read_boot_clock() - sent_at_s

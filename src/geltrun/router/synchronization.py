@@ -8,7 +8,8 @@ interruption of an adjacency, the router relies on it only once a synchronized n
   router learns that it is up before learning of the failures behind it.
 - A starting or resumed router is unsynchronized until then. At a start it also waits for its other
   neighbours, until none has responded for ``RESPONSE_TIMEOUT_S``: they may be down or starting.
-  If neighbours start too and CPUs are scarce, it waits longer, since the others are as slow.
+  If neighbours start too, it waits longer while CPUs are scarce, since the others are as slow.
+  That does not apply to those which some router already reports as down.
 - While neither end of a bundle knows the signal of its members, only the smallest is advertised as
   up. A load that fits that one fits whichever are live. A starting router blocks the bundle.
 - A router that learns of skipped migration steps brings no further bundle up until its connected
@@ -105,8 +106,9 @@ class Synchronizer:
         self._failed_links: frozenset[int] = frozenset()
         self.is_signal_unknown = False
         self._is_neighbour_signal_unknown: dict[int, bool] = {}  # by its last response
-        self._timeout_at_s = self._responded_at_s = math.inf  # the latter of the first response
-        self.cpu_slowdown = 1.0  # set by the adapter; see ``node.cpu_contention``
+        self._timeout_at_s = math.inf
+        self._responded_at_s = self._extended_at_s = math.inf  # the first response, and the last
+        self._cpu_slowdown = 1.0
         self._is_group_start = False  # a starting neighbour has responded during this start
         self._has_synchronized_response = True
         self._awaits_first_responses = False  # a start can last longer, for a confirmed time
@@ -185,6 +187,12 @@ class Synchronizer:
         """Record whether the data plane has yet to report the links that have no signal."""
         self.is_signal_unknown, self._is_broadcast_due = is_unknown, True
 
+    def set_cpu_slowdown(self, slowdown: float) -> None:
+        """Take the recent value of ``node.cpu_contention``."""
+        self._cpu_slowdown = slowdown
+        if self._awaits_first_responses:
+            self._timeout_at_s = min(self._timeout_at_s, self._compute_timeout())
+
     def record_skipped_step(self) -> None:
         if not self.was_isolated:
             neighbours = self.bundles.keys() - self._adjacent_neighbours
@@ -204,6 +212,7 @@ class Synchronizer:
         self.clocks.record_correction()
         self._timeout_at_s += step_s
         self._responded_at_s += step_s
+        self._extended_at_s += step_s
         self.probes.record_clock_step(step_s)
         if not 0 < step_s <= self.clocks.tolerance_s:  # That would only be a short pause.
             self.damper = FlapDamper(self.damper.cycle_s)
@@ -408,7 +417,7 @@ class Synchronizer:
         self.state, self._has_synchronized_response = state, False
         self._timeout_at_s = math.inf if self.bundles else -math.inf
         self._awaits_first_responses, self._responded_at_s = self.is_starting, math.inf
-        self._is_group_start = False
+        self._is_group_start, self._extended_at_s = False, math.inf
         if self.is_starting:
             self._change_adjacencies(AdjacencyState.UP, AdjacencyState.PENDING)
 
@@ -421,17 +430,28 @@ class Synchronizer:
             self._adjacencies[neighbour] = AdjacencyState.UP
         if not self.is_synchronized:
             self._responded_at_s = min(self._responded_at_s, now_s)
-            is_slow = self._is_group_start and AdjacencyState.PENDING in self._adjacencies.values()
-            slowdown = min(self.cpu_slowdown, MAX_START_SLOWDOWN) if is_slow else 1.0
-            timeout_at_s = min(
-                now_s + slowdown * RESPONSE_TIMEOUT_S,
-                self._responded_at_s + slowdown * MAX_START_WAIT_S,
-            )
-            is_extended = is_pending and self._awaits_first_responses
-            self._timeout_at_s = (
-                timeout_at_s if is_extended else min(self._timeout_at_s, timeout_at_s)
-            )
+            if is_pending and self._awaits_first_responses:
+                self._extended_at_s, self._timeout_at_s = now_s, math.inf
+            self._extended_at_s = min(self._extended_at_s, now_s)
+            self._timeout_at_s = min(self._timeout_at_s, self._compute_timeout())
             self._end_complete_wait(now_s)
+
+    def _compute_timeout(self) -> float:
+        slowdown = min(self._cpu_slowdown, MAX_START_SLOWDOWN)
+        pending = (n for n, state in self._adjacencies.items() if state is AdjacencyState.PENDING)
+        if not self._is_group_start or all(map(self._is_reported_down, pending)):
+            slowdown = 1.0
+        return min(
+            self._extended_at_s + slowdown * RESPONSE_TIMEOUT_S,
+            self._responded_at_s + slowdown * MAX_START_WAIT_S,
+        )
+
+    def _is_reported_down(self, neighbour: int) -> bool:
+        """Whether a router has lost its bundle to ``neighbour``, and so runs without it."""
+        return any(
+            links.issubset(self.database.get_link_advertisement(router).down_links)
+            for router, links in find_bundles(self.database.topology, neighbour).items()
+        )
 
     def _end_complete_wait(self, now_s: float) -> None:
         awaits_others = self.is_starting and (
