@@ -23,7 +23,7 @@ from geltrun.controller.reservations import ROUNDING_MARGIN, ReservationTable
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.events import RolloutFinished
 from geltrun.model.link_state import LinkState
-from geltrun.model.plan import Allowance, Plan, Routing
+from geltrun.model.plan import Allowance, ForwardingKind, Plan, Routing
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings, Mode
 from geltrun.model.topology import Topology
 
@@ -56,6 +56,7 @@ class Rollout:
         self.bridge_at_s = reservation_table.compute_bridge_time(self._safe_at_s)
         self._drained_links = tuple(sorted(result.inputs.link_state.drained_links))
         self._bridge_leads_s: dict[int, float] = {}  # by site; see ``_compute_bridge_time``
+        self._withheld_sites: set[int] = set()  # see ``_prolongs_outage``
         topology, link_state = config.network.topology, result.inputs.link_state
         self._detoured_sites = _find_detoured_sites(topology, link_state, last_routings)
         wait_s = MAX_DETOUR_WAIT_S * settings.reaction_scale
@@ -97,8 +98,10 @@ class Rollout:
         if not targets or self._reservation_table.is_bridge_behind:
             return []
         grants = self._reservation_table.grant_allowances(targets, quorum.time_s)
-        plans = (self._build_plan(site, allowance) for site, allowance in grants)
-        return [plan for plan in plans if self._is_needed(plan)]
+        plans = [self._build_plan(site, allowance) for site, allowance in grants]
+        self._withheld_sites -= targets.keys()
+        self._withheld_sites |= {plan.headend for plan in plans if self._prolongs_outage(plan)}
+        return [p for p in plans if p.headend not in self._withheld_sites and self._is_needed(p)]
 
     def build_event(self, now_s: float) -> RolloutFinished:
         result = self.result
@@ -115,7 +118,8 @@ class Rollout:
 
     def _extend_bridge(self, is_cycle_confirmed: bool, now_s: float) -> None:
         """Wait until every lease is renewed, or the routers' safe plans would be reserved."""
-        statuses = (self._election.sessions[site].status for site in self.result.routings)
+        sites = self.result.routings.keys() - self._withheld_sites
+        statuses = (self._election.sessions[site].status for site in sites)
         is_renewed = all(each and each.safe_at_s >= self._safe_at_s for each in statuses)
         if (
             is_renewed
@@ -165,6 +169,13 @@ class Rollout:
             is_current = (plan.cycle, plan.drained_links) == (self._cycle, self._drained_links)
             return plan if is_current else None
         return None
+
+    def _prolongs_outage(self, plan: Plan) -> bool:
+        """A lease without any allowance would postpone the safe plan of a router in quarantine."""
+        status, target = self._election.sessions[plan.headend].status, self.result.routings
+        is_empty = status is not None and status.kind is ForwardingKind.EMPTY
+        needs_allowance = is_empty and target[plan.headend].allowance.fraction.any()
+        return bool(needs_allowance and not plan.routing.allowance.fraction.any())
 
     def _is_needed(self, plan: Plan) -> bool:
         installed = self._get_installed(plan.headend)
