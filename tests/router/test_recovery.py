@@ -246,7 +246,7 @@ def test_a_clock_correction_does_not_make_a_later_start_discard_an_intact_store(
     recovery.finish_write(recovery.begin_write(recovery.record, 0, 11.0))
     recovery.start_quarantine(20.0)
     restarted = Recovery(SITE, SETTINGS, recovery.saved_record, WriteMarker.EARLIER_BOOT, 21.0)
-    assert not restarted.is_rolled_back(recovery.record.sequence)
+    assert not restarted.is_rolled_back(recovery.record.sequence, 21.0)
 
 
 @pytest.mark.parametrize("is_blank", [False, True])

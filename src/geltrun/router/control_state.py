@@ -206,7 +206,7 @@ class ControlState:
         if self.synchronizer.is_starting:
             self._intent.record_neighbour_settling(response, now_s)
         self.synchronizer.record_response(neighbour, response, round_trip_s, now_s)
-        if self._recovery.is_rolled_back(response.witnessed_sequence):
+        if self._recovery.is_rolled_back(response.witnessed_sequence, now_s):
             self._recovery.record_rollback(response.witnessed_sequence)
             self._erase_store(f"router-{neighbour} has witnessed a later write")
         self._recovery.record_response(

@@ -116,8 +116,17 @@ class Recovery:
         is_unsaved = max(now_s, self._durable_admits_at_s) < self.record.admits_at_s
         return is_unsaved and self.state is not StoreState.VERIFIED
 
-    def is_rolled_back(self, witnessed_sequence: int) -> bool:
-        """A process that has written is rolled back only by a snapshot of its memory."""
+    def is_rolled_back(self, witnessed_sequence: int, now_s: float) -> bool:
+        """A process that has written is rolled back only by a snapshot of its memory.
+
+        A lost write no longer matters once a quarantine of the store has outlasted its lease.
+        """
+        written_at_s = (witnessed_sequence >> TAG_BIT_COUNT) / 1000
+        written_at_s -= 2 * self._settings.clock_error_s
+        lease_bound_s = self._settings.compute_lease_bound(written_at_s)
+        was_distrusted = self._may_be_stale or self.state is not StoreState.VERIFIED
+        if was_distrusted and lease_bound_s <= self.record.admits_at_s <= now_s:
+            return False
         sequence = max(self.record.sequence, self._written_sequence)
         has_other_tag = (witnessed_sequence ^ sequence) & _TAG_MASK
         may_be_earlier = (
