@@ -228,6 +228,7 @@ class ClockVoting(PeerClocks):
         self._lag_s = 0.0  # the part of that which a later update has proven
         self._lag_check_until_s = math.inf  # afterwards, a difference may have other causes
         self._wall_offset_s = 0.0
+        self._followed_slew_s = 0.0  # the part of ``_slewed_s`` that the votes include
         self._wall_step = _WallStep(-math.inf, 0.0)  # the last one
         self._check_at_s = self._announce_at_s = -math.inf  # the earliest times of the next ones
         self._report_at_s = -math.inf  # likewise
@@ -283,6 +284,7 @@ class ClockVoting(PeerClocks):
 
     def detect_wall_step(self, wall_offset_s: float, now_s: float) -> bool:
         """Return whether the wall clock has moved so far that the neighbours must respond again."""
+        self._follow_slew()
         if abs(wall_offset_s - self._wall_offset_s) > VOTE_RESOLUTION_S:
             self._wall_offset_s = wall_offset_s
         if abs(wall_offset_s - self._wall_step.wall_offset_s) <= MIN_STEP_S:
@@ -402,6 +404,16 @@ class ClockVoting(PeerClocks):
         self._vote_timeout_at_s += step_s
         self._check_at_s = self._announce_at_s = self._report_at_s = -math.inf
         self.record_slew(step_s)
+        self._followed_slew_s += step_s
+
+    def _follow_slew(self) -> None:
+        """Slewing moves this clock away from the votes, which are not measured again."""
+        if abs(slew_s := self._slewed_s - self._followed_slew_s) > VOTE_RESOLUTION_S:
+            self._followed_slew_s += slew_s
+            for peer, sample in self._samples.items():
+                self._samples[peer] = sample._replace(vote_offset_s=sample.vote_offset_s - slew_s)
+            if self.is_provisional:
+                self.table.record_step(slew_s)
 
     def _start_retry(self, peer: int, sample: _Sample) -> bool:
         """A step would include the time that a response has waited here, so ask once more."""
