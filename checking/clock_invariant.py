@@ -10,7 +10,9 @@ A router cannot know its error in the following cases (see docs/design/time.md).
   clocks, nor to a router that has run on their time without a pause. The routers that it reaches
   could then be the faulty ones. A stop of its clocks removes it until its wall clock is set.
   A router that starts, or has never had a confirmed time, becomes a source after at most one round
-  trip to the farthest connected router.
+  trip to the farthest connected router. If the right wall clocks are so far apart that no majority
+  supports their median, they are a source only after ``VOTE_TIMEOUT_S`` without a new one. Until
+  then, their votes equal those of a group with a wrong clock, which later votes would outvote.
 - It was connected to a faulty router while it had no source. A right wall clock votes for any time
   within ``VOTE_RADIUS`` clock errors of itself, and a running router leaves ``MIN_STEP_S``
   uncorrected, so the tolerance grows by their sum.
@@ -20,11 +22,13 @@ A router cannot know its error in the following cases (see docs/design/time.md).
 """
 
 import math
+import statistics
+from collections.abc import Collection
 
 from checking.invariants import TIMER_TOLERANCE_S, CheckedCluster, InvariantError
 from geltrun.lab.simulation.flooding import HOP_PROCESSING_S
 from geltrun.lab.simulation.processes import RouterProcess
-from geltrun.model.clock import MIN_STEP_S, SLEW_RATE, VOTE_RADIUS, ClockState
+from geltrun.model.clock import MIN_STEP_S, SLEW_RATE, VOTE_RADIUS, VOTE_TIMEOUT_S, ClockState
 from geltrun.model.node import NodeId, Role
 
 # After a router has gained a time source. A source that starts first waits 1 s for its neighbours.
@@ -43,6 +47,7 @@ class ClockChecker:
         self._time_sources: set[object] = set()  # of the link layer's speakers
         # By starting or unset speaker with a source: when its time must have arrived.
         self._arrival_times_s: dict[object, float] = {}
+        self._election_times_s: dict[object, float] = {}  # by set of connected right speakers
         latency_s = cluster.scenario.topology.arc_latency_ms.max() / 1000
         self._max_round_trip_s = 2 * (latency_s + HOP_PROCESSING_S)
         self._deadlines_s: dict[int, float] = {}  # by site, for a right clock
@@ -83,14 +88,20 @@ class ClockChecker:
         arrival_times_s, self._arrival_times_s = self._arrival_times_s, {}
         self._time_sources |= {each for each, at_s in arrival_times_s.items() if at_s < now_s}
         self._time_sources -= set(map(speakers.get, link_layer.paused_at_s))
+        election_times_s, self._election_times_s = self._election_times_s, {}
         for site in speakers:
             sites = [site]
             for each in sites:
                 sites.extend(neighbours.get(each, set()) - set(sites))
-            right_count = len(set(sites) - faulty_sites - self._stopped_sites)
-            has_majority = 2 * right_count > self._cluster.scenario.topology.router_count
+            right_sites = set(sites) - faulty_sites - self._stopped_sites
+            voters = frozenset(map(speakers.get, right_sites))
+            if voters not in self._election_times_s:
+                at_s = election_times_s.get(voters)
+                self._election_times_s[voters] = at_s or now_s + self._compute_vote_delay(voters)
+            has_majority = now_s >= self._election_times_s[voters]
             has_source = has_majority or not self._time_sources.isdisjoint(map(speakers.get, sites))
-            has_fault = right_count < len(sites) or math.inf in map(self._deadlines_s.get, sites)
+            has_fault = len(right_sites) < len(sites)
+            has_fault |= math.inf in map(self._deadlines_s.get, sites)
             if (has_fault and not has_source) or site in self._stopped_sites & faulty_sites:
                 self._deadlines_s[site] = math.inf
                 if len(sites) > 1:
@@ -108,6 +119,16 @@ class ClockChecker:
                 else:
                     self._time_sources.add(speaker)
                 self._stopped_sites.discard(site)
+
+    def _compute_vote_delay(self, voters: Collection[RouterProcess]) -> float:
+        router_count = self._cluster.scenario.topology.router_count
+        if 2 * len(voters) <= router_count:
+            return math.inf
+        votes_s = [voter.clock.read_wall_clock() for voter in voters]
+        median_s, radius_s = statistics.median_low(votes_s), self._cluster.settings.clock_error_s
+        support_count = sum(abs(vote_s - median_s) <= VOTE_RADIUS * radius_s for vote_s in votes_s)
+        has_median = len(voters) == router_count or 2 * support_count > router_count
+        return 0.0 if has_median else VOTE_TIMEOUT_S
 
     def _check_router(self, router: RouterProcess) -> None:
         cluster, site, now_s = self._cluster, router.node.index, self._cluster.scheduler.now_s

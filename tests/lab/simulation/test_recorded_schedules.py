@@ -1,10 +1,8 @@
 """Fault schedules that have violated an invariant; see journal/schedules-after-share-rounds.md."""
 
-import pytest
-
 from checking.dynamic_shares import DynamicShareSchedule
-from checking.invariants import InvariantError
 from checking.machine_faults import MachineSchedule
+from checking.operator import OperatorSchedule
 from checking.siblings import SiblingSchedule
 
 SHARE_FAULTS = ["share_partition", "share_isolation", "share_owner_restart", "share_site_cut"]
@@ -19,16 +17,25 @@ def test_the_floor_ends_promptly_after_restarts_and_share_faults():
     DynamicShareSchedule(9102006, None, SHARE_FAULTS).run()
 
 
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="a vote of skewed clocks takes 3.5 s")
-def test_a_majority_that_was_right_for_half_a_second_decides_the_time():
+def test_skewed_clocks_that_were_right_for_half_a_second_are_no_time_source():
     SiblingSchedule(42000117, None, ()).run()
 
 
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="the first vote steps a clock back")
-def test_a_router_keeps_admitting_traffic_when_a_corrected_wall_clock_completes_the_vote():
+def test_a_corrected_wall_clock_completes_a_vote_within_the_deadlines():
     MachineSchedule(41005048, None, ()).run()
 
 
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="the plan has no allowance")
 def test_a_late_plan_does_not_stop_a_router_whose_quarantine_has_ended():
     SiblingSchedule(41005565, None, ()).run()
+
+
+def test_a_vote_of_skewed_clocks_corrects_a_region_with_a_wrong_time():
+    OperatorSchedule(41007409, None, ()).run()
+
+
+def test_a_late_witness_repeats_no_quarantine():
+    DynamicShareSchedule(51000008, None, ()).run()
+
+
+def test_votes_stay_valid_while_unconfirmed_clocks_slew():
+    MachineSchedule(51000136, None, ()).run()
