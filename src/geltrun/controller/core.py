@@ -86,7 +86,7 @@ class Controller:
         self._sessions = self._election.sessions
         self._rollout: Rollout | None = None
         self._unlogged_rollout: Rollout | None = None
-        self._has_result = self.is_frozen = self._has_new_link_state = False
+        self._has_result = self.is_frozen = self._has_new_link_state = self._has_new_steps = False
         self._granted_units: dict[int, bytes] = {}  # by site, until the next ``advance``
         self._result_expires_at_s = -math.inf
         self._unwritable_sites: set[int] = set()
@@ -275,8 +275,8 @@ class Controller:
         settings, cycle = self._settings, self._estimated_cycle
         if cycle < 0 or not report.time_s <= now_s + 2 * settings.clock_error_s:
             return
-        if self._estimator.apply_steps(site, report, settings.to_scenario_seconds(report.time_s)):
-            self._scheduler.revise_estimate(self._estimator.compute_estimate(cycle), now_s)
+        time_s = settings.to_scenario_seconds(report.time_s)
+        self._has_new_steps |= self._estimator.apply_steps(site, report, time_s)
 
     def _advance_sessions(self, now_s: float) -> list[RouterRequest]:
         self._election.advance(now_s)
@@ -333,6 +333,10 @@ class Controller:
 
     def _apply_statuses(self, now_s: float) -> None:
         """Statuses that arrive together cost one estimate of the gain."""
+        if self._has_new_steps:
+            self._has_new_steps = False
+            estimate = self._estimator.compute_estimate(self._estimated_cycle)
+            self._scheduler.revise_estimate(estimate, now_s)
         if self._has_new_link_state:
             self._apply_link_state(now_s)
         for site, granted_units in self._granted_units.items():

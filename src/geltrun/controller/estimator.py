@@ -145,11 +145,10 @@ class Estimator:
         pairs, rate_gbps = pairs[is_new], np.minimum(rate_gbps[is_valid][is_new], max_gbps)
         if len(pairs):
             self._last_steps[source] = time_s, self._key[pairs], state[pairs]
-        measured_gbps = np.full(len(self._key), np.nan)
-        measured_gbps[pairs] = rate_gbps
-        innovation = np.log((measured_gbps + _IDLE_GBPS) / (state["level_gbps"] + _IDLE_GBPS))
-        inflation = np.full(len(self._router_capacity_gbps), np.inf)
-        _update_filters(self._key, state, measured_gbps, innovation, inflation)
+        filters, inflation = state[pairs], np.full(len(self._router_capacity_gbps), np.inf)
+        innovation = np.log((rate_gbps + _IDLE_GBPS) / (filters["level_gbps"] + _IDLE_GBPS))
+        _update_filters(self._key[pairs], filters, rate_gbps, innovation, inflation)
+        state[pairs] = filters
         state["step_time_s"][pairs], state["omission_count"][pairs] = step_time_s, 0
         self._earlier_read[pairs] = _NO_READ
         self._trend.reset_groups(self._group[pairs])

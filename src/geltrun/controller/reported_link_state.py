@@ -7,12 +7,13 @@ For the same reason, a router that is isolated or does not answer counts only fo
 
 from collections.abc import Collection, Iterable, Set
 from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
 from geltrun.model.arrays import BoolArray
 from geltrun.model.intent import COPY_COUNT, IntentRecord
-from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.link_state import LinkStateDatabase, index_by_id, select_new_entries
 from geltrun.model.messages import Advertisement, LinkAdvertisement, RouterStatus
 from geltrun.model.topology import Topology
 
@@ -21,11 +22,37 @@ MAX_FLOODING_DELAY_S = 3.0
 MAX_SEEN_FACTOR = 8  # times the size of the database
 
 
+class _Entries(NamedTuple):
+    """The advertisements of one status. Each dictionary is by ``id``."""
+
+    complete: dict[int, Advertisement]
+    own: dict[int, Advertisement]  # the router's own link advertisement, and the intent records
+
+    @classmethod
+    def from_status(cls, status: RouterStatus, previous: "_Entries") -> "_Entries":
+        complete = index_by_id(status.advertisements)
+        candidates = previous.own | select_new_entries(complete, previous.complete)
+        own = {
+            key: entry
+            for key, entry in candidates.items()
+            if key in complete and (entry.key == status.site or isinstance(entry, IntentRecord))
+        }
+        return cls(complete, own)
+
+    def select_by_type(self, is_intent: bool) -> "_Entries":
+        return _Entries(
+            *(
+                {key: e for key, e in each.items() if isinstance(e, IntentRecord) == is_intent}
+                for each in self
+            )
+        )
+
+
 @dataclass
 class _BootReport:
     first_received_at_s: float
     clock_s: float
-    advertisements: tuple[Advertisement, ...] = ()
+    entries: _Entries
 
 
 class ReportedLinkState:
@@ -53,12 +80,12 @@ class ReportedLinkState:
     def merge_status(self, status: RouterStatus, requested_at_s: float, now_s: float) -> bool:
         """Return whether the database changed. ``requested_at_s`` is -inf for a pushed status."""
         reports = self._reports.setdefault(status.site, {})
-        report = reports.setdefault(status.boot_nonce, _BootReport(now_s, status.clock_s))
+        report = _BootReport(now_s, status.clock_s, _Entries({}, {}))
+        report = reports.setdefault(status.boot_nonce, report)
+        entries = _Entries.from_status(status, report.entries)
         if status.clock_s >= report.clock_s:
-            report.clock_s, report.advertisements = status.clock_s, status.advertisements
-        entries = self._select_current(status.site, status.advertisements)
-        # Statuses repeat most entries, and equal ones are usually decoded to the same object.
-        unseen = {id(each): each for each in entries if id(each) not in self._seen_entries}
+            report.clock_s, report.entries = status.clock_s, entries
+        unseen = select_new_entries(self._select_current(status.site, entries), self._seen_entries)
         if len(self._seen_entries) > MAX_SEEN_FACTOR * len(self.database.advertisements):
             self._seen_entries.clear()
         self._seen_entries |= unseen
@@ -114,9 +141,8 @@ class ReportedLinkState:
         reports, is_live = self._reports[status.site], self._find_live_arcs(status.advertisements)
         has_majority = self._topology.find_reachable_routers([status.site], is_live).mean() > 0.5
         for nonce in nonces:
-            entries = reports[nonce].advertisements
-            reports[nonce].advertisements = tuple(e for e in entries if isinstance(e, IntentRecord))
-            if has_majority or not reports[nonce].advertisements:
+            reports[nonce].entries = reports[nonce].entries.select_by_type(is_intent=True)
+            if has_majority or not reports[nonce].entries.complete:
                 del reports[nonce]
         self._rebuild_database()
 
@@ -141,26 +167,25 @@ class ReportedLinkState:
         for site in sites:
             del self._received_at_s[site]
             for report in self._reports[site].values():
-                entries = report.advertisements
-                report.advertisements = tuple(e for e in entries if not isinstance(e, IntentRecord))
+                report.entries = report.entries.select_by_type(is_intent=False)
         self._rebuild_database()
         return self.database.intent_records != previous_records
 
     def _rebuild_database(self) -> None:
-        entries: list[Advertisement] = [*self._stored_intent]
+        entries = index_by_id(self._stored_intent)
         for site, reports in self._reports.items():
             for report in reports.values():
-                entries += self._select_current(site, report.advertisements)
-        self.database, self._seen_entries = LinkStateDatabase(self._topology), {}
-        self.database.merge_advertisements(entries)
+                entries |= self._select_current(site, report.entries)
+        self.database, self._seen_entries = LinkStateDatabase(self._topology), entries
+        self.database.merge_advertisements(entries.values())
 
-    def _select_current(self, site: int, entries: Iterable[Advertisement]) -> list[Advertisement]:
-        own_entries = [each for each in entries if each.key == site]
-        down_links = (e.down_links for e in own_entries if isinstance(e, LinkAdvertisement))
+    def _select_current(self, site: int, entries: _Entries) -> dict[int, Advertisement]:
+        down_links = (
+            e.down_links for e in entries.own.values() if isinstance(e, LinkAdvertisement)
+        )
         is_linked = bool(self._find_usable_links(site).difference(*down_links))
-        if is_linked and (site in self._answering_sites or not self._answering_sites):
-            return list(entries)
-        return own_entries + [each for each in entries if isinstance(each, IntentRecord)]
+        is_answering = site in self._answering_sites or not self._answering_sites
+        return entries.complete if is_linked and is_answering else entries.own
 
     def _find_usable_links(self, site: int) -> set[int]:
         """Return those of ``site`` that have capacity in either direction."""
@@ -173,5 +198,7 @@ class ReportedLinkState:
 
     def _find_live_arcs(self, advertisements: Iterable[Advertisement]) -> BoolArray:
         database = LinkStateDatabase(self._topology)
-        database.merge_advertisements(e for e in advertisements if isinstance(e, LinkAdvertisement))
+        database.merge_advertisements(
+            e for e in advertisements if isinstance(e, LinkAdvertisement) and e.down_links
+        )
         return self._topology.find_connecting_arcs(database.link_state.down_links)

@@ -362,8 +362,8 @@ class PlanningScheduler:
         """Omit the traffic that no plan could deliver, so that it counts as no loss."""
         topology = self._network.topology
         matrix_gbps = estimate.demands.to_dense(topology.site_count, topology.router_count)
-        for site, is_reachable in zip(self._sites, self._is_reachable, strict=True):
-            matrix_gbps[site] *= topology.find_sites_with(is_reachable)
+        for row in np.flatnonzero(~self._is_reachable.all(axis=1)).tolist():
+            matrix_gbps[self._sites[row]] *= topology.find_sites_with(self._is_reachable[row])
         return matrix_gbps
 
     def _charge_wait(self, now_s: float) -> None:

@@ -12,6 +12,7 @@ Every ``offset_s`` and ``vote_s`` of a peer says how far a time is ahead of this
 import logging
 import math
 import statistics
+from bisect import bisect_right
 from collections.abc import Callable, Iterable
 from enum import Enum, auto
 from typing import NamedTuple
@@ -157,7 +158,10 @@ class PeerClocks:
         """
         offsets_s = sorted(sample.estimate_offset() for sample in self._samples.values())
         width_s = 2 * self.tolerance_s
-        groups = ([e for e in offsets_s if 0 <= e - low <= width_s] for low in offsets_s)
+        groups = (
+            offsets_s[index : bisect_right(offsets_s, low + width_s)]
+            for index, low in enumerate(offsets_s)
+        )
         if 2 * len(group := max(groups, key=len, default=[])) <= len(offsets_s):
             return 0.0
         radius_s = max(self.tolerance_s * (1 - MIN_CORRECTION_FRACTION), (group[-1] - group[0]) / 2)

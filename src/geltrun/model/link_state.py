@@ -6,8 +6,9 @@ duplication of messages. An origin that has never had anything to report has no 
 """
 
 import math
-from collections.abc import Hashable, Iterable
+from collections.abc import Collection, Hashable, Iterable, Mapping
 from dataclasses import dataclass, replace
+from itertools import filterfalse
 
 from geltrun.model.arrays import BoolArray
 from geltrun.model.ingress import find_stranded_routers
@@ -218,6 +219,18 @@ class LinkStateDatabase:
         )
         self.link_state = previous if link_state == previous else link_state
         self._routing_state = self._routing_state if link_state == previous else None
+
+
+def index_by_id(entries: Collection[Advertisement]) -> dict[int, Advertisement]:
+    """Statuses repeat most of their entries, and equal ones are usually the same object."""
+    return dict(zip(map(id, entries), entries, strict=True))
+
+
+def select_new_entries(
+    entries: Mapping[int, Advertisement], previous: Mapping[int, Advertisement]
+) -> dict[int, Advertisement]:
+    """Both are results of ``index_by_id``. No Python code runs for an entry that both have."""
+    return {key: entries[key] for key in filterfalse(previous.__contains__, entries)}
 
 
 def is_later_version(advertisement: Advertisement, current: Advertisement | None) -> bool:

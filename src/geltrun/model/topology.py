@@ -11,7 +11,7 @@ renumbers nothing.
 
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, lru_cache
 
 import numpy as np
 from msgspec import UNSET, UnsetType
@@ -320,15 +320,40 @@ class Topology:
         """Return whether arcs with ``is_usable[arc]`` lead from ``sources`` to each router."""
         is_reachable = np.zeros(self.router_count, bool)
         frontier: IntArray = np.fromiter(sources, np.int32)
+        if np.array_equal(is_usable[::2], is_usable[1::2]):
+            component = self.find_components(is_usable)
+            is_reachable[component[frontier]] = True
+            return is_reachable.take(component)
         while len(frontier):
             is_reachable[frontier] = True
             is_leaving = is_usable & is_reachable[self.arc_tail] & ~is_reachable[self.arc_head]
             frontier = self.arc_head[is_leaving]
         return is_reachable
 
+    def find_components(self, is_usable: BoolArray) -> IntArray:
+        """Return the lowest router connected to each. Both arcs of a bundle must agree.
+
+        One change of link state has several callers, which share the result and must not modify it.
+        """
+        return _find_components(self, is_usable[::2].tobytes())
+
     def _sum_by_arc(self, value: FloatArray) -> FloatArray:
         """``value`` is [link, direction]."""
         return sum_by_index(self.link_arcs.ravel(), value.ravel(), self.arc_count)
+
+
+@lru_cache(maxsize=4)
+def _find_components(topology: Topology, is_bundle_usable: bytes) -> IntArray:
+    ends = topology.arc_tail.reshape(-1, 2).compress(np.frombuffer(is_bundle_usable, bool), axis=0)
+    first, second = ends.T.astype(np.intp, order="C")
+    component = np.arange(topology.router_count)
+    while len(first):  # Each round joins components, and keeps the bundles between different ones.
+        np.minimum.at(component, np.maximum(first, second), np.minimum(first, second))
+        while ((root := component.take(component)) != component).any():
+            component = root
+        first, second = component.take(first), component.take(second)
+        first, second = first[is_crossing := first != second], second[is_crossing]
+    return component
 
 
 def _select_tagged(

@@ -393,12 +393,12 @@ def find_tree_neighbours(database: LinkStateDatabase, site: int) -> TreeNeighbou
     topology = database.topology
     is_live = topology.find_connecting_arcs(database.link_state.down_links)
     bundle_count = np.bincount(topology.arc_tail, minlength=topology.router_count)
-    tail, head = topology.arc_tail[is_live], topology.arc_head[is_live]
+    tail, head = (each[is_live].astype(np.intp) for each in (topology.arc_tail, topology.arc_head))
     cost_ms = topology.arc_latency_ms[is_live] + HOP_COST_MS
     distance_ms = np.full(topology.router_count, np.inf)  # to the root, by Bellman-Ford
     distance_ms[np.argmax(database.find_reachable_routers(site) * (bundle_count + 1))] = 0.0
-    while (is_shorter := (path_ms := distance_ms[head] + cost_ms) < distance_ms[tail]).any():
-        np.minimum.at(distance_ms, tail[is_shorter], path_ms[is_shorter])
+    while len(arcs := np.flatnonzero((path_ms := distance_ms[head] + cost_ms) < distance_ms[tail])):
+        np.minimum.at(distance_ms, tail[arcs], path_ms[arcs])
     is_shortest = (path_ms == distance_ms[tail]) & np.isfinite(path_ms)
     parent = np.full(topology.router_count, -1)
     np.maximum.at(parent, tail[is_shortest], head[is_shortest])

@@ -38,10 +38,11 @@ class ReconnectionDelay:
             site: min(at_s, usable_at_s) for site, at_s in self._usable_at_s.items() if at_s > now_s
         }
         if generation and previous_links - self._down_links:
+            link_count = topology.link_count
             was_reachable, is_reachable = (
                 topology.find_reachable_routers(
                     [self._site],
-                    topology.compute_arc_capacity(links & set(range(topology.link_count))) > 0,
+                    topology.compute_arc_capacity([e for e in links if e < link_count]) > 0,
                 )
                 for links in (previous_links, self._down_links)
             )

@@ -16,6 +16,7 @@ from geltrun.model.device import Measurements, build_idle_measurements, build_ro
 from geltrun.model.events import NeighbourLost, QuarantineChanged, TimerDelayed
 from geltrun.model.flows import TrafficReading
 from geltrun.model.intent import IntentWrite, OperationalState
+from geltrun.model.link_state import index_by_id, select_new_entries
 from geltrun.model.messages import (
     Advertisement,
     LinkStateUpdate,
@@ -247,12 +248,12 @@ class RouterRuntime:
 
     async def watch_status(self) -> AsyncGenerator[RouterStatus]:
         """Yield the status at each change, with only the advertisements that are new."""
-        sent: set[Advertisement] = set()
+        sent: dict[int, Advertisement] = {}
         while True:
             status, status_changed = self._status, self._status_changed
             if status:
-                unsent = tuple(each for each in status.advertisements if each not in sent)
-                sent = set(status.advertisements)
+                previous, sent = sent, index_by_id(status.advertisements)
+                unsent = tuple(select_new_entries(sent, previous).values())
                 yield replace(status, advertisements=unsent, clock_s=self._read_clock())
             await status_changed.wait()
 

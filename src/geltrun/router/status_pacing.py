@@ -8,10 +8,11 @@ rest waits for its next push, at most ``PUSH_INTERVAL_S``.
 """
 
 import math
+from collections.abc import Iterable
 
 from geltrun.model.deployment import RouterConfig
-from geltrun.model.link_state import LinkStateDatabase
-from geltrun.model.messages import REPORTER_COUNT, LinkAdvertisement, RouterStatus
+from geltrun.model.link_state import LinkStateDatabase, index_by_id, select_new_entries
+from geltrun.model.messages import REPORTER_COUNT, Advertisement, LinkAdvertisement, RouterStatus
 
 PUSH_INTERVAL_S = 2.0
 
@@ -38,8 +39,8 @@ class StatusPacer:
         if (
             pushed is None
             or (has_link_state and abs(now_s - self._link_state_at_s) > 2 * PUSH_INTERVAL_S)
-            or _select_own_state(pushed) != _select_own_state(status)
             or self._is_reporter(config)
+            or _has_own_change(pushed, status)
         ):
             self._pushed, self.due_at_s = status, math.inf
             self._link_state_at_s = now_s if has_link_state else self._link_state_at_s
@@ -53,12 +54,15 @@ class StatusPacer:
         return bool(is_reachable[sites].sum() < REPORTER_COUNT)
 
 
-def _select_own_state(status: RouterStatus) -> object:
+def _has_own_change(pushed: RouterStatus, status: RouterStatus) -> bool:
     """Commands and generations are rare, so they count too."""
-    advertisements = [
-        entry
-        for entry in status.advertisements
-        if not isinstance(entry, LinkAdvertisement) or entry.origin == status.site
-    ]
+    old, new = index_by_id(pushed.advertisements), index_by_id(status.advertisements)
+    return _select_own_state(pushed, select_new_entries(old, new).values()) != _select_own_state(
+        status, select_new_entries(new, old).values()
+    )
+
+
+def _select_own_state(status: RouterStatus, entries: Iterable[Advertisement]) -> object:
+    own = [e for e in entries if not isinstance(e, LinkAdvertisement) or e.origin == status.site]
     fields = status.kind, status.deployment_id, status.has_failed_write, status.step_report
-    return fields, advertisements
+    return fields, own

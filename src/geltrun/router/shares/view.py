@@ -147,13 +147,4 @@ def _evaluate_links(
     for site in link_state.drained_sites:
         is_drained |= (topology.arc_tail == site) | (topology.arc_head == site)
     is_adjacent = is_live.reshape(-1, 2).any(axis=1).repeat(2)
-    return capacity_gbps, is_drained, _find_components(topology, is_adjacent)
-
-
-def _find_components(topology: Topology, is_adjacent: BoolArray) -> IntArray:
-    tail, head = topology.arc_tail[is_adjacent], topology.arc_head[is_adjacent]
-    component = np.arange(topology.router_count)
-    while (component[tail] != component[head]).any():
-        np.minimum.at(component, head, component[tail])
-        component = component[component]
-    return component
+    return capacity_gbps, is_drained, topology.find_components(is_adjacent)
