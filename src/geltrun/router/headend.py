@@ -5,7 +5,7 @@ rate limits only; the paths are always the controller's.
 """
 
 from dataclasses import replace
-from functools import partial
+from functools import cached_property, partial
 
 import numpy as np
 
@@ -259,6 +259,20 @@ class PolicyFitter:
             bound_ms = network.compute_latency_bound(bound_ms, headend, self.policies.endpoint)
         return is_live & (latency_ms <= paths.repeat_by_path(bound_ms))
 
+    @cached_property
+    def _class_paths(self) -> list[tuple[LocalPaths, FloatArray]]:
+        """The paths of each class's policies, with their splits."""
+        paths, masks = self._paths, (self.policies.policy_class == each for each in TrafficClass)
+        return [
+            (paths.select_demands(np.flatnonzero(mask)), self._split[mask[paths.path_demand]])
+            for mask in masks
+        ]
+
+    @cached_property
+    def _class_path_order(self) -> IntArray:
+        """The index in the table of each path of ``_class_paths``."""
+        return np.argsort(self.policies.policy_class[self._paths.path_demand], kind="stable")
+
     def _route_by_class(
         self,
         traffic: Traffic,
@@ -271,11 +285,19 @@ class PolicyFitter:
         interactive_gbps = admitted_gbps @ (policy_class == TrafficClass.INTERACTIVE)
         max_margin = MAX_MARGIN_COST * admitted_gbps.sum() / (interactive_gbps + EPSILON_GBPS)
         margin = min(INTERACTIVE_MARGIN, float(max_margin))
-        route = partial(_route_classes, traffic, policy_class, budget_gbps, is_bounded, margin)
-        flow_gbps = route(keeps_detours=False)
+        by_class = [
+            Traffic(paths, split, traffic.arc_latency_ms, traffic.demand_gbps[policy_class == each])
+            for each, (paths, split) in zip(TrafficClass, self._class_paths, strict=True)
+        ]
+        order, interactive = self._class_path_order, by_class[TrafficClass.INTERACTIVE]
+        is_bounded = is_bounded[order[: interactive.paths.path_count]]
+        route = partial(_route_classes, by_class, order, budget_gbps, margin)
+        flow_gbps = route(is_bounded, is_bounded)
         min_gain_gbps = MIN_DETOUR_GAIN * unbounded_gbps
-        if unbounded_gbps and _compute_loss(traffic, flow_gbps) > min_gain_gbps:
-            planned_gbps = route(keeps_detours=True)
+        is_detour = ~is_bounded & (interactive.split > 0)
+        is_detour &= interactive.paths.compute_path_minimum(budget_gbps) > 0
+        if unbounded_gbps and is_detour.any() and _compute_loss(traffic, flow_gbps) > min_gain_gbps:
+            planned_gbps = route(is_bounded, is_bounded | is_detour)
             if (
                 _compute_loss(traffic, flow_gbps) - _compute_loss(traffic, planned_gbps)
                 > min_gain_gbps
@@ -307,12 +329,6 @@ class PolicyFitter:
         )
 
 
-def _select_policies(traffic: Traffic, is_selected: BoolArray) -> Traffic:
-    split = traffic.split[is_selected[traffic.paths.path_demand]]
-    paths = traffic.paths.select_demands(np.flatnonzero(is_selected))
-    return Traffic(paths, split, traffic.arc_latency_ms, traffic.demand_gbps[is_selected])
-
-
 def _compute_loss(traffic: Traffic, flow_gbps: FloatArray) -> float:
     return float(
         np.maximum(traffic.demand_gbps - traffic.paths.sum_by_demand(flow_gbps), 0.0).sum()
@@ -320,19 +336,18 @@ def _compute_loss(traffic: Traffic, flow_gbps: FloatArray) -> float:
 
 
 def _route_classes(
-    traffic: Traffic,
-    policy_class: IntArray,
+    by_class: list[Traffic],
+    order: IntArray,
     budget_gbps: FloatArray,
-    is_bounded: BoolArray,
     margin: float,
-    keeps_detours: bool,
+    is_bounded: BoolArray,
+    is_allowed: BoolArray,
 ) -> FloatArray:
-    """Serve interactive traffic, bulk's floors, default, interactive's margin, and then bulk."""
-    interactive, default, bulk = (
-        _select_policies(traffic, policy_class == each) for each in TrafficClass
-    )
-    is_bounded = is_bounded[(policy_class == TrafficClass.INTERACTIVE)[traffic.paths.path_demand]]
-    is_allowed = is_bounded | (keeps_detours & (interactive.split > 0))
+    """Serve interactive traffic, bulk's floors, default, interactive's margin, and then bulk.
+
+    The masks are by interactive path.
+    """
+    interactive, default, bulk = by_class
     interactive_gbps = _route_interactive(interactive, budget_gbps, is_allowed)
     budget_gbps = compute_spare(interactive.paths, interactive_gbps, budget_gbps)
 
@@ -355,8 +370,7 @@ def _route_classes(
     extra_gbps = SPARE_MARGIN * interactive_gbps * is_bounded
     margin_gbps += shrink_flows(interactive.paths, extra_gbps, spare_gbps)
 
-    flow_gbps = np.empty(traffic.paths.path_count)
-    order = np.argsort(policy_class[traffic.paths.path_demand], kind="stable")
+    flow_gbps = np.empty(len(order))
     flow_gbps[order] = np.concatenate([interactive_gbps + margin_gbps, default_gbps, bulk_gbps])
     return flow_gbps
 
