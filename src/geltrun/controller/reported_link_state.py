@@ -32,7 +32,7 @@ class _Entries(NamedTuple):
     def from_status(cls, status: RouterStatus, previous: "_Entries") -> "_Entries":
         complete = index_by_id(status.advertisements)
         candidates = previous.own | select_new_entries(complete, previous.complete)
-        own = {
+        own: dict[int, Advertisement] = {
             key: entry
             for key, entry in candidates.items()
             if key in complete and (entry.key == status.site or isinstance(entry, IntentRecord))
