@@ -12,6 +12,7 @@ from tabulate import tabulate
 from tqdm import tqdm
 
 from benchmarks.simulated_run import provision_scenario
+from checking.devices import add_devices
 from checking.dynamic_shares import DynamicShareSchedule
 from checking.exploration import (
     Bounds,
@@ -29,6 +30,8 @@ from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.deployment import Deployment
 from geltrun.model.scenario import Scenario
 
+DEVICE_SEED_INTERVAL = 5  # --mixed gives devices to the multiples of this
+
 # Counts by name, and a description of each violation.
 Outcome = tuple[Counter[str], list[str]]
 
@@ -44,9 +47,12 @@ def check_schedule(
     network: tuple[Scenario, Deployment] | None,
     kinds: Sequence[str],
     is_verbose: bool,
+    has_devices: bool = False,
 ) -> Outcome:
     logging.disable()
     schedule = schedule_type(seed, network, kinds)
+    if has_devices:
+        add_devices(schedule, seed)
     counts, violations = Counter(schedules=1), []
     try:
         counts[f"recovered in cycle {schedule.run()} after healing"] += 1
@@ -105,6 +111,9 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--loans", action="store_true", help="only shares, on sparse networks")
     parser.add_argument("--siblings", action="store_true", help="with several routers per site")
     parser.add_argument("--mixed", action="store_true", help="the six kinds in turn, by seed")
+    parser.add_argument(
+        "--devices", action="store_true", help="slow and failing, in every schedule"
+    )
     parser.add_argument("--faults", nargs="+", default=(), metavar="KIND", help="draw only these")
     parser.add_argument("--exhaustive", type=int, nargs=3, metavar=("ROUTERS", "CYCLES", "FAULTS"))
     parser.add_argument(
@@ -137,7 +146,12 @@ def main(argv: Sequence[str] | None = None) -> None:
         network = build_demo_network() if arguments.real_planner else None
         jobs = [
             joblib.delayed(check_schedule)(
-                types[seed % len(types)], seed, network, arguments.faults, arguments.schedules == 1
+                types[seed % len(types)],
+                seed,
+                network,
+                arguments.faults,
+                arguments.schedules == 1,
+                arguments.devices or (arguments.mixed and seed % DEVICE_SEED_INTERVAL == 0),
             )
             for seed in seeds
         ]

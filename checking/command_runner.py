@@ -59,7 +59,8 @@ class CommandRunner:
         def process_call(now_s: float) -> None:
             router.core.receive_intent(current.writes[site], now_s)
             state = router.core.get_operational_state()
-            self._send_message(site, lambda: states.update({site: state}))
+            send_reply = partial(self._send_message, site, lambda: states.update({site: state}))
+            router.sequencer.call_when_applied(object(), send_reply)
 
         if site in self._cluster.routers:
             router = self._cluster.routers[site]

@@ -76,6 +76,7 @@ class FaultSchedule:
             for index in self.cluster.controllers
         }
         self._started_spares: set[int] = set()
+        self.final_checks: list[Action] = []
 
     def run(self) -> int:
         """Return the number of cycles that recovery took, or raise ``InvariantError``."""
@@ -83,12 +84,15 @@ class FaultSchedule:
         for kind, start_fault in self._list_faults().items():
             counts = [1, 3] if kind in self._kinds else [0] if self._kinds else [0, 0, 1, 3]
             for _ in range(generator.choice(counts)):
-                self._schedule_fault(kind, start_fault)
+                self.schedule_fault(kind, start_fault)
         cluster.start_nodes()
         cluster.run_until(self.settings.get_cycle_start(self._fault_cycle_count) - 0.001)
         self.environment.is_healed = True
         cluster.run_until(self.environment.last_fault_end_s)
-        return cluster.run_until_recovered(MAX_RECOVERY_CYCLES)
+        cycle_count = cluster.run_until_recovered(MAX_RECOVERY_CYCLES)
+        for check_state in self.final_checks:
+            check_state()
+        return cycle_count
 
     def _list_faults(self) -> dict[str, StartFault]:
         clock_faults = ClockFaults(self.cluster, self._generator, self.environment.draw_duration)
@@ -144,7 +148,7 @@ class FaultSchedule:
             Controller if network else build_adversarial_controller,
         )
 
-    def _schedule_fault(self, kind: str, start_fault: StartFault) -> None:
+    def schedule_fault(self, kind: str, start_fault: StartFault) -> None:
         def inject_fault() -> None:
             self.environment.fault_count[kind] += 1
             self.cluster.record_note(kind)

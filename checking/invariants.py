@@ -80,6 +80,7 @@ class CheckedCluster(SimulatedCluster):
         self.event_count = 0
         self.revoked_sites: set[int] = set()  # since their last plan
         self.clock_tolerances_s: dict[int, float] = {}  # by site; see ``clock_invariant``
+        self.first_checks: list[Action] = []  # called after every event, before the others
         self.extra_checks: list[Action] = []  # also called after every event
         self._facts: dict[int, _RouterFacts] = defaultdict(_RouterFacts)
         self._sent_digests: set[tuple[int, str]] = set()  # (site, digest)
@@ -92,7 +93,7 @@ class CheckedCluster(SimulatedCluster):
         # By site, each plan on disk at its writer's crash, after how many accepted plans.
         self._stored_plans: dict[int, list[tuple[Plan, int]]] = defaultdict(list)
         self._checked_steps: dict[RouterProcess, tuple[int, float]] = {}
-        self._failed_at_s: dict[int, float] = {}  # by link
+        self.failed_at_s: dict[int, float] = {}  # by link
         self._topology = deployment.network.topology
         super().__init__(
             scenario,
@@ -176,13 +177,11 @@ class CheckedCluster(SimulatedCluster):
         a partition that has just healed, until it learns of that or sends traffic to them.
         """
         topology, site, policies = self._topology, router.node.index, router.core.policies
-        is_usable = _find_reachable_arcs(topology, site, self._find_down_links())
+        is_usable = find_reachable_arcs(topology, site, self._find_down_links())
         known_down_links = router.synchronizer.database.link_state.down_links
-        if (
-            is_usable & ~(is_known := _find_reachable_arcs(topology, site, known_down_links))
-        ).any():
+        if (is_usable & ~(is_known := find_reachable_arcs(topology, site, known_down_links))).any():
             is_used = (
-                policies.paths.compute_arc_load(_compute_flow(policies), topology.arc_count) > 0
+                policies.paths.compute_arc_load(compute_flow(policies), topology.arc_count) > 0
             )
             is_usable = is_usable & (is_known | is_used)
         return self.get_allowance(router).to_dense(topology.arc_count) * is_usable
@@ -190,7 +189,9 @@ class CheckedCluster(SimulatedCluster):
     def find_connected_neighbours(self, down_links: set[int]) -> dict[int, set[int]]:
         """Return them by site, among the routers that run and are not paused."""
         speakers = self.link_layer.speakers
-        sites = speakers.keys() - self.link_layer.paused_at_s.keys()
+        sites = (
+            speakers.keys() - self.link_layer.paused_at_s.keys() - self.link_layer.withdrawn_sites
+        )
         return {
             site: {
                 neighbour
@@ -253,7 +254,7 @@ class CheckedCluster(SimulatedCluster):
                 if event.kind is FaultKind.ROUTER_DISK_LOSS:
                     self._facts.pop(event.target, None)
                 if event.kind is FaultKind.LINK_DOWN:
-                    self._failed_at_s[event.target] = self.scheduler.now_s
+                    self.failed_at_s[event.target] = self.scheduler.now_s
                 self.scheduler.call_later(REPAIR_DEADLINE_S, self._checked_states.clear)
             case events.RoutersRevoked():
                 self.revoked_sites.update(event.sites)
@@ -292,6 +293,8 @@ class CheckedCluster(SimulatedCluster):
 
     def _check_state(self) -> None:
         self.event_count += 1
+        for check_state in self.first_checks:
+            check_state()
         down_links = self._find_down_links()
         for site, router in self.routers.items():
             step_count, due_at_s = self._checked_steps.get(router, (-1, 0.0))
@@ -390,10 +393,10 @@ class CheckedCluster(SimulatedCluster):
             return
         settled_at_s = self.scheduler.now_s - REPAIR_DEADLINE_S
         failed_links = [
-            link for link in self.link_layer.failed_links if self._failed_at_s[link] <= settled_at_s
+            link for link in self.link_layer.failed_links if self.failed_at_s[link] <= settled_at_s
         ]
         capacity_gbps = self._topology.compute_arc_capacity(failed_links)
-        flow_gbps = _compute_flow(policies)
+        flow_gbps = compute_flow(policies)
         if failed_links:
             # A router that is cut off cannot learn of a failure, and its traffic cannot reach it.
             is_live = capacity_gbps * self._find_accepted_arcs(router)
@@ -405,13 +408,13 @@ class CheckedCluster(SimulatedCluster):
         )
 
 
-def _compute_flow(policies: PolicyTable) -> FloatArray:
+def compute_flow(policies: PolicyTable) -> FloatArray:
     """Return each path's Gbps at the rate limits."""
     return policies.rate_limit_gbps[policies.paths.path_demand] * policies.compute_splits()
 
 
 @lru_cache(maxsize=4096)
-def _find_reachable_arcs(topology: Topology, site: int, down_links: frozenset[int]) -> BoolArray:
+def find_reachable_arcs(topology: Topology, site: int, down_links: frozenset[int]) -> BoolArray:
     """Return for each arc whether a path without ``down_links`` leads from ``site`` to its tail."""
     links = [link for link in down_links if link < topology.link_count]  # a migration can add some
     is_live, sites = topology.compute_arc_capacity(links) > 0, [site]

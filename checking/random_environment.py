@@ -80,12 +80,12 @@ class RandomEnvironment(Environment):
 
     def draw_write_outcome(self, node: NodeId) -> WriteOutcome:
         if node in self.full_disks:
-            self._record_disturbance(0.0)
+            self.record_disturbance(0.0)
             return WriteOutcome(is_stored=False, is_reported=False)
         duration_s = WriteOutcome.duration_s + self._draw_delay("slow_write")
         crashes = self._draw_fault("crash_in_write")
         if crashes or self._draw_fault("failed_write"):
-            self._record_disturbance(duration_s)
+            self.record_disturbance(duration_s)
             return WriteOutcome(duration_s, self._generator.random() < 0.5, False, crashes)
         return WriteOutcome(duration_s)
 
@@ -94,7 +94,7 @@ class RandomEnvironment(Environment):
 
     def draw_read_delay(self, node: NodeId) -> float:
         delay_s = self._generator.uniform(0, self._settings.cycle_s)
-        return self._record_disturbance(delay_s) if self._draw_fault("late_read") else 0.0
+        return self.record_disturbance(delay_s) if self._draw_fault("late_read") else 0.0
 
     def draw_crash(self, node: NodeId) -> bool:
         return self._draw_fault("crash_between_steps")
@@ -121,11 +121,11 @@ class RandomEnvironment(Environment):
 
     def _draw_copies(self, kind: str) -> tuple[float, ...]:
         if self._draw_fault(f"{kind}_loss"):
-            self._record_disturbance(0.0)
+            self.record_disturbance(0.0)
             return ()
         delay_s = self._draw_delay(f"{kind}_delay")
         if self._draw_fault(f"{kind}_duplication"):
-            return delay_s, self._record_disturbance(self.draw_duration())
+            return delay_s, self.record_disturbance(self.draw_duration())
         return (delay_s,)
 
     def _draw_fault(self, kind: str) -> bool:
@@ -135,8 +135,8 @@ class RandomEnvironment(Environment):
         return True
 
     def _draw_delay(self, kind: str) -> float:
-        return self._record_disturbance(self.draw_duration()) if self._draw_fault(kind) else 0.0
+        return self.record_disturbance(self.draw_duration()) if self._draw_fault(kind) else 0.0
 
-    def _record_disturbance(self, duration_s: float) -> float:
+    def record_disturbance(self, duration_s: float) -> float:
         self.disturbed_until_s = max(self.disturbed_until_s, self._get_time() + duration_s)
         return duration_s

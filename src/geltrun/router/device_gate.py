@@ -132,6 +132,10 @@ class DeviceGate:
         return max((now_s - batch.changed_at_s for batch in self._list_batches()), default=0.0)
 
     @property
+    def is_current(self) -> bool:
+        return not self._list_batches()
+
+    @property
     def is_withdrawn(self) -> bool:
         return any(self._now_s >= batch.withdraw_at_s for batch in self._list_batches())
 

@@ -207,7 +207,7 @@ class ShareFaultSchedule(DynamicShareSchedule):
         self.environment.is_healed, self._fault_cycle_count = True, 4
         for kind, start_fault in self._list_faults().items():
             if kind.startswith(("share_", "relay_")):
-                self._schedule_fault(kind, start_fault)
+                self.schedule_fault(kind, start_fault)
         self.cluster.start_nodes()
         self.cluster.run_until(self.cluster.settings.get_cycle_start(5))
 

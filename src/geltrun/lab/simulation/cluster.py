@@ -141,7 +141,10 @@ class SimulatedCluster:
         self.link_layer.attach_speakers({site: self._create_speaker(site)})
 
     def stop_router(self, site: int) -> None:
-        self.link_layer.detach_speaker(site)
+        machine = self.machines.get(NodeId(Role.ROUTER, site))
+        self.link_layer.detach_speaker(
+            site, bool(machine and machine.device and machine.device.is_running())
+        )
         if self.share_network:
             del self.share_network.speakers[site]
         if site in self.routers:

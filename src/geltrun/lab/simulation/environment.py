@@ -1,7 +1,9 @@
 """Everything that a simulated node does not control: its network, disk, CPU and clock."""
 
 from dataclasses import dataclass
+from typing import Protocol
 
+from geltrun.model.device import DesiredState, DeviceLimits
 from geltrun.model.events import EventSink
 from geltrun.model.node import NodeId
 from geltrun.model.shares import ShareMessage
@@ -9,6 +11,18 @@ from geltrun.model.write_marker import WriteMarker
 
 WRITE_DURATION_S = 0.002
 SOLVE_DURATION_S = 0.1  # at least twice a warm planning step on 180 sites
+
+
+class Device(Protocol):
+    """What a router programs through a driver. It outlives the router's process."""
+
+    limits: DeviceLimits
+
+    def is_running(self) -> bool:
+        """Return False from a power loss of its machine until the next ``start_apply``."""
+
+    def start_apply(self, state: DesiredState) -> None:
+        """Later call ``finish_apply`` of the process that runs now."""
 
 
 @dataclass(eq=False)
@@ -20,6 +34,7 @@ class Machine:
     has_rebooted: bool = False  # since the last write
     boot_count: int = 0
     wall_clock_error_s: float = 0.0  # the sum of its steps
+    device: Device | None = None  # without one, a router's state is in force at once
 
     @property
     def marker(self) -> WriteMarker:

@@ -12,6 +12,7 @@ from typing import Protocol
 from geltrun.lab.simulation.scheduler import Action, Scheduler
 from geltrun.model.messages import Advertisement, LinkStateUpdate
 from geltrun.model.topology import Topology
+from geltrun.router.liveness import HOLD_TIME_S
 from geltrun.router.liveness import PAUSE_DETECTION_DELAY_S as PAUSE_DETECTION_DELAY_S
 from geltrun.router.pauses import MIN_PAUSE_S
 from geltrun.router.synchronization import Synchronizer
@@ -39,6 +40,8 @@ class LinkStateSpeaker(Protocol):
 
     def receive_update(self, neighbour: int, update: LinkStateUpdate, is_throttled: bool) -> None:
         """The request of an LSDB synchronization is not throttled."""
+
+    def release_response(self, neighbour: int, send_response: Action) -> None: ...
 
     def originate_advertisements(self, advertisements: Sequence[Advertisement]) -> None: ...
 
@@ -73,22 +76,39 @@ class LinkLayer:
         self.paused_at_s: dict[int, float] = {}  # by site
         self.detected_at_s: dict[int, float] = {}  # by paused site, until its hold time expires
         self._unresponsive_sites: set[int] = set()
+        self.withdrawn_sites: set[int] = set()  # they run, but have closed their streams
+        # By site with a device that forwards without streams: the end of the neighbours' hold time.
+        self.held_until_s: dict[int, float] = {}
         self.adjacency_change_count = 0
 
     def attach_speakers(self, speakers: dict[int, LinkStateSpeaker]) -> None:
         """Start routers, by site. A starting router reads its interfaces without delay."""
         self.speakers |= speakers
         for site in speakers:
+            self.held_until_s.pop(site, None)
             self._report_down_links(site)
         for site in speakers:
             self._update_neighbours(site)
 
-    def detach_speaker(self, site: int) -> None:
+    def detach_speaker(self, site: int, keeps_signal: bool = False) -> None:
+        if not keeps_signal:
+            self.held_until_s.pop(site, None)
+        elif site not in self.withdrawn_sites | self._unresponsive_sites:
+            self._start_hold_time(site)
         del self.speakers[site]
+        self.withdrawn_sites.discard(site)
         self.paused_at_s.pop(site, None)
         self.detected_at_s.pop(site, None)
         self._unresponsive_sites.discard(site)
         self._update_neighbours(site)
+
+    def set_withdrawn(self, site: int, is_withdrawn: bool) -> None:
+        if is_withdrawn != (site in self.withdrawn_sites):
+            self.withdrawn_sites ^= {site}
+            self.held_until_s.pop(site, None)
+            if is_withdrawn:
+                self._start_hold_time(site)
+            self._scheduler.call_later(0.0, partial(self._update_neighbours, site))
 
     def set_link_failure(self, link: int, is_failed: bool) -> None:
         (self.failed_links.add if is_failed else self.failed_links.discard)(link)
@@ -143,6 +163,10 @@ class LinkLayer:
             for neighbour in speaker.synchronizer.list_awaited_neighbours():
                 self._start_synchronization(site, neighbour)
 
+    def _start_hold_time(self, site: int) -> None:
+        self.held_until_s[site] = self._scheduler.now_s + HOLD_TIME_S
+        self._scheduler.call_later(HOLD_TIME_S, partial(self._update_neighbours, site))
+
     def _update_neighbours(self, site: int) -> None:
         for neighbour in self._links[site]:
             self._update_adjacency(site, neighbour)
@@ -171,9 +195,14 @@ class LinkLayer:
             self._send_update(sender, receiver, flooder.take_backlog(receiver))
             self.send_updates(sender, speaker)
 
-    def _list_down_links(self, site: int, neighbour: int) -> list[int]:
-        links = self._links[site][neighbour]
-        if site in self.speakers and neighbour in self.speakers:
+    def _list_down_links(self, site: int, neighbour: int, is_held: bool = False) -> list[int]:
+        """With ``is_held``, closed streams count only after the hold time."""
+        links, now_s = self._links[site][neighbour], self._scheduler.now_s
+        if all(
+            (each in self.speakers and each not in self.withdrawn_sites)
+            or (is_held and now_s < self.held_until_s.get(each, -math.inf))
+            for each in (site, neighbour)
+        ):
             return [link for link in links if link in self.failed_links]
         return links
 
@@ -182,7 +211,7 @@ class LinkLayer:
             down_links = []
             for other, links in self._links[site].items():
                 is_unresponsive = other in self._unresponsive_sites
-                down_links += links if is_unresponsive else self._list_down_links(site, other)
+                down_links += links if is_unresponsive else self._list_down_links(site, other, True)
             self.speakers[site].set_down_links(down_links)
 
     def _send_update(
@@ -202,11 +231,12 @@ class LinkLayer:
 
     def _start_synchronization(self, site: int, neighbour: int) -> None:
         def deliver_request() -> None:
-            self.speakers[neighbour].run_step(send_response)
+            self.speakers[neighbour].release_response(site, send_response)
 
-        def send_response(now_s: float) -> None:
+        def send_response() -> None:
             if self._adjacencies.get((site, neighbour)) is adjacency:
-                synchronizer = self.speakers[neighbour].synchronizer
+                speaker = self.speakers[neighbour]
+                synchronizer, now_s = speaker.synchronizer, speaker.read_clock()
                 response = synchronizer.build_update(
                     site, now_s, synchronizer.flooder.take_backlog(site, True)
                 )
@@ -298,6 +328,9 @@ class TransitSpeaker:
             self._send_updates()
 
         self.run_step(apply_response)
+
+    def release_response(self, neighbour: int, send_response: Action) -> None:
+        self.run_step(lambda _: send_response())
 
     def originate_advertisements(self, advertisements: Sequence[Advertisement]) -> None:
         self.run_step(lambda _: self.synchronizer.merge_advertisements(advertisements))

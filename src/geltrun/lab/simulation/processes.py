@@ -17,9 +17,10 @@ from geltrun.controller.core import BuildController
 from geltrun.controller.read_schedule import Read, ReadSchedule
 from geltrun.lab.simulation.environment import Machine, WriteOutcome
 from geltrun.lab.simulation.flooding import Step
-from geltrun.lab.simulation.scheduler import TIMER_RESOLUTION_S
+from geltrun.lab.simulation.scheduler import TIMER_RESOLUTION_S, Action
 from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
+from geltrun.model.device import NO_LIMITS
 from geltrun.model.events import CycleTimed, Event, RolloutFinished, StoreOpened
 from geltrun.model.flows import TrafficReading
 from geltrun.model.ingress import IngressState
@@ -145,6 +146,7 @@ class RouterProcess(Process):
             is_first_start,
             partial(cluster.load_router_config, config.site),
             machine.marker,
+            machine.device.limits if machine.device else NO_LIMITS,
         )
         has_valid_marker = machine.marker is not WriteMarker.INVALID
         machine.log(StoreOpened(now_s, str(machine.boot_count), has_valid_marker, ""))
@@ -153,7 +155,7 @@ class RouterProcess(Process):
         self.expires_at_s = math.inf  # true time; the data plane then stops admitting
         self._ingress_state: IngressState | None = None
         has_share_agent = cluster.share_network is not None
-        self.sequencer = Sequencer(self.core, self.clock, has_share_agent)
+        self.sequencer = Sequencer(self.core, self.clock, has_share_agent, bool(machine.device))
 
     @property
     def status(self) -> RouterStatus:
@@ -185,6 +187,13 @@ class RouterProcess(Process):
             self.core.receive_response(neighbour, response, round_trip_s, now_s)
 
         self.run_step(apply_response)
+
+    def release_response(self, neighbour: int, send_response: Action) -> None:
+        self.run_step(lambda _: self.sequencer.release_response(neighbour, send_response))
+
+    def finish_apply(self, error: str) -> None:
+        assert self.sequencer.gate, "its machine has a device"
+        self.run_step(partial(self.sequencer.gate.finish_apply, error))
 
     def originate_advertisements(self, advertisements: Sequence[Advertisement]) -> None:
         self.run_step(partial(self.core.receive_advertisements, advertisements))
@@ -218,6 +227,10 @@ class RouterProcess(Process):
             self.cluster.report_ingress_state(self.node.index, ingress_state)
         if output.record is not None:
             self._start_write(output.record)
+        if (gate := self.sequencer.gate) and self.machine.device:
+            self.cluster.link_layer.set_withdrawn(self.node.index, gate.is_withdrawn)
+            if output.state:
+                self.machine.device.start_apply(output.state)
         if output.status and output.pushes_status:
             for controller in self.cluster.controllers[self.slice_index]:
                 self._send_step(controller, partial(controller.core.receive_status, output.status))

@@ -1,0 +1,261 @@
+"""Gives each router of a schedule a slow and failing device, and checks what the devices hold.
+
+A device keeps forwarding while its router's process is down, unless the machine lost power. A call
+takes effect at any time before it returns, and one that fails may take effect too. These invariants
+repeat those of the cores, on the states in the devices:
+
+device share    On each arc, the allowances of the devices that reach it fit their slice's share.
+                With migrations or dynamic shares, those of all slices fit the arc.
+device limits   A device's policies satisfy its limits. They fit its allowance of the capacity that
+                a failure has left, from 1 s after all devices have caught up, or else after
+                ``MAX_REPAIR_DELAY_S``.
+device current  Once the faults have ended, every device soon has its router's state.
+"""
+
+import math
+import random
+from dataclasses import dataclass
+from functools import partial
+
+import numpy as np
+
+from checking.fuzzing import FaultSchedule
+from checking.invariants import (
+    REPAIR_DEADLINE_S,
+    TOLERANCE,
+    InvariantError,
+    compute_flow,
+    find_reachable_arcs,
+)
+from checking.operator import OperatedCluster
+from geltrun.lab.simulation.environment import Machine
+from geltrun.lab.simulation.scheduler import Action
+from geltrun.model.arrays import FloatArray
+from geltrun.model.device import DesiredState, DeviceLimits
+from geltrun.model.node import Role
+from geltrun.router.liveness import MAX_HOLD_TIME_S
+
+FAST_APPLY_S = 0.03  # the liveness deadlines hold with calls of up to this duration
+APPLY_DURATIONS_S = (0.001, FAST_APPLY_S, FAST_APPLY_S, 0.3, 1.5)
+SLOW_APPLY_DURATIONS_S = (1.0, 4.0, 10.0)
+# The router at a failed link, and then a headend, can each stall until it is cut off.
+MAX_REPAIR_DELAY_S = 2 * MAX_HOLD_TIME_S
+
+
+@dataclass(frozen=True, eq=False)
+class _Installed:
+    state: DesiredState
+    allowance: FloatArray  # [arc]
+    expires_at_s: float  # true time
+    call_index: int
+
+
+class SimulatedDevice:
+    def __init__(self, faults: "DeviceFaults", machine: Machine, limits: DeviceLimits) -> None:
+        self.limits, self._faults, self._machine = limits, faults, machine
+        self._installed: _Installed | None = None
+        self._boot_count = self._call_count = 0
+        self.failure_count = 0  # of the faults that make every call fail
+        self.slow_durations_s: list[float] = []
+
+    @property
+    def installed(self) -> _Installed | None:
+        return self._installed if self.is_running() else None
+
+    def is_running(self) -> bool:
+        return self._boot_count == self._machine.boot_count
+
+    def start_apply(self, state: DesiredState) -> None:
+        faults, cluster = self._faults, self._faults.cluster
+        process, now_s = cluster.routers[self._machine.node.index], cluster.scheduler.now_s
+        if not self.is_running():
+            self._boot_count, self._installed = self._machine.boot_count, None
+        self._call_count += 1
+        installed = _Installed(
+            state,
+            process.core.allowance.to_dense(cluster.scenario.topology.arc_count),
+            state.expires_at_s - (process.read_clock() - now_s),
+            self._call_count,
+        )
+        duration_s, has_failed = faults.draw_outcome(self)
+        if not has_failed or (not self.failure_count and faults.generator.random() < 0.5):
+            delay_s = duration_s * faults.generator.choice([0.0, 1.0, faults.generator.random()])
+            cluster.scheduler.call_later(
+                delay_s, partial(self._install, installed, self._boot_count)
+            )
+        cluster.scheduler.call_later(
+            duration_s, partial(process.finish_apply, "failed" * has_failed)
+        )
+
+    def lose_state(self) -> None:
+        self._installed, cluster = None, self._faults.cluster
+        if (process := cluster.routers.get(self._machine.node.index)) and process.sequencer.gate:
+            process.run_step(process.sequencer.gate.record_state_loss)
+
+    def _install(self, installed: _Installed, boot_count: int) -> None:
+        is_latest = not self._installed or self._installed.call_index < installed.call_index
+        if is_latest and boot_count == self._boot_count:
+            self._installed, state = installed, installed.state
+            self._faults.cluster.record_note(
+                f"the device of {self._machine.node} holds {installed.allowance.sum():.3f} until "
+                f"{installed.expires_at_s:.3f}, and blocks {sorted(state.blocked_links)}"
+            )
+
+
+class DeviceFaults:
+    """It has a generator of its own, and must exist before the schedule runs."""
+
+    def __init__(self, schedule: FaultSchedule, seed: int) -> None:
+        self.cluster, self._environment = schedule.cluster, schedule.environment
+        self.generator = generator = random.Random(f"devices {seed}")
+        self._duration_s = generator.choice(APPLY_DURATIONS_S)
+        self._failure_probability = generator.choice([0.0, 0.0, 0.05, 0.4])
+        limits = DeviceLimits(
+            None,
+            *map(generator.choice, ([1, 2, 64], [None, 4, 256], [0.0, 0.5])),
+            expiry_lead_s=0.0,
+        )
+        self.devices: dict[int, SimulatedDevice] = {}  # by router
+        for node, machine in self.cluster.machines.items():
+            if node.role is Role.ROUTER:
+                machine.device = self.devices[node.index] = SimulatedDevice(self, machine, limits)
+        for kind, start_fault in (
+            ("failing_device", self._fail_devices),
+            ("slow_device", self._slow_devices),
+            ("device_restart", lambda: generator.choice(list(self.devices.values())).lose_state()),
+        ):
+            for _ in range(generator.choice([0, 1, 3])):
+                schedule.schedule_fault(kind, start_fault)
+
+    def draw_outcome(self, device: SimulatedDevice) -> tuple[float, bool]:
+        """Return the duration of a call, and whether it fails."""
+        environment, generator = self._environment, self.generator
+        usual_s = min(self._duration_s, FAST_APPLY_S if environment.is_healed else math.inf)
+        duration_s = generator.uniform(0, max([usual_s, *device.slow_durations_s]))
+        has_failed = not environment.is_healed and generator.random() < self._failure_probability
+        has_failed |= device.failure_count > 0
+        if has_failed or duration_s > FAST_APPLY_S:
+            environment.record_disturbance(duration_s)
+        environment.fault_count["failed_apply" if has_failed else "apply"] += 1
+        return duration_s, has_failed
+
+    def _choose_devices(self) -> list[SimulatedDevice]:
+        count = min(self.generator.choice([1, 1, 1, 2, math.inf]), len(self.devices))
+        routers = self.generator.sample(list(self.devices), int(count))
+        self.cluster.record_note(f"of routers {routers}")
+        return [self.devices[router] for router in routers]
+
+    def _fail_devices(self) -> Action:
+        def count_failures(change: int) -> None:
+            for device in devices:
+                device.failure_count += change
+
+        devices = self._choose_devices()
+        count_failures(1)
+        return partial(count_failures, -1)
+
+    def _slow_devices(self) -> Action:
+        devices, duration_s = self._choose_devices(), self.generator.choice(SLOW_APPLY_DURATIONS_S)
+        for device in devices:
+            device.slow_durations_s.append(duration_s)
+        return lambda: [device.slow_durations_s.remove(duration_s) for device in devices]
+
+
+class DeviceChecker:
+    def __init__(self, faults: DeviceFaults) -> None:
+        self._cluster, self._devices = faults.cluster, faults.devices
+        self._topology = faults.cluster.scenario.topology
+        self._checked_state: object = None
+        self._started_at_s: dict[int, float] = {}  # by failed link
+
+    def check_state(self) -> None:
+        cluster, now_s = self._cluster, self._cluster.scheduler.now_s
+        installed = {router: device.installed for router, device in self._devices.items()}
+        settled_links = self._delay_repair_deadlines()
+        state = installed, self._find_blocked_links(installed), settled_links
+        if state == self._checked_state:
+            return
+        self._checked_state, total = state, np.zeros(cluster.deployment.share.shape)
+        for router, each in installed.items():
+            if each and now_s < each.expires_at_s:
+                load_gbps = self._check_limits(router, each, state[1], settled_links)
+                is_known = find_reachable_arcs(self._topology, router, each.state.down_links)
+                is_reached = find_reachable_arcs(self._topology, router, state[1])
+                slice_index = cluster.deployment.network.router_slice[router]
+                total[slice_index] += each.allowance * (is_reached & (is_known | (load_gbps > 0)))
+        is_shared = isinstance(cluster, OperatedCluster)
+        excess = total.sum(axis=0) - 1 if is_shared else (total - cluster.deployment.share).max(0)
+        if excess.max() > TOLERANCE:
+            held = {r: round(e.allowance[excess.argmax()], 3) for r, e in installed.items() if e}
+            raise InvariantError(
+                "device share", now_s, f"they hold {held} of arc {excess.argmax()}"
+            )
+
+    def check_current(self) -> None:
+        for router, process in self._cluster.routers.items():
+            now_s, gate = process.read_clock(), process.sequencer.gate
+            assert gate
+            if not self._devices[router].installed or gate.compute_lag(now_s) > 2 * FAST_APPLY_S:
+                raise InvariantError("device current", now_s, f"{process.node} is behind")
+
+    def _find_blocked_links(self, installed: dict[int, _Installed | None]) -> frozenset[int]:
+        """A router that is simulated without a device blocks its links at once."""
+        links, speakers = set(), self._cluster.link_layer.speakers
+        for router in range(self._topology.router_count):
+            if each := installed.get(router):
+                links |= each.state.blocked_links
+            elif router in installed or router not in speakers:
+                links.update(self._topology.find_site_links(router))
+            else:
+                links |= speakers[router].synchronizer.blocked_links
+        return frozenset(links)
+
+    def _delay_repair_deadlines(self) -> frozenset[int]:
+        """Return the failed links whose deadline has passed."""
+        cluster, now_s = self._cluster, self._cluster.scheduler.now_s
+        failed_links, link_layer = cluster.link_layer.failed_links, cluster.link_layer
+        self._started_at_s = {e: self._started_at_s.get(e, now_s) for e in failed_links}
+        if failed_links and (
+            any(until_s > now_s for until_s in link_layer.held_until_s.values())
+            or any(not each.sequencer.gate.is_current for each in cluster.routers.values())
+        ):
+            for link, started_at_s in self._started_at_s.items():
+                cluster.failed_at_s[link] = min(now_s, started_at_s + MAX_REPAIR_DELAY_S)
+        return frozenset(
+            link for link in failed_links if cluster.failed_at_s[link] + REPAIR_DEADLINE_S <= now_s
+        )
+
+    def _check_limits(
+        self,
+        router: int,
+        installed: _Installed,
+        blocked_links: frozenset[int],
+        failed_links: frozenset[int],
+    ) -> FloatArray:
+        """Return the load at the rate limits."""
+        policies, limits = installed.state.policies, self._devices[router].limits
+        paths, limit_gbps, topology = policies.paths, policies.rate_limit_gbps, self._topology
+        flow_gbps = compute_flow(policies)
+        is_live = topology.compute_arc_capacity(blocked_links | failed_links)
+        live_gbps = flow_gbps * (paths.compute_path_minimum(is_live) > 0)
+        budget_gbps = installed.allowance * topology.compute_arc_capacity(failed_links)
+        excess_gbps = (paths.compute_arc_load(live_gbps, topology.arc_count) - budget_gbps).max()
+        total = paths.sum_by_demand(1.0 * policies.weight)
+        if (
+            excess_gbps > TOLERANCE
+            or (
+                paths.sum_by_demand(1.0 * (policies.weight > 0)) > limits.max_paths_per_policy
+            ).any()
+            or (limits.bucket_count and not np.isin(total, [0, limits.bucket_count]).all())
+            or ((limit_gbps > 0) & (limit_gbps < limits.min_rate_gbps)).any()
+        ):
+            detail = f"router-{router} exceeds by {excess_gbps}, with weights {policies.weight}"
+            raise InvariantError("device limits", self._cluster.scheduler.now_s, detail)
+        return paths.compute_arc_load(flow_gbps, topology.arc_count)
+
+
+def add_devices(schedule: FaultSchedule, seed: int) -> None:
+    """Call it before ``schedule.run``."""
+    checker = DeviceChecker(DeviceFaults(schedule, seed))
+    schedule.cluster.first_checks.append(checker.check_state)
+    schedule.final_checks.append(checker.check_current)
