@@ -33,6 +33,7 @@ from geltrun.lab.simulation.scheduler import Action
 from geltrun.model.arrays import FloatArray
 from geltrun.model.device import DesiredState, DeviceLimits
 from geltrun.model.node import Role
+from geltrun.model.plan import Allowance
 from geltrun.router.liveness import MAX_HOLD_TIME_S
 
 FAST_APPLY_S = 0.03  # the liveness deadlines hold with calls of up to this duration
@@ -42,10 +43,10 @@ SLOW_APPLY_DURATIONS_S = (1.0, 4.0, 10.0)
 MAX_REPAIR_DELAY_S = 2 * MAX_HOLD_TIME_S
 
 
-@dataclass(frozen=True, eq=False)
+@dataclass(eq=False)
 class _Installed:
     state: DesiredState
-    allowance: FloatArray  # [arc]
+    allowance: Allowance  # the router's, when ``state`` was last its desired state
     expires_at_s: float  # true time
     call_index: int
 
@@ -54,6 +55,7 @@ class SimulatedDevice:
     def __init__(self, faults: "DeviceFaults", machine: Machine, limits: DeviceLimits) -> None:
         self.limits, self._faults, self._machine = limits, faults, machine
         self._installed: _Installed | None = None
+        self._latest: _Installed | None = None  # of the last call
         self._boot_count = self._call_count = 0
         self.failure_count = 0  # of the faults that make every call fail
         self.slow_durations_s: list[float] = []
@@ -73,10 +75,11 @@ class SimulatedDevice:
         self._call_count += 1
         installed = _Installed(
             state,
-            process.core.allowance.to_dense(cluster.scenario.topology.arc_count),
+            process.core.allowance,
             state.expires_at_s - (process.read_clock() - now_s),
             self._call_count,
         )
+        self._latest = installed
         duration_s, has_failed = faults.draw_outcome(self)
         if not has_failed or (not self.failure_count and faults.generator.random() < 0.5):
             delay_s = duration_s * faults.generator.choice([0.0, 1.0, faults.generator.random()])
@@ -86,6 +89,13 @@ class SimulatedDevice:
         cluster.scheduler.call_later(
             duration_s, partial(process.finish_apply, "failed" * has_failed)
         )
+
+    def follow_allowance(self) -> None:
+        """A change of the allowance needs no call if the same policies still fit it."""
+        if process := self._faults.cluster.routers.get(self._machine.node.index):
+            for each in filter(None, [self._installed, self._latest]):
+                if each.state is process.sequencer.get_desired_state():
+                    each.allowance = process.core.allowance
 
     def lose_state(self) -> None:
         self._installed, cluster = None, self._faults.cluster
@@ -97,8 +107,8 @@ class SimulatedDevice:
         if is_latest and boot_count == self._boot_count:
             self._installed, state = installed, installed.state
             self._faults.cluster.record_note(
-                f"the device of {self._machine.node} holds {installed.allowance.sum():.3f} until "
-                f"{installed.expires_at_s:.3f}, and blocks {sorted(state.blocked_links)}"
+                f"the device of {self._machine.node} holds {installed.allowance.fraction.sum():.3f}"
+                f" until {installed.expires_at_s:.3f}, and blocks {sorted(state.blocked_links)}"
             )
 
 
@@ -170,9 +180,12 @@ class DeviceChecker:
 
     def check_state(self) -> None:
         cluster, now_s = self._cluster, self._cluster.scheduler.now_s
+        for device in self._devices.values():
+            device.follow_allowance()
         installed = {router: device.installed for router, device in self._devices.items()}
         settled_links = self._delay_repair_deadlines()
-        state = installed, self._find_blocked_links(installed), settled_links
+        allowances = [each.allowance for each in installed.values() if each]
+        state = installed, self._find_blocked_links(installed), settled_links, allowances
         if state == self._checked_state:
             return
         self._checked_state, total = state, np.zeros(cluster.deployment.share.shape)
@@ -182,11 +195,17 @@ class DeviceChecker:
                 is_known = find_reachable_arcs(self._topology, router, each.state.down_links)
                 is_reached = find_reachable_arcs(self._topology, router, state[1])
                 slice_index = cluster.deployment.network.router_slice[router]
-                total[slice_index] += each.allowance * (is_reached & (is_known | (load_gbps > 0)))
+                total[slice_index] += each.allowance.to_dense(total.shape[1]) * (
+                    is_reached & (is_known | (load_gbps > 0))
+                )
         is_shared = isinstance(cluster, OperatedCluster)
         excess = total.sum(axis=0) - 1 if is_shared else (total - cluster.deployment.share).max(0)
         if excess.max() > TOLERANCE:
-            held = {r: round(e.allowance[excess.argmax()], 3) for r, e in installed.items() if e}
+            held = {
+                r: e.allowance.to_dense(len(excess)).item(excess.argmax())
+                for r, e in installed.items()
+                if e
+            }
             raise InvariantError(
                 "device share", now_s, f"they hold {held} of arc {excess.argmax()}"
             )
@@ -238,7 +257,9 @@ class DeviceChecker:
         flow_gbps = compute_flow(policies)
         is_live = topology.compute_arc_capacity(blocked_links | failed_links)
         live_gbps = flow_gbps * (paths.compute_path_minimum(is_live) > 0)
-        budget_gbps = installed.allowance * topology.compute_arc_capacity(failed_links)
+        budget_gbps = installed.allowance.to_dense(
+            topology.arc_count
+        ) * topology.compute_arc_capacity(failed_links)
         excess_gbps = (paths.compute_arc_load(live_gbps, topology.arc_count) - budget_gbps).max()
         total = paths.sum_by_demand(1.0 * policies.weight)
         if (
