@@ -3,6 +3,7 @@
 import asyncio
 import math
 from dataclasses import replace
+from functools import partial
 from types import SimpleNamespace
 
 import numpy as np
@@ -90,3 +91,19 @@ async def test_a_router_with_an_unreadable_device_has_a_lease_but_no_traffic(tmp
     assert status.unreachable_nodes == snapshot.unreachable_sites == []
     assert [(row.node, row.error) for row in status.unreadable_routers] == [("router-0", "failed")]
     assert status.offered_gbps is status.delivered_gbps is status.max_utilization is None
+
+
+@pytest.mark.parametrize(
+    ("lag_s", "error", "expected"),
+    [
+        (0.3, "", []),
+        (0.3, "no table space", ["0.3 s behind: no table space"]),
+        (7.0, "", ["7.0 s behind: the driver's call has not returned"]),
+    ],
+)
+@run_in_event_loop
+async def test_a_device_that_is_behind_is_listed_with_its_error(tmp_path, lag_s, error, expected):
+    snapshot = await poll_replies(
+        tmp_path, partial(replace, device_lag_s=lag_s, device_error=error)
+    )
+    assert [row.error for row in describe_cluster(snapshot, 5).lagging_devices or ()] == expected

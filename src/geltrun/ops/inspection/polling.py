@@ -35,6 +35,7 @@ from geltrun.storage.run_directory import RunDirectory
 from geltrun.storage.selection import DeploymentCatalog, list_mirrors
 
 # A first call takes four round trips with TLS, and all calls share this process's CPU time.
+MAX_USUAL_DEVICE_LAG_S = 5.0
 BASE_TIMEOUT_S = 2.0
 TIMEOUT_PER_NODE_S = 0.004
 # Staggered calls finish steadily on a busy machine. A call counts for at most BASE_TIMEOUT_S.
@@ -299,6 +300,7 @@ def _build_snapshot(
             else None,
             Intent.from_records(records).share_mode or cluster.manifest.settings.share_mode,
             state.ungranted_arc_count,
+            _describe_device_lag(state),
         )
     delivered_gbps = np.nan if unreadable_routers else sum(each.delivered_gbps for each in states)
     return Snapshot(
@@ -322,3 +324,10 @@ def _build_snapshot(
             if record.key.kind is IntentKind.FREEZE and record.is_set
         },
     )
+
+
+def _describe_device_lag(state: RouterState) -> str:
+    if not state.device_error and state.device_lag_s < MAX_USUAL_DEVICE_LAG_S:
+        return ""
+    cause = state.device_error or "the driver's call has not returned"
+    return f"{state.device_lag_s:.1f} s behind: {cause}"

@@ -74,6 +74,7 @@ class RouterSnapshot:
     granted_share: FloatArray | None = None  # [arc], 0 for the floor; only a poll has it
     share_mode: ShareMode = ShareMode.STATIC
     ungranted_arc_count: int = 0  # see events.GrantsChanged
+    device_error: str = ""  # why its device is behind; only a poll has it
 
     @property
     def has_lease(self) -> bool:

@@ -111,6 +111,7 @@ class ClusterStatus:
     unreadable_routers: (
         list[NodeError] | None
     )  # their traffic is in no total; None if there is none
+    lagging_devices: list[NodeError] | None  # None if there is none
 
 
 def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
@@ -161,6 +162,12 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
         most_limited_demands=list_limited_demands(snapshot, snapshot.routers, row_count),
         unreachable_nodes=list(errors.values()),
         unreadable_routers=device_errors or None,
+        lagging_devices=[
+            NodeError(str(NodeId(Role.ROUTER, index)), names[index], router.device_error)
+            for index, router in sorted(snapshot.reached_routers.items())
+            if router.device_error
+        ]
+        or None,
     )
 
 

@@ -67,6 +67,9 @@ def count_missed_cycles(row: SliceRow, cycle_s: float) -> int:
 
 def _list_node_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[Problem]:
     names = snapshot.topology.router_names
+    for row in status.lagging_devices or ():
+        detail = f"the device of {row.node} is {row.error}"
+        yield Problem(Severity.CRITICAL, "device_behind", detail, sites=(str(row.site),))
     for node, error in sorted(snapshot.node_errors.items()):
         kind, detail = f"{node.role}_unreachable", f"{node}: {error}"
         sites = names[node.index : node.index + 1] or None  # a migration may add a site later
