@@ -46,6 +46,10 @@ BENCHMARKS = {
     "operations": Arguments("", "--cycle-seconds 5"),
     "circuit_changes": Arguments("", "--seeds 101"),
     "overload": Arguments("", "--workload demo --seeds 101 --cycles 4 --workers 1"),
+    "packets": Arguments(
+        "demo maintenance size install --scenario {scenario} --deployment {deployment}",
+        "demo --cycles 2 --cycle-seconds 4",
+    ),
     "predicted_loads": Arguments("", "--seeds 101 --cycles 2 --runs 1"),
     "prediction": Arguments(
         "{scenario} {deployment}", "{scenario} {deployment} --count 2 --workers 1"

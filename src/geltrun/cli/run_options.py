@@ -130,7 +130,9 @@ def add_trace_argument(parser: argparse.ArgumentParser) -> None:
 
 
 def prepare_run(
-    arguments: argparse.Namespace, check_network: Callable[[Network], object] = lambda _: None
+    arguments: argparse.Namespace,
+    check_network: Callable[[Network], object] = lambda _: None,
+    max_segment_depth: int | None = None,
 ) -> PreparedRun:
     """Load and provision the scenario, and copy both into the output directory.
 
@@ -162,7 +164,7 @@ def prepare_run(
     identifier_path = arguments.identifiers
     identifiers = identifier_path and import_identifiers(identifier_path, scenario.topology)
     lock = OutputLock(directory, input_paths)
-    deployment = _load_deployment(scenario, arguments.deployment, policy)
+    deployment = _load_deployment(scenario, arguments.deployment, policy, max_segment_depth)
     check_network(deployment.network)
 
     with _replace_run(directory, lock) as staged_run:
@@ -207,13 +209,17 @@ def _replace_run(directory: RunDirectory, lock: OutputLock) -> Iterator[RunDirec
 
 
 def _load_deployment(
-    scenario: Scenario, deployment_directory: Path | None, policy: OperatorPolicy | None
+    scenario: Scenario,
+    deployment_directory: Path | None,
+    policy: OperatorPolicy | None,
+    max_segment_depth: int | None,
 ) -> Deployment:
     if deployment_directory is None:
         settings = ProvisionSettings(
             scenario.slice_count,
             scenario.paths_per_demand,
             show_progress=True,
+            max_segment_depth=max_segment_depth,
             latency_bound=scenario.latency_bound,
             operator_policy=policy or NO_POLICY,
         )

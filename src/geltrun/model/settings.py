@@ -59,6 +59,7 @@ class ClusterSettings:
     gobgp_port: int | None = None  # of the API of the GoBGP on each controller's machine
     share_mode: ShareMode = ShareMode.STATIC  # until an operator selects another
     class_priority: ClassPriority = ClassPriority.NETWORK
+    has_packets: bool = False  # the routers forward the scenario's traffic as packets
 
     def replace_cycle(self, cycle_s: float) -> "ClusterSettings":
         """Return these settings with ``cycle_s``, and a clock error that is small beside it."""

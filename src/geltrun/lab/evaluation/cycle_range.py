@@ -36,7 +36,7 @@ from geltrun.lab.evaluation.replay import CycleReplay, CycleTraffic
 from geltrun.lab.evaluation.trace import write_cycle_trace
 from geltrun.lab.verification.isolation import Deliveries
 from geltrun.lab.verification.policy import PolicyChecker, PolicyFindings
-from geltrun.lab.verification.traffic import CycleSummary, compute_ratio
+from geltrun.lab.verification.traffic import MAX_UTILIZATION, CycleSummary, compute_ratio
 from geltrun.model.arrays import FloatArray, sum_by_index
 from geltrun.model.events import LogGap
 from geltrun.model.ingress import IngressPairs
@@ -207,8 +207,12 @@ class _CycleEvaluation:
         measured = reader.measure_cycle(self._replay, self._job.pairs.target)
         result.measurements[self._cycle] = measured
         result.peak_utilization = np.maximum(result.peak_utilization, reader.peak_utilization)
+        utilization = measured.max_utilization
+        # A few packets are 1% of a scaled link's second, so only the replay can judge 100%.
+        if self._context.settings.has_packets and utilization <= MAX_UTILIZATION:
+            utilization = min(utilization, 1.0)
         self._update_summary(
-            max_utilization=max(self.summary.max_utilization, measured.max_utilization),
+            max_utilization=max(self.summary.max_utilization, utilization),
             measured_gbps=measured.delivered_gbps,
         )
         # No router can deliver the traffic that a replayer had not offered yet.

@@ -12,7 +12,9 @@ import psutil
 
 from geltrun.clock import node_clock
 from geltrun.lab.supervisor.machine import supervise_nodes
+from geltrun.lab.supervisor.roles import RoleLoader, load_emulated_role
 from geltrun.model.node import NodeId, Role
+from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.node.entry import NodeOptions
 from geltrun.node.frames.sockets import raise_descriptor_limit
@@ -42,7 +44,11 @@ class ResourceUsage:
 
 
 async def run_local_cluster(
-    directory: RunDirectory, on_cycle_end: Callable[[int], None], controllers_per_slice: int = 1
+    directory: RunDirectory,
+    on_cycle_end: Callable[[int], None],
+    controllers_per_slice: int = 1,
+    load_role: RoleLoader = load_emulated_role,
+    on_started: Callable[[ClusterSettings], None] = lambda _: None,
 ) -> None:
     """Run the prepared ``directory``, and set the epoch in its manifest."""
     manifest, network = directory.read_manifest(), read_network(directory.deployment_directory)
@@ -60,8 +66,10 @@ async def run_local_cluster(
     directory.get_event_log_path(RUN_SUPERVISOR_NAME).touch()
     with create_loopback_inventory(directory, nodes) as inventory:
         options = [NodeOptions(directory, inventory, node) for node in nodes]
-        async with supervise_nodes(options, RUN_SUPERVISOR_NAME, set_epoch) as supervisor:
-            settings = directory.read_manifest().settings
+        async with supervise_nodes(
+            options, RUN_SUPERVISOR_NAME, set_epoch, load_role
+        ) as supervisor:
+            on_started(settings := directory.read_manifest().settings)
             reporter = asyncio.create_task(_report_cycles(directory, on_cycle_end))
             while (cycle := settings.get_cycle(node_clock.read_time())) < manifest.cycle_count:
                 end_s = settings.get_cycle_start(max(cycle, 0) + 1)

@@ -1,0 +1,1 @@
+"""Drivers for real devices. Each implements ``router.driver.Driver``."""

@@ -1,0 +1,1 @@
+"""The driver for Open vSwitch with its userspace datapath."""

@@ -1,0 +1,128 @@
+"""Programs one switch, and reports its counters and the signals of its links."""
+
+import asyncio
+import math
+import time
+from contextlib import closing
+
+from geltrun.clock import node_clock
+from geltrun.drivers.ovs.connection import OpenFlowConnection
+from geltrun.drivers.ovs.counters import CounterHistory
+from geltrun.drivers.ovs.openflow import encode_packet_out
+from geltrun.drivers.ovs.pipeline import (
+    ACCESS_PORT,
+    BUCKET_COUNT,
+    MAX_SEGMENT_DEPTH,
+    Pipeline,
+    Program,
+)
+from geltrun.drivers.ovs.programmer import SwitchProgrammer
+from geltrun.drivers.ovs.switch import (
+    ANNOUNCEMENT_INTERVAL_S,
+    InterfaceMonitor,
+    Switch,
+    encode_announcement,
+)
+from geltrun.model.deployment import RouterConfig
+from geltrun.model.device import DesiredState, DeviceLimits, Measurements
+from geltrun.model.errors import RunError
+from geltrun.model.ingress import IngressState
+from geltrun.model.settings import Mode
+from geltrun.node.context import NodeContext
+from geltrun.router.driver import Driver, DriverListener
+
+POLL_INTERVAL_S = 0.1
+# All routers poll at the same instants, shortly before their agents sample the measurements.
+POLL_PHASE_S = 0.075
+# The agent refits to each interval's rates. Over a shorter one they are a handful of packets.
+REPORT_INTERVAL_S = 0.5
+READ_TIMEOUT_S = 5.0
+
+
+class OvsDriver(Driver):
+    def __init__(self, context: NodeContext, config: RouterConfig, switch: Switch) -> None:
+        super().__init__(context, config)
+        self._switch = switch
+        self.limits = DeviceLimits(
+            MAX_SEGMENT_DEPTH, bucket_count=BUCKET_COUNT, min_rate_gbps=1 / switch.kbps_per_gbps
+        )
+        self._pipeline = self._build_pipeline(config)
+        self._programmer = SwitchProgrammer(switch)
+        self._state: DesiredState | None = None  # of ``_program``
+        self._program = Program()
+        self._history: CounterHistory | None = None  # None while the switch cannot be read
+        self._measurements: Measurements | None = None  # of the last sample, once computed
+        self._failed_links: frozenset[int] | None = None
+
+    async def apply_state(self, state: DesiredState) -> None:
+        if state.config is not self._pipeline.config:
+            self._pipeline = self._build_pipeline(state.config)
+        previous, parts = self._state, ("config", "policies", "policer_share", "blocked_links")
+        if any(getattr(state, name) is not getattr(previous, name, None) for name in parts):
+            self._program = self._pipeline.build_program(state)
+        self._state = state
+        await self._programmer.install_program(self._program, state.expires_at_s)
+
+    async def run(self, listener: DriverListener) -> None:
+        loop, self._failed_links = asyncio.get_running_loop(), None
+        with closing(InterfaceMonitor(self._switch.namespace_path)) as monitor:
+            loop.add_reader(monitor.notifications, self._report_links, monitor, listener)
+            try:
+                self._report_links(monitor, listener)
+                with closing(await OpenFlowConnection.open(self._switch.openflow_path)) as reader:
+                    await self._poll_switch(reader, monitor, listener)
+            except Exception:
+                self._programmer.invalidate_state()
+                listener.record_state_loss()
+                raise
+            finally:
+                loop.remove_reader(monitor.notifications)
+                self._history = None
+
+    def get_measurements(self, now_s: float) -> Measurements:
+        if not self._history:
+            raise RunError(f"no counters have been read from {self._switch.openflow_path}")
+        if not self._measurements:
+            config = self._history.config
+            topology = config.network.topology
+            capacity_gbps = topology.compute_arc_capacity(self._failed_links or ())
+            arcs = topology.find_outgoing_arcs(config.site)
+            self._measurements = self._history.build_measurements(capacity_gbps[arcs])
+        return self._measurements
+
+    def _build_pipeline(self, config: RouterConfig) -> Pipeline:
+        has_policers = self.context.settings.mode is Mode.BUDGETED
+        return Pipeline(config, self._switch.kbps_per_gbps, has_policers)
+
+    def _report_links(self, monitor: InterfaceMonitor, listener: DriverListener) -> None:
+        config = self._pipeline.config
+        links = config.network.topology.find_router_links(config.site)
+        if (failed_links := monitor.find_failed_links(links)) != self._failed_links:
+            self._failed_links, self._measurements = failed_links, None
+            listener.set_failed_links(failed_links)
+
+    async def _poll_switch(
+        self, connection: OpenFlowConnection, monitor: InterfaceMonitor, listener: DriverListener
+    ) -> None:
+        announced: tuple[IngressState, float] | None = None
+        reported = math.nan
+        while True:
+            async with asyncio.timeout(READ_TIMEOUT_S):
+                meters = await connection.read_meters()
+                now_s = node_clock.read_time() - (time.monotonic() - meters.time_s)
+                if not self._history or self._history.config is not self._pipeline.config:
+                    self._history = CounterHistory(
+                        self._pipeline.config, self._switch.kbps_per_gbps
+                    )
+                    self._report_links(monitor, listener)
+                self._history.add_sample(meters, monitor.read_sent_bytes())
+                self._measurements = None
+                if reported != (reported := now_s // REPORT_INTERVAL_S):
+                    listener.receive_counters(self._history.get_offered_counts(), now_s)
+                interval = now_s // ANNOUNCEMENT_INTERVAL_S
+                if self._state and announced != (self._state.ingress_state, interval):
+                    announced = self._state.ingress_state, interval
+                    frame = encode_announcement(self._state.ingress_state)
+                    await connection.send_messages(encode_packet_out(ACCESS_PORT, frame))
+            elapsed_s = (node_clock.read_time() - POLL_PHASE_S) % POLL_INTERVAL_S
+            await asyncio.sleep(POLL_INTERVAL_S - elapsed_s)

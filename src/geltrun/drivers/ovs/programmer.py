@@ -1,0 +1,116 @@
+"""Brings a switch from the program that it has to the next one.
+
+The datapath forwards by a cache of flows. Open vSwitch 3.1.0 updates a cached flow by looking up
+one of its packets, so if two overlap, one can keep a replaced path for as long as it has traffic.
+So each change of the flows also purges the cache. That must not race with the thread that updates
+it, and therefore follows that thread's round.
+"""
+
+import math
+from collections.abc import Mapping
+
+from geltrun.clock import node_clock
+from geltrun.drivers.ovs import openflow
+from geltrun.drivers.ovs.connection import ControlConnection, OpenFlowConnection
+from geltrun.drivers.ovs.openflow import FlowKey, MeterCommand
+from geltrun.drivers.ovs.pipeline import (
+    LEASE_FLOW,
+    LEASE_INSTRUCTIONS,
+    METER_INDEX_BITS,
+    MeterKind,
+    Program,
+    encode_meter,
+)
+from geltrun.drivers.ovs.switch import Switch
+
+# The switch starts a flow's timer when it processes the flow, and drops its cached copies later.
+LEASE_MARGIN_S = 0.1
+
+
+class SwitchProgrammer:
+    """It connects at the first call, and again after a failure."""
+
+    def __init__(self, switch: Switch) -> None:
+        self._switch = switch
+        self._connections: tuple[OpenFlowConnection, ControlConnection] | None = None
+        self._flows: Mapping[FlowKey, bytes] | None = None  # None until all have been replaced
+        self._rate_kbps: Mapping[int, float] = {}  # inf for a meter of an earlier connection
+        self._expires_at_s = math.nan
+        self._failure_count = 0  # since the switch's state was last known
+
+    def invalidate_state(self) -> None:
+        self._failure_count += 1
+
+    async def install_program(self, program: Program, expires_at_s: float) -> None:
+        """Lower the rates, replace the flows atomically, and then raise the rates."""
+        failure_count = self._failure_count
+        self._failure_count += 1  # until this call has succeeded
+        if failure_count or not self._connections:
+            self._connections = await self._reconnect()
+        connection, control = self._connections
+        before, after = self._encode_meter_changes(program)
+        if before:
+            await connection.send_messages(before)
+        flow_changes = self._encode_flow_changes(program)
+        lease = [_encode_lease(expires_at_s)] if expires_at_s != self._expires_at_s else []
+        if flow_changes or lease:
+            # A request after the change could miss its round, and wait 0.5 s for the next.
+            control.send_command("revalidator/wait")
+            await connection.send_messages(openflow.encode_bundle(flow_changes + lease))
+            await control.wait_for_reply()
+        if flow_changes:
+            control.send_command("revalidator/purge")
+            await control.wait_for_reply()
+        if after:
+            await connection.send_messages(after)
+        self._flows, self._rate_kbps = program.flows, program.rate_kbps
+        self._expires_at_s = expires_at_s
+        self._failure_count -= failure_count + 1
+
+    async def _reconnect(self) -> tuple[OpenFlowConnection, ControlConnection]:
+        if self._connections:
+            self._connections[1].close()
+            await self._connections[0].finish_writes()
+            self._connections = None
+        self._flows, self._expires_at_s = None, math.nan
+        connection = await OpenFlowConnection.open(self._switch.openflow_path)
+        try:
+            self._rate_kbps = dict.fromkeys(
+                (await connection.read_meters()).meter_id.tolist(), math.inf
+            )
+            return connection, await ControlConnection.open(self._switch.control_path)
+        except BaseException:
+            connection.close()
+            raise
+
+    def _encode_meter_changes(self, program: Program) -> tuple[bytes, bytes]:
+        """Return the messages to send before the flows change, and after."""
+        before, after = list[bytes](), list[bytes]()
+        for meter_id, rate_kbps in program.rate_kbps.items() - self._rate_kbps.items():
+            if meter_id not in self._rate_kbps:
+                before.append(encode_meter(MeterCommand.ADD, meter_id, rate_kbps))
+            elif meter_id >> METER_INDEX_BITS in (MeterKind.LIMIT, MeterKind.POLICER):
+                messages = before if rate_kbps < self._rate_kbps[meter_id] else after
+                messages.append(encode_meter(MeterCommand.MODIFY, meter_id, rate_kbps))
+        for meter_id in self._rate_kbps.keys() - program.rate_kbps.keys():
+            after.append(openflow.encode_meter(MeterCommand.DELETE, meter_id))
+        return b"".join(before), b"".join(after)
+
+    def _encode_flow_changes(self, program: Program) -> list[bytes]:
+        if program.flows is self._flows:
+            return []
+        flows = self._flows or {}
+        return [
+            *map(openflow.encode_flow_deletion, [None] if self._flows is None else []),
+            *map(openflow.encode_flow_deletion, flows.keys() - program.flows.keys()),
+            *(openflow.encode_flow(*flow) for flow in program.flows.items() - flows.items()),
+        ]
+
+
+def _encode_lease(expires_at_s: float) -> bytes:
+    """The switch's timers count whole seconds, so the lease can end up to 1 s early."""
+    remaining_s = expires_at_s - node_clock.read_time() - LEASE_MARGIN_S
+    if remaining_s < 1:
+        return openflow.encode_flow_deletion(LEASE_FLOW)
+    timeout_s = 0 if remaining_s == math.inf else int(min(remaining_s, openflow.MAX_TIMEOUT_S))
+    return openflow.encode_flow(LEASE_FLOW, LEASE_INSTRUCTIONS, timeout_s)

@@ -1,0 +1,1 @@
+"""A network of Open vSwitch switches in network namespaces, which forwards real packets."""
