@@ -25,6 +25,7 @@ from checking.invariants import InvariantError
 from checking.loan_schedules import LoanSchedule
 from checking.machine_faults import MachineSchedule
 from checking.operator import MigrationSchedule, OperatorSchedule
+from checking.policies import PolicySchedule
 from checking.siblings import SiblingSchedule
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.deployment import Deployment
@@ -110,6 +111,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--shares", action="store_true", help="with dynamic shares and an operator")
     parser.add_argument("--loans", action="store_true", help="only shares, on sparse networks")
     parser.add_argument("--siblings", action="store_true", help="with several routers per site")
+    parser.add_argument("--policies", action="store_true", help="migrate between random policies")
     parser.add_argument("--mixed", action="store_true", help="the six kinds in turn, by seed")
     parser.add_argument(
         "--devices", action="store_true", help="slow and failing, in every schedule"
@@ -141,6 +143,8 @@ def main(argv: Sequence[str] | None = None) -> None:
             types = [MachineSchedule]
         elif arguments.siblings:
             types = [SiblingSchedule]
+        elif arguments.policies:
+            types = [PolicySchedule]
         elif not arguments.mixed:
             types = [types[2 if arguments.shares else arguments.operator]]
         network = build_demo_network() if arguments.real_planner else None

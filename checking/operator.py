@@ -59,8 +59,10 @@ class MigratingDeployment(Deployment):
     controller_ids: dict[int, str] = field(default_factory=dict)
 
     @classmethod
-    def from_deployment(cls, first: Deployment) -> "MigratingDeployment":
-        both = first, _reverse_shares(first)
+    def from_deployment(
+        cls, first: Deployment, second: Deployment | None = None
+    ) -> "MigratingDeployment":
+        both = first, second or _reverse_shares(first)
         return cls(**vars(first), deployments={each.deployment_id: each for each in both})
 
     def build_controller_config(self, slice_index: int) -> ControllerConfig:
@@ -157,7 +159,8 @@ class OperatedCluster(CheckedCluster):
 
         def finish_changes() -> Command[None]:
             version = Version(int(self.scheduler.now_s * 1000))
-            yield from migrate_slices(self.deployment, Step, "reversed", (), version)
+            *_, target_id = self.deployment.deployments
+            yield from migrate_slices(self.deployment, Step, target_id, (), version)
 
         states = [router.core.get_operational_state() for router in self.routers.values()]
         if not any(state.selection.other_id for state in states):

@@ -27,7 +27,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         add = Options(subparser).add
         add("CIRCUIT", str, "its circuit ID, or the row of an existing link")
         if name == "add":
-            add("sites SITE", nargs=2)
+            add("sites ROUTER", str, "its ends; a site's name if there is no routers.csv", nargs=2)
             add("--latency-ms MS", build_range_parser(0.0, MAX_LATENCY_MS), required=True)
             add("--srlg NAME", str, "its shared-risk groups", nargs="+", default=[])
         if name != "retire":
@@ -37,12 +37,17 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
                 build_range_parser(0.0, MAX_RATE_GBPS),
                 "from its second site to its first, if the directions differ",
             )
+        add("--tags TAG", str, "replace its tags, which the policy can name", nargs="*")
         add_preview_arguments(subparser)
 
 
 def run_command(arguments: argparse.Namespace) -> None:
     print_change = partial(
-        print_operation, arguments, force=arguments.force, dry_run=arguments.dry_run
+        print_operation,
+        arguments,
+        force=arguments.force,
+        dry_run=arguments.dry_run,
+        tags=arguments.tags,
     )
     if arguments.change == "retire":
         print_change(retire_circuit, arguments.circuit)

@@ -177,15 +177,6 @@ def _renumber(
     router_order = np.argsort(router_index)
     router_names = tuple(export.router_names[router] for router in router_order)
     routers = Routers(router_names, site_index[export.router_site[router_order]])
-    # A retired link is up until the migration finishes, so its tags must outlast this deployment.
-    tagged_links = {
-        tag: set(links) for tag, links in renumber_members(export.link_tags, link_index).items()
-    }
-    for tag, links in (deployed.link_tags or {}).items():
-        if retired_links := {
-            e for e in set(links) - deployed.retired_links if not capacity_gbps[e].any()
-        }:
-            tagged_links.setdefault(tag, set()).update(retired_links)
     return Topology(
         tuple(export.site_names[site] for site in site_order),
         export.latitude[site_order],
@@ -197,6 +188,6 @@ def _renumber(
         dict(sorted((row, circuit_id) for circuit_id, row in rows_by_id.items())) or UNSET,
         renumber_members(export.risk_groups, link_index) or UNSET,
         routers=routers if export.has_routers or deployed.has_routers else UNSET,
-        link_tags={tag: tuple(sorted(tagged_links[tag])) for tag in sorted(tagged_links)} or UNSET,
+        link_tags=renumber_members(export.link_tags, link_index) or UNSET,
         site_tags=renumber_members(export.site_tags, site_index) or UNSET,
     ).replace_capacity(capacity_gbps)

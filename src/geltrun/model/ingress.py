@@ -182,9 +182,12 @@ class IngressReport:
 class IngressTimeline:
     """The routers at which traffic enters, by time. An emulator's is in scenario seconds."""
 
-    def __init__(self, topology: Topology) -> None:
-        self._topology = topology
+    def __init__(self, topology: Topology, first_router_count: int | None = None) -> None:
+        """The routers from ``first_router_count`` on are added later, by a migration."""
+        self.topology = topology
         is_in_service = find_routers_in_service(topology, ()) | (not topology.has_routers)
+        if topology.has_routers and first_router_count:
+            is_in_service[first_router_count:] = False
         self._times_s, self._states = [-math.inf], [is_in_service]
         self._fractions = [compute_ingress_fractions(topology, is_in_service)]
 
@@ -200,7 +203,7 @@ class IngressTimeline:
             self._fractions.insert(index, self._fractions[index - 1])
         for later in range(index, len(self._states)):
             self._states[later][routers] = state
-            self._fractions[later] = compute_ingress_fractions(self._topology, self._states[later])
+            self._fractions[later] = compute_ingress_fractions(self.topology, self._states[later])
 
     def get_state(self, time_s: float) -> BoolArray:
         return self._states[self._find_index(time_s)].copy()

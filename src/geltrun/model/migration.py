@@ -78,6 +78,11 @@ def _check_extension(base: Topology, extended: Topology) -> None:
     advice = "run `geltrun provision` with `--from CLUSTER_DIRECTORY`"
     if extended.site_names[: base.site_count] != base.site_names:
         raise InputError(f"the topologies' sites differ; {advice}")
+    routers = slice(base.router_count)
+    if extended.router_names[routers] != base.router_names or not np.array_equal(
+        extended.router_site[routers], base.router_site
+    ):
+        raise InputError(f"the topologies' routers differ; {advice}")
     rows_by_id = extended.circuit_links
     for link in range(base.link_count):
         # A drain is stored by row, so it would pass to another member of the bundle.
@@ -113,11 +118,13 @@ def find_reversed_links(base: Topology, current: Topology, target: Topology) -> 
 
 def extend_slices(network: Network, topology: Topology) -> tuple[int, ...]:
     """Return each site's slice. An added site joins that of its best-connected earlier site."""
-    site_slice: list[int] = network.site_slice.tolist()
-    capacity_gbps = topology.compute_arc_capacity()
-    for site in range(len(site_slice), topology.router_count):
-        arcs = np.flatnonzero((topology.arc_tail == site) & (topology.arc_head < site))
-        neighbour = topology.arc_head[arcs[capacity_gbps[arcs].argmax()]] if len(arcs) else 0
+    deployed, capacity_gbps = network.topology, topology.compute_arc_capacity()
+    first_routers = np.unique(deployed.router_site, return_index=True)[1]
+    site_slice: list[int] = network.router_slice[first_routers].tolist()
+    tail_site, head_site = topology.router_site[topology.arc_tail], topology.arc_head_site
+    for site in range(deployed.site_count, topology.site_count):
+        arcs = np.flatnonzero((tail_site == site) & (head_site < site))
+        neighbour = head_site[arcs[capacity_gbps[arcs].argmax()]] if len(arcs) else 0
         site_slice.append(site_slice[neighbour])
     return tuple(site_slice)
 

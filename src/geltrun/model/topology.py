@@ -295,13 +295,6 @@ class Topology:
         """Return for each site whether ``is_selected[router]`` holds for any of its routers."""
         return np.bincount(self.router_site[is_selected], minlength=self.site_count) > 0
 
-    def check_one_router_per_site(self, feature: str) -> None:
-        """Raise ``InputError`` on behalf of a ``feature`` that identifies routers with sites."""
-        if self.has_routers:
-            raise InputError(
-                f"{feature} does not support routers.csv; expected one router per site"
-            )
-
     def find_bundle_links(self, bundle: int) -> list[int]:
         return np.flatnonzero(self.link_bundle == bundle).tolist()
 

@@ -5,12 +5,15 @@ from collections import deque
 from collections.abc import AsyncGenerator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
+from dataclasses import replace
 
 from geltrun.clock import node_clock
 from geltrun.lab.emulator.conditions import ConditionSchedule
 from geltrun.lab.emulator.feed import TelemetryFeed
+from geltrun.lab.emulator.network_follower import NetworkFollower
 from geltrun.lab.emulator.router_time import correct_clock
 from geltrun.lab.ingress.announcements import AnnouncementWatcher
+from geltrun.model.deployment import Network
 from geltrun.model.flows import SiteConditions
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
@@ -26,8 +29,23 @@ MAX_PENDING_CONDITIONS = 6
 
 
 async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
-    """Run the replayer until the task is cancelled."""
+    """Run the replayer until the task is cancelled. It follows a migration that adds a router."""
+    first_network = read_network(context.deployment_directory)
+    follower = NetworkFollower(context, first_network)
+    while True:
+        network, current = follower.network, scenario
+        if network is not first_network:
+            current = replace(scenario, topology=network.topology)
+        async with asyncio.TaskGroup() as tasks:
+            arguments = current, network, first_network.topology.router_count
+            task = tasks.create_task(_serve_network(context.reload_inventory(), *arguments))
+            await follower.wait_for_change()
+            task.cancel()
 
+
+async def _serve_network(
+    context: NodeContext, scenario: Scenario, network: Network, first_router_count: int
+) -> None:
     async def read_samples(
         first_cycle: int, cycle: int, offset_s: float, reader: str
     ) -> list[Telemetry]:
@@ -42,9 +60,9 @@ async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
         await sleep_until(settings.get_time(cycle, offset_s))
         return samples
 
-    network, index = read_network(context.deployment_directory), context.node.index
+    index = context.node.index
     sites = network.find_slice_sites(index)
-    watcher = AnnouncementWatcher(context, scenario, sites)
+    watcher = AnnouncementWatcher(context, scenario, sites, first_router_count)
     timeline, read_interval_s = watcher.emulator.timeline, context.settings.read_interval_s
     schedule = ConditionSchedule(scenario, context.settings, sites, index, timeline)
     feed = TelemetryFeed(scenario, network.site_slice, index, read_interval_s, timeline)

@@ -291,7 +291,9 @@ class RunContext:
 def _read_ingress(history: History) -> IngressTimeline | None:
     logs, topology = history.logs.by_writer.values(), history.network.topology
     events = [event for log in logs for event in log.select_events(IngressChanged)]
-    return build_ingress_timeline(topology, events) if events or topology.has_routers else None
+    added_routers = (each.target for each in history.absences if each.kind in ROUTER_FAULTS)
+    timeline = build_ingress_timeline(topology, events, min(added_routers, default=None))
+    return timeline if events or topology.has_routers else None
 
 
 def _list_unmeasured_periods(history: History, site: int) -> list[LogGap]:

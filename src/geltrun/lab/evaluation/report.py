@@ -209,6 +209,8 @@ def _build_evaluation(
     check_count(directory.manifest_path, "cycles", cycle_count, 1, scenario.cycle_count)
     if not scenario.topology.is_same_network(deployments.first_network.topology):
         raise InputError(f"the scenario and deployment in {directory.root} differ in topology")
+    if (topology := find_largest_network(deployments.networks).topology).has_routers:
+        scenario = dataclasses.replace(scenario, topology=topology)  # with any added router
     pair_count = len(scenario.ingress_pairs.source)
     worker_count = options.worker_count or choose_worker_count(pair_count, cycle_count)
     if not options.has_statistics:

@@ -21,10 +21,16 @@ FIRST_REPORT_TIMEOUT_S = 2.0
 
 
 class AnnouncementWatcher:
-    def __init__(self, context: NodeContext, scenario: Scenario, routers: Sequence[int]) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        scenario: Scenario,
+        routers: Sequence[int],
+        first_router_count: int | None = None,
+    ) -> None:
         self._context, self._routers = context, routers
         self.emulator = IngressEmulator(
-            scenario, context.settings, routers, context.event_log.append
+            scenario, context.settings, routers, context.event_log.append, first_router_count
         )
         # By router, set when its part of the traffic is about to change.
         self.move_events = defaultdict[int, asyncio.Event](asyncio.Event)

@@ -38,7 +38,9 @@ class IngressEmulator:
         settings: ClusterSettings,
         own_routers: Collection[int],
         log: EventSink,
+        first_router_count: int | None = None,
     ) -> None:
+        """An own router from ``first_router_count`` on takes traffic once it reports ready."""
         self._scenario, self._settings, self._log = scenario, settings, log
         self._topology = topology = scenario.topology
         self.has_moves = scenario.has_ingress_moves
@@ -46,8 +48,11 @@ class IngressEmulator:
         self.timeline = IngressTimeline(topology)
         self._own_routers = np.array(sorted(own_routers), np.intp)
         self._is_drained, self._is_unready = np.zeros((2, topology.router_count), bool)
+        added_routers = self._own_routers[self._own_routers >= (first_router_count or np.inf)]
+        self._is_unready[added_routers] = True
         self._logged_state: tuple[bool, ...] | None = None
         self._change_times_s, self._is_available = [], [self.timeline.get_state(0.0)]
+        self.timeline.record_move(-np.inf, added_routers, np.zeros(len(added_routers), bool))
         other_routers = np.setdiff1d(np.arange(topology.router_count), self._own_routers)
         for cycle, offset_s in self._list_fault_times() if self.has_moves else ():
             self._change_times_s.append(time_s := settings.get_time(cycle, offset_s))
@@ -70,7 +75,9 @@ class IngressEmulator:
     def restore_move(self, event: IngressChanged) -> None:
         """Take a move that an earlier process has logged, in the order of the log."""
         move_at_s = self._settings.get_offset(0, event.moves_at_s)
-        self.timeline.record_move(move_at_s, list(event.routers), np.array(event.is_in_service))
+        is_known = np.isin(event.routers, self._own_routers)  # Going back removes a router.
+        routers, state = (np.array(each)[is_known] for each in (event.routers, event.is_in_service))
+        self.timeline.record_move(move_at_s, routers, state)
 
     def update(self, now_s: float) -> list[int]:
         """Return the own routers whose part of the traffic changes at ``now_s + delay_s``."""

@@ -26,7 +26,7 @@ from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.migration import get_topology_size, merge_topologies
 from geltrun.model.paths import PathSet
-from geltrun.model.topology import Topology
+from geltrun.model.topology import Routers, Topology
 
 _LOAD_FIELDS = "capacity_gbps", "slice_load_gbps", "policer_drop_gbps", "replaced_gbps"
 
@@ -72,13 +72,13 @@ def renumber_networks(networks: Mapping[str, Network]) -> tuple[dict[str, Networ
     latency_ms = np.zeros(len(run_links))
     for name in reversed(list(networks)):
         latency_ms[link_indexes[name]] = networks[name].topology.link_latency_ms
-    run_network = reduce(_append_sites, networks.values())
+    run_network = reduce(_append_routers, networks.values())
     renumbered, indexes = {}, {}
     for name, network in networks.items():
         topology, link_index = network.topology, link_indexes[name]
         links = slice(link_index.max(initial=-1) + 1)
-        site_count = np.max([source[links], target[links]], initial=0) + 1
-        network = _append_sites(network, run_network, int(site_count))
+        router_count = np.max([source[links], target[links]], initial=0) + 1
+        network = _append_routers(network, run_network, int(router_count))
         run_topology = replace(
             network.topology,
             link_source=source[links],
@@ -99,12 +99,13 @@ def find_largest_network(networks: Mapping[str, Network]) -> Network:
     renumbered = list(renumber_networks(networks)[0].values())
     largest = max(renumbered, key=lambda each: get_topology_size(each.topology))
     topology = reduce(merge_topologies, (each.topology for each in renumbered))
-    sites = reduce(_append_sites, networks.values())
+    sites = reduce(_append_routers, networks.values())
     topology = replace(
         topology,
         site_names=sites.topology.site_names,
         latitude=sites.topology.latitude,
         longitude=sites.topology.longitude,
+        routers=sites.topology.routers,
         circuit_ids=_merge_circuit_ids(renumbered[1:] + renumbered[:1]) or UNSET,
     )
     depth = max(each.max_segment_depth for each in renumbered)
@@ -192,16 +193,23 @@ def _merge_circuit_ids(networks: Iterable[Network]) -> dict[int, str]:
     return dict(sorted(circuit_ids.items()))
 
 
-def _append_sites(network: Network, other: Network, site_count: int | None = None) -> Network:
-    """Append the sites of ``other`` below ``site_count`` whose indexes ``network`` lacks."""
-    topology, added = network.topology, slice(network.topology.site_count, site_count)
+def _append_routers(network: Network, other: Network, router_count: int | None = None) -> Network:
+    """Append the routers of ``other`` below ``router_count`` whose indexes ``network`` lacks."""
+    topology, routers = network.topology, slice(network.topology.router_count, router_count)
+    router_site = np.append(topology.router_site, other.topology.router_site[routers])
+    sites, names = (
+        slice(topology.site_count, router_site.max() + 1),
+        other.topology.router_names[routers],
+    )
+    has_routers = topology.has_routers or (other.topology.has_routers and bool(names))
     topology = replace(
         topology,
-        site_names=topology.site_names + other.topology.site_names[added],
-        latitude=np.append(topology.latitude, other.topology.latitude[added]),
-        longitude=np.append(topology.longitude, other.topology.longitude[added]),
+        site_names=topology.site_names + other.topology.site_names[sites],
+        latitude=np.append(topology.latitude, other.topology.latitude[sites]),
+        longitude=np.append(topology.longitude, other.topology.longitude[sites]),
+        routers=Routers(topology.router_names + names, router_site) if has_routers else UNSET,
     )
-    site_slice = np.append(network.site_slice, other.site_slice[added])
+    site_slice = np.append(network.site_slice, other.site_slice[routers])
     return replace(network, topology=topology, site_slice=site_slice)
 
 

@@ -70,8 +70,8 @@ class OfferedTraffic:
     def select_router_rates(self, router: int, rate_gbps: FloatArray, time_s: float) -> FloatArray:
         """Return the part of the scenario's ``rate_gbps[pair]`` that enters at ``router``."""
         assert self.scenario
-        topology = self.scenario.topology
-        if router >= topology.router_count:  # A migration has added it.
+        topology = self._ingress.topology
+        if router >= topology.router_count:  # A migration has added its site.
             return self.scenario.select_site_rates(router, rate_gbps)
         site_gbps = self.scenario.select_site_rates(int(topology.router_site[router]), rate_gbps)
         return site_gbps * float(self._ingress.get_fractions(time_s)[router])

@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Collection
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 from typing import Literal, Unpack
@@ -40,6 +40,7 @@ class CircuitEdit:
     ends: tuple[str, ...] = ()
     latency_ms: float = 0.0
     groups: tuple[str, ...] = ()
+    tags: tuple[str, ...] | None = None  # None: unchanged
 
     def list_words(self) -> list[object]:
         words: list[object] = ["circuit", self.change, self.circuit, *self.ends]
@@ -49,7 +50,7 @@ class CircuitEdit:
                 words += "--reverse-capacity-gbps", self.reverse_capacity_gbps
         if self.change == "add":
             words += "--latency-ms", self.latency_ms, *format_option("--srlg", self.groups)
-        return words
+        return words if self.tags is None else [*words, "--tags", *self.tags]
 
     def check_values(self) -> None:
         min_gbps = 0.0 if self.change == "retire" else MIN_CAPACITY_GBPS
@@ -72,13 +73,15 @@ def add_circuit(
     latency_ms: float,
     reverse_capacity_gbps: float | None = None,
     groups: Collection[str] = (),
+    tags: Collection[str] | None = None,
     **options: Unpack[PreviewOptions],
 ) -> CommandResult:
     """Use a circuit that has been turned up. ``groups`` are its shared-risk groups."""
     capacities_gbps = capacity_gbps, reverse_capacity_gbps
-    groups = (groups,) if isinstance(groups, str) else tuple(groups)
-    edit = CircuitEdit("add", circuit_id, *capacities_gbps, (source, target), latency_ms, groups)
-    return _run_edit(cluster_directory, edit, options)
+    edit = CircuitEdit(
+        "add", circuit_id, *capacities_gbps, (source, target), latency_ms, _list_names(groups)
+    )
+    return _run_edit(cluster_directory, edit, tags, options)
 
 
 def resize_circuit(
@@ -87,27 +90,44 @@ def resize_circuit(
     *,
     capacity_gbps: float,
     reverse_capacity_gbps: float | None = None,
+    tags: Collection[str] | None = None,
     **options: Unpack[PreviewOptions],
 ) -> CommandResult:
-    """Change a circuit's capacity: after it is raised, or before it is lowered."""
+    """Change a circuit's capacity: after it is raised, or before it is lowered.
+
+    ``tags`` replaces its tags.
+    """
     edit = CircuitEdit("resize", _get_name(circuit), capacity_gbps, reverse_capacity_gbps)
-    return _run_edit(cluster_directory, edit, options)
+    return _run_edit(cluster_directory, edit, tags, options)
 
 
 def retire_circuit(
-    cluster_directory: Path | str, circuit: str | int, **options: Unpack[PreviewOptions]
+    cluster_directory: Path | str,
+    circuit: str | int,
+    *,
+    tags: Collection[str] | None = None,
+    **options: Unpack[PreviewOptions],
 ) -> CommandResult:
-    """Stop using a circuit."""
-    return _run_edit(cluster_directory, CircuitEdit("retire", _get_name(circuit)), options)
+    """Stop using a circuit. Its tags still bind its bundle, unless ``tags`` replaces them."""
+    return _run_edit(cluster_directory, CircuitEdit("retire", _get_name(circuit)), tags, options)
 
 
 def _get_name(circuit: str | int) -> str:
     return circuit if isinstance(circuit, str) else f"row:{circuit}"
 
 
+def _list_names(names: Collection[str]) -> tuple[str, ...]:
+    return (names,) if isinstance(names, str) else tuple(names)
+
+
 def _run_edit(
-    cluster_directory: Path | str, edit: CircuitEdit, options: PreviewOptions
+    cluster_directory: Path | str,
+    edit: CircuitEdit,
+    tags: Collection[str] | None,
+    options: PreviewOptions,
 ) -> CommandResult:
+    edit = edit if tags is None else replace(edit, tags=_list_names(tags))
+
     async def run_edit(client: OperatorClient) -> None:
         edit.check_values()
         start_topology = client.catalog.read_active_network().topology
@@ -149,16 +169,17 @@ async def _change_circuit(
 
 
 def _edit_topology(edit: CircuitEdit, topology: Topology) -> Topology:
-    topology.check_one_router_per_site("geltrun circuit")
-    capacities_gbps = edit.capacity_gbps, edit.reverse_capacity_gbps
-    if edit.change != "add":
-        return circuits.set_capacity(topology, edit.circuit, *capacities_gbps)
-    topology = circuits.add_circuit(
-        topology, edit.circuit, list(edit.ends), edit.latency_ms, *capacities_gbps
-    )
+    name, capacities_gbps = edit.circuit, (edit.capacity_gbps, edit.reverse_capacity_gbps)
+    if edit.change == "add":
+        topology = circuits.add_circuit(
+            topology, name, list(edit.ends), edit.latency_ms, *capacities_gbps
+        )
+        name = f"id:{name}"
+    else:
+        topology = circuits.set_capacity(topology, name, *capacities_gbps)
     if edit.groups:
-        return circuits.set_risk_groups(topology, f"id:{edit.circuit}", list(edit.groups))
-    return topology
+        topology = circuits.set_risk_groups(topology, name, list(edit.groups))
+    return topology if edit.tags is None else circuits.set_tags(topology, name, list(edit.tags))
 
 
 def _select_deployments(

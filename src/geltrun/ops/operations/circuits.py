@@ -7,13 +7,14 @@ from dataclasses import replace
 
 import joblib
 import numpy as np
+from msgspec import UNSET
 
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_NAME_LENGTH, check_count
 from geltrun.model.topology import Topology
-from geltrun.ops.formats.topology_csv import CONTROL_CHARACTER, GROUP_SEPARATOR
+from geltrun.ops.formats.topology_csv import CONTROL_CHARACTER, GROUP_SEPARATOR, split_tags
 from geltrun.te.provision.pipeline import MIN_PARALLEL_PATH_COUNT
 from geltrun.te.provision.safe_plans import compute_safe_routings
 from geltrun.te.provision.workers import start_workers
@@ -75,13 +76,27 @@ def add_circuit(
 
 def set_risk_groups(topology: Topology, link_name: str, group_names: list[str]) -> Topology:
     """Make the link a member of exactly ``group_names``."""
+    names = [part.strip() for text in group_names for part in GROUP_SEPARATOR.split(text)]
     link = topology.get_link_index(link_name)
-    members = {name: set(links) - {link} for name, links in topology.group_links.items()}
-    for name in (part.strip() for text in group_names for part in GROUP_SEPARATOR.split(text)):
-        _check_name("the shared-risk group", name)
-        members.setdefault(name, set()).add(link)
-    groups = {name: tuple(sorted(links)) for name, links in sorted(members.items()) if links}
+    groups = _replace_membership(topology.group_links, link, "the shared-risk group", names)
     return topology if groups == topology.group_links else replace(topology, risk_groups=groups)
+
+
+def set_tags(topology: Topology, link_name: str, tag_names: list[str]) -> Topology:
+    """Give the link exactly ``tag_names``."""
+    link, previous = topology.get_link_index(link_name), topology.link_tags or {}
+    tags = _replace_membership(previous, link, "the tag", split_tags(";".join(tag_names)))
+    return topology if tags == previous else replace(topology, link_tags=tags or UNSET)
+
+
+def _replace_membership(
+    links_by_name: dict[str, tuple[int, ...]], link: int, noun: str, names: list[str]
+) -> dict[str, tuple[int, ...]]:
+    members = {name: set(links) - {link} for name, links in links_by_name.items()}
+    for name in names:
+        _check_name(noun, name)
+        members.setdefault(name, set()).add(link)
+    return {name: tuple(sorted(links)) for name, links in sorted(members.items()) if links}
 
 
 def _check_name(noun: str, name: str) -> None:

@@ -12,7 +12,7 @@ The caller holds the turn (see ``turn``), so no other checked change is in progr
 """
 
 from collections.abc import Callable, Collection, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import cache, cached_property
 from typing import NamedTuple
 
@@ -77,9 +77,17 @@ class Change:
             return ()
         return range(*(each.network.topology.router_count for each in self.migration))
 
+    @property
+    def added_siblings(self) -> list[int]:
+        """The added routers that take a part of a deployed site's traffic."""
+        if not self.migration:
+            return []
+        source, target = (each.network.topology for each in self.migration)
+        return [each for each in self.added_sites if target.router_site[each] < source.site_count]
+
     @cached_property
     def is_reduction(self) -> bool:
-        """False for a migration that lowers no capacity, no share and not the segment depth."""
+        """False for a migration that keeps the policy, and lowers no capacity, share or depth."""
         if not self.migration:
             return True
         source, target = self.migration
@@ -88,6 +96,14 @@ class Change:
             bool(np.any(resize_with_zeros(new_gbps, old_gbps.shape[1]) < old_gbps))
             or target.network.max_segment_depth < source.network.max_segment_depth
             or has_lower_share(target, source)
+            or bool(self.added_siblings)
+            or (
+                bool(policy := target.network.get_operator_policy())
+                and not (
+                    policy == source.network.get_operator_policy()
+                    and policy.has_same_tags(source.network.topology, target.network.topology)
+                )
+            )
         )
 
 
@@ -324,6 +340,9 @@ class Guard:
         change, states = self.change, self.states
         before = self.snapshot.build_model(source.deployment_id, faults)
         after = self.snapshot.build_model(target.deployment_id, faults)
+        siblings = self.snapshot.headends.keys() & change.added_siblings
+        added_headends = {router: self.snapshot.headends[router] for router in siblings}
+        after = replace(after, headends={**added_headends, **after.headends})
         start = self._build_start_model(before, faults)
         topologies = source.network.topology, target.network.topology
         ended = find_inherited_drains(states, *topologies)

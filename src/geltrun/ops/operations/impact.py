@@ -88,12 +88,18 @@ class ClusterModel:
     def offered_gbps(self) -> dict[int, FloatArray]:
         """By router of ``headends``, the ``[class, site]`` that enters there."""
         topology = self.deployment.network.topology
-        scale = compute_ingress_fractions(topology, self.is_in_service)
-        scale *= topology.site_router_count[topology.router_site]
-        return {
-            router: each.offered_gbps * (scale[router] if router < len(scale) else 1.0)
-            for router, each in self.headends.items()
-        }
+        fraction, offered_gbps = compute_ingress_fractions(topology, self.is_in_service), {}
+        for router, each in self.headends.items():
+            largest = each.network.topology if each.network else topology
+            if router < topology.router_count:
+                scale = fraction[router] * largest.site_router_count[topology.router_site[router]]
+            else:  # Its siblings take its part, if this deployment has its site.
+                scale = (
+                    router >= largest.router_count
+                    or largest.router_site[router] >= topology.site_count
+                )
+            offered_gbps[router] = each.offered_gbps * scale
+        return offered_gbps
 
     def add_drains(
         self, links: Collection[int], sites: Collection[int], withdrawn: Collection[int] = ()

@@ -8,12 +8,11 @@ from functools import partial
 from pathlib import Path
 from typing import Unpack
 
-from geltrun.model.deployment import Deployment
+from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import OperationalState
 from geltrun.model.migration import Step, find_reversed_links
 from geltrun.model.node import NodeId, Role
-from geltrun.model.topology import Topology
 from geltrun.node.inventory import Inventory, list_nodes
 from geltrun.ops.formats.inventory_csv import read_inventory_csv
 from geltrun.ops.operations.ballot import is_migration_forced
@@ -66,7 +65,6 @@ def run_migration_step(
         request = _StepRequest(Step(step), Path(target_directory), list(slices), is_forced)
         target, inventory = read_deployment(request.target_directory), None
         client.result.deployment_id = target.deployment_id
-        target.network.topology.check_one_router_per_site("geltrun migrate")
         _check_shadow_classes(RunDirectory(Path(cluster_directory)), target)
         if inventory_path:
             nodes = list_nodes(target.network)
@@ -100,7 +98,6 @@ async def _apply_step(
 ) -> None:
     other_ids = set(list_loaded_ids(states)) - {target.deployment_id}
     source_id = min(other_ids, default=target.deployment_id)
-    client.catalog.read_active_network().topology.check_one_router_per_site("geltrun migrate")
     migration = Migration(client, source_id, target, request.is_forced)
     repeat_check = await _review_step(client, request, states, source_id, target)
     await migration.apply_step(request.step, request.slices, inventory, repeat_check)
@@ -150,19 +147,20 @@ async def _review_step(
     preview = await fetch_preview(client, change, states)
     await preview.review_change({"force": request.is_forced})
     if step is Step.PREPARE:
-        await _review_circuits(client, request, states, source.network.topology, target)
+        await _review_reversals(client, request, states, source.network, target)
     return None if request.is_forced else preview.repeat_check
 
 
-async def _review_circuits(
+async def _review_reversals(
     client: OperatorClient,
     request: _StepRequest,
     states: States,
-    current: Topology,
+    network: Network,
     target: Deployment,
 ) -> None:
     """Only ``--force`` or going back may reverse a change that ``target`` predates."""
     catalog, target_id, topology = client.catalog, target.deployment_id, target.network.topology
+    current = network.topology
     links = set(range(topology.link_count, current.link_count))
     first_directory = catalog.list_directories()[0]
     base_id = read_manifest(request.target_directory).base_deployment_id
@@ -177,10 +175,14 @@ async def _review_circuits(
         or request.target_directory.resolve().name == target_id
         or target_id in list_loaded_ids(states)
     )
-    for link in sorted(links):
-        subject = current.describe_link(link)
-        if link < topology.link_count:
-            subject = f"the last change of {subject}"
+    subjects = [
+        "the last change of " * (link < topology.link_count) + current.describe_link(link)
+        for link in sorted(links)
+    ]
+    old, new, inherited = (each.get_operator_policy() for each in (network, target.network, base))
+    if old != new and (new == inherited or not (new or base_id)):
+        subjects.append(f"the change to the policy {old}")
+    for subject in subjects:
         if not (request.is_forced or is_going_back):
             advice = f"go back with `--to {directory}`, " if was_committed else ""
             raise InputError(
@@ -188,6 +190,8 @@ async def _review_circuits(
                 f"with `--from CLUSTER_DIRECTORY`, {advice}or pass --force to remove it"
             )
         client.report_message(f"This migration removes {subject}.")
+    if old != new:
+        client.report_message(f"This migration changes the policy from {old} to {new}.")
 
 
 async def _check_status(client: OperatorClient) -> None:

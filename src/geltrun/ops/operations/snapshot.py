@@ -262,9 +262,9 @@ class Snapshot:
             return np.asarray(offered_gbps * (1 + silent_count / active_count) / len(members))
         active_id = (state or next(iter(self.routers.values()))).status.deployment_id
         demands = self.deployments[active_id].planning_model.build_estimate().demands
-        demands = demands.select_pairs(demands.source == site)
-        offered_gbps[demands.pair_class, demands.target] = demands.rate_gbps
-        return offered_gbps
+        demands = demands.select_pairs(np.isin(demands.source, members))
+        np.add.at(offered_gbps, (demands.pair_class, demands.target), demands.rate_gbps)
+        return offered_gbps / len(members)
 
 
 def _divide_allowance(routing: Routing, share: FloatArray) -> Routing:
