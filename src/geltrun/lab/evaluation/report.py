@@ -186,6 +186,8 @@ def _open_evaluation(
     directory: RunDirectory, options: EvaluationOptions
 ) -> Iterator[tuple["_Evaluation", RunDirectory, History]]:
     """Also yield the directory through which to read the logs again, and their history."""
+    # A reused worker process keeps the working directory in which it started.
+    directory = RunDirectory(directory.root.absolute())
     cycle_count = directory.read_manifest().cycle_count
     if read_json(directory.manifest_path, dict)["settings"].get("has_scavenger_class"):
         raise InputError(
