@@ -1,7 +1,9 @@
 """The public Python API: planning and operator commands. See docs/reference/api.md."""
 
+import statistics
 from collections.abc import Collection, Mapping, Sequence
-from dataclasses import replace
+from dataclasses import dataclass, replace
+from functools import partial
 from pathlib import Path
 from typing import TypedDict, TypeVar, Unpack
 
@@ -10,11 +12,12 @@ from msgspec import UNSET
 
 from geltrun.model.alignment import Alignment
 from geltrun.model.arrays import BoolArray
-from geltrun.model.classes import CLASS_NAMES, LatencyBound
+from geltrun.model.classes import CLASS_NAMES, LatencyBound, TrafficClass
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.ingress import find_routers_in_service, split_demands
 from geltrun.model.limits import MAX_RATE_GBPS, check_load
+from geltrun.model.link_state import LinkState
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.policy import NO_POLICY, OperatorPolicy
 from geltrun.model.shares import ClassPriority, ShareMode
@@ -23,10 +26,18 @@ from geltrun.model.traffic import Demands, TrafficSeries
 from geltrun.ops.formats.policy_file import read_policy
 from geltrun.ops.formats.poll_matrix import PollOptions
 from geltrun.ops.formats.scenario import read_scenario
-from geltrun.ops.formats.topology_import import TopologyOptions, import_topology
+from geltrun.ops.formats.topology_csv import parse_link_costs, read_link_costs, read_topology
+from geltrun.ops.formats.topology_import import (
+    TopologyOptions,
+    import_topology,
+    import_topology_rows,
+)
 from geltrun.ops.formats.traffic_import import import_traffic
 from geltrun.ops.formats.traffic_npz import normalize_traffic
+from geltrun.ops.inspection.instant import Instant, open_cluster, take_snapshot
+from geltrun.ops.inspection.site_traffic import build_site_demands
 from geltrun.ops.operations.circuit_commands import add_circuit, resize_circuit, retire_circuit
+from geltrun.ops.operations.circuits import replace_topology
 from geltrun.ops.operations.intent_commands import (
     drain_equipment,
     freeze_slice,
@@ -36,8 +47,10 @@ from geltrun.ops.operations.intent_commands import (
 )
 from geltrun.ops.operations.migration_commands import fetch_migration_status, run_migration_step
 from geltrun.ops.operations.result import CommandFailedError, CommandRefusedError, CommandResult
+from geltrun.ops.operations.runner import call_outside_loop
 from geltrun.solver.peak_utilization import compute_least_peak_utilization
 from geltrun.storage import deployment as deployment_files
+from geltrun.te.offline.circuits import Circuit, append_circuits, list_circuits
 from geltrun.te.offline.prediction import Predictor, find_routed_demands
 from geltrun.te.offline.traffic_plan import (
     ClassSummary,
@@ -48,12 +61,24 @@ from geltrun.te.offline.traffic_plan import (
     TrafficPlan,
     build_traffic_plan,
 )
-from geltrun.te.offline.what_if import FailureImpact, FailureKind, Upgrade, WhatIfAnalysis
+from geltrun.te.offline.upgrade_selection import UpgradePlan, UpgradeSelection
+from geltrun.te.offline.what_if import (
+    ClassLoss,
+    FailureImpact,
+    FailureKind,
+    Sweep,
+    Upgrade,
+    WhatIfAnalysis,
+    WorstLoad,
+)
 from geltrun.te.operator_policy import check_operator_policy
 
 __all__ = [
+    "Circuit",
+    "ClassLoss",
     "ClassPriority",
     "ClassSummary",
+    "ClusterState",
     "CommandFailedError",
     "CommandRefusedError",
     "CommandResult",
@@ -69,11 +94,16 @@ __all__ = [
     "PollOptions",
     "RunError",
     "ShareMode",
+    "Sweep",
     "Topology",
     "TopologyOptions",
+    "TrafficClass",
     "TrafficPlan",
     "Upgrade",
+    "UpgradePlan",
+    "WorstLoad",
     "add_circuit",
+    "append_circuits",
     "build_demands",
     "drain_equipment",
     "fetch_migration_status",
@@ -82,14 +112,19 @@ __all__ = [
     "freeze_slice",
     "import_topology",
     "import_traffic",
+    "list_circuits",
     "plan_traffic",
     "rank_upgrades",
+    "read_candidates",
+    "read_cluster_state",
     "read_deployment",
     "read_policy",
     "read_scenario",
     "resize_circuit",
     "retire_circuit",
     "run_migration_step",
+    "run_sweep",
+    "select_upgrades",
     "set_share_mode",
     "sweep_failures",
     "undrain_equipment",
@@ -154,7 +189,21 @@ class PlanOptions(WhatIfOptions, total=False):
     class_priority: ClassPriority  # of its dynamic shares; default NETWORK
     latency_bound: LatencyBound  # of interactive traffic; default: the deployment's, if any
     policy: OperatorPolicy | None  # from read_policy; default: the deployment's, if any
+    drained_sites: Collection[str]  # they carry no transit traffic
+    drained_routers: Collection[str]  # their siblings also take their own traffic
     earlier_demands: Sequence[Demands]  # that the deployment has carried since its start, in order
+
+
+@dataclass(frozen=True, eq=False)
+class ClusterState:
+    """The arguments with which a planning function starts from a cluster's state."""
+
+    topology: Topology
+    demands: Demands
+    options: PlanOptions
+    time: str
+    forecast_sites: tuple[str, ...]  # no router reported their traffic, so they have the forecast
+    frozen_slices: tuple[int, ...]  # a prediction assumes that they plan
 
 
 def read_deployment(directory: Path | str) -> Deployment:
@@ -169,6 +218,20 @@ def plan_traffic(
     return build_traffic_plan(*_build_predictor(topology, demands, options))
 
 
+def run_sweep(
+    topology: Topology,
+    demands: Demands,
+    kinds: Collection[str] = tuple(FailureKind),
+    *,
+    worker_count: int = 1,
+    show_progress: bool = False,
+    **options: Unpack[PlanOptions],
+) -> Sweep:
+    """Fail each bundle, router, site and shared-risk group in turn."""
+    predictor = _build_predictor(topology, demands, options)
+    return WhatIfAnalysis(*predictor, worker_count, show_progress).run_sweep(_parse_kinds(kinds))
+
+
 def sweep_failures(
     topology: Topology,
     demands: Demands,
@@ -178,14 +241,10 @@ def sweep_failures(
     show_progress: bool = False,
     **options: Unpack[PlanOptions],
 ) -> list[FailureImpact]:
-    """Fail each bundle, router, site and shared-risk group in turn. Return the worst first."""
-    kinds = _list_items(kinds)
-    if unknown_kinds := set(kinds) - set(FailureKind):
-        raise InputError(f"kinds has {min(unknown_kinds)!r}; expected {', '.join(FailureKind)}")
-    analysis = WhatIfAnalysis(
-        *_build_predictor(topology, demands, options), worker_count, show_progress
-    )
-    return analysis.rank_failures(set(map(FailureKind, kinds)))
+    """Return the ``failures`` of ``run_sweep``. With a deployment, this is faster."""
+    predictor = _build_predictor(topology, demands, options)
+    analysis = WhatIfAnalysis(*predictor, worker_count, show_progress)
+    return analysis.run_sweep(_parse_kinds(kinds), predicts_loads=False).failures
 
 
 def rank_upgrades(
@@ -193,7 +252,6 @@ def rank_upgrades(
     demands: Demands,
     added_gbps: float | None = None,
     *,
-    failures: Collection[FailureImpact] = (),
     worker_count: int = 1,
     show_progress: bool = False,
     **options: Unpack[PlanOptions],
@@ -201,15 +259,100 @@ def rank_upgrades(
     """Return the bundles on which one more circuit carries more traffic, the best first.
 
     The circuit has ``added_gbps``, by default the capacity of the bundle's largest member.
-    ``failures`` are results of ``sweep_failures`` for the same arguments. A gain during one of them
-    counts too.
     """
-    if added_gbps is not None and not 0 < added_gbps <= MAX_RATE_GBPS:
-        raise InputError(f"added_gbps is {added_gbps}; expected above 0 to {MAX_RATE_GBPS:g}")
-    analysis = WhatIfAnalysis(
-        *_build_predictor(topology, demands, options), worker_count, show_progress
+    _check_added_capacity(added_gbps)
+    predictor = _build_predictor(topology, demands, options)
+    return WhatIfAnalysis(*predictor, worker_count, show_progress).rank_upgrades(added_gbps)
+
+
+def read_candidates(
+    path: Path | str, options: TopologyOptions | None = None, added_gbps: float | None = None
+) -> list[Circuit]:
+    """Return a circuit like each link of a topology file or a scenario directory.
+
+    Its cost is that of the column ``cost``, or else its Gbps. ``added_gbps`` replaces its capacity.
+    """
+    _check_added_capacity(added_gbps)
+    if (path := Path(path)).is_dir():
+        return list_circuits(read_topology(path), read_link_costs(path), added_gbps)
+    topology, rows = import_topology_rows(path, options)
+    return list_circuits(topology, parse_link_costs(rows), added_gbps)
+
+
+def select_upgrades(
+    topology: Topology,
+    demands: Demands,
+    kinds: Collection[str] = tuple(FailureKind),
+    *,
+    classes: Collection[str] = CLASS_NAMES,
+    candidates: Sequence[Circuit] | None = None,
+    failures: Sequence[FailureImpact] | None = None,
+    worker_count: int = 1,
+    show_progress: bool = False,
+    **options: Unpack[PlanOptions],
+) -> UpgradePlan:
+    """Return the cheapest circuits with which ``classes`` lose nothing in any swept failure.
+
+    It may take any number of each of ``candidates``, which are by default like the existing links.
+    ``failures``, the sweep for the same arguments, saves repeating it.
+    """
+    candidates = list_circuits(topology) if candidates is None else candidates
+    for circuit in candidates:
+        circuit.check_values(topology)
+    predictor, intact, damaged = _build_predictor(topology, demands, options)
+
+    def build_analysis(circuits: Sequence[Circuit]) -> WhatIfAnalysis:
+        topologies = [append_circuits(each, circuits) for each in (intact, damaged)]
+        deployment = predictor.deployment
+        if deployment and topologies[0].arc_count > intact.arc_count:
+            deployment = replace_topology(deployment, topologies[0])
+        extended = replace(predictor, deployment=deployment)
+        return WhatIfAnalysis(extended, topologies[0], topologies[1], worker_count, show_progress)
+
+    lowest_class = find_lowest_class(demands, classes)
+    selection = UpgradeSelection(build_analysis, candidates, _parse_kinds(kinds), lowest_class)
+    return selection.select_circuits(failures)
+
+
+def find_lowest_class(demands: Demands, classes: Collection[str]) -> TrafficClass:
+    """Return the lowest of ``classes``. Raise ``InputError`` if it covers no demand."""
+    names = _list_items(classes)
+    if not names or not set(names) <= set(CLASS_NAMES):
+        raise InputError(f"classes is {list(names)}; expected some of {', '.join(CLASS_NAMES)}")
+    lowest_class = TrafficClass(max(map(CLASS_NAMES.index, names)))
+    if demands.pair_class.min(initial=TrafficClass.BULK) > lowest_class:
+        raise InputError(f"the traffic has no class {CLASS_NAMES[lowest_class]}")
+    return lowest_class
+
+
+def read_cluster_state(
+    cluster_directory: Path | str, *, cycle: int | None = None, time: str | None = None
+) -> ClusterState:
+    """Poll a running cluster. For a stopped one, a ``cycle`` or a ``time``, read its logs."""
+    cluster = open_cluster(Path(cluster_directory))
+    snapshot = call_outside_loop(partial(take_snapshot, cluster, Instant(cycle, time)))
+    if not snapshot.routers:
+        raise RunError(f"no router of {cluster_directory} reports its traffic")
+    topology, state = snapshot.topology, snapshot.link_state
+    deployment = read_deployment(snapshot.cluster.deployment_directory)
+    demands, forecast_sites = build_site_demands(snapshot, deployment.planning_model)
+    transit_sites = topology.router_site[sorted(state.drained_sites - state.withdrawn_routers)]
+    options = PlanOptions(
+        deployment=deployment,
+        share_mode=statistics.mode(each.share_mode for each in snapshot.routers.values()),
+        class_priority=snapshot.settings.class_priority,
+        down_links=sorted((state.down_links | state.drained_links) - topology.retired_links),
+        drained_sites=[topology.site_names[site] for site in np.unique(transit_sites)],
+        drained_routers=[topology.router_names[each] for each in sorted(state.withdrawn_routers)],
     )
-    return analysis.rank_upgrades(added_gbps, failures)
+    return ClusterState(
+        topology,
+        demands,
+        options,
+        snapshot.calendar.format_time(snapshot.time_s),
+        tuple(topology.site_names[site] for site in forecast_sites),
+        tuple(sorted(snapshot.frozen_slices)),
+    )
 
 
 def find_lowest_peak_utilization(
@@ -229,6 +372,26 @@ def find_lowest_peak_utilization(
     return compute_least_peak_utilization(
         damaged, demands, PathConstraints(exclusions=policy.exclusions)
     )
+
+
+def _parse_kinds(kinds: Collection[str]) -> set[FailureKind]:
+    kinds = _list_items(kinds)
+    if unknown_kinds := set(kinds) - set(FailureKind):
+        raise InputError(f"kinds has {min(unknown_kinds)!r}; expected {', '.join(FailureKind)}")
+    return set(map(FailureKind, kinds))
+
+
+def _check_added_capacity(added_gbps: float | None) -> None:
+    if added_gbps is not None and not 0 < added_gbps <= MAX_RATE_GBPS:
+        raise InputError(f"added_gbps is {added_gbps}; expected above 0 to {MAX_RATE_GBPS:g}")
+
+
+def _build_drains(topology: Topology, options: PlanOptions) -> LinkState:
+    sites = map(topology.get_site_index, _list_items(options.get("drained_sites", ())))
+    names = _list_items(options.get("drained_routers", ()))
+    routers = frozenset(map(topology.get_router_index, names))
+    drained_routers = routers.union(*map(topology.find_site_routers, sites))
+    return LinkState(drained_sites=drained_routers, withdrawn_routers=routers)
 
 
 def _select_routers(topology: Topology, name: str) -> BoolArray:
@@ -304,6 +467,7 @@ def _build_predictor(
         max_utilization,
         ShareMode(share_mode),
         bound,
+        _build_drains(topology, options),
         earlier_demands=[split_demands(matrix, topology) for matrix in earlier],
         class_priority=ClassPriority(priority),
         operator_policy=policy,

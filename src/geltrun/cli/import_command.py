@@ -24,7 +24,8 @@ from geltrun.model.scenario import Scenario
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats.scenario import get_default_slice_count, write_scenario
-from geltrun.ops.formats.topology_import import import_topology
+from geltrun.ops.formats.topology_csv import parse_link_costs
+from geltrun.ops.formats.topology_import import import_topology_rows
 from geltrun.ops.formats.traffic_import import DEFAULT_INTERVAL_S
 
 GRAVITY_UTILIZATION = 0.8
@@ -54,7 +55,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> None:
-    topology = import_topology(arguments.topology, build_topology_options(arguments))
+    topology, link_rows = import_topology_rows(
+        arguments.topology, build_topology_options(arguments)
+    )
+    try:
+        link_cost = parse_link_costs(link_rows)
+    except InputError as error:  # Only `plan --upgrades` needs the column.
+        logger.warning("leaving out the column cost: %s", error)
+        link_cost = None
     slice_count = arguments.slices or get_default_slice_count(topology)
     if slice_count > topology.site_count:
         raise InputError(f"--slices is {slice_count}; expected at most {topology.site_count}")
@@ -63,7 +71,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     scenario = Scenario(topology, traffic, history, slice_count, seed=arguments.seed)
     if arguments.utilization or not arguments.traffic:
         scenario = scale_to_utilization(scenario, arguments.utilization or GRAVITY_UTILIZATION)
-    write_scenario(scenario, arguments.scenario_directory)
+    write_scenario(scenario, arguments.scenario_directory, link_cost)
     print_summary(scenario, arguments.scenario_directory)
 
 

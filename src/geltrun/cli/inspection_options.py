@@ -1,23 +1,19 @@
 """The options of the commands that read a cluster's state."""
 
 import argparse
-import asyncio
 from collections.abc import Collection
-from contextlib import suppress
-from dataclasses import replace
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
 from geltrun.cli.parser import Options
-from geltrun.model.errors import InputError, RunError
-from geltrun.ops.history.reading import has_stopped
-from geltrun.ops.inspection.offered_traffic import OfferedTraffic
-from geltrun.ops.inspection.polling import open_poller
-from geltrun.ops.inspection.recording import NO_RECORDS, Recording
+from geltrun.model.errors import InputError
+from geltrun.ops.inspection import instant
+from geltrun.ops.inspection.instant import Instant
+from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster, Snapshot
 from geltrun.ops.inspection.tables import format_view
 from geltrun.ops.inspection.times import TIME_FORMATS
-from geltrun.storage.run_directory import RunDirectory, format_json
+from geltrun.storage.run_directory import format_json
 
 
 def add_source_arguments(parser: argparse.ArgumentParser) -> None:
@@ -71,58 +67,25 @@ def add_view_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def read_cluster(arguments: argparse.Namespace) -> Cluster:
-    cluster = Cluster.from_directory(RunDirectory(arguments.directory))
-    if not cluster.manifest.is_simulated and cluster.manifest.settings.epoch_s == 0:
-        raise RunError(f"the nodes of {arguments.directory} have not started yet")
-    return cluster
+    return instant.open_cluster(arguments.directory)
 
 
 def is_live(cluster: Cluster, arguments: argparse.Namespace) -> bool:
-    """Return whether to poll the nodes instead of reading the logs."""
-    is_current = arguments.cycle is None and arguments.time is None
-    return arguments.live or (is_current and not has_stopped(cluster.directory))
+    return instant.is_live(cluster, _build_instant(arguments))
 
 
 def choose_time(recording: Recording, arguments: argparse.Namespace) -> float:
-    if arguments.time is not None:
-        return recording.parse_time(arguments.time)
-    if arguments.cycle is not None:
-        return recording.get_cycle_time(arguments.cycle)
-    return recording.last_time_s
+    return instant.choose_time(recording, Instant(arguments.cycle, arguments.time))
 
 
 def take_snapshot(
     cluster: Cluster, arguments: argparse.Namespace, site_names: Collection[str] = ()
 ) -> Snapshot:
-    """Return a snapshot that covers at least ``site_names``, or every node if it is empty."""
+    return instant.take_snapshot(cluster, _build_instant(arguments), site_names)
 
-    async def poll_once() -> Snapshot:
-        topology = cluster.network.topology
-        # A name that this deployment lacks may be of a site that a migration has added.
-        are_known = set(site_names) <= set(topology.router_names)
-        sites = set(map(topology.get_router_index, site_names)) if are_known else ()
-        async with open_poller(cluster, arguments.timeout, sites) as poller:
-            snapshot = await poller.poll_snapshot()
-        if snapshot.routers and snapshot.unreachable_sites:
-            with suppress(InputError):  # An observer's copy needs no scenario and no logs.
-                traffic = OfferedTraffic(cluster.directory)
-                return replace(
-                    snapshot, unreachable_gbps=traffic.find_unreachable_traffic(snapshot)
-                )
-        return snapshot
 
-    if is_live(cluster, arguments):
-        return asyncio.run(poll_once())
-    if cluster.can_restart and arguments.cycle is None and arguments.time is None:
-        with suppress(InputError, OSError):  # Reading the logs needs no credentials.
-            if (snapshot := asyncio.run(poll_once())).reached_routers:
-                return snapshot
-    recording = Recording(cluster)
-    snapshot = recording.read_snapshot(choose_time(recording, arguments))
-    if not snapshot.routers and NO_RECORDS in snapshot.node_errors.values():
-        time_text = recording.calendar.format_time(snapshot.time_s)
-        raise InputError(f"no router's log has records of {time_text}; see `geltrun events`")
-    return snapshot
+def _build_instant(arguments: argparse.Namespace) -> Instant:
+    return Instant(arguments.cycle, arguments.time, arguments.live, arguments.timeout)
 
 
 def print_view(view: object, arguments: argparse.Namespace) -> None:

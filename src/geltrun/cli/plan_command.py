@@ -1,7 +1,9 @@
 """``geltrun plan``: splits and link loads for one matrix, with what-if questions."""
 
 import argparse
-from collections.abc import Iterator
+import logging
+from collections.abc import Callable, Collection, Iterator
+from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
@@ -15,26 +17,39 @@ from geltrun.cli.argument_types import SHARE_MODES, parse_count, parse_index, pa
 from geltrun.cli.import_options import (
     add_file_options,
     build_topology_options,
-    find_traffic_file,
-    read_traffic_file,
 )
 from geltrun.cli.parser import REPEATABLE, Options
+from geltrun.cli.plan_inputs import PlanInputs, read_inputs
 from geltrun.cli.policy_options import (
     add_policy_argument,
     read_policy_argument,
 )
-from geltrun.ops.formats.scenario import read_latency_bound, read_settings
-from geltrun.ops.formats.topology_csv import read_topology
+from geltrun.model.classes import CLASS_NAMES
+from geltrun.ops.formats.scenario import (
+    check_scenario_replaceable,
+    write_scenario,
+)
+from geltrun.ops.formats.topology_csv import parse_link_costs
+from geltrun.ops.formats.topology_import import import_topology_rows
+from geltrun.ops.inspection.times import TIME_FORMATS
+from geltrun.storage.run_directory import check_outside_run
+from geltrun.te.offline.circuits import list_circuits
 from geltrun.te.offline.what_if import FailureKind
 
-# With --deployment, each costs a solve of the shares, and two plans of every controller.
-MAX_MATRIX_COUNT = 12
+MAX_DEFAULT_WORKER_COUNT = 16
+
+logger = logging.getLogger(__name__)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = Options(parser).add
-    add("NETWORK", Path, "a topology file or a scenario directory")
-    add("--cycle N", parse_index, "the matrix to plan (default: the busiest)")
+    add("NETWORK", Path, "a topology file, a scenario directory, or a cluster's directory")
+    add(
+        "--cycle N",
+        parse_index,
+        "the matrix to plan (default: the busiest, or a cluster's present one)",
+    )
+    add("--time TIME", str, f"a cluster's past state: {TIME_FORMATS} ago")
     add(
         "--max-utilization FRACTION",
         float,
@@ -43,9 +58,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     add("--deployment DIRECTORY", Path, "predict its slices and shares")
     add_policy_argument(parser, "--deployment, or else none")
-    add("--shares", str, "of --deployment", choices=SHARE_MODES, default=api.ShareMode.DYNAMIC)
-    priorities, default = list(map(str, api.ClassPriority)), api.ClassPriority.NETWORK
-    add("--class-priority", str, "of --deployment", choices=priorities, default=default)
+    add("--shares", str, "of --deployment (default: a cluster's, or dynamic)", choices=SHARE_MODES)
+    summary = "of --deployment (default: a cluster's, or network)"
+    add("--class-priority", str, summary, choices=list(map(str, api.ClassPriority)))
     summary = "of interactive traffic's latency bound (default: as deployed or in the scenario)"
     add("--latency-factor FACTOR", float, summary, default=argparse.SUPPRESS)
     add("--latency-slack-ms MS", float, summary, default=argparse.SUPPRESS)
@@ -69,40 +84,34 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "--upgrades GBPS",
         parse_positive_number,
-        "rank bundles by the gain of one more circuit (default: like their largest), "
-        "also during the failures of --sweep",
+        "rank bundles by the gain of one more circuit (default: like their largest); "
+        "with --sweep, also select the cheapest circuits with which no failure loses traffic",
         nargs="?",
         default=argparse.SUPPRESS,
     )
     add("--lowest-peak", bool, "the least peak utilization of any routing")
-    add("--workers N", parse_count, "processes", default=min(cpu_count(), 8))
+    add("--workers N", parse_count, "processes", default=min(cpu_count(), MAX_DEFAULT_WORKER_COUNT))
+    add = Options(parser.add_argument_group("with --sweep and --upgrades")).add
+    summary = "these and all higher classes must lose nothing: %(choices)s (default: all)"
+    add("--survive CLASS", str, summary, nargs="+", choices=CLASS_NAMES)
+    summary = (
+        "the circuits that can be ordered, as a topology file (default: like those of NETWORK)"
+    )
+    add("--candidates FILE", Path, summary)
+    add("--output DIRECTORY", Path, "write the upgraded network as a scenario")
     add_file_options(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> None:
-    topology, (*earlier_demands, demands), bound = _read_inputs(arguments)
-    down_links = list(arguments.fail_link)
-    for sites in arguments.fail_bundle + arguments.fail_site:
-        down_links += api.find_links(topology, *sites)
-    for name in arguments.fail_router:
-        down_links += topology.find_router_links(topology.get_router_index(name))
-    deployment = arguments.deployment and api.read_deployment(arguments.deployment)
+    inputs = read_inputs(arguments)
+    topology, demands = inputs.topology, inputs.demands
+    select_upgrades = _prepare_selection(arguments, inputs)
+    baseline_options = _build_baseline_options(arguments, inputs)
+    down_links = _find_failed_links(arguments, topology)
     what_if = api.WhatIfOptions(
-        down_links=down_links, down_groups=arguments.fail_group, load=arguments.load
-    )
-    bound = (deployment and deployment.network.latency_bound) or bound
-    policy = read_policy_argument(arguments)
-    baseline_options = api.PlanOptions(
-        max_utilization=arguments.max_utilization,
-        deployment=deployment,
-        policy=policy,
-        latency_bound=api.LatencyBound(
-            getattr(arguments, "latency_factor", bound.factor),
-            getattr(arguments, "latency_slack_ms", bound.slack_ms),
-        ),
-        share_mode=arguments.shares,
-        class_priority=arguments.class_priority,
-        earlier_demands=earlier_demands,
+        down_links=[*baseline_options.get("down_links", ()), *down_links],
+        down_groups=arguments.fail_group,
+        load=arguments.load,
     )
     options: api.PlanOptions = {**baseline_options, **what_if}
     plan = api.plan_traffic(topology, demands, **options)
@@ -110,6 +119,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     if down_links or arguments.fail_group or arguments.load != 1:
         results["baseline"] = api.plan_traffic(topology, demands, **baseline_options).summary
     if arguments.lowest_peak:
+        policy, deployment = options["policy"], options.get("deployment")
         if policy is None and deployment:
             policy = deployment.network.get_operator_policy()
         peak_utilization = api.find_lowest_peak_utilization(
@@ -120,27 +130,104 @@ def run_command(arguments: argparse.Namespace) -> None:
     if arguments.sweep is not None:
         kinds = [each for each in FailureKind if topology.has_routers or each != FailureKind.ROUTER]
         kinds = arguments.sweep = arguments.sweep or kinds
-        results["failures"] = api.sweep_failures(topology, demands, kinds, **execution, **options)
-    if "upgrades" in arguments:
-        failures = results.get("failures", ())
-        upgrades = api.rank_upgrades(
-            topology, demands, arguments.upgrades, failures=failures, **execution, **options
-        )
-        failed_routers = set(arguments.fail_router) | {
-            name
-            for name, site in zip(topology.router_names, topology.router_site, strict=True)
-            if [topology.site_names[site]] in arguments.fail_site
-        }
-        results["upgrades"] = [
-            each for each in upgrades if failed_routers.isdisjoint((each.source, each.target))
-        ]
+        sweep = api.run_sweep(topology, demands, kinds, **execution, **options)
+        results |= {"failures": sweep.failures, "worst_links": sweep.links}
+        if select_upgrades:
+            results["upgrade_plan"] = select_upgrades(
+                kinds, failures=sweep.failures, **execution, **options
+            )
+    # The selection replaces this ranking in the text.
+    if "upgrades" in arguments and (arguments.json or not select_upgrades):
+        upgrades = api.rank_upgrades(topology, demands, arguments.upgrades, **execution, **options)
+        results["upgrades"] = _omit_failed_routers(arguments, topology, upgrades)
     if arguments.json:
         results |= {"classes": plan.classes, "links": plan.links, "demands": plan.demands}
-        print(msgspec.json.encode(results).decode())
+        print(msgspec.json.encode(results | {"notes": inputs.notes}).decode())
     else:
-        for link in dict.fromkeys(map(topology.get_link_index, arguments.fail_link)):
-            print(f"Failing {topology.describe_link(link)}.")
+        links = dict.fromkeys(map(topology.get_link_index, arguments.fail_link))
+        for note in *inputs.notes, *(f"Failing {topology.describe_link(e)}." for e in links):
+            print(note)
         print(*_format_sections(plan, results, arguments), sep="\n\n")
+
+
+def _build_baseline_options(arguments: argparse.Namespace, inputs: PlanInputs) -> api.PlanOptions:
+    options = inputs.options.copy()
+    if arguments.deployment:
+        options["deployment"] = api.read_deployment(arguments.deployment)
+    if arguments.shares:
+        options["share_mode"] = arguments.shares
+    if arguments.class_priority:
+        options["class_priority"] = arguments.class_priority
+    deployment, bound = options.get("deployment"), options.get("latency_bound", api.LatencyBound())
+    if deployment and deployment.network.latency_bound:
+        bound = deployment.network.latency_bound
+    options["latency_bound"] = api.LatencyBound(
+        getattr(arguments, "latency_factor", bound.factor),
+        getattr(arguments, "latency_slack_ms", bound.slack_ms),
+    )
+    options["max_utilization"] = arguments.max_utilization
+    options["policy"] = read_policy_argument(arguments)
+    return options
+
+
+def _find_failed_links(arguments: argparse.Namespace, topology: api.Topology) -> list[int | str]:
+    down_links = list(arguments.fail_link)
+    for sites in arguments.fail_bundle + arguments.fail_site:
+        down_links += api.find_links(topology, *sites)
+    for name in arguments.fail_router:
+        down_links += topology.find_router_links(topology.get_router_index(name))
+    return down_links
+
+
+def _omit_failed_routers(
+    arguments: argparse.Namespace, topology: api.Topology, upgrades: list[api.Upgrade]
+) -> list[api.Upgrade]:
+    failed_routers = set(arguments.fail_router) | {
+        name
+        for name, site in zip(topology.router_names, topology.router_site, strict=True)
+        if [topology.site_names[site]] in arguments.fail_site
+    }
+    return [each for each in upgrades if failed_routers.isdisjoint((each.source, each.target))]
+
+
+def _prepare_selection(
+    arguments: argparse.Namespace, inputs: PlanInputs
+) -> Callable[..., api.UpgradePlan] | None:
+    """Check the inputs before the sweep. Return a function that selects and writes the upgrades."""
+    if arguments.sweep is None or "upgrades" not in arguments:
+        for name in "survive", "candidates", "output":
+            if getattr(arguments, name):
+                raise api.InputError(f"--{name} needs --sweep and --upgrades")
+        return None
+    topology, link_cost = inputs.topology, inputs.read_costs()
+    source, cost = topology, link_cost
+    if arguments.candidates:
+        source, rows = import_topology_rows(arguments.candidates, build_topology_options(arguments))
+        cost = parse_link_costs(rows)
+    candidates = list_circuits(source, cost, arguments.upgrades)
+    for circuit in candidates:
+        circuit.check_values(topology)
+    if cost is not None and (empty_count := int(np.isnan(cost).sum())):
+        logger.warning("%d links have no cost, and are no candidates for an upgrade", empty_count)
+    arguments.has_costs, classes = cost is not None, arguments.survive or CLASS_NAMES
+    api.find_lowest_class(inputs.demands, classes)
+    scenario = arguments.output and inputs.build_scenario(arguments)
+    if scenario:
+        check_outside_run(arguments.output)
+        check_scenario_replaceable(arguments.output)
+
+    def select_upgrades(kinds: Collection[str], **options: Any) -> api.UpgradePlan:
+        plan = api.select_upgrades(
+            topology, inputs.demands, kinds, classes=classes, candidates=candidates, **options
+        )
+        if scenario:
+            upgraded = replace(scenario, topology=api.append_circuits(topology, plan.circuits))
+            added_cost = [each.cost if arguments.has_costs else np.nan for each in plan.circuits]
+            all_cost = None if link_cost is None else np.append(link_cost, added_cost)
+            write_scenario(upgraded, arguments.output, all_cost)
+        return plan
+
+    return select_upgrades
 
 
 def _format_sections(
@@ -157,43 +244,13 @@ def _format_sections(
     if "failures" in results:
         for kind in arguments.sweep:
             yield plan_text.format_failures(results["failures"], kind, arguments.top)
+        yield plan_text.format_worst_links(results["worst_links"], arguments.top)
     if "upgrades" in results:
         yield plan_text.format_upgrades(results["upgrades"], arguments.top)
-        if any(impact.unreachable_gbps for impact in results.get("failures", ())):
-            yield "A failure that disconnects traffic needs a new route, which is not tried."
+    if upgrade_plan := results.get("upgrade_plan"):
+        yield from plan_text.format_upgrade_plan(upgrade_plan, arguments.has_costs, arguments.top)
+        if arguments.output:
+            yield f"Wrote the upgraded network to {arguments.output}."
     if results.keys().isdisjoint({"failures", "upgrades"}):
         yield plan_text.format_links(plan, arguments.top)
         yield plan_text.format_demands(plan, arguments.top)
-
-
-def _read_inputs(
-    arguments: argparse.Namespace,
-) -> tuple[api.Topology, list[api.Demands], api.LatencyBound]:
-    """The last matrix is the one to plan. The others are evenly spaced earlier rows."""
-    if arguments.network.is_dir():
-        topology = read_topology(arguments.network)
-        traffic_path = arguments.traffic or arguments.network / "traffic.npz"
-    else:
-        topology = api.import_topology(arguments.network, build_topology_options(arguments))
-        traffic_path = find_traffic_file(arguments, arguments.network)
-    if traffic_path is None:
-        raise api.InputError(f"{arguments.network} holds no traffic; pass --traffic FILE")
-    traffic = read_traffic_file(arguments, traffic_path, topology)
-    settings: dict[str, Any] = {}
-    settings_path = arguments.network / "scenario.toml"
-    if arguments.network.is_dir() and arguments.traffic:
-        settings = {"latency_bound": read_latency_bound(settings_path)}
-    elif arguments.network.is_dir():
-        settings = read_settings(settings_path, topology, traffic.interval_s)
-    total_gbps = traffic.rate_gbps.sum(axis=1, where=traffic.source != traffic.target)
-    if (cycle := arguments.cycle) is not None:
-        row_cycle = np.arange(traffic.row_count) // settings.get("rows_per_cycle", 1)
-        if cycle > int(row_cycle[-1]):
-            raise api.InputError(f"--cycle is {cycle}; {traffic_path} has 0 to {row_cycle[-1]}")
-        total_gbps[row_cycle != cycle] = -1
-    rows = np.unique(np.linspace(0, total_gbps.argmax(), MAX_MATRIX_COUNT).round().astype(int))
-    return (
-        topology,
-        [traffic.get_demands(row) for row in rows],
-        settings.get("latency_bound", api.LatencyBound()),
-    )

@@ -1,6 +1,9 @@
 """The tables that ``geltrun plan`` prints."""
 
 import heapq
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import replace
 
 from tabulate import tabulate
 
@@ -10,7 +13,7 @@ from geltrun.ops.inspection.tables import format_name
 
 # Of the fields of a summary that are not in Gbps.
 RATIO_FORMATS = {"max_utilization": "{:.1%}".format, "latency_stretch": "{:.3f}".format}
-TEXT_HEADERS = "paths", "during the failure of"
+TEXT_HEADERS = "paths", "during the failure of", "shared-risk groups"
 
 
 def format_summaries(summaries: dict[str, api.PlanSummary]) -> str:
@@ -60,6 +63,11 @@ def format_failures(impacts: list[api.FailureImpact], kind: str, row_count: int)
         {
             kind: impact.name,
             "lost Gbps": format_number(impact.lost_gbps),
+            **{
+                name: format_number(each.lost_gbps)
+                for name, each in impact.classes.items()
+                if impact.classes.keys() != {"default"}
+            },
             "unreachable Gbps": format_number(impact.unreachable_gbps),
             "displaced Gbps": format_number(impact.displaced_gbps),
             "added ms": f"{impact.added_latency_ms:z.1f}",
@@ -75,28 +83,75 @@ def format_failures(impacts: list[api.FailureImpact], kind: str, row_count: int)
     ).rstrip()
 
 
+def format_worst_links(links: list[api.WorstLoad], row_count: int) -> str:
+    rows = [
+        {
+            "worst utilization": f"{link.source} > {link.target}",
+            "baseline": f"{link.baseline_utilization:.1%}",
+            "worst": f"{link.utilization:.1%}",
+            "capacity Gbps": format_number(link.capacity_gbps),
+            "during the failure of": f"{link.failure.kind} {link.failure.name}"
+            if link.failure
+            else "none",
+        }
+        for link in heapq.nlargest(
+            row_count, links, key=lambda link: (round(link.utilization, 3), link.load_gbps)
+        )
+    ]
+    return _format_table(rows)
+
+
 def format_upgrades(upgrades: list[api.Upgrade], row_count: int) -> str:
-    """The gains in the baseline and those during failures have a table each."""
-    tables = []
-    for has_failures in False, True:
-        selected = [upgrade for upgrade in upgrades if bool(upgrade.failures) == has_failures]
-        tables.append(_format_table(list(map(_format_upgrade, selected[:row_count]))))
-    return "\n\n".join(filter(None, tables)) or "No upgrade carries more traffic."
+    rows = [
+        {
+            "upgrade": " + ".join(map(" - ".join, [(each.source, each.target), *each.series])),
+            "added Gbps": format_number(each.added_gbps),
+            "gained Gbps": format_number(each.gained_gbps),
+            "gain per Gbps": f"{each.gained_gbps / each.added_gbps:.2f}",
+        }
+        for each in upgrades[:row_count]
+    ]
+    return _format_table(rows) or "No upgrade carries more traffic."
 
 
-def _format_upgrade(upgrade: api.Upgrade) -> dict[str, str]:
-    bundles = (upgrade.source, upgrade.target), *upgrade.series
-    row = {
-        "upgrade": " + ".join(map(" - ".join, bundles)),
-        "added Gbps": format_number(upgrade.added_gbps),
-        "gained Gbps": format_number(upgrade.gained_gbps),
-        "gain per Gbps": f"{upgrade.gained_gbps / upgrade.added_gbps:.2f}",
+def format_upgrade_plan(plan: api.UpgradePlan, has_costs: bool, row_count: int) -> Iterator[str]:
+    """The table has every circuit. Without ``has_costs``, a cost is the circuit's Gbps."""
+    traffic = "traffic" if plan.classes == ("default",) else f"{' or '.join(plan.classes)} traffic"
+    is_complete = not (plan.baseline_lost_gbps or plan.remaining_failures)
+    result = f"no failure loses {traffic} that has a path"
+    if plan.circuits:
+        counts = Counter(replace(each, circuit_id="") for each in plan.circuits)
+        yield _format_table([_format_circuit(*item, has_costs) for item in counts.items()])
+        cost, min_cost = map(format_number, (plan.cost, plan.min_cost))
+        total = f"cost {cost}" if has_costs else f"add {cost} Gbps"
+        text = f"These {len(plan.circuits):,} circuits {total}; the lower bound is {min_cost}."
+        yield f"{text} With them, {result}." if is_complete else text
+    elif is_complete:
+        yield f"No circuit is needed: {result}."
+    if plan.baseline_lost_gbps:
+        lost = format_number(plan.baseline_lost_gbps)
+        yield f"No candidate removes the baseline's loss of {lost} Gbps."
+    for failures, text in (
+        (plan.remaining_failures, f"still lose {traffic}, and no candidate removes that loss"),
+        (
+            plan.disconnecting_failures,
+            f"disconnect {traffic}, and need a new route in --candidates",
+        ),
+    ):
+        if names := [f"{each.kind} {each.name}" for each in failures]:
+            suffix = f", and {len(names) - row_count:,} more" if len(names) > row_count else ""
+            yield f"{len(names):,} failures {text}: {', '.join(names[:row_count])}{suffix}."
+
+
+def _format_circuit(circuit: api.Circuit, count: int, has_costs: bool) -> dict[str, str]:
+    return {
+        "add circuits": f"{circuit.source} - {circuit.target}",
+        "count": str(count),
+        "Gbps each": " / ".join(map(format_number, dict.fromkeys(circuit.capacities_gbps))),
+        "latency ms": f"{circuit.latency_ms:g}",
+        **({"cost each": format_number(circuit.cost)} if has_costs else {}),
+        "shared-risk groups": ", ".join(circuit.groups),
     }
-    if upgrade.failures:
-        first, *others = upgrade.failures
-        suffix = f", and {len(others):,} more" if others else ""
-        row["during the failure of"] = f"{first.kind} {first.name}{suffix}"
-    return row
 
 
 def _format_fields(summary: api.PlanSummary | api.ClassSummary) -> dict[str, str]:

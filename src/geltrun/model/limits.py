@@ -14,6 +14,7 @@ PREFERRED_PATHS_PER_POLICY = 16
 MAX_RATE_GBPS = 1e9  # of a link or a demand
 MIN_CAPACITY_GBPS = 1e-9  # of a link that has any; the square of a far smaller one underflows
 MAX_LATENCY_MS = 1e6
+MAX_COST = 1e15  # of a circuit, in any unit
 MAX_TIME_S = 1e11
 MIN_INTERVAL_S = 1e-3
 MAX_CONTROLLERS_PER_SLICE = 8

@@ -11,24 +11,17 @@ import logging
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
-from geltrun.model.packing import fill_flows
 from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
 from geltrun.solver.paths import compute_distances
-from geltrun.solver.refinement import (
-    MAX_DEMAND_COUNT,
-    RefinementProblem,
-    find_limited_demands,
-    refine_flows,
-)
+from geltrun.solver.refinement import find_limited_demands, refine_throughput
 from geltrun.solver.throughput import maximize_throughput
 
 GAP_TOLERANCE = 1e-5
 TOLERANCE = 2e-4  # relative to the utilization
 TOLERANCE_GROWTH = 5  # after an exact program that was too large; more slack makes it smaller
 MAX_ITERATIONS = 100
-FILL_ROUND_COUNT = 10
 
 logger = logging.getLogger(__name__)
 
@@ -60,20 +53,8 @@ def compute_least_peak_utilization(
         )
         # These prices are quick, but their tolerance can hide a small link.
         if (bound := compute_bound(solution.price)) <= max_utilization:
-            flow_gbps = fill_flows(
-                solution.paths, solution.flow_gbps, rate_gbps, limit_gbps, FILL_ROUND_COUNT
-            )
-            problem = RefinementProblem(
-                topology,
-                limit_gbps,
-                demands,
-                rate_gbps[:, None],
-                np.ones((len(rate_gbps), 1)),
-                max_latency_ms=np.full(len(rate_gbps), np.inf),
-                latency_cost=0.0,
-                constraints=constraints,
-            )
-            result = refine_flows(problem, solution.paths, flow_gbps, MAX_DEMAND_COUNT)
+            flows = solution.paths, solution.flow_gbps
+            result = refine_throughput(topology, limit_gbps, demands, constraints, *flows)
             if not find_limited_demands(demands, result.paths, result.flow_gbps).any():
                 return max(utilization, bound)
             bound = max(

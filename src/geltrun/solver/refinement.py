@@ -19,7 +19,7 @@ from scipy.optimize import linprog
 from scipy.sparse import coo_array, vstack
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets, sum_by_index
-from geltrun.model.packing import USABLE_FRACTION, limit_flows, shrink_flows
+from geltrun.model.packing import USABLE_FRACTION, fill_flows, limit_flows, shrink_flows
 from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
@@ -34,6 +34,7 @@ MIN_JOINING_GAIN = 2 * LATENCY_COST  # per Gbps; a demand does not join for late
 MIN_JOINING_COUNT = 100  # demands that may join in one round
 MAX_DEMAND_COUNT = 4000  # HiGHS needs seconds per round for so many
 MAX_ROUNDS = 200
+FILL_ROUND_COUNT = 10
 MAX_ITERATIONS = 40_000  # of the simplex method, over all rounds; about 15 s on a large network
 LATENCY_ITERATIONS = 2000  # after so many, no round runs for latency alone
 # The program's largest rate. HiGHS's absolute tolerance, 1e-7, is then negligible for small ones.
@@ -97,6 +98,30 @@ def refine_flows(
         paths = merged.select_paths(is_kept)
         flow_gbps = sum_by_index(old_index, flow_gbps, merged.path_count)[is_kept]
     return result
+
+
+def refine_throughput(
+    topology: Topology,
+    capacity_gbps: FloatArray,
+    demands: Demands,
+    constraints: PathConstraints,
+    paths: PathSet,
+    flow_gbps: FloatArray,
+) -> Refinement:
+    """Maximize the carried traffic, without priorities or latency, from feasible ``flow_gbps``."""
+    rate_gbps = demands.rate_gbps
+    problem = RefinementProblem(
+        topology,
+        capacity_gbps,
+        demands,
+        rate_gbps[:, None],
+        np.ones((len(rate_gbps), 1)),
+        max_latency_ms=np.full(len(rate_gbps), np.inf),
+        latency_cost=0.0,
+        constraints=constraints,
+    )
+    flow_gbps = fill_flows(paths, flow_gbps, rate_gbps, capacity_gbps, FILL_ROUND_COUNT)
+    return refine_flows(problem, paths, flow_gbps, MAX_DEMAND_COUNT)
 
 
 def find_limited_demands(demands: Demands, paths: PathSet, flow_gbps: FloatArray) -> BoolArray:

@@ -190,6 +190,24 @@ def test_api_refuses_invalid_input(cluster, function, arguments, options, expect
     assert str(error.value).isprintable()
 
 
+def test_a_sweep_starts_from_the_traffic_and_the_drains_of_the_cluster(cluster, read_json):
+    api.drain_equipment(cluster, groups="east")
+    api.drain_equipment(cluster, sites="s3")
+    try:
+        state = api.read_cluster_state(cluster)
+        result = read_json("plan", cluster, "--sweep", "bundle", "--load", 2)
+    finally:
+        api.undrain_equipment(cluster, groups="east")
+        api.undrain_equipment(cluster, sites="s3")
+    assert (state.options["down_links"], state.options["drained_sites"]) == ([0, 1], ["s3"])
+    assert state.demands.rate_gbps == pytest.approx(np.full(12, 10.0), rel=0.01)
+    assert result["summary"]["offered_gbps"] == pytest.approx(240, rel=0.01)
+    assert [each["capacity_gbps"] for each in result["links"][::2]] == [400, 400, 800, 800]
+    # Site s3 relays nothing, so s0 has no path to s1 and s2 without its other bundle.
+    lost_gbps = {each["name"]: each["lost_gbps"] for each in result["failures"]}
+    assert lost_gbps["s0 - s1"] == pytest.approx(80, rel=0.01)
+
+
 def test_api_refuses_an_unknown_keyword(cluster):
     with pytest.raises(TypeError, match="dry_run"):
         api.undrain_equipment(cluster, links=[0], dry_run=True)
@@ -219,6 +237,8 @@ def test_status_and_events_name_a_group_while_all_of_its_links_are_down(tmp_path
     main(["simulate", str(tmp_path / "scenario"), "--output", str(tmp_path / "run")])
     statuses = [read_json("status", tmp_path / "run", "--cycle", cycle) for cycle in (1, 2, 5)]
     assert [each["down_groups"] for each in statuses] == [[], ["span"], []]
+    plan = read_json("plan", tmp_path / "run", "--cycle", 2)
+    assert [each["capacity_gbps"] for each in plan["links"][::2]] == [800, 800, 800, 0]
     entries = read_json("events", tmp_path / "run")["events"]
     assert [
         (each["group"], each["start_cycle"], each["end_cycle"])

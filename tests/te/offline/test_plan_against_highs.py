@@ -284,28 +284,3 @@ def test_the_latency_bound_costs_as_much_as_under_a_controller(
     rate_gbps = {("s0", "s3", "interactive"): 90, ("s4", "s3", "bulk"): bulk_gbps}
     carried_gbps = compute_carried(topology, api.build_demands(topology, rate_gbps))
     assert carried_gbps == pytest.approx([90, expected_gbps - 90], rel=1e-3)
-
-
-@pytest.mark.parametrize("seed", SEEDS)
-def test_upgrades_gain_what_a_second_circuit_carries_during_each_failure(seed):
-    topology, demands = build_random_case(seed, seed % 2)
-    load = 0.9 / api.find_lowest_peak_utilization(topology, demands)
-    demands = demands.build_demands(load * demands.rate_gbps)
-    failures = api.sweep_failures(topology, demands, ["bundle"], latency_bound=NO_BOUND)
-    upgrades = api.rank_upgrades(topology, demands, failures=failures, latency_bound=NO_BOUND)
-    gained_gbps = {(row.source, row.target): row.gained_gbps for row in upgrades if not row.series}
-
-    def compute_totals(topology):
-        return np.array(
-            [
-                compute_carried(topology, demands, down_links=links, latency_bound=NO_BOUND).sum()
-                for links in (failure.links for failure in failures)
-            ]
-        )
-
-    totals_gbps = compute_totals(topology)
-    for bundle in range(topology.arc_count // 2):
-        expected_gbps = max(*(compute_totals(double_member(topology, bundle)) - totals_gbps), 0)
-        assert gained_gbps.get(topology.get_arc_routers(2 * bundle), 0) == pytest.approx(
-            expected_gbps, abs=1e-7 * demands.rate_gbps.sum()
-        )

@@ -46,10 +46,45 @@ def test_a_sweep_ranks_every_bundle_site_and_group():
         "s3": [2, 2, 0, 0, 0],
         **{name: [0] * 5 for name in ("s0 - s2", "s2 - s1", "s2")},
     }
-    assert {impact.name: list(vars(impact).values())[3:] for impact in impacts} == {
+    assert {impact.name: list(vars(impact).values())[3:-1] for impact in impacts} == {
         name: pytest.approx(values, abs=0.01) for name, values in expected.items()
     }
     assert np.all(np.diff([impact.lost_gbps for impact in impacts]) <= 0)
+
+
+def test_a_sweep_divides_the_loss_by_class():
+    rate_gbps = {("s0", "s1", "interactive"): 4, ("s0", "s1", "bulk"): 11, ("s1", "s3"): 2}
+    impacts = api.sweep_failures(TOPOLOGY, api.build_demands(TOPOLOGY, rate_gbps), ["bundle"])
+    losses = {
+        (impact.name, name): (each.lost_gbps, each.unreachable_gbps)
+        for impact in impacts
+        for name, each in impact.classes.items()
+        if each.lost_gbps
+    }
+    assert losses == {
+        ("s0 - s1", "bulk"): pytest.approx((5, 0), abs=1e-3),
+        ("s1 - s3", "default"): pytest.approx((2, 2)),
+    }
+    assert list(impacts[0].classes) == ["interactive", "default", "bulk"]
+
+
+@pytest.mark.parametrize("has_deployment", [False, True])
+def test_a_sweep_names_the_failure_in_which_each_link_is_busiest(deployment, has_deployment):
+    options = {"load": 0.4, "deployment": deployment if has_deployment else None}
+    sweep = api.run_sweep(TOPOLOGY, DEMANDS, ["bundle", "group"], **options)
+    worst = {
+        (each.source, each.target): (each.failure and each.failure.name, each.utilization)
+        for each in sweep.links
+        if each.load_gbps > 0.01
+    }
+    assert worst == {
+        ("s0", "s1"): ("duct", pytest.approx(0.6, abs=1e-3)),
+        ("s0", "s2"): ("s0 - s1", pytest.approx(0.6, abs=1e-3)),
+        ("s2", "s1"): ("s0 - s1", pytest.approx(0.6, abs=1e-3)),
+        ("s1", "s3"): (None, pytest.approx(0.08, abs=1e-3)),
+    }
+    assert sweep.links[0].capacity_gbps == 10
+    assert sweep.failures == api.sweep_failures(TOPOLOGY, DEMANDS, ["bundle", "group"], **options)
 
 
 def test_a_sweep_adds_each_failure_to_the_what_if():
@@ -256,69 +291,6 @@ def test_no_circuit_is_proposed_to_a_failed_site(tmp_path, capsys, option, count
     write_scenario(SCENARIO, tmp_path / "scenario")
     assert main(["plan", str(tmp_path / "scenario"), option, "--upgrades", "--json"]) == 0
     assert len(json.loads(capsys.readouterr().out)["upgrades"]) == count
-
-
-# The direct bundle carries 300 Gbps. Its only detour has 100 Gbps on both hops.
-DETOUR_LINKS = [(0, 1, 400, 1), (0, 2, 100, 1), (2, 1, 100, 1)]
-
-
-def rank_swept_upgrades(topology, rate_gbps, kinds, added_gbps=None, **options):
-    demands = api.build_demands(topology, rate_gbps)
-    failures = api.sweep_failures(topology, demands, kinds, **options)
-    upgrades = api.rank_upgrades(topology, demands, added_gbps, failures=failures, **options)
-    return [
-        (
-            upgrade.source,
-            upgrade.target,
-            *upgrade.series,
-            round(upgrade.gained_gbps, 3),
-            [failure.name for failure in upgrade.failures],
-        )
-        for upgrade in upgrades
-    ]
-
-
-def test_the_command_proposes_the_upgrades_that_reduce_the_loss_of_a_sweep(tmp_path, capsys):
-    links_path, traffic_path = tmp_path / "links.csv", tmp_path / "traffic.csv"
-    links_path.write_text("source,target,capacity_gbps,latency_ms\nA,B,400,1\nA,C,100,1\nC,B,100,1")
-    traffic_path.write_text("source,target,rate_gbps\nA,B,300")
-    command = ["plan", str(links_path), f"--traffic={traffic_path}", "--upgrades"]
-    assert main(command) == 0
-    assert "No upgrade" in capsys.readouterr().out
-    assert main([*command, "--sweep", "bundle"]) == 0
-    text = " ".join(capsys.readouterr().out.split())
-    assert text.endswith("A - C + C - B 200.00 100.00 0.50 bundle A - B")
-
-
-@pytest.mark.parametrize(("added_gbps", "expected_gbps"), [(None, 100), (400, 200)])
-def test_a_new_circuit_fails_with_its_bundle(added_gbps, expected_gbps):
-    topology = build_topology(DETOUR_LINKS)
-    assert rank_swept_upgrades(topology, {("s0", "s1"): 300}, ["bundle", "site"], added_gbps) == [
-        ("s0", "s2", ("s2", "s1"), expected_gbps, ["s0 - s1"])
-    ]
-
-
-def test_an_upgrade_lists_the_failures_during_which_it_gains():
-    links = [(0, 1, 100, 1), (0, 2, 200, 1), (2, 1, 200, 1), (0, 3, 150, 1), (3, 1, 150, 1)]
-    topology = replace(build_topology(links), risk_groups={"duct": (1, 3)})
-    upgrades = rank_swept_upgrades(topology, {("s0", "s1"): 280}, ["site", "group"])
-    assert upgrades[0] == ("s0", "s1", 100, ["duct", "s2"])
-
-
-def test_the_gains_of_the_baseline_precede_those_during_failures():
-    upgrades = rank_swept_upgrades(build_topology(DETOUR_LINKS), {("s0", "s1"): 520}, ["bundle"])
-    assert upgrades == [
-        ("s0", "s1", 20, []),
-        ("s0", "s2", ("s2", "s1"), 100, ["s0 - s1"]),
-        ("s0", "s1", 120, ["s0 - s2", "s2 - s1"]),
-    ]
-
-
-def test_the_repair_of_a_bundle_gains_during_a_failure_that_disconnects_traffic():
-    topology = build_topology(DETOUR_LINKS)
-    assert rank_swept_upgrades(topology, {("s0", "s1"): 80}, ["bundle"], down_links=[1]) == [
-        ("s0", "s2", 80, ["s0 - s1"])
-    ]
 
 
 @pytest.mark.parametrize(("priority", "expected_gbps"), [("network", 90), ("slice", 50)])

@@ -63,6 +63,7 @@ LINK_FIELDS = (
     Field("circuit_id", "cid circuit link_id"),
     Field("provider", "carrier vendor supplier provider_name"),
     Field("srlg", "srlgs risk_group risk_groups shared_risk_group shared_risk_groups"),
+    Field("cost", "circuit_cost"),
     Field("status", "circuit_status state lifecycle"),
     TAGS_FIELD,
 )

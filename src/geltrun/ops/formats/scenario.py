@@ -9,6 +9,7 @@ from typing import Annotated, Any
 import tomli_w
 from msgspec import Meta
 
+from geltrun.model.arrays import FloatArray
 from geltrun.model.classes import LatencyBound
 from geltrun.model.errors import InputError
 from geltrun.model.limits import (
@@ -75,13 +76,15 @@ def read_scenario(directory: Path | str, spill_directory: Path | None = None) ->
     return Scenario(topology, traffic, history, **settings)
 
 
-def write_scenario(scenario: Scenario, directory: Path) -> None:
+def write_scenario(
+    scenario: Scenario, directory: Path, link_cost: FloatArray | None = None
+) -> None:
     """Create ``directory``, or replace a scenario that this function wrote there."""
     check_outside_run(directory)
     check_scenario_replaceable(directory)
     with stage_files(directory) as staging_directory:
         (staging_directory / "scenario.toml").write_text(_format_settings(scenario), "utf-8")
-        write_topology(scenario.topology, staging_directory)
+        write_topology(scenario.topology, staging_directory, link_cost)
         write_traffic(scenario.traffic, scenario.topology, staging_directory / "traffic.npz")
         write_traffic(scenario.history, scenario.topology, staging_directory / "history.npz")
     if not scenario.topology.has_routers:

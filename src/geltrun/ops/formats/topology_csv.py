@@ -11,6 +11,7 @@ import numpy as np
 from msgspec import UNSET, UnsetType
 
 from geltrun.model import limits
+from geltrun.model.arrays import FloatArray
 from geltrun.model.errors import InputError
 from geltrun.model.topology import Routers, Topology
 from geltrun.ops.formats.columns import ROUTER_FIELDS, SITE_FIELDS, TAGS_FIELD, Field, Schema
@@ -27,7 +28,7 @@ ROUTERS_FILE_NAME = "routers.csv"
 LINK_COLUMNS = ("source", "target", "capacity_gbps", "latency_ms")
 LINK_SCHEMA = Schema(
     [Field(name) for name in (*LINK_COLUMNS, "circuit_id", "srlg", "reverse_capacity_gbps")]
-    + [TAGS_FIELD]
+    + [TAGS_FIELD, Field("cost")]
 )
 # These would control a terminal or reorder a line: C0, C1, separators and bidirectional overrides.
 CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
@@ -51,6 +52,7 @@ class Link(NamedTuple):
     groups: tuple[str, ...] = ()
     reverse_capacity_gbps: float | None = None  # None if it equals capacity_gbps
     tags: tuple[str, ...] = ()
+    row: Row | None = None  # for its cost, which only some commands read
 
 
 def index_names(names: Iterable[str]) -> dict[str, int]:
@@ -229,7 +231,19 @@ def read_topology(directory: Path) -> Topology:
     return build_topology(directory, sites, links, routers)
 
 
-def write_topology(topology: Topology, directory: Path) -> None:
+def read_link_costs(directory: Path) -> FloatArray | None:
+    return parse_link_costs(read_table(directory / "links.csv", LINK_COLUMNS, LINK_SCHEMA))
+
+
+def parse_link_costs(rows: Iterable[Row]) -> FloatArray | None:
+    """Return the cost of one more circuit like each link: NaN if empty, and None if all are."""
+    cost = np.array([row.parse_number("cost", 0, limits.MAX_COST, math.nan) for row in rows])
+    return None if np.isnan(cost).all() else cost
+
+
+def write_topology(
+    topology: Topology, directory: Path, link_cost: FloatArray | None = None
+) -> None:
     names = np.array(topology.router_names)
     latitude, longitude = (
         ["" if math.isnan(value) else value for value in values.tolist()]
@@ -257,4 +271,6 @@ def write_topology(topology: Topology, directory: Path) -> None:
         columns["tags"] = _format_members(topology.link_tags, topology.link_count)
     if topology.reverse_capacity_gbps:
         columns["reverse_capacity_gbps"] = topology.compute_link_capacity()[:, 1]
+    if link_cost is not None:
+        columns["cost"] = ["" if math.isnan(cost) else cost for cost in link_cost.tolist()]
     write_table(directory / "links.csv", columns)

@@ -65,6 +65,13 @@ class TopologyOptions:
 
 def import_topology(path: Path | str, options: TopologyOptions | None = None) -> Topology:
     """Read CSV, GraphML, GML, node-link JSON, REPETITA, SNDlib or Abilene's link list."""
+    return import_topology_rows(path, options)[0]
+
+
+def import_topology_rows(
+    path: Path | str, options: TopologyOptions | None = None
+) -> tuple[Topology, list[Row]]:
+    """Also return each link's row of the file. Of two directions, that is the first."""
     path, options = Path(path), options or TopologyOptions()
     graph = read_graph_file(path, options.columns)
     listed_sites = read_sites(options.sites_path) if options.sites_path else None
@@ -99,7 +106,8 @@ def import_topology(path: Path | str, options: TopologyOptions | None = None) ->
     topology = build_topology(path, sites, links)
     if has_routers:
         topology = group_routers(options.routers_path or path, topology, router_sites, listed_sites)
-    return _fill_latency(path, topology, options.default_latency_ms)
+    rows_by_link = [link.row for link in links if link.row]
+    return _fill_latency(path, topology, options.default_latency_ms), rows_by_link
 
 
 def _remove_comments(path: Path, edges: list[Row], listed_names: set[str]) -> list[Row]:
@@ -289,6 +297,7 @@ def _convert_edges(
                 *parse_link_names(_unwrap_group_list(edge)),
                 edge.parse_quantity(reverse_capacity, default=capacity_gbps),
                 parse_tags(edge),
+                edge,
             )
         )
     count = sum(abs(link.capacity_gbps - MAX_IF_SPEED_GBPS) < 1e-3 for link in links)

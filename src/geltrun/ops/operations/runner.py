@@ -81,7 +81,7 @@ def run_operation(
         result.reason = _check_reason(options.get("reason", ""))
         if not 0 < timeout_s < math.inf:
             raise InputError(f"timeout_s is {timeout_s}; expected a finite number above 0")
-        _run_in_new_loop(call_operation)
+        call_outside_loop(lambda: asyncio.run(call_operation()))
     except (InputError, RunError) as cause:
         is_refused = isinstance(cause, InputError)
         error = (CommandRefusedError if is_refused else CommandFailedError)(str(cause))
@@ -106,16 +106,12 @@ def format_option(name: str, values: Collection[object]) -> list[object]:
     return [name, *values] if values else []
 
 
-def _run_in_new_loop(call: Callable[[], Awaitable[None]]) -> None:
-    """A caller such as a notebook already has a running loop in this thread."""
-
-    async def await_call() -> None:
-        await call()
-
+def call_outside_loop(call: Callable[[], Result]) -> Result:
+    """``call`` starts an event loop. A caller such as a notebook has one in this thread already."""
     if not _has_running_loop():
-        return asyncio.run(await_call())
+        return call()
     with ThreadPoolExecutor(1) as executor:
-        return executor.submit(asyncio.run, await_call()).result()
+        return executor.submit(call).result()
 
 
 def _has_running_loop() -> bool:

@@ -10,8 +10,7 @@ from scipy.sparse.csgraph import connected_components, dijkstra
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.packing import compute_floor, compute_protected_rate
 from geltrun.model.topology import Topology, compute_utilization
-from geltrun.solver.paths import search_paths
-from geltrun.solver.throughput import maximize_throughput
+from geltrun.solver.paths import compute_distances, search_paths
 from geltrun.te.offline.prediction import NetworkRouting
 
 FULL_UTILIZATION = 0.99  # of a slice's limit
@@ -32,7 +31,7 @@ def find_demands_over_cuts(
     is_over_cut = np.zeros(len(source), bool)
     for is_own, budget_gbps, is_full in _list_slice_loads(routing):
         ends = source[is_own & is_limited], target[is_own & is_limited]
-        for is_inside in _list_cuts(topology, (budget_gbps > 0) & ~is_full, *ends):
+        for is_inside in list_cuts(topology, (budget_gbps > 0) & ~is_full, *ends):
             is_crossing = is_own & is_inside[source] & ~topology.find_sites_with(is_inside)[target]
             is_cut_arc = is_inside[topology.arc_tail] & ~is_inside[topology.arc_head]
             excess_gbps = rate_gbps[is_crossing].sum() - budget_gbps[is_cut_arc].sum()
@@ -47,17 +46,18 @@ def find_full_arcs(routing: NetworkRouting) -> BoolArray:
     return is_full
 
 
-def find_priced_arcs(routing: NetworkRouting) -> BoolArray:
-    """Return the arcs whose limit has a price, for a slice or for the whole network.
-
-    By duality, more capacity on another arc gains nothing. Most full arcs only have a low latency.
-    """
-    limit_gbps = routing.limit_gbps
-    topology, constraints = routing.topology, routing.constraints
-    demands = constraints.merge_classes(topology, routing.demands)
-    optimum = maximize_throughput(topology, limit_gbps, demands, constraints=constraints)
-    is_priced: BoolArray = np.maximum(routing.limit_price, optimum.price) > MIN_PRICE
-    return is_priced & (limit_gbps > 0)
+def list_limit_weights(routing: NetworkRouting, is_selected: BoolArray) -> list[FloatArray]:
+    """Estimate by arc what one more Gbps adds to the selected demands: by price, then if full."""
+    demands, is_live = routing.demands, routing.limit_gbps > 0
+    price = routing.limit_price * (routing.limit_price > MIN_PRICE) * is_live
+    weight, pairs = np.where(is_live, price, np.inf), (demands.source, demands.target)
+    distance = compute_distances(
+        routing.topology, weight, *pairs, routing.constraints, demands.traffic_class
+    )
+    # A limited demand's paths cost what its traffic is worth. A higher price is another class's.
+    shortfall_gbps = is_selected * (demands.rate_gbps - routing.carried_gbps)
+    value = distance[np.where(np.isfinite(distance), shortfall_gbps, -np.inf).argmax()]
+    return [np.minimum(price / np.clip(value, MIN_PRICE, None), 1.0), 1.0 * find_full_arcs(routing)]
 
 
 def find_narrow_arcs(routing: NetworkRouting) -> IntArray:
@@ -103,7 +103,7 @@ def _list_slice_loads(routing: NetworkRouting) -> Iterator[tuple[BoolArray, Floa
         yield is_own, allocation.budget_gbps, utilization > FULL_UTILIZATION
 
 
-def _list_cuts(
+def list_cuts(
     topology: Topology, has_spare: BoolArray, source: IntArray, target: IntArray
 ) -> Iterator[BoolArray]:
     """Yield the routers that a source reaches over spare arcs, and those that miss a target."""

@@ -6,7 +6,7 @@ wide to measure a loss, so each demand keeps the carried rate of the accurate pr
 See journal/predicting-link-loads.md.
 """
 
-from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 import numpy as np
@@ -35,46 +35,54 @@ class PlanningStep(NamedTuple):
     share: FloatArray  # [slice, arc]
 
 
-def replay_controller(
-    steps: Sequence[PlanningStep],
-    slice_index: int,
-    model: PlanningModel,
-    constraints: PathConstraints,
-) -> tuple[PathSet, FloatArray]:
-    """Return the paths of the slice's demands in the last step, and their splits.
+@dataclass(frozen=True, eq=False)
+class Controller:
+    """What one slice's controller keeps between its plans."""
 
-    The first step has the provisioned shares, which are positive wherever a later one is.
-    """
-    result, provisioned_share = SliceRouting({}, {}), steps[0].share[slice_index]
-    for network, demands, share in steps:
+    slice_index: int
+    model: PlanningModel
+    constraints: PathConstraints
+    provisioned_share: FloatArray  # [arc]; positive wherever a later share is
+    last_step: PlanningStep | None = None
+    result: SliceRouting = field(default_factory=lambda: SliceRouting({}, {}))
+
+    def run_step(self, step: PlanningStep) -> "Controller":
+        network, demands, share = step
         # A controller receives a change of its shares as a change of capacity.
-        factor = share[slice_index] / (provisioned_share + EPSILON_GBPS)
+        factor = share[self.slice_index] / (self.provisioned_share + EPSILON_GBPS)
         result = route_slice(
             network,
             DemandEstimate(0, demands, np.full(len(demands.source), LOG_DEVIATION)),
-            model,
+            self.model,
             network.topology.compute_arc_capacity() * factor,
-            provisioned_share,
-            network.find_slice_sites(slice_index),
-            constraints=constraints,
-            previous=result.selection,
-            headends=result.headends,
+            self.provisioned_share,
+            network.find_slice_sites(self.slice_index),
+            constraints=self.constraints,
+            previous=self.result.selection,
+            headends=self.result.headends,
         )
-    assert result.selection is not None
-    paths, traffic = result.selection.paths, result.selection.allocation.traffic
-    demands = demands.select_pairs(network.router_slice[demands.source] == slice_index)
-    pair = constraints.find_merged_demands(network.topology, demands, traffic.demands)
-    path_index, paths = select_rows(paths.demand_offset, pair)[1], paths.select_demands(pair)
-    row = (demands.pair_class * traffic.has_classes)[paths.path_demand]
-    flow_gbps = result.selection.class_flow_gbps[row, path_index]
-    split = flow_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS)[paths.path_demand]
-    if (ceilings := network.arc_ceilings).has_soft_ceiling:
-        # A headend fills its soft budget, and divides only the rest by the planned splits.
-        soft_gbps = ceilings.soft * share[slice_index] * network.topology.compute_arc_capacity()
-        rate_gbps = paths.repeat_by_path(demands.rate_gbps)
-        inside = shrink_flows(paths, split * rate_gbps, soft_gbps) / (rate_gbps + EPSILON_GBPS)
-        split = inside + split * (1 - paths.repeat_by_path(paths.sum_by_demand(inside)))
-    return paths, split
+        return replace(self, last_step=step, result=result)
+
+    def compute_splits(self) -> tuple[PathSet, FloatArray]:
+        """Return the paths of the slice's demands in the last step, and their splits."""
+        assert self.last_step and self.result.selection, "the controller has planned"
+        (network, demands, share), selection = self.last_step, self.result.selection
+        paths, traffic = selection.paths, selection.allocation.traffic
+        demands = demands.select_pairs(network.router_slice[demands.source] == self.slice_index)
+        pair = self.constraints.find_merged_demands(network.topology, demands, traffic.demands)
+        path_index, paths = select_rows(paths.demand_offset, pair)[1], paths.select_demands(pair)
+        row = (demands.pair_class * traffic.has_classes)[paths.path_demand]
+        flow_gbps = selection.class_flow_gbps[row, path_index]
+        split = flow_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS)[paths.path_demand]
+        if (ceilings := network.arc_ceilings).has_soft_ceiling:
+            # A headend fills its soft budget, and divides only the rest by the planned splits.
+            soft_gbps = (
+                ceilings.soft * share[self.slice_index] * network.topology.compute_arc_capacity()
+            )
+            rate_gbps = paths.repeat_by_path(demands.rate_gbps)
+            inside = shrink_flows(paths, split * rate_gbps, soft_gbps) / (rate_gbps + EPSILON_GBPS)
+            split = inside + split * (1 - paths.repeat_by_path(paths.sum_by_demand(inside)))
+        return paths, split
 
 
 def apply_splits(

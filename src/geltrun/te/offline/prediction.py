@@ -6,7 +6,7 @@ one, the whole network is a single slice.
 
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, reduce
 from itertools import pairwise
 
 import numpy as np
@@ -26,7 +26,7 @@ from geltrun.model.traffic import Demands
 from geltrun.solver.compiled_paths import merge_paths
 from geltrun.te.allocation import Allocation
 from geltrun.te.ceiling import compute_planned_ceiling
-from geltrun.te.offline.controller_splits import PlanningStep, apply_splits, replay_controller
+from geltrun.te.offline.controller_splits import Controller, PlanningStep, apply_splits
 from geltrun.te.offline.routing import (
     WARM_START_SETTINGS,
     refine_routing,
@@ -91,7 +91,7 @@ class Predictor:
         self, topology: Topology, previous: NetworkRouting | None = None
     ) -> NetworkRouting:
         """Solve twice, so that a warm start from the result gains nothing by itself."""
-        demands = self._move_demands(self.demands, topology)
+        demands = self.move_demands(self.demands, topology)
         share, finders = self._build_finders(topology, demands)
         allocations = [
             route_demands(finder, start, WARM_START_SETTINGS)
@@ -103,7 +103,7 @@ class Predictor:
         self, topology: Topology, previous: NetworkRouting | None = None, is_refined: bool = True
     ) -> NetworkRouting:
         """``topology`` has the live capacity. ``previous``, any earlier result, is a warm start."""
-        demands = self._move_demands(self.demands, topology)
+        demands = self.move_demands(self.demands, topology)
         share, finders = self._build_finders(topology, demands)
         return self._route_slices(
             demands, share, finders, _list_starts(previous, len(share)), is_refined
@@ -114,13 +114,37 @@ class Predictor:
 
         The controllers start on ``intact``, before the failures of ``routing.topology``.
         """
+        return self.apply_controller_splits(routing, self.replay_controllers(routing, intact))
+
+    def replay_controllers(self, routing: NetworkRouting, intact: Topology) -> list[Controller]:
+        """Return each slice's controller after its plans for ``routing``; none without slices."""
+        if (deployment := self.deployment) is None:
+            return []
+        steps = self._list_planning_steps(deployment, routing, intact)
+        return [
+            reduce(
+                Controller.run_step,
+                steps,
+                Controller(index, deployment.planning_model, each.finder.constraints, share),
+            )
+            for index, (each, share) in enumerate(
+                zip(routing.allocations, deployment.share, strict=True)
+            )
+        ]
+
+    def predict_next_splits(
+        self, routing: NetworkRouting, controllers: Sequence[Controller]
+    ) -> NetworkRouting:
+        """Like ``predict_splits``, after only one more plan of ``controllers``."""
+        step = PlanningStep(self.build_network(routing.topology), routing.demands, routing.share)
+        return self.apply_controller_splits(routing, [each.run_step(step) for each in controllers])
+
+    def apply_controller_splits(
+        self, routing: NetworkRouting, controllers: Sequence[Controller]
+    ) -> NetworkRouting:
         if (deployment := self.deployment) is None:
             return routing
-        steps = self._list_planning_steps(deployment, routing, intact)
-        splits = [
-            replay_controller(steps, index, deployment.planning_model, each.finder.constraints)
-            for index, each in enumerate(routing.allocations)
-        ]
+        splits = [each.compute_splits() for each in controllers]
         joined = _join_slices(splits, deployment.network.router_slice[self.demands.source])
         flows = apply_splits((routing.paths, routing.flow_gbps), joined, routing.limit_gbps)
         paths, flow_gbps = select_used_paths(*flows)
@@ -137,7 +161,7 @@ class Predictor:
         states.append((routing.topology, routing.demands))
         shares: Iterable[FloatArray] = [deployment.share] * len(states)
         if self.share_mode is ShareMode.DYNAMIC:
-            network = self._build_network(intact)
+            network = self.build_network(intact)
             inputs = ((demands, topology.compute_arc_capacity()) for topology, demands in states)
             constraints = network.build_path_constraints(self.drains)
             shares = replay_relays(
@@ -145,12 +169,12 @@ class Predictor:
             )
         share_pairs = pairwise([deployment.share, *shares])
         return [
-            PlanningStep(self._build_network(topology), demands, share)
+            PlanningStep(self.build_network(topology), demands, share)
             for (topology, demands), (old, new) in zip(states, share_pairs, strict=True)
             for share in ([old] if np.array_equal(old, new) else [old, new])
         ]
 
-    def _move_demands(self, demands: Demands, topology: Topology) -> Demands:
+    def move_demands(self, demands: Demands, topology: Topology) -> Demands:
         """Return the same pairs, with the traffic at the routers that are in service."""
         if not topology.has_routers:
             return demands
@@ -161,7 +185,7 @@ class Predictor:
         self, topology: Topology, demands: Demands
     ) -> tuple[FloatArray, list[PathFinder]]:
         """Return ``share[slice, arc]``, and each slice's demands and limits."""
-        capacity_gbps, network = topology.compute_arc_capacity(), self._build_network(topology)
+        capacity_gbps, network = topology.compute_arc_capacity(), self.build_network(topology)
         share = self._settle_shares(demands, capacity_gbps)
         demand_slice = network.router_slice[self.demands.source]
         return share, [
@@ -214,7 +238,7 @@ class Predictor:
             np.max(prices, axis=0),
         )
 
-    def _build_network(self, topology: Topology) -> Network:
+    def build_network(self, topology: Topology) -> Network:
         count = topology.router_count
         network = Network(topology, 1, np.zeros(count, np.int32), count, topology.site_count)
         if self.deployment is not None:
@@ -233,7 +257,7 @@ class Predictor:
         if self.deployment is None:
             return np.ones((1, len(capacity_gbps)))
         network, share = self.deployment.network, self.deployment.share
-        policy = self._build_network(network.topology).operator_policy
+        policy = self.build_network(network.topology).operator_policy
         if self.share_mode is not ShareMode.DYNAMIC:
             return share
         return compute_settled_shares(

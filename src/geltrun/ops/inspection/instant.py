@@ -1,0 +1,78 @@
+"""Take a snapshot of a cluster: from its nodes if they run, or else from its logs."""
+
+import asyncio
+from collections.abc import Collection
+from contextlib import suppress
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from geltrun.model.errors import InputError, RunError
+from geltrun.ops.history.reading import has_stopped
+from geltrun.ops.inspection.offered_traffic import OfferedTraffic
+from geltrun.ops.inspection.polling import open_poller
+from geltrun.ops.inspection.recording import NO_RECORDS, Recording
+from geltrun.ops.inspection.snapshot import Cluster, Snapshot
+from geltrun.storage.run_directory import RunDirectory
+
+
+@dataclass(frozen=True)
+class Instant:
+    """By default the present, or the end of a finished run."""
+
+    cycle: int | None = None  # its end
+    time: str | None = None  # see ``times.TIME_FORMATS``
+    live: bool = False  # poll the nodes even if the logs say that they have stopped
+    timeout: float | None = None  # in seconds, after which a node is unreachable
+
+
+def open_cluster(directory: Path) -> Cluster:
+    cluster = Cluster.from_directory(RunDirectory(directory))
+    if not cluster.manifest.is_simulated and cluster.manifest.settings.epoch_s == 0:
+        raise RunError(f"the nodes of {directory} have not started yet")
+    return cluster
+
+
+def is_live(cluster: Cluster, instant: Instant) -> bool:
+    """Return whether to poll the nodes instead of reading the logs."""
+    is_current = instant.cycle is None and instant.time is None
+    return instant.live or (is_current and not has_stopped(cluster.directory))
+
+
+def choose_time(recording: Recording, instant: Instant) -> float:
+    if instant.time is not None:
+        return recording.parse_time(instant.time)
+    if instant.cycle is not None:
+        return recording.get_cycle_time(instant.cycle)
+    return recording.last_time_s
+
+
+def take_snapshot(cluster: Cluster, instant: Instant, site_names: Collection[str] = ()) -> Snapshot:
+    """Return a snapshot that covers at least ``site_names``, or every node if it is empty."""
+
+    async def poll_once() -> Snapshot:
+        topology = cluster.network.topology
+        # A name that this deployment lacks may be of a site that a migration has added.
+        are_known = set(site_names) <= set(topology.router_names)
+        sites = set(map(topology.get_router_index, site_names)) if are_known else ()
+        async with open_poller(cluster, instant.timeout, sites) as poller:
+            snapshot = await poller.poll_snapshot()
+        if snapshot.routers and snapshot.unreachable_sites:
+            with suppress(InputError):  # An observer's copy needs no scenario and no logs.
+                traffic = OfferedTraffic(cluster.directory)
+                return replace(
+                    snapshot, unreachable_gbps=traffic.find_unreachable_traffic(snapshot)
+                )
+        return snapshot
+
+    if is_live(cluster, instant):
+        return asyncio.run(poll_once())
+    if cluster.can_restart and instant.cycle is None and instant.time is None:
+        with suppress(InputError, OSError):  # Reading the logs needs no credentials.
+            if (snapshot := asyncio.run(poll_once())).reached_routers:
+                return snapshot
+    recording = Recording(cluster)
+    snapshot = recording.read_snapshot(choose_time(recording, instant))
+    if not snapshot.routers and NO_RECORDS in snapshot.node_errors.values():
+        time_text = recording.calendar.format_time(snapshot.time_s)
+        raise InputError(f"no router's log has records of {time_text}; see `geltrun events`")
+    return snapshot

@@ -1,0 +1,268 @@
+"""The cheapest circuits that survive a sweep: by hand, against HiGHS, and through the command."""
+
+import json
+import os
+from collections import Counter
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from benchmarks.upgrades import (
+    KINDS,
+    build_random_case,
+    compute_worst_loss,
+    solve_arc_flow_program,
+)
+from geltrun import api
+from geltrun.cli.main import main
+from geltrun.model.policy import CeilingRule, ExclusionRule, OperatorPolicy
+from geltrun.te.offline import upgrade_selection, what_if
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from tests.ops.operations.test_router_drain import build_ladder
+from tests.topologies import build_topology
+
+SEEDS = range(100, 100 + int(os.environ.get("UPGRADE_SEED_COUNT", "10")))
+# The direct bundle has 400 Gbps. Its only detour has 100 Gbps on both hops.
+DETOUR = build_topology([(0, 1, 400, 1), (0, 2, 100, 1), (2, 1, 100, 1)])
+# Two detours, through s2 and through s3.
+DIAMOND = build_topology(
+    [(0, 1, 400, 1), (0, 2, 100, 1), (2, 1, 100, 1), (0, 3, 100, 2), (3, 1, 100, 2)]
+)
+
+
+def select_upgrades(topology, rate_gbps, kinds="bundle", **options):
+    """Return the plan, and the number of circuits by their ends."""
+    plan = api.select_upgrades(topology, api.build_demands(topology, rate_gbps), kinds, **options)
+    return plan, dict(Counter(f"{each.source}-{each.target}" for each in plan.circuits))
+
+
+def is_complete(plan):
+    return not (plan.baseline_lost_gbps or plan.remaining_failures or plan.disconnecting_failures)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_upgrades_remove_every_loss_within_five_percent_of_the_least_cost(seed):
+    topology, demands, candidates = build_random_case(seed, max_site_count=7)
+    plan = api.select_upgrades(topology, demands, KINDS, candidates=candidates)
+    least_cost = solve_arc_flow_program(topology, demands, candidates)
+    assert plan.min_cost <= (1 + 1e-6) * least_cost
+    assert (1 - 1e-6) * least_cost <= plan.cost <= 1.05 * least_cost
+    assert compute_worst_loss(api.append_circuits(topology, plan.circuits), demands) == 0
+
+
+def test_upgrades_end_once_no_circuit_may_be_removed(monkeypatch):
+    monkeypatch.setattr(upgrade_selection, "MAX_RELAXED_ROUNDS", 1)
+    monkeypatch.setattr(upgrade_selection, "MAX_FREE_ROUNDS", 1)
+    monkeypatch.setattr(upgrade_selection, "MAX_TESTED_COUNT", 2)
+    topology, demands, candidates = build_random_case(1)
+    plan = api.select_upgrades(topology, demands, KINDS, candidates=candidates)
+    assert plan.min_cost <= solve_arc_flow_program(topology, demands, candidates) <= plan.cost
+    assert compute_worst_loss(api.append_circuits(topology, plan.circuits), demands) == 0
+
+
+@pytest.mark.parametrize(("rate_gbps", "count"), [(100, 0), (100.001, 1), (300, 2), (300.001, 3)])
+def test_a_new_circuit_fails_with_its_bundle(rate_gbps, count):
+    plan, counts = select_upgrades(DETOUR, {("s0", "s1"): rate_gbps}, ["bundle", "site"])
+    assert counts == ({"s0-s2": count, "s2-s1": count} if count else {})
+    assert plan.cost == 200 * count
+    assert is_complete(plan)
+
+
+def test_the_baseline_loses_nothing_either():
+    plan, counts = select_upgrades(DETOUR, {("s0", "s1"): 850}, [])
+    assert (counts, plan.baseline_lost_gbps) == ({"s0-s1": 1}, 0)
+
+
+def test_a_circuit_outside_the_failed_group_is_selected():
+    topology = replace(DETOUR, risk_groups={"duct": (0,)})
+    candidates = [
+        api.Circuit("s0", "s1", 400, 1, cost=1, groups=("duct",)),
+        api.Circuit("s0", "s1", 400, 9, cost=5),
+    ]
+    plan, _ = select_upgrades(topology, {("s0", "s1"): 300}, "group", candidates=candidates)
+    assert plan.circuits == (replace(candidates[1], circuit_id="upgrade-1"),)
+
+
+def test_a_new_route_reconnects_a_spur():
+    topology, rate_gbps = build_topology([(0, 1, 100, 1), (1, 2, 100, 1)]), {("s1", "s2"): 30}
+    plan, counts = select_upgrades(topology, rate_gbps, ["bundle", "site"])
+    assert (counts, [each.name for each in plan.disconnecting_failures]) == ({}, ["s1 - s2"])
+    candidates = [api.Circuit("s0", "s2", 20, 1, cost=1)]
+    plan, counts = select_upgrades(topology, rate_gbps, ["bundle", "site"], candidates=candidates)
+    assert counts == {"s0-s2": 2}
+    assert is_complete(plan)
+
+
+def test_candidates_that_do_not_suffice_remove_what_they_can():
+    candidates = [api.Circuit("s0", "s2", 100, 1, cost=1)]
+    topology = build_topology([(0, 1, 400, 1), (0, 2, 100, 1), (2, 1, 200, 1)])
+    plan, counts = select_upgrades(topology, {("s0", "s1"): 350}, candidates=candidates)
+    assert counts == {"s0-s2": 1}
+    [failure] = plan.remaining_failures
+    assert (failure.name, failure.lost_gbps) == ("s0 - s1", pytest.approx(150))
+
+
+@pytest.mark.parametrize(("name", "count"), [("interactive", 1), ("default", 2), ("bulk", 3)])
+def test_only_the_chosen_and_higher_classes_survive(name, count):
+    """Default traffic would fit two circuits, but the floor of bulk traffic precedes it."""
+    rate_gbps = {("s0", "s1", "interactive"): 150, ("s0", "s1"): 49, ("s0", "s1", "bulk"): 150}
+    plan, counts = select_upgrades(DETOUR, rate_gbps, classes=name)
+    assert counts == {"s0-s2": count, "s2-s1": count}
+    assert plan.classes[-1] == name
+    assert is_complete(plan)
+
+
+def test_upgrades_make_room_for_traffic_that_a_latency_bound_displaces():
+    """Without the bound, interactive traffic would take the detour and leave s0 - s1 to bulk."""
+    topology = build_topology([(0, 1, 100, 1), (0, 2, 100, 50), (2, 1, 100, 50), (3, 0, 100, 1)])
+    topology = replace(topology, link_tags={"long": (1,)})
+    policy = OperatorPolicy(exclusions=(ExclusionRule(("long",), (api.TrafficClass.BULK,)),))
+    rate_gbps = {("s0", "s1", "interactive"): 10, ("s3", "s1", "bulk"): 91, ("s2", "s0"): 90}
+    options = {"policy": policy, "latency_bound": api.LatencyBound(100, 1000)}
+    assert select_upgrades(topology, rate_gbps, [], **options)[1] == {}
+    plan, counts = select_upgrades(topology, rate_gbps, [], policy=policy)
+    assert counts == {"s0-s1": 1}
+    assert is_complete(plan)
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ({}, {"s0-s2": 1, "s2-s1": 1}),
+        ({"max_utilization": 0.75}, {"s0-s2": 2, "s2-s1": 2}),
+        ({"policy": OperatorPolicy((CeilingRule(0.75, is_hard=True),))}, {"s0-s2": 2, "s2-s1": 2}),
+        ({"policy": OperatorPolicy((CeilingRule(0.75),))}, {"s0-s2": 1, "s2-s1": 1}),
+        (
+            {"policy": OperatorPolicy(exclusions=(ExclusionRule(("leased",)),))},
+            {"s0-s3": 2, "s3-s1": 2},
+        ),
+        ({"down_links": [1]}, {"s0-s3": 2, "s3-s1": 2}),
+        ({"drained_sites": ["s2"]}, {"s0-s3": 2, "s3-s1": 2}),
+    ],
+)
+def test_upgrades_obey_the_policy_and_the_what_if(options, expected):
+    topology = replace(DIAMOND, link_tags={"leased": (1,)})
+    candidates = api.list_circuits(topology, np.array([9, 1, 1, 2, 2]))
+    plan, counts = select_upgrades(topology, {("s0", "s1"): 280}, candidates=candidates, **options)
+    assert counts == expected
+    assert is_complete(plan)
+
+
+def test_upgrades_survive_the_failure_of_a_router():
+    topology, rate_gbps = build_ladder((400, 10)), {("a", "b"): 35}
+    plan, counts = select_upgrades(topology, rate_gbps, "router")
+    assert counts == {"a2-b2": 2}
+    upgraded = api.append_circuits(topology, plan.circuits)
+    assert compute_worst_loss(upgraded, api.build_demands(topology, rate_gbps), "router") == 0
+
+
+@pytest.mark.parametrize("share_mode", ["static", "dynamic"])
+def test_upgrades_remove_the_loss_of_a_deployment(share_mode):
+    topology, demands, _ = build_random_case(12)
+    history = demands.build_series(demands.rate_gbps[None], 0.0, 300.0)
+    deployment = provision_deployment(topology, history, ProvisionSettings(2, 4, worker_count=1))
+    options = {"deployment": deployment, "share_mode": share_mode}
+    assert compute_worst_loss(topology, demands, **options) > 1
+    plan = api.select_upgrades(topology, demands, KINDS, **options)
+    upgraded = api.append_circuits(topology, plan.circuits)
+    assert compute_worst_loss(upgraded, demands, **options) == 0
+
+
+def test_a_deployment_can_gain_a_new_route():
+    demands = api.build_demands(DIAMOND, {("s0", "s1"): 50, ("s2", "s1"): 130})
+    history = demands.build_series(demands.rate_gbps[None], 0.0, 300.0)
+    deployment = provision_deployment(DIAMOND, history, ProvisionSettings(2, 4, worker_count=1))
+    candidates = [api.Circuit("s2", "s3", 100, 1, cost=1)]
+    plan = api.select_upgrades(
+        DIAMOND, demands, "bundle", candidates=candidates, deployment=deployment
+    )
+    assert len(plan.circuits) == 1
+    assert is_complete(plan)
+
+
+def test_worker_processes_select_the_same_circuits(monkeypatch):
+    topology, demands, candidates = build_random_case(14)
+    expected = api.select_upgrades(topology, demands, candidates=candidates)
+    monkeypatch.setattr(what_if, "MIN_WORK_PER_WORKER", 1)
+    assert api.select_upgrades(topology, demands, candidates=candidates, worker_count=2) == expected
+
+
+@pytest.fixture
+def run_plan(tmp_path, capsys, monkeypatch):
+    """The detour through D cannot grow, since one of its links has no cost."""
+    monkeypatch.chdir(tmp_path)
+    rows = (
+        "A,B,400,1,900,",
+        "A,C,100,1,500,",
+        "C,B,100,1,500,",
+        "A,=D,100,2,1000,x",
+        "=D,B,100,2,,",
+    )
+    (tmp_path / "links.csv").write_text(
+        "\n".join(["source,target,capacity_gbps,latency_ms,Cost,srlg", *rows])
+    )
+    (tmp_path / "traffic.csv").write_text("source,target,rate_gbps\nA,B,380")
+
+    def run_command(*options, network="links.csv", expected_status=0):
+        traffic = ["--traffic=traffic.csv"] * network.endswith(".csv")
+        capsys.readouterr()
+        assert main(["plan", network, *traffic, *options]) == expected_status
+        return capsys.readouterr()[expected_status != 0]
+
+    return run_command
+
+
+def test_the_command_lists_the_circuits_and_writes_a_network_that_loses_nothing(run_plan, tmp_path):
+    assert "No upgrade" in run_plan("--upgrades")
+    text = " ".join(run_plan("--sweep", "--upgrades", "--output=upgraded").split())
+    assert "A - C 2 100.00 1 500.00 C - B 2 100.00 1 500.00" in text
+    assert "These 4 circuits cost 2,000.00; the lower bound is 2,000.00. With them, no" in text
+    assert "\n=D" not in (tmp_path / "upgraded" / "links.csv").read_text()
+    result = json.loads(run_plan("--sweep", "--upgrades", "--json", network="upgraded"))
+    assert all(each["lost_gbps"] == each["unreachable_gbps"] for each in result["failures"])
+    assert result["upgrade_plan"]["circuits"] == []
+    options = "--sweep", "--upgrades", "--json", "--load=1.1"
+    circuits = json.loads(run_plan(*options, network="upgraded"))["upgrade_plan"]["circuits"]
+    assert {each["circuit_id"] for each in circuits} == {"upgrade-5", "upgrade-6"}
+
+
+def test_import_keeps_the_costs_and_leaves_out_a_column_of_text(run_plan, tmp_path):
+    for expected_text in "cost 2,000.00", "add 400.00 Gbps":
+        assert main(["import", "links.csv", "scenario", "--traffic=traffic.csv"]) == 0
+        assert expected_text in run_plan("--sweep", "--upgrades", network="scenario")
+        path = tmp_path / "links.csv"
+        path.write_text(path.read_text().replace("900", "high"))
+    assert "A > B" in run_plan()
+    assert "cost is 'high'" in run_plan("--sweep", "--upgrades", expected_status=2)
+    assert "add 400.00 Gbps" in run_plan("--sweep", "--upgrades", "--column=cost=")
+
+
+def test_the_command_takes_candidates_and_a_circuit_size(run_plan, tmp_path):
+    assert "These 2 circuits cost 4,000.00" in run_plan("--sweep", "--upgrades=400")
+    (tmp_path / "quotes.csv").write_text("From,To,Speed,Delay ms,cost\nC,A,200G,1,7\nC,B,200G,1,8")
+    assert "2 circuits cost 15.00" in run_plan("--sweep", "--upgrades", "--candidates=quotes.csv")
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_text"),
+    [
+        ("--upgrades --output=out", "--output needs --sweep and --upgrades"),
+        ("--sweep --survive bulk", "--survive needs"),
+        ("--sweep --upgrades --survive interactive", "no class interactive"),
+        ("--sweep --upgrades --output=.", "geltrun did not write it"),
+        ("--sweep --upgrades --candidates=quotes.csv", "between 'A' and 'Z': site 'Z'"),
+        ("--sweep --upgrades=1e-6", "expected larger candidates"),
+        ("--time=5m", "needs a cluster's directory"),
+    ],
+)
+def test_the_command_refuses_invalid_input(run_plan, tmp_path, options, expected_text):
+    (tmp_path / "quotes.csv").write_text("source,target,capacity_gbps,latency_ms\nA,Z,1,1")
+    assert expected_text in run_plan(*options.split(), expected_status=2)
+
+
+@pytest.mark.parametrize("changes", [{"cost": -1}, {"capacity_gbps": np.nan}, {"target": "s0"}])
+def test_an_invalid_candidate_is_refused(changes):
+    candidate = replace(api.Circuit("s0", "s1", 100, 1, cost=1), **changes)
+    with pytest.raises(api.InputError, match="the candidate circuit between 's0'"):
+        select_upgrades(DETOUR, {("s0", "s1"): 1}, candidates=[candidate])
