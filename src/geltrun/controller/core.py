@@ -296,7 +296,7 @@ class Controller:
         next_cycle_s = self._settings.get_cycle_start(self._settings.get_cycle(now_s) + 1)
         deadlines_s = [math.inf, next_cycle_s, self._election.campaign_timeout_at_s]
         deadlines_s += self._election.revocable_at_s, self._election.revocation_due_at_s
-        deadlines_s += [self._rollout.detour_at_s] if self._rollout else []
+        deadlines_s += [self._rollout.release_ends_at_s] if self._rollout else []
         for session in self._sessions.values():
             deadlines_s += session.list_deadlines()
         self._timer_at_s = min(each for each in deadlines_s if each > now_s)
@@ -314,7 +314,16 @@ class Controller:
 
     def _build_rollout(self, result: PlanningResult, now_s: float) -> Rollout:
         table, routings = self._reservation_table, self._last_routings.by_site
-        return Rollout(self.config, self._settings, table, self._election, result, routings, now_s)
+        return Rollout(
+            self.config,
+            self._settings,
+            table,
+            self._election,
+            result,
+            routings,
+            now_s,
+            self._rollout,
+        )
 
     def _compute_available_share(self, excluded_sites: frozenset[int], now_s: float) -> FloatArray:
         """Count on the revocation of disconnected routers, except on the arcs that they reach."""

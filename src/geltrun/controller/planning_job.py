@@ -4,7 +4,7 @@ import copy
 import logging
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -60,6 +60,9 @@ class PlanningResult:
     routings: dict[int, Routing]  # by site; empty if the planner failed
     diagnostics: dict[str, float]
     planner: RoutingPlanner  # after the solve
+    # Those of the job; None for routings that were not solved for them.
+    matrix_gbps: FloatArray | None = None
+    capacity_gbps: FloatArray | None = None
 
 
 class PartialReplan(NamedTuple):
@@ -95,9 +98,12 @@ class PlanningJob:
         except PlanningError as error:
             logger.error("planning of cycle %d failed: %s", self.cycle, error)
             planner, routings, diagnostics = self.planner, {}, {"has_failed": 1.0}
-        return PlanningResult(
+        result = PlanningResult(
             self.inputs, self.trigger, self.triggered_at_s, routings, diagnostics, planner
         )
+        if self.inputs.frozen_routings is not None:
+            return result
+        return replace(result, matrix_gbps=self.matrix_gbps, capacity_gbps=self.capacity_gbps)
 
     def _compute_routings(self) -> tuple[RoutingPlanner, SliceRouting]:
         if (frozen := self.inputs.frozen_routings) is not None:

@@ -6,31 +6,31 @@ extends the bridge time. A router that got both in the first phase gets no secon
 waits for a slow router, which withholds only its own reservation. Outside mode budgeted allowances
 are empty, so the first phase is the last.
 
-Maintenance is the exception. A router whose traffic leaves a drained or retired link, which still
-forwards, gets its first plan once the others have released their allowances for the detour.
+A rollout for a drain or an undrain starts with a further phase, that of ``release``.
 
 Invariant: the last plan of a completed rollout holds the planner's routing, unchanged.
 """
 
 import math
 from collections.abc import Mapping
+from dataclasses import replace
 
 import numpy as np
 
 from geltrun.controller.election import Election, ElectionState
 from geltrun.controller.planning_job import PlanningResult
+from geltrun.controller.release import ReleasePlanner, find_detoured_sites
 from geltrun.controller.reservations import ROUNDING_MARGIN, ReservationTable
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.events import RolloutFinished
 from geltrun.model.link_state import LinkState
 from geltrun.model.plan import Allowance, ForwardingKind, Plan, Routing
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings, Mode
-from geltrun.model.topology import Topology
 
 # A further partial grant must halve a router's shortfall and add this fraction of its target.
 # Otherwise each late acknowledgment would cost every router a plan.
 MIN_PARTIAL_GAIN = 0.02
-MAX_DETOUR_WAIT_S = 0.5  # in scenario seconds, for that release
+MAX_RELEASE_DURATION_S = 1.5  # in scenario seconds, if no router replies
 
 
 class Rollout:
@@ -43,6 +43,7 @@ class Rollout:
         result: PlanningResult,
         last_routings: Mapping[int, Routing],
         now_s: float,
+        previous: "Rollout | None" = None,
     ) -> None:
         self._config = config
         self._settings = settings
@@ -58,9 +59,26 @@ class Rollout:
         self._bridge_leads_s: dict[int, float] = {}  # by site; see ``_compute_bridge_time``
         self._withheld_sites: set[int] = set()  # see ``_prolongs_outage``
         topology, link_state = config.network.topology, result.inputs.link_state
-        self._detoured_sites = _find_detoured_sites(topology, link_state, last_routings)
-        wait_s = MAX_DETOUR_WAIT_S * settings.reaction_scale
-        self.detour_at_s = now_s + wait_s if self._detoured_sites else -math.inf  # at the latest
+        # The link state that the routers' plans may still be for.
+        self._origin: LinkState = link_state
+        if previous:
+            is_superseded = bool(previous.find_unfinished_sites())
+            self._origin = previous._origin if is_superseded else previous.result.inputs.link_state
+        # These get no plan in the release phase. One that returns to service attracts its traffic
+        # with its first plan, and one whose plan is not known to be installed cannot be trimmed.
+        self._deferred_sites = set(self._origin.withdrawn_routers - link_state.withdrawn_routers)
+        detoured_sites = find_detoured_sites(topology, link_state, last_routings)
+        self._release_planner: ReleasePlanner | None = None
+        is_maintenance = bool(detoured_sites) or self._origin.has_other_drains(link_state)
+        if is_maintenance and settings.mode is Mode.BUDGETED and result.matrix_gbps is not None:
+            self._release_planner = ReleasePlanner(
+                config.network, result, previous.result if previous else None
+            )
+            detoured_sites = {s for s in detoured_sites if not election.sessions[s].installed}
+        self._deferred_sites |= detoured_sites
+        self._release_sites: dict[int, bool] = {}  # whether each got a plan in that phase
+        duration_s = MAX_RELEASE_DURATION_S * settings.reaction_scale
+        self.release_ends_at_s = now_s + duration_s if is_maintenance else -math.inf
 
     def find_unfinished_sites(self) -> list[int]:
         return [site for site in self.result.routings if not self._is_finished(site)]
@@ -85,11 +103,8 @@ class Rollout:
         ):
             return []
         self._extend_bridge(quorum.time_s >= self.cycle_start_s, now_s)
-        targets, sites = {}, self.find_unfinished_sites()
-        if now_s < self.detour_at_s:
-            others = [site for site in sites if site not in self._detoured_sites]
-            sites = sites if all(map(self._get_installed, others)) else others
-        for site in sites:
+        targets = {}
+        for site in self.find_unfinished_sites():
             session = self._election.sessions[site]
             is_connected = site not in self._election.disconnected_sites
             is_due = is_phase_over or not self._get_installed(site)
@@ -97,11 +112,18 @@ class Rollout:
                 targets[site] = self.result.routings[site].allowance
         if not targets or self._reservation_table.is_bridge_behind:
             return []
+        if now_s < self.release_ends_at_s:
+            plans = self._build_release_plans(targets, quorum.time_s)
+            if plans or not self._is_release_over(is_phase_over):
+                return plans
+            self.release_ends_at_s = -math.inf
+        if self._release_sites:  # The released allowance is for those on their old paths.
+            order = sorted(
+                targets, key=lambda s: (s not in self._deferred_sites, bool(self._get_installed(s)))
+            )
+            targets = {site: targets[site] for site in order}
         grants = self._reservation_table.grant_allowances(targets, quorum.time_s)
-        plans = [self._build_plan(site, allowance) for site, allowance in grants]
-        self._withheld_sites -= targets.keys()
-        self._withheld_sites |= {plan.headend for plan in plans if self._prolongs_outage(plan)}
-        return [p for p in plans if p.headend not in self._withheld_sites and self._is_needed(p)]
+        return self._select_plans([self._build_plan(site, allowance) for site, allowance in grants])
 
     def build_event(self, now_s: float) -> RolloutFinished:
         result = self.result
@@ -115,6 +137,44 @@ class Rollout:
             unacknowledged_sites=sites,
             diagnostics=result.diagnostics,
         )
+
+    def _select_plans(self, plans: list[Plan]) -> list[Plan]:
+        self._withheld_sites -= {plan.headend for plan in plans}
+        self._withheld_sites |= {plan.headend for plan in plans if self._prolongs_outage(plan)}
+        return [p for p in plans if p.headend not in self._withheld_sites and self._is_needed(p)]
+
+    def _build_release_plans(
+        self, targets: Mapping[int, Allowance], confirmed_at_s: float
+    ) -> list[Plan]:
+        """Return the first plan of each site that has had no turn in the release phase."""
+        sites = [site for site in targets if site not in self._release_sites]
+        self._release_sites |= {site: site not in self._deferred_sites for site in sites}
+        first_targets = {site: targets[site] for site in sites if self._release_sites[site]}
+        if not first_targets:
+            return []
+        table, planner, old_plans = self._reservation_table, self._release_planner, {}
+        for site, granted in list(table.grant_allowances(first_targets, confirmed_at_s)):
+            installed = self._election.sessions[site].installed
+            if not (planner and installed):
+                continue
+            if retained := planner.compute_retained_allowance(installed, granted):
+                first_targets[site], old_plans[site] = retained, installed
+        plans = []
+        for site, allowance in table.grant_allowances(first_targets, confirmed_at_s):
+            plan = self._build_plan(site, allowance)
+            if old := old_plans.get(site):
+                routing = Routing(old.routing.policies, allowance)
+                plan = replace(plan, routing=routing, drained_links=old.drained_links)
+            plans.append(plan)
+        return self._select_plans(plans)
+
+    def _is_release_over(self, is_phase_over: bool) -> bool:
+        """Until the first reply, ``is_phase_over`` is still that of the previous phase."""
+        sessions = self._election.sessions
+        is_open = [
+            bool(sessions[s].request) for s, has_plan in self._release_sites.items() if has_plan
+        ]
+        return not any(is_open) or (is_phase_over and not all(is_open))
 
     def _extend_bridge(self, is_cycle_confirmed: bool, now_s: float) -> None:
         """Wait until every lease is renewed, or the routers' safe plans would be reserved."""
@@ -195,24 +255,3 @@ class Rollout:
     def _is_finished(self, site: int) -> bool:
         installed = self._get_installed(site)
         return installed is not None and self._is_final(installed)
-
-
-def _find_detoured_sites(
-    topology: Topology, link_state: LinkState, routings: Mapping[int, Routing]
-) -> set[int]:
-    """Return those with over the mean load on drained or retired arcs, and none on failed ones."""
-    if not (link_state.drained_links or link_state.drained_sites or topology.retired_links):
-        return set()
-    is_removed = topology.compute_arc_capacity(link_state.drained_links) == 0
-    is_failed = ~is_removed & (topology.compute_arc_capacity(link_state.down_links) == 0)
-    is_drained_tail = np.isin(topology.arc_tail, list(link_state.drained_sites))
-    detoured_gbps = dict.fromkeys(routings, 0.0)
-    for site, routing in routings.items():
-        policies, paths = routing.policies, routing.policies.paths
-        flow_gbps = policies.rate_limit_gbps[paths.path_demand] * policies.compute_splits()
-        load_gbps = paths.compute_arc_load(flow_gbps, topology.arc_count)
-        if not load_gbps[is_failed].any():
-            is_left = is_removed | (is_drained_tail & (topology.arc_tail != site))
-            detoured_gbps[site] = load_gbps[is_left].sum()
-    total_gbps = sum(detoured_gbps.values())
-    return {site for site, gbps in detoured_gbps.items() if gbps * len(routings) > total_gbps}

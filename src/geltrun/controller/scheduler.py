@@ -28,7 +28,7 @@ from geltrun.controller.reported_shares import ReportedShares
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.events import Trigger
-from geltrun.model.ingress import MOVE_DELAY_S
+from geltrun.model.ingress import MOVE_DELAY_S, find_routers_with_exit
 from geltrun.model.link_state import LinkState
 from geltrun.model.plan import Routing
 from geltrun.model.settings import ClusterSettings, Mode
@@ -125,7 +125,7 @@ class PlanningScheduler:
         previous, scale = self._inputs.link_state, self._settings.reaction_scale
         was_stable = now_s >= self._policy.link_state_at_s + STABLE_DURATION_S * scale
         is_first_failure = was_stable and not link_state.down_links <= previous.down_links
-        is_paced = not (is_first_failure or _has_other_drains(link_state, previous))
+        is_paced = not (is_first_failure or link_state.has_other_drains(previous))
         self._policy.link_state_at_s = self._shares.follow_until_s = now_s
         if (link_state.withdrawn_routers - previous.withdrawn_routers).intersection(self._sites):
             self._moved_at_s = now_s + MOVE_DELAY_S * scale
@@ -300,12 +300,25 @@ class PlanningScheduler:
         return min(end_s, request.triggered_at_s + MAX_COLLECTION_S * scale)
 
     def _is_equivalent(self, planned: LinkState) -> bool:
-        """Return whether link state differs only in links that no planned router can reach."""
+        """Return whether link state differs only in links that no planned router can use."""
         link_state, excluded_sites = self._inputs.link_state, self._inputs.unresponsive_sites
         rows = [row for row, site in enumerate(self._sites) if site not in excluded_sites]
-        ends = self._find_ends(planned.down_links ^ link_state.down_links)
+        ends = self._find_ends(self._select_used_links(planned.down_links ^ link_state.down_links))
         is_relevant = self._is_reachable[rows][:, sorted(ends)].any()
         return not is_relevant and replace(planned, down_links=link_state.down_links) == link_state
+
+    def _select_used_links(self, links: frozenset[int]) -> frozenset[int]:
+        """Omit those of a withdrawn router, if a sibling has taken all of its traffic."""
+        topology, link_state = self._network.topology, self._inputs.link_state
+        unusable_links = link_state.down_links | link_state.drained_links
+        for router in link_state.withdrawn_routers & self._find_ends(links):
+            site = topology.router_site.item(router)
+            routers = find_routers_with_exit(
+                topology, site, unusable_links, link_state.drained_sites
+            )
+            if self._is_reachable[:, sorted(routers)].any():
+                links = links.difference(topology.find_router_links(router))
+        return links
 
     def _update_healing_sites(self, down_links: frozenset[int]) -> None:
         """A router that starts among stopped ones first reports its links to those as down."""
@@ -340,9 +353,8 @@ class PlanningScheduler:
         """Leases, routers that leave or return, and an operator's commands never wait."""
         if trigger in ("telemetry", "router_state") or self._job is None:
             return -math.inf
-        if np.any(self._is_reachable & ~self._was_reachable) or _has_other_drains(
-            self._job.inputs.link_state, self._inputs.link_state
-        ):
+        has_other_drains = self._inputs.link_state.has_other_drains(self._job.inputs.link_state)
+        if has_other_drains or np.any(self._is_reachable & ~self._was_reachable):
             return -math.inf
         available_at_s = self._budget.compute_available_time(is_repair=trigger != "demand")
         return min(available_at_s, self._max_wait_until_s)
@@ -427,10 +439,3 @@ class PlanningScheduler:
             is_paced = is_paced and first.is_paced and not is_frozen
             due_at_s = min(first.due_at_s, due_at_s)
             self._requests[trigger] = _Request(first.triggered_at_s, due_at_s, is_paced)
-
-
-def _has_other_drains(first: LinkState, second: LinkState) -> bool:
-    return (first.drained_links, first.drained_sites) != (
-        second.drained_links,
-        second.drained_sites,
-    )

@@ -39,6 +39,12 @@ class LinkState:
     unverified_links: frozenset[int] = frozenset()  # see ``LinkAdvertisement``
     withdrawn_routers: frozenset[int] = frozenset()  # the drained ones that take no ingress traffic
 
+    def has_other_drains(self, other: "LinkState") -> bool:
+        return (self.drained_links, self.drained_sites) != (
+            other.drained_links,
+            other.drained_sites,
+        )
+
 
 INTACT_LINK_STATE = LinkState()
 

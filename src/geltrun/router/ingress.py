@@ -11,6 +11,8 @@ class IngressAnnouncement:
         self._router, self._database = router, database
         self._link_state: LinkState | None = None  # that ``_has_exit`` was computed from
         self._has_exit = self._has_admitted = self._has_allowance = False
+        # Of the last plan in service, and of the last one that may have been computed for a drain.
+        self._serving_version = self._drained_version = -1
 
     def compute_state(
         self, admits_traffic: bool, is_empty: bool, plan: Plan | None
@@ -19,17 +21,24 @@ class IngressAnnouncement:
 
         Once it has admitted traffic, a resynchronization ends sooner than the traffic could move.
         So does a rollout's first phase, which can withhold all of the allowance of ``plan``.
-        That is None in the modes without allowances.
+        That is None in the modes without allowances. After a drain, the router waits for a plan
+        that has room for its traffic again.
         """
         self._has_admitted |= admits_traffic
         is_granted = self._has_allowance or not plan or bool(plan.routing.allowance.fraction.any())
         self._has_allowance = is_granted and not is_empty
         has_policies = self._has_admitted and self._has_allowance
         topology, link_state = self._database.topology, self._database.link_state
+        version = plan.version if plan else 0
         if self._router in link_state.withdrawn_routers:
+            self._drained_version = version if plan and version != self._serving_version else -1
             return IngressState.DRAINED
         if not topology.has_routers:  # No sibling could take its traffic.
             return IngressState.READY
+        is_frozen = plan is not None and plan.slice_index in self._database.intent.frozen_slices
+        if version == self._drained_version and not is_frozen:
+            return IngressState.UNREADY
+        self._serving_version = version
         if has_policies and link_state is not self._link_state:
             self._link_state = link_state
             unusable_links = link_state.down_links | link_state.drained_links

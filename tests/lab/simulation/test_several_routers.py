@@ -13,7 +13,7 @@ from scipy.optimize import linprog
 from checking.siblings import SiblingSchedule
 from geltrun.lab.generator.network import NetworkShape
 from geltrun.lab.generator.presets import Preset, generate_scenario
-from geltrun.model.events import DemandEstimated, IngressChanged, PlanAccepted
+from geltrun.model.events import DemandEstimated, IngressChanged, PlanAccepted, RolloutFinished
 from geltrun.model.ingress import split_demands
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.ops.formats.scenario import write_scenario
@@ -67,6 +67,15 @@ def read_moves(root):
     return [(time_s, np.flatnonzero(fraction == 0).tolist()) for time_s, fraction in states][1:]
 
 
+def read_return_time(root, router, undrained_at_s):
+    """Return the time 1 s after the router's first plan since its undrain, which takes under 1 s."""
+    trace = np.load(root / "output" / "trace" / "cycle-00001.npz")
+    is_plan = (trace["change_site"] == router) & (trace["change_kind"] == "plan")
+    planned_at_s = trace["change_time_s"][is_plan & (trace["change_time_s"] > undrained_at_s)][0]
+    assert planned_at_s < undrained_at_s + 1
+    return planned_at_s + 1
+
+
 def find_busy_routers(scenario):
     """Return the routers of the site that has the most."""
     return scenario.topology.find_site_routers(scenario.topology.site_router_count.argmax())
@@ -87,7 +96,7 @@ def test_trace_and_drains_reproduce_the_report(tmp_path, network):
     faults = [build_fault(FaultKind.ROUTER_DRAIN, first, 10.0, 40.0)]
     faults += [build_fault(FaultKind.ROUTER_DRAIN, each, 20.0, 25.0) for each in siblings]
     scenario, report = run_scenario(network, tmp_path, faults, load=1.0)
-    moves = {11.0: [first], 21.0: routers, 26.0: [first], 41.0: []}
+    moves = {11.0: [first], 21.0: routers, 26.0: [first], read_return_time(tmp_path, first, 40): []}
     assert read_moves(tmp_path) == [(pytest.approx(time_s), each) for time_s, each in moves.items()]
 
     topology, demands = scenario.topology, scenario.traffic.get_demands(0)
@@ -160,8 +169,30 @@ def test_reboot_of_a_drained_router_loses_under_a_tenth_of_a_second(tmp_path, ne
     reboot = build_fault(FaultKind.ROUTER_POWER_LOSS, router, 20.0, 30.0)
     _, reference = run_scenario(network, tmp_path / "drain", [drain])
     scenario, report = run_scenario(network, tmp_path, [drain, reboot])
-    assert read_moves(tmp_path) == [(pytest.approx(11), [router]), (pytest.approx(51), [])]
+    return_s = read_return_time(tmp_path, router, 50)
+    assert read_moves(tmp_path) == [(pytest.approx(11), [router]), (pytest.approx(return_s), [])]
     assert compute_lost_seconds(scenario, router, report, reference) < 0.1
+
+
+@pytest.mark.parametrize("router", [4, 8, 10])
+def test_rollout_for_a_drain_loses_nothing_at_half_load(tmp_path, network, router):
+    """Without the release phase, these routers' drains lose 2 to 23 gigabits."""
+    drain = Fault(FaultKind.ROUTER_DRAIN, router, 1, offset_s=10.0)
+    _, report = run_scenario(network, tmp_path, [drain])
+    [event] = report["network_events"]
+    assert event["avoidable_gigabits"] < 0.1
+
+
+def test_reboot_of_a_drained_router_changes_no_plan_of_another_slice(tmp_path, network):
+    router = find_busy_routers(network[0])[0]
+    faults = [build_fault(FaultKind.ROUTER_DRAIN, router, 10.0, 50.0)]
+    run_scenario(
+        network, tmp_path, [*faults, build_fault(FaultKind.ROUTER_POWER_LOSS, router, 22, 27)]
+    )
+    other_slice = 1 - read_network(network[1]).router_slice[router]
+    rollouts = list_events(tmp_path / "output", f"controller-{other_slice}", RolloutFinished)
+    times_s = [each.triggered_at_s - CYCLE_S for each in rollouts if each.trigger == "link_state"]
+    assert times_s == pytest.approx([10, 50], abs=0.5)
 
 
 @pytest.mark.parametrize("kind", [FaultKind.ROUTER_POWER_LOSS, FaultKind.ROUTER_DISK_LOSS])

@@ -1,0 +1,94 @@
+"""The release phase, with which a rollout for a drain or an undrain makes before it breaks.
+
+A first plan has only the allowance that is free, and all of a share is usually granted. That is
+right after a failure, but a drained link or router still forwards. So a router that would lose
+traffic on its new paths first keeps its old ones, and releases the allowance that they do not need.
+See journal/detours-before-drains.md.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from geltrun.controller.planning_job import PlanningResult
+from geltrun.model.arrays import FloatArray
+from geltrun.model.deployment import Network
+from geltrun.model.link_state import LinkState
+from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.plan import Allowance, Plan, PolicyTable, Routing
+from geltrun.model.topology import Topology
+
+RETAINED_LOAD_FACTOR = 1.25  # of the estimated load on the old paths, for the estimate's error
+MIN_LOSS = 1e-3  # of a router's traffic; less does not justify a further plan
+
+
+class ReleasePlanner:
+    def __init__(
+        self, network: Network, result: PlanningResult, previous: PlanningResult | None
+    ) -> None:
+        """``result`` must have the traffic and the capacity of its job."""
+        assert result.matrix_gbps is not None
+        assert result.capacity_gbps is not None
+        topology, link_state = network.topology, result.inputs.link_state
+        self._routings, self._matrix_gbps = result.routings, result.matrix_gbps.copy()
+        if previous and previous.matrix_gbps is not None:
+            # The siblings of an undrained router carry its part until after the rollout.
+            routers = list(
+                previous.inputs.link_state.withdrawn_routers - link_state.withdrawn_routers
+            )
+            is_sibling = np.isin(topology.router_site, topology.router_site[routers])
+            self._matrix_gbps[is_sibling] = previous.matrix_gbps[is_sibling]
+        self._capacity_gbps = network.arc_ceilings.soft * result.capacity_gbps
+        live_gbps = topology.compute_arc_capacity(link_state.down_links)
+        self._is_failed = live_gbps == 0
+        # The old plans still count the drained members of these arcs.
+        unusable_links = link_state.down_links | link_state.drained_links
+        self._is_drained = topology.compute_arc_capacity(unusable_links) < live_gbps
+
+    def compute_retained_allowance(self, installed: Plan, granted: Allowance) -> Allowance | None:
+        """Return what the paths of ``installed`` keep; None if the router takes its new paths."""
+        target, arc_count = self._routings[installed.headend], len(self._capacity_gbps)
+        rate_gbps, held = self._matrix_gbps[installed.headend], installed.routing.allowance
+        old_gbps = _compute_load(installed.routing.policies, rate_gbps, arc_count)
+        new_gbps = _compute_load(target.policies, rate_gbps, arc_count)
+        target_fraction = target.allowance.to_dense(arc_count)
+        target_gbps, min_gbps = target_fraction * self._capacity_gbps, MIN_LOSS * rate_gbps.sum()
+        # Traffic that does not fit the planned weights needs the allowance of the other paths too.
+        needed_gbps = target_gbps if (new_gbps - target_gbps).max() > min_gbps else new_gbps
+        missing_gbps = needed_gbps - granted.to_dense(arc_count) * self._capacity_gbps
+        if old_gbps[self._is_failed].any() or missing_gbps.max() <= min_gbps:
+            return None
+        old_fraction = (old_gbps / (self._capacity_gbps + EPSILON_GBPS))[held.arc]
+        if np.any(
+            (old_fraction > RETAINED_LOAD_FACTOR * held.fraction) & ~self._is_drained[held.arc]
+        ):
+            return held  # The headend has moved traffic to other paths, so its loads are unknown.
+        needed = np.maximum(RETAINED_LOAD_FACTOR * old_fraction, target_fraction[held.arc])
+        return Allowance(held.arc, np.minimum(held.fraction, needed))
+
+
+def _compute_load(policies: PolicyTable, rate_gbps: FloatArray, arc_count: int) -> FloatArray:
+    """Return the Gbps on each arc by the planned weights, without any rate limit."""
+    demand_gbps = policies.paths.repeat_by_path(policies.select_rates(rate_gbps))
+    return policies.paths.compute_arc_load(demand_gbps * policies.compute_splits(), arc_count)
+
+
+def find_detoured_sites(
+    topology: Topology, link_state: LinkState, routings: Mapping[int, Routing]
+) -> set[int]:
+    """Return those with over the mean load on drained or retired arcs, and none on failed ones."""
+    if not (link_state.drained_links or link_state.drained_sites or topology.retired_links):
+        return set()
+    is_removed = topology.compute_arc_capacity(link_state.drained_links) == 0
+    is_failed = ~is_removed & (topology.compute_arc_capacity(link_state.down_links) == 0)
+    is_drained_tail = np.isin(topology.arc_tail, list(link_state.drained_sites))
+    detoured_gbps = dict.fromkeys(routings, 0.0)
+    for site, routing in routings.items():
+        policies, paths = routing.policies, routing.policies.paths
+        flow_gbps = policies.rate_limit_gbps[paths.path_demand] * policies.compute_splits()
+        load_gbps = paths.compute_arc_load(flow_gbps, topology.arc_count)
+        if not load_gbps[is_failed].any():
+            is_left = is_removed | (is_drained_tail & (topology.arc_tail != site))
+            detoured_gbps[site] = load_gbps[is_left].sum()
+    total_gbps = sum(detoured_gbps.values())
+    return {site for site, gbps in detoured_gbps.items() if gbps * len(routings) > total_gbps}
