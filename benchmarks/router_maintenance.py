@@ -1,13 +1,14 @@
 """What a router's drain, reboot and unplanned loss cost, in seconds of its ingress traffic.
 
-The traffic is one matrix. Each cycle affects one batch of routers of different sites. A drain lasts
-from a sixth to five sixths of the cycle, and a power loss from a third to a half. Each figure is
-the traffic that a cycle lost beyond the same cycle of a run without that step.
+The traffic is one matrix. Each cycle affects one batch of routers of different sites, for the
+``PERIODS`` of the cycle. The first table has the report's avoidable loss of each step, and all that
+the cycles lost below the optimum. The second has the loss beyond that of a run without the step.
 """
 
 import argparse
 import json
 import tempfile
+from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import replace
 from pathlib import Path
@@ -24,14 +25,16 @@ from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.ops.formats.scenario import write_scenario
 
 WARM_UP_CYCLES = 1
+WHOLE_CYCLE = "whole cycle"
 # The start and the end of each step, in cycles.
-PERIODS = {FaultKind.ROUTER_DRAIN: (1 / 6, 5 / 6), FaultKind.ROUTER_POWER_LOSS: (1 / 3, 1 / 2)}
+PERIODS = {FaultKind.ROUTER_DRAIN: (0.08, 0.82), FaultKind.ROUTER_POWER_LOSS: (0.32, 0.46)}
 RUNS = {
     "none": [],
     "drain": [FaultKind.ROUTER_DRAIN],
     "reboot": [FaultKind.ROUTER_DRAIN, FaultKind.ROUTER_POWER_LOSS],
     "loss": [FaultKind.ROUTER_POWER_LOSS],
 }
+STEPS = {"drain": "drain", "fail": "reboot", "heal": "reboot", "undrain": "undrain"}  # by verb
 COMPARISONS = {
     "drain and undrain": ("drain", "none"),
     "reboot of a drained router": ("reboot", "drain"),
@@ -45,7 +48,10 @@ def draw_batches(scenario: Scenario, count: int, batch_size: int) -> list[list[i
     topology = scenario.topology
     routers = np.flatnonzero(topology.site_router_count[topology.router_site] > 1)
     batches: list[list[int]] = []
-    for router in np.random.default_rng(scenario.seed).permutation(routers)[:count].tolist():
+    routers = np.random.default_rng(scenario.seed).permutation(routers)[:count]
+    # Those of large sites come first, so that the last batches are full too.
+    sibling_count = topology.site_router_count[topology.router_site[routers]]
+    for router in routers[np.argsort(-sibling_count, kind="stable")].tolist():
         site = topology.router_site[router]
         open_batches = (
             batch
@@ -72,8 +78,8 @@ def build_run(
     return replace(scenario, traffic=traffic, faults=tuple(faults))
 
 
-def measure_losses(root: Path, name: str, arguments: argparse.Namespace) -> FloatArray:
-    """Return the gigabits that each cycle after the warm-up lost."""
+def measure_losses(root: Path, name: str, arguments: argparse.Namespace) -> dict[str, FloatArray]:
+    """Return the gigabits of each cycle after the warm-up: by step, and for the whole cycle."""
     command = ["simulate"]
     if arguments.processes:
         command = ["run", "--cycle-seconds", arguments.cycle_seconds]
@@ -86,8 +92,21 @@ def measure_losses(root: Path, name: str, arguments: argparse.Namespace) -> Floa
         f"{name}: {report['throughput_vs_offered']:.4%} of offered, worst link "
         f"{report['max_utilization']:.1%}, violated: {', '.join(violated) or 'no promise'}"
     )
-    lost_gbps = [cycle["offered_gbps"] - cycle["delivered_gbps"] for cycle in report["cycles"]]
-    return np.array(lost_gbps[WARM_UP_CYCLES:]) * arguments.cycle_seconds
+    lost_gbps = [cycle["optimum_gbps"] - cycle["delivered_gbps"] for cycle in report["cycles"]]
+    gigabits = defaultdict(lambda: np.zeros(len(lost_gbps)))
+    for event in report["network_events"]:
+        step = STEPS.get(event["changes"][0].split()[0], "other")
+        gigabits[step][event["cycle"]] += event["avoidable_gigabits"]
+    gigabits[WHOLE_CYCLE] = np.array(lost_gbps) * arguments.cycle_seconds
+    return {step: each[WARM_UP_CYCLES:] for step, each in gigabits.items()}
+
+
+def print_losses(gigabits: dict[str, FloatArray], batch_gbps: FloatArray) -> None:
+    rows = [
+        [label, each.sum() / batch_gbps.sum(), np.median(each / batch_gbps), max(each / batch_gbps)]
+        for label, each in gigabits.items()
+    ]
+    print(tabulate(rows, ["lost seconds", "mean", "median", "worst"], "github", floatfmt=".3f"))
 
 
 def main(argv: Sequence[str] | None = None) -> None:
@@ -127,15 +146,15 @@ def main(argv: Sequence[str] | None = None) -> None:
             run_geltrun("provision", root / arguments.runs[0], root / "deployment")
         jobs = (delayed(measure_losses)(root, run, arguments) for run in arguments.runs)
         results = Parallel(arguments.jobs, prefer="threads")(jobs)
-    losses, rows = dict(zip(arguments.runs, results, strict=True)), []
-    for label, (run, reference) in COMPARISONS.items():
-        if run in losses and reference in losses:
-            gigabits = losses[run] - losses[reference]
-            seconds = gigabits / batch_gbps
-            rows.append(
-                [label, gigabits.sum() / batch_gbps.sum(), np.median(seconds), max(seconds)]
-            )
-    print(tabulate(rows, ["lost seconds", "mean", "median", "worst"], "github", floatfmt=".3f"))
+    losses = dict(zip(arguments.runs, results, strict=True))
+    steps = {f"{run}: {step}": each for run in losses for step, each in losses[run].items()}
+    print_losses(steps, batch_gbps)
+    differences = {
+        label: losses[run][WHOLE_CYCLE] - losses[reference][WHOLE_CYCLE]
+        for label, (run, reference) in COMPARISONS.items()
+        if run in losses and reference in losses
+    }
+    print_losses(differences, batch_gbps)
 
 
 if __name__ == "__main__":
