@@ -68,7 +68,7 @@ def read_moves(root):
 
 
 def read_return_time(root, router, undrained_at_s):
-    """Return the time 1 s after the router's first plan since its undrain, which takes under 1 s."""
+    """Return the time 1 s after the first plan since the undrain, which must take under 1 s."""
     trace = np.load(root / "output" / "trace" / "cycle-00001.npz")
     is_plan = (trace["change_site"] == router) & (trace["change_kind"] == "plan")
     planned_at_s = trace["change_time_s"][is_plan & (trace["change_time_s"] > undrained_at_s)][0]
