@@ -44,6 +44,11 @@ class BaselineRates:
     # The segments in which both baselines are an upper bound from another state's link prices.
     unsolved_segments: list[int] = field(default_factory=list)
 
+    def repeat_segment(self, segment: int) -> None:
+        self.central_gbps.append(self.central_gbps[segment])
+        self.optimum_gbps.extend(self.optimum_gbps[segment : segment + 1])
+        self.class_gbps.extend(self.class_gbps[segment : segment + 1])
+
     def find_segment(self, time_s: float) -> int:
         return bisect_right(self.boundary_s, time_s) - 1
 
@@ -130,12 +135,18 @@ class Baselines:
             durations_s[state] += duration_s
         count = state_factor * MAX_CAPACITY_STATE_COUNT
         solved_states = heapq.nlargest(count, durations_s, key=durations_s.__getitem__)
-        for segment, time_s in enumerate(times_s):
-            row, usable = traffic.rows[traffic.find_row(time_s)], self._build_usable_network(time_s)
-            if states[segment] not in solved_states:
+        first_segments: dict[tuple[int, int, int], int] = {}  # by state, row and replan
+        for segment, (time_s, state) in enumerate(zip(times_s, states, strict=True)):
+            row_index, index = traffic.find_row(time_s), bisect_right(replan_times_s, time_s) - 1
+            if state not in solved_states:
+                rates.unsolved_segments.append(segment)
+            if (first := first_segments.setdefault((state, row_index, index), segment)) < segment:
+                rates.repeat_segment(first)
+                continue
+            row, usable = traffic.rows[row_index], self._build_usable_network(time_s)
+            if state not in solved_states:
                 self._add_bound(rates, usable, row)
                 continue
-            index = bisect_right(replan_times_s, time_s) - 1
             if planned_input != (index, usable.key):
                 planned_input, candidates = (index, usable.key), replans[index].candidates
                 estimates = (self._follow_moves(each, usable.fraction) for each in candidates)
@@ -188,7 +199,6 @@ class Baselines:
         )
         pair_slice = network.site_slice[row.source]
         slice_gbps = sum_by_index(pair_slice, connected_gbps, network.slice_count)
-        rates.unsolved_segments.append(len(rates.central_gbps))
         rates.central_gbps.append(slice_gbps * bounds_gbps[-1] / (slice_gbps.sum() or 1.0))
         if self._has_optimum:
             rates.optimum_gbps.append(float(bounds_gbps[-1]))

@@ -11,7 +11,7 @@ from functools import cached_property
 import numpy as np
 from msgspec import UNSET
 
-from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.deployment import Network
 from geltrun.model.events import (
     GrantsChanged,
@@ -37,7 +37,7 @@ from geltrun.ops.history.faults import (
 from geltrun.ops.history.history import History
 from geltrun.ops.history.ingress import build_ingress_timeline
 from geltrun.ops.history.intent import LoggedIntent, find_intent
-from geltrun.ops.history.interruptions import is_in_gaps, merge_gaps
+from geltrun.ops.history.interruptions import merge_gaps
 from geltrun.ops.history.migrations import CapacityChange, apply_capacity_changes
 from geltrun.ops.history.node_logs import SelectedEvent
 from geltrun.ops.history.numbering import IDENTITY_NUMBERING, Numbering
@@ -245,19 +245,12 @@ class RunContext:
                 is_down[fault.target] = True
             elif fault.kind is FaultKind.CONTROLLER_ROGUE and fault.covers_time(time_s):
                 is_rogue[fault.target] = True
-        if not is_baseline:
-            down_links += [
-                k for k, gaps in self.refused_periods.items() if is_in_gaps(time_s, gaps)
-            ]
+        unknown, isolated, refused = (each.find_keys(time_s) for each in self._gap_indexes)
+        down_links += [] if is_baseline else refused.tolist()
         capacity_gbps = topology.compute_arc_capacity(down_links)
         capacity_gbps[is_down[topology.arc_tail] | is_down[topology.arc_head]] = 0.0
         is_unknown, is_isolated = np.zeros((2, topology.router_count), bool)
-        for is_set, periods in (
-            (is_unknown, self.unknown_periods),
-            (is_isolated, self.isolated_periods),
-        ):
-            for site, gaps in periods.items():
-                is_set[site] = is_in_gaps(time_s, gaps)
+        is_unknown[unknown] = is_isolated[isolated] = True
         return NetworkConditions(
             capacity_gbps,
             topology.compute_arc_latency(down_links),
@@ -270,6 +263,11 @@ class RunContext:
             np.repeat(is_first_second & ~is_certain, 2),
             time_s,
         )
+
+    @cached_property
+    def _gap_indexes(self) -> list["_GapIndex"]:
+        periods = self.unknown_periods, self.isolated_periods, self.refused_periods
+        return list(map(_GapIndex, periods))
 
     @cached_property
     def _fault_periods_s(self) -> FloatArray:
@@ -286,6 +284,16 @@ class RunContext:
             (fault.start_s, fault.start_s + FIRST_SECOND_S + self.failure_skew_s),
             (max(fault.end_s - self.failure_skew_s, fault.start_s), fault.end_s),
         ]
+
+
+class _GapIndex:
+    def __init__(self, periods: dict[int, list[LogGap]]) -> None:
+        rows = [(key, gap.since_s, gap.time_s) for key, gaps in periods.items() for gap in gaps]
+        self._key, self._start_s, self._end_s = np.reshape(rows, (-1, 3)).T
+
+    def find_keys(self, time_s: float) -> IntArray:
+        """Return those that have a gap at ``time_s``."""
+        return np.asarray(self._key[(self._start_s <= time_s) & (time_s < self._end_s)], int)
 
 
 def _read_ingress(history: History) -> IngressTimeline | None:

@@ -179,7 +179,9 @@ class _CycleEvaluation:
 
         job, context, traffic = self._job, self._context, self._traffic
         conditions = context.compute_conditions(traffic.boundary_s[0])
-        state = NetworkState(context, conditions, traffic.rows[0], self.configuration)
+        state = NetworkState(
+            context, conditions, traffic.rows[0], self.configuration, job.has_statistics
+        )
         meter = total_meter = None
         monitor = checker and PolicyMonitor(context, checker, traffic, self.configuration.tables)
         site_count = context.network.topology.site_count

@@ -72,7 +72,10 @@ class NetworkState:
         conditions: NetworkConditions,
         demands: Demands,
         configuration: Configuration,
+        has_latency_bound: bool = True,
     ) -> None:
+        """Without ``has_latency_bound``, no traffic counts as above it. That saves searches."""
+        self._has_latency_bound = has_latency_bound
         tables, share, held_share = configuration
         self.loads = ArcLoads(conditions, share, held_share, context.has_policer)
         self._tables = tables  # updated in place, so that the caller holds no replaced table
@@ -198,6 +201,8 @@ class NetworkState:
     def _classify_flows(self, site: int, table: PolicyTable) -> FlowClasses:
         if not self._has_classes:
             return NO_FLOW_CLASSES
+        if not self._has_latency_bound:
+            return FlowClasses(table.policy_class, np.full(len(table.endpoint), np.inf))
         is_bounded = table.policy_class == TrafficClass.INTERACTIVE
         bound_ms = np.where(is_bounded, self._max_latency_ms[site, table.endpoint], np.inf)
         return FlowClasses(table.policy_class, bound_ms)
