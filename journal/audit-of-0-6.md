@@ -35,7 +35,7 @@ Promises 1 and 3 held in every run with a controller's fault, and 3 in the other
 Promise 2 held, except that `verify` reports the stores that the supervised audit corrupts, as it is meant to. No client saw a stale plan.
 
 `random` judges few cycles: 6 or 7 have a controller's fault (the other slices had at least 97.3%), and 7 or 8 are unknown, because power losses discard records.
-An [earlier run of 0.5.0](bug-combined-faults-lose-throughput.md) had 81.9%. It was not repeated.
+An [earlier run of 0.5.0](bugs/combined-faults-lose-throughput.md) had 81.9%. It was not repeated.
 
 ## Violations
 

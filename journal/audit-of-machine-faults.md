@@ -119,4 +119,4 @@ A model simulated this network with classes, at peak load and without shifts or 
 
 So the misses do not repeat where nodes start and compute in simulated time. That does not clear the processes. The supervised audit (215, e742c019) had only
 two cores of a busy machine, and routers took up to 22 s to get a plan. It had 8 of 23 cycles under 95%, the worst at 63%, and one link at 105.5% by `verify`,
-though no router measured over 100%. [The link](bug-unexplained-audit-reports.md) and [such cycles](bug-combined-faults-lose-throughput.md) were traced later.
+though no router measured over 100%. [The link](bugs/unexplained-audit-reports.md) and [such cycles](bugs/combined-faults-lose-throughput.md) were traced later.

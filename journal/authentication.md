@@ -17,7 +17,7 @@ every `write`, so a small channel wrapper adds the metadata. The Unix streams of
 
 The limit: a local user who listens on a stopped node's port receives tokens that are valid on that
 node. A timestamp would not help, because the node is back within seconds. Certificates remain
-the requirement beyond loopback. On loopback, tokens were later [bound to their user](bug-replayable-tokens.md).
+the requirement beyond loopback. On loopback, tokens were later [bound to their user](bugs/replayable-tokens.md).
 
 The cluster ID is separate from the key, so that it also binds TLS clusters and observers. A manifest
 of format 1 has no ID and uses its epoch, which has microsecond resolution. A store's owner is in a

@@ -47,7 +47,7 @@ pauses is averaged across them.
 - Converting one poll of 30,000 series takes 1.8 s of CPU, against 1.3 s with separate spans (one run each on a busy machine).
 - Retained samples take 16 bytes each, or 140 MB per replayer if all 30,000 series are slow and scraped twice per poll.
 - Two faults of one series within a few updates can still give a wrong rate for a while, in 0.2% of
-  [the generated runs](bug-two-counter-faults-distort-rate.md).
+  [the generated runs](bugs/two-counter-faults-distort-rate.md).
 - Traffic that often pauses has a biased mean: a pause reads as traffic at first, and as 0 after 7 missed updates.
 - A counter that stops looks like a stalled collector at first, so its traffic is counted for 7 more updates.
 - Equal values do not prove that two series are one counter, because two routers can share a load equally. They count only with `instance`.

@@ -19,4 +19,4 @@ The cost is three Gets instead of one at the start, at every tenth read, and whe
 router's rates halves or doubles. Even with steady rates, a read of `backbone` takes 184 ms of the
 controller's CPU instead of 102 (`python -m benchmarks.integration`, one run each on a shared machine).
 A router that caches keeps its forecast for the first window, also after a controller's restart,
-and a cached pair that stops keeps its estimate for at least 30 s. For longer caches, see [their entry](bug-gnmi-long-cache-reads-as-idle.md).
+and a cached pair that stops keeps its estimate for at least 30 s. For longer caches, see [their entry](bugs/gnmi-long-cache-reads-as-idle.md).

@@ -44,7 +44,7 @@ controllers' tolerance. `backbone` is well connected, so priorities cost little 
 ## `plan`
 
 `plan` calls the same `allocate_flows`, now with its limits. Its exact program takes the totals that it must carry from the same `CostLimit`, as one constraint per
-class on that class and all higher ones. [A single total](bug-plan-predicts-less-than-controllers.md) would drop `default` traffic for `bulk`.
+class on that class and all higher ones. [A single total](bugs/plan-predicts-less-than-controllers.md) would drop `default` traffic for `bulk`.
 
 - **Tried: deleting `plan`'s own solve of all classes** (`te/offline/joint_classes.py`) for the controllers' joint routing at a tight tolerance. Without the exact program,
   11 of 200 random networks were then over 0.03% below HiGHS in a class, and one by 0.6% of that class; with it none is. It stays, and only improves the controllers' result.

@@ -5,9 +5,9 @@ A model ran `benchmarks.random_networks` and traced its misses. Seeds 0 to 219 a
 ## What it found
 
 Of the first 220 networks, 8 had a cycle under 95% of central. They and the near misses showed a path cost above the value of traffic in the planner, and these bugs:
-[a stale price](bug-stale-price-delays-loan.md), [a suspension that renewed itself](bug-suspension-renews-itself.md),
-[no detour for interactive traffic](bug-interactive-excess-claims-no-detour.md), [no second detour](bug-second-detour-is-never-claimed.md),
-[a large margin](bug-lender-margin-idles-link.md) and [a volatile slice's claims](bug-volatile-slice-claims-too-little.md).
+[a stale price](bugs/stale-price-delays-loan.md), [a suspension that renewed itself](bugs/suspension-renews-itself.md),
+[no detour for interactive traffic](bugs/interactive-excess-claims-no-detour.md), [no second detour](bugs/second-detour-is-never-claimed.md),
+[a large margin](bugs/lender-margin-idles-link.md) and [a volatile slice's claims](bugs/volatile-slice-claims-too-little.md).
 
 ## What remained
 
@@ -25,8 +25,8 @@ Nine of the 300 later networks miss, so the rate of misses has hardly fallen. Ea
 
 ## Later sweeps
 
-Solving each miss with HiGHS, once inside its final shares and once with the latency bound, gave the causes: [that bound](bug-latency-bound-costs-throughput.md),
-[chains of detours](bug-chain-of-detours-is-never-claimed.md) and [the baseline's depth](bug-central-baseline-ignores-segment-depth.md).
+Solving each miss with HiGHS, once inside its final shares and once with the latency bound, gave the causes: [that bound](bugs/latency-bound-costs-throughput.md),
+[chains of detours](bugs/chain-of-detours-is-never-claimed.md) and [the baseline's depth](bugs/central-baseline-ignores-segment-depth.md).
 Both sweeps below ran on new seeds, against the corrected baseline. No link exceeded 100%.
 
 | Seeds | Commit | Mean of central | Misses |
@@ -46,14 +46,14 @@ is to drop `default` traffic for `bulk` also where the estimate is exact, althou
 
 ## Sweeps with short readings
 
-A [smaller margin](bug-lender-margin-idles-link.md) then fixed 76, 2114 and 5191, and a [faster recall](bug-periodic-burst-loses-to-flood.md) 5, 4202 and 6175.
+A [smaller margin](bugs/lender-margin-idles-link.md) then fixed 76, 2114 and 5191, and a [faster recall](bugs/periodic-burst-loses-to-flood.md) 5, 4202 and 6175.
 Each sweep ran on new seeds, and no link exceeded 100%.
 
 | Seeds | Code | Mean of central | Misses |
 | --- | --- | --- | --- |
 | 6000 to 6299 | before both fixes | | 6175 (94.9%) and 6180 (94.6%) |
 | 7000 to 7299 | a draft of the faster recall | 100.1% | none |
-| 8000 to 8299 | 4eff8c7b | 100.2% | [8205](bug-interactive-overload-counts-as-faulty.md) (90.6%), since fixed |
+| 8000 to 8299 | 4eff8c7b | 100.2% | [8205](bugs/interactive-overload-counts-as-faulty.md) (90.6%), since fixed |
 | 9000 to 9299 | 7dfbefbd | 100.2% | 9021 (91.5%) and 9230 (94.2%) |
 
 Three seeds were then expected failures:
@@ -74,11 +74,11 @@ Three seeds were then expected failures:
 ## The cost
 
 On `demo`, seed 101, the worst slice keeps 97.3% of static shares toward a flooded site, against 98.2% before. Over all its traffic it keeps 99.8%.
-Small repeated bursts [now lose to a borrower](bug-periodic-burst-loses-to-flood.md). On `backbone`, only two cycles of `heavy-drift-1.3` were run, at 98.7 and 101.3% of central, with 29 refits per router and cycle.
+Small repeated bursts [now lose to a borrower](bugs/periodic-burst-loses-to-flood.md). On `backbone`, only two cycles of `heavy-drift-1.3` were run, at 98.7 and 101.3% of central, with 29 refits per router and cycle.
 
 ## After the last three misses
 
-Seeds [9021](bug-reserve-idles-links-in-series.md), [9230](bug-class-margin-idles-link.md) and [4108](bug-guarantee-overflows-onto-full-links.md) now pass.
+Seeds [9021](bugs/reserve-idles-links-in-series.md), [9230](bugs/class-margin-idles-link.md) and [4108](bugs/guarantee-overflows-onto-full-links.md) now pass.
 With a draft of those fixes, none of 83 other networks from seed 9000 on fell by over 0.3 points of central, and no link exceeded 100%.
 Seed 9026, which loses a third of its traffic, carries 95.4% of its `interactive` traffic where it carried 96.0%, and its worst pair 2% where it had 10%.
 Limiting class margins also on arcs where higher classes compete left it 93.3%, and was undone.

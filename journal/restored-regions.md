@@ -3,7 +3,7 @@
 ## Problem
 
 A router whose disk image was restored together with those of its witnesses resumed an older plan than it had acknowledged.
-[The earlier entry](bug-restored-image-resumes-old-plan.md) called that undecidable, because the restored routers' disks equal those after a power loss.
+[The earlier entry](bugs/restored-image-resumes-old-plan.md) called that undecidable, because the restored routers' disks equal those after a power loss.
 That holds for the restored routers alone. In the failing test two other routers kept running, and both hubs learned from them that their own stores were old.
 The router had already accepted the hubs' word, and nothing withdrew it.
 

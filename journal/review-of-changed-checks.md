@@ -35,7 +35,7 @@ A model that wrote none of these changes read their diffs. It ran code only wher
 | `router/shares/test_lending.py` | Five passing assertions became expected failures, and three other marks are removed | Assertions unchanged. When run, they show that **the system regressed** by 3% for a large lender and by 8 to 9% for frequent bursts; both are known issues |
 | `ops/formats/test_exports.py` | The row with every other poll was replaced | Weaker: 0.4.0 read a file that is now refused. **Restored here** as an expected failure, with a known issue |
 | `router/test_overload.py` | A relay stops pricing within 50 s, not at once | Looser by design. It still requires the provisioned shares and no lapse, and a new test requires the opposite of the old bound. That bound is an expected failure and a known issue: the rounds that break it follow changed rates, so omitting only the periodic ones would not meet it |
-| `checking/loan_invariants.py` | The floor is 3%, not a tenth | Looser [by design](bug-share-floors-idle-a-link.md). A schedule with a tenth is an expected failure and a known issue |
+| `checking/loan_invariants.py` | The floor is 3%, not a tenth | Looser [by design](bugs/share-floors-idle-a-link.md). A schedule with a tenth is an expected failure and a known issue |
 | `experiments/promises/checks.py`, `analysis.py` | An allowance could be 0 for 1.5 s after any link advertisement | Weaker. **Narrowed here** to the arcs of sites that a link's heal can have reconnected. In two records, the exempt samples fell from 27 and 11% to 6 and 3%. The first now has 4 reports in 38,130 polls, all within 5 s of many link changes. They may be cuts that no poll saw, and were not traced |
 | `test_combined_faults.py` | The 40 s after a heal became 20 s | Stricter. The row with overloaded routers now passes too |
 | `ops/formats/test_poll_times.py` | Three expected failures and a warning became refusals with options | As exact. A refusal is less than the default reading that they demanded, so it is a known issue |
@@ -62,7 +62,7 @@ A model that wrote none of these changes read their diffs. It ran code only wher
 | `controller/test_step_reports.py` | A brief step's report is withdrawn | As exact. The withdrawal is a second message within 10 s, without rates |
 | `ops/inspection/test_view_agreement.py` | Waits for every router's plan | Same assertions |
 | `test_random_networks.py`, the seeds | All marks are removed, and two seeds are new | Stricter |
-| `router/shares/test_lending.py`, bursts of 1 s | A passing row became an expected failure | Assertion unchanged. **The system regressed** by 4% with the withdrawal of brief steps. That was [fixed](bug-short-burst-keeps-planned-limit.md), and the row passes again |
+| `router/shares/test_lending.py`, bursts of 1 s | A passing row became an expected failure | Assertion unchanged. **The system regressed** by 4% with the withdrawal of brief steps. That was [fixed](bugs/short-burst-keeps-planned-limit.md), and the row passes again |
 
 ## The remaining changes since 0.4.0
 
@@ -105,5 +105,5 @@ Another model, which wrote none of them, read these.
 | `cases/operations/rolling_upgrade.py` | The new version runs `shares static` | As the upgrade guide says |
 | The cases `clock-errors-overload-link-at-fallback` and `drain-misjudges-stopped-frozen-router` | The first also counts admitted traffic. The second loses a variant that never showed the bug | Stricter, and as strict |
 | `router/test_audit_reports.py` | Imports | Same assertions |
-| `router/shares/test_lending.py`, an overestimated `interactive` lender of 40 Gbps | A new row passed, and then became an expected failure | Assertion unchanged. That part of its fix [caused a worse bug](bug-flood-takes-interactive-margin.md) and was undone; it is a known issue |
+| `router/shares/test_lending.py`, an overestimated `interactive` lender of 40 Gbps | A new row passed, and then became an expected failure | Assertion unchanged. That part of its fix [caused a worse bug](bugs/flood-takes-interactive-margin.md) and was undone; it is a known issue |
 | `te/offline/test_plan_against_highs.py`, the cost of a floor | A new row passed, and then became an expected failure | Assertion unchanged. That part of its fix broke an older test and was undone; it is a known issue |

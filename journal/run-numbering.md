@@ -4,7 +4,7 @@
 
 Logs name links and arcs by index. Going back from a migration frees the indexes that it appended, and the next `circuit add` assigns them to other links.
 After that, `verify`, `report`, `events`, the past views of `status` and the web page all exited with 2, for every cycle of the cluster.
-[An earlier fix](bug-cancelled-prepare-disables-history.md) omitted a deployment that was only prepared, which is not possible for one that carried traffic.
+[An earlier fix](bugs/cancelled-prepare-disables-history.md) omitted a deployment that was only prepared, which is not possible for one that carried traffic.
 
 ## Options
 

@@ -1,4 +1,4 @@
-"""The causes of missed cycles in journal/bug-combined-faults-lose-throughput.md, on a ring."""
+"""The causes of missed cycles in journal/bugs/combined-faults-lose-throughput.md, on a ring."""
 
 from functools import partial
 from statistics import fmean

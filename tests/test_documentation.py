@@ -46,7 +46,7 @@ def find_broken_links(page):
     ]
 
 
-@pytest.mark.parametrize("pattern", ["*.md", "docs/**/*.md", "journal/*.md"])
+@pytest.mark.parametrize("pattern", ["*.md", "docs/**/*.md", "journal/**/*.md"])
 def test_relative_links_resolve(pattern):
     pages = list(REPOSITORY.glob(pattern))
     assert pages

@@ -2,7 +2,7 @@
 
 A counter read shows a step up to 20 s late, and meanwhile one router drops traffic beside another's
 unused allowance. The only inputs are noisy, lossy readings, so a report reveals nothing of the
-exact meter. See journal/bug-swap-inside-slice-loses-throughput.md.
+exact meter. See journal/bugs/swap-inside-slice-loses-throughput.md.
 """
 
 import math

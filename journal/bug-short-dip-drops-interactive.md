@@ -1,8 +1,0 @@
-# Interactive traffic was dropped after a short dip
-
-Found by a model that tested the running cluster and its commands.
-
-- **Symptom:** After a dip of 2 s beside `bulk` of another router of its slice, most `interactive` traffic was dropped for 1.2 s. Release 0.4.0 had no such gap.
-- **Cause:** By reading, the controller planned for a reported fall of metered traffic at once, and gave the allowance to `bulk`.
-- **Fix:** Reports of metered traffic were [replaced](bug-swap-inside-slice-loses-throughput.md) by reports of large steps in the noisy readings.
-- **Test:** `test_an_interactive_pair_loses_nothing_after_a_brief_dip` in `tests/controller/test_demand_changes.py` checks a dip that those still report. The original trigger is the case `core/short-dip-drops-interactive`.

@@ -1,0 +1,493 @@
+# Bugs
+
+- [An added address bypassed the loopback guard](added-address-bypasses-loopback-guard.md)
+- [A new circuit ID swapped two members of a bundle](added-id-swaps-bundle-members.md)
+- [An added router did not start on its own machine](added-router-never-starts.md)
+- [An added router had no grants until `finish`](added-router-refuses-grants.md)
+- [An added site made a harmless recabling fail its check](added-site-refuses-harmless-recabling.md)
+- [A slice with an added site lent nothing](added-site-stops-lending.md)
+- [A bundle between two added sites used one member](added-sites-use-one-bundle-member.md)
+- [Adding a site crashed a relay](adding-a-site-crashes-relay.md)
+- [Adjacent switched-off sites kept their BGP policies](adjacent-offline-sites-keep-bgp-policies.md)
+- [Routers that resumed together showed a false overload](adjacent-pauses-false-overload.md)
+- [An adopted node's pause started late](adopted-pause-starts-late.md)
+- [Two pollers that took turns doubled the traffic](alternating-pollers-double-traffic.md)
+- [Ambiguous traffic files were read wrongly](ambiguous-traffic-files.md)
+- [Announcer stops after lost connection](announcer-stops-after-lost-connection.md)
+- [Api accepts invalid input](api-accepts-invalid-input.md)
+- [Traffic that left a router with blank rates counted twice](blank-router-counts-moved-traffic-twice.md)
+- [Blank row hides falling traffic](blank-row-hides-falling-traffic.md)
+- [A controller that blocked its own event loop counted as paused](blocked-controller-counts-as-paused.md)
+- [Bulk displaced default on a long path](bulk-displaces-default-on-long-path.md)
+- [Bulk was served before default](bulk-served-before-default.md)
+- [A returning burst found its allowance given to idle routers](burst-finds-allowance-given-away.md)
+- [A bursty series delays its pair](bursty-series-delays-its-pair.md)
+- [A busy machine's controller was shown as cut off](busy-machine-shows-controller-cut-off.md)
+- [A pause during timer work left no record](busy-router-pause-missing-from-logs.md)
+- [Bytes read as bits](bytes-read-as-bits.md)
+- [A driver's cached counters delayed plans for minutes](cached-driver-counters-delay-plans.md)
+- [A device's own cache biased the estimate](device-cache-biases-estimate.md)
+- [A ramp was not measured behind a driver's cache](cached-counters-miss-a-ramp.md)
+- [A cancelled deployment counted as going back](cancelled-deployment-counts-as-return.md)
+- [A plan without allowance arrived after a migration was cancelled](cancelled-migration-leaves-no-allowance.md)
+- [A cancelled migration made the logs unreadable](cancelled-prepare-disables-history.md)
+- [The central baseline ignored traffic classes](central-baseline-ignores-classes.md)
+- [The central baseline used paths that no router can encode](central-baseline-ignores-segment-depth.md)
+- [A chain of detours was never claimed, or only after minutes](chain-of-detours-is-never-claimed.md)
+- [A `chown`, or a missing count file, excused a lost write](chown-excuses-lost-write.md)
+- [An upgraded router lacked a migration's share files](circuit-change-during-upgrade-stops-routers.md)
+- [A circuit command reversed an open migration](circuit-command-reverts-migration.md)
+- [A class's margin and an idle slice's floor added up](class-margin-and-floor-idle-link.md)
+- [The margin of a higher class idled a full link](class-margin-idles-link.md)
+- [The margins of a borrower and a lender idle a link](interactive-borrower-and-lender-idle-link.md)
+- [A flood took the margin of interactive traffic](flood-takes-interactive-margin.md)
+- [A network with classes carried under 95%](classes-carry-under-95-percent.md)
+- [Two clock errors of 1.8 s overloaded a link at a fallback](clock-errors-overload-link-at-fallback.md)
+- [`simulate` hung once its standard error was closed](closed-stderr-hangs-simulate.md)
+- [A cluster without replayers cannot be configured](cluster-without-replayers.md)
+- [Cycles under combined faults carry under 95% of central](combined-faults-lose-throughput.md)
+- [`commit` took an expired lease as a new plan](commit-succeeds-after-lease.md)
+- [`commit` did not wait for the last slice's plans](commit-succeeds-without-plans.md)
+- [`web --compare` called runs with different settings comparable](compare-misses-different-inputs.md)
+- [Concatenated segments hid a deletion](concatenated-log-hides-deletion.md)
+- [Concurrent drains exceeded the limit of loss](concurrent-drains-exceed-limit.md)
+- [A controller that started on a fast clock stayed down](controller-boot-clock-false-outage.md)
+- [A controller kept a failed command while its only router was down](controller-keeps-record-of-dead-router.md)
+- [Controllers left a long link idle](controller-leaves-long-link-idle.md)
+- [A controller's outage hid a freeze from a drain](controller-outage-hides-freeze.md)
+- [A controller's pause outlasted its supervisor](controller-pause-never-ends.md)
+- [A controller's restart and its following of a migration were confused](controller-restart-confused-with-migration.md)
+- [A copy of the logs could show a running cluster as stopped](copied-logs-hide-running-nodes.md)
+- [A node that was down kept a mistyped address](corrected-address-misses-stopped-node.md)
+- [No router admitted traffic after all clocks were set back](corrected-clocks-stop-all-routers.md)
+- [A corrected address was ignored](corrected-inventory-ignored.md)
+- [A store's corrupt format number stopped its node](corrupt-format-number-stops-node.md)
+- [A corrupt store refused every write](corrupt-store-never-writable.md)
+- [A router that could not start counted as up](crash-loop-shown-as-up.md)
+- [A crashed cluster was shown as stopped and healthy](crashed-cluster-shown-healthy.md)
+- [`status` named a cut-off leader beside its successor](cut-off-leader-still-reported.md)
+- [A cut-off leader's metric said that it led](cut-off-leaders-metric.md)
+- [A cut-off standby kept a slice frozen in `status`](cut-off-standby-shows-ended-freeze.md)
+- [`verify` skipped every cycle between two log gaps](cycles-between-gaps-unchecked.md)
+- [A node with a damaged deployment file exited at every start](damaged-deployment-file-never-repaired.md)
+- [A damaged file of the first deployment stopped its node for good](damaged-first-deployment-stops-node.md)
+- [A dead leader stayed leader in past states](dead-leader-shown-as-leader.md)
+- [The declared minimum of numba failed](declared-minimum-numba-fails.md)
+- [A delayed plan stopped a router that had fallen back](delayed-plan-stops-safe-router.md)
+- [Deleting the write markers of a running router failed all of its writes](deleted-marker-blocks-all-writes.md)
+- [Deployment id depends on cpu](deployment-id-depends-on-cpu.md)
+- [Digit groups read as decimals](digit-groups-read-as-decimals.md)
+- [Disconnected halves never lent](disconnected-halves-never-lend.md)
+- [A link that was down and drained was listed only as down](down-link-hides-drain.md)
+- [A drain beside a frozen slice lost more than it predicted](drain-beside-frozen-slice-exceeds-limit.md)
+- [A drain beside a prepared migration cut a site off](drain-beside-prepared-migration-cuts-site.md)
+- [`drain` crashed during a migration that adds a bundle](drain-crashes-during-migration.md)
+- [A drain left a pair only a path above the segment depth](drain-ignores-segment-depth.md)
+- [A drain ignored the traffic of a router that it could not reach](drain-ignores-unreachable-routers-traffic.md)
+- [The links of a drained site were never lent](drain-loses-traffic-beside-idle-link.md)
+- [A drain passed to another circuit](drain-passes-to-another-circuit.md)
+- [An undrain's delayed plan undid a confirmed drain](drain-returns-before-undrain-plan.md)
+- [`drain` skipped a drained site that still sent traffic](drain-skips-live-drained-site.md)
+- [A partly drained bundle at 98% was shown at 49%](drained-capacity-in-utilization.md)
+- [Drains that reached no common router did not see each other](drains-without-a-common-router.md)
+- [A drifting poller inflated the peak](drifting-polls-inflate-peak.md)
+- [A cluster with drivers was judged on the scenario's traffic](driver-cluster-verified-on-scenario-traffic.md)
+- [One error of a driver stopped a router's writes for good](driver-error-stops-plan-writes.md)
+- [A driver's repair of 0.4 s counted as an overload](driver-first-second-counts-as-overload.md)
+- [Short link failures were missing from the history](driver-link-failure-missing-from-history.md)
+- [Throughput was judged on a driver's mean traffic](driver-mean-traffic-wrong-verdict.md)
+- [`verify` exempted two seconds of a driver's overload](driver-overload-exempt-for-two-seconds.md)
+- [A driver's policer drops were not exported](driver-policer-drops-not-exported.md)
+- [`status` showed no delivered traffic with drivers](driver-status-shows-no-delivery.md)
+- [`--dry-run` missed a refusal](dry-run-misses-refusal.md)
+- [Duplex rows read as directions](duplex-rows-read-as-directions.md)
+- [`shares dynamic` accepted a partly upgraded cluster](dynamic-shares-during-upgrade.md)
+- [An earlier `circuit` command overtook a later one](earlier-circuit-command-overtakes.md)
+- [An earlier command reversed a later one](earlier-command-reverses-later-one.md)
+- [A controller's log that was copied early shows a kill](early-copy-shows-controller-kill.md)
+- [Two wrong clocks at a staggered first start split the network](early-wrong-clocks-split-network.md)
+- [Concatenated, commented and rewritten exports are misread](edited-exports-are-misread.md)
+- [An empty disk and an early clock looked like a first start](empty-disk-with-early-clock-admits.md)
+- [A restored store brought an ended drain back into the logs](ended-drain-returns-in-logs.md)
+- [Ended drains slowed every command](ended-drains-slow-every-command.md)
+- [Equal readings stopped the price rounds](equal-readings-stop-pricing.md)
+- [Estimates lagged behind a gradual shift](estimate-lags-gradual-shift.md)
+- [A partition into halves ended all loans](even-partition-stops-loans.md)
+- [A drain did not count the loss of an expired frozen plan](expired-frozen-plan-is-unchecked.md)
+- [One router's wrong clock shifts its controller's](one-wrong-router-shifts-controller-clock.md)
+- [A drain ignores a frozen plan after two faults](drain-misses-frozen-plan-after-two-faults.md)
+- [One short outage fires the critical alert on interactive drops](short-outage-fires-interactive-alert.md)
+- [A retired site keeps the shares static for good](retired-site-blocks-dynamic-shares.md)
+- [`provision --from` changed a capacity without a message](provision-resizes-circuit-silently.md)
+- [A killed command's proposal hides the loss of a freeze](excessive-proposal-hides-freeze-loss.md)
+- [A failback counts traffic twice](failback-counts-traffic-twice.md)
+- [A repeated drain that failed let a returning router use the link](failed-drain-cancels-enforcement.md)
+- [A failed `fsync` replaced the acknowledged plan](failed-fsync-causes-quarantine.md)
+- [A disk that failed each fsync stopped a router's start](failing-fsync-stops-start.md)
+- [A failover to a counter with a slower collector read as idle](failover-to-slow-collector-reads-as-idle.md)
+- [A member's failure overloaded its bundle behind a paused router](failure-behind-paused-router.md)
+- [The failure of a 1 Mbps link was charged 7,007 Gb and 271 s](failure-charged-with-traffic-changes.md)
+- [The fall of a fully served pair caused no replan](fall-causes-no-replan.md)
+- [A clock step or a restore removed the fallback's deadline](fallback-check-has-no-deadline.md)
+- [A router that started on a fast clock kept later traffic and link signals](fast-clock-applies-conditions-early.md)
+- [One fast clock reordered later commands](fast-clock-reorders-later-commands.md)
+- [A fault or a freeze hid the loss of a drain](fault-hides-loss-of-drain.md)
+- [A faulty controller hurt another slice during a migration](faulty-controller-hurts-other-slice-in-migration.md)
+- [`finish` did not wait for an added router](finish-omits-added-router.md)
+- [A floor's lease outlasted the bound of a share outage](floor-lease-outlasts-outage.md)
+- [A router started with another node's certificate](foreign-certificate-is-accepted.md)
+- [One fence stopped another slice](foreign-generation-stops-other-slice.md)
+- [One controller's Gets stopped another slice's telemetry](foreign-gets-stop-gnmi-reads.md)
+- [A forgotten generation stopped healthy routers](forgotten-generation-stops-routers.md)
+- [The fork server's exit counted as every node's](fork-server-exit-invents-restarts.md)
+- [Any freeze blocked the return from a migration](freeze-blocks-cancelling-a-migration.md)
+- [The freeze check skipped the first plan after every restart](freeze-check-skips-restarts.md)
+- [`freeze` was confirmed although the controller went on planning](freeze-confirmed-behind-partition.md)
+- [A freeze during a commit cut off a site](freeze-during-commit-cuts-off-site.md)
+- [A freeze failed beside a site that was switched off](freeze-fails-beside-switched-off-site.md)
+- [A freeze inside a paused commit passed both checks](freeze-inside-paused-commit.md)
+- [A frozen controller renewed an expired plan over a drained link](freeze-revives-plan-over-drained-link.md)
+- [A frozen slice's BGP policies crossed a drained link](frozen-drain-keeps-bgp-policies.md)
+- [A frozen router's candidate paths changed when its controller restarted](frozen-interim-paths-change.md)
+- [A frozen plan could not be renewed under a lower segment depth](frozen-plan-exceeds-new-depth.md)
+- [A revoked router of a frozen slice got other paths](frozen-router-gets-other-paths.md)
+- [A frozen router got paths over retired circuits](frozen-router-gets-retired-paths.md)
+- [A frozen router returned to paths over a drained link](frozen-router-returns-to-drained-link.md)
+- [A frozen slice renewed empty or reduced allowances](frozen-slice-keeps-reduced-allowances.md)
+- [A frozen slice stayed on its safe plans](frozen-slice-never-planned-again.md)
+- [A frozen slice sent nothing to a site that had returned](frozen-slice-omits-returned-site.md)
+- [A full disk and a stopped router left a slice without plans](full-disk-loses-vote.md)
+- [An idle router that gets no plans keeps a link idle](full-disk-on-idle-router-idles-link.md)
+- [A router with a full disk kept ever more share reserved](full-disk-router-leaks-reservations.md)
+- [A node exited if it could not open its store for writing](full-disk-without-store-exits.md)
+- [A controller's full disk blocked every migration](full-standby-disk-blocks-migration.md)
+- [A future-dated read halved an estimate for minutes](future-dated-read-corrupts-estimate.md)
+- [A counter for an added site voids a gNMI response](gnmi-added-site-voids-response.md)
+- [Cached gNMI counters had wrong rates after a controller's start](gnmi-cache-after-controller-start.md)
+- [With gNMI, an idle router keeps its forecast](gnmi-idle-router-keeps-forecast.md)
+- [A gNMI cache of over 30 s reads as idle](gnmi-long-cache-reads-as-idle.md)
+- [A gNMI outage renews leases](gnmi-outage-renews-leases.md)
+- [gNMI refuses an advertised model](gnmi-refuses-advertised-model.md)
+- [A starting controller planned an idle pair at its forecast](gnmi-restart-plans-idle-pair.md)
+- [With gNMI, a stopped pair keeps its capacity](gnmi-stopped-pair-keeps-capacity.md)
+- [Going back ignored the limit on loss](going-back-skips-loss-limit.md)
+- [Edges of undirected graphs lost their direction](graph-edges-lose-direction.md)
+- [A group of routers that starts with one clock error uses it](group-starts-with-wrong-clock.md)
+- [A guaranteed pair overflowed onto a route with two full links](guarantee-overflows-onto-full-links.md)
+- [A heal stopped the routers on both sides of a cut](heal-revokes-both-sides.md)
+- [A healthy relay counted as late](healthy-relay-counts-as-late.md)
+- [A running router stopped counting its traffic](healthy-router-stops-counting.md)
+- [A held pair is planned as idle](held-pair-is-planned-as-idle.md)
+- [The history omitted one-way cuts, late nodes and delays at a start](history-omits-cuts-and-late-nodes.md)
+- [A host name bound only loopback](host-name-binds-only-loopback.md)
+- [A controller was shown as cut off while its routers were down](idle-controller-shown-as-cut-off.md)
+- [Idle routers kept 5 to 10% of a full link each](idle-routers-keep-allowances.md)
+- [`import` omitted a live circuit, and a router's rows](import-omits-live-rows.md)
+- [Import utilization samples one cycle](import-utilization-samples-one-cycle.md)
+- [Import vary drops classes](import-vary-drops-classes.md)
+- [Inserting a site cut off its neighbour](inserted-site-cuts-off-neighbour.md)
+- [A router erased an intact store](intact-store-is-erased.md)
+- [Interactive traffic above a link's capacity stopped its loans](interactive-at-capacity-stops-loans.md)
+- [Constant interactive traffic was dropped beside its own slice's bulk](interactive-dropped-beside-own-bulk.md)
+- [Interactive traffic claimed no detour for its excess](interactive-excess-claims-no-detour.md)
+- [Interactive headroom idled a link](interactive-headroom-idles-link.md)
+- [A slice with far too much interactive traffic counted as faulty](interactive-overload-counts-as-faulty.md)
+- [Interactive traffic took a link that another class needed](interactive-takes-needed-link.md)
+- [An interim plan sent interactive traffic on a path of 80 ms](interim-plan-ignores-latency-bound.md)
+- [An interim plan had the lease of the next cycle](interim-plan-of-next-cycle.md)
+- [An invalid write marker decided the durability verdict](invalid-marker-excuses-lost-plan.md)
+- [A node was restarted before its predecessor had released the lock](killed-node-still-holds-its-lock.md)
+- [Repeating a killed `prepare` left its proposals set](killed-prepare-keeps-proposals.md)
+- [The last slice could not borrow](last-slice-cannot-borrow.md)
+- [One late grant stopped all loans for 18 to 26 s](late-grant-stops-loans.md)
+- [A short pause during a start set a router's clock back](late-response-sets-clock-back.md)
+- [A router counted as up before its first start](late-router-shown-as-up.md)
+- [Late updates hid a new counter](late-updates-hide-new-counter.md)
+- [Latency bound after a member's failure](latency-bound-after-member-failure.md)
+- [The latency bound cost up to 17% of central](latency-bound-costs-throughput.md)
+- [One empty router renewed every lease without telemetry](leases-renewed-without-telemetry.md)
+- [A leftover lineage file blocked a rerun](leftover-lineage-blocks-rerun.md)
+- [A large lender's margin idled 7% of a link](lender-margin-idles-link.md)
+- [A lender trusted prices that a late relay had not agreed to](lender-trusts-prices-of-late-relay.md)
+- [A lender without short readings lost its bursts](lender-without-short-readings-loses-bursts.md)
+- [A slice lent its share for a detour that it may not use](lends-for-a-detour-above-the-depth.md)
+- [A link between two dead routers was shown as up](link-between-dead-routers-up.md)
+- [A live `status` omitted the traffic of a router that was down](live-status-omits-down-router.md)
+- [A loan was never returned](loan-is-never-returned.md)
+- [The logs ended five cycles after half of the nodes did](logs-cut-when-half-is-down.md)
+- [Three tests of access failed now and then](lone-router-test-races-with-cycle-0.md)
+- [Loans lapsed between the readings of a long cycle](long-cycles-lapse-loans.md)
+- [A long host name stopped the routers](long-host-name-stops-routers.md)
+- [A long pair kept other slices off several links](long-pair-blocks-other-slices.md)
+- [A migration to a lower depth predicted a frozen plan with its long paths](lower-depth-ignores-frozen-paths.md)
+- [Lowest peak misses small link](lowest-peak-misses-small-link.md)
+- [Megabytes read as bytes](megabytes-read-as-bytes.md)
+- [The central baseline carried the traffic of stopped routers](merged-states-raise-baseline.md)
+- [`chown`, `chmod` or a hard link cost a router its plan](metadata-change-discards-plan.md)
+- [A migration could escape the check of its loss](migration-escapes-loss-check.md)
+- [A migration reversed later changes of circuits](migration-replaces-added-circuit.md)
+- [A migration to a deployment without classes predicted a loss](migration-without-classes-predicts-loss.md)
+- [A minority stayed on the floor for 14 s beside single stopped routers](minority-waits-for-single-router.md)
+- [Missed scrapes delayed a pair's rate by 27 scrapes](missed-scrapes-delay-a-fall.md)
+- [A router committed beside a slice that was not prepared](missed-step-of-another-slice.md)
+- [One load of NaN hid every measured overload](missing-link-load-hides-overload.md)
+- [One missing link reading hid a router](missing-reading-hides-router.md)
+- [One missing reading silenced the policer alert for good](missing-reading-silences-policer-alert.md)
+- [A missing and an unresponsive router left the others no share](missing-report-leaves-no-share.md)
+- [Routers got over 60 plans in a cycle](more-than-60-plans-per-cycle.md)
+- [A store that was moved back resumed an old plan](moved-back-store-resumes-old-plan.md)
+- [A moved circuit made the logs unreadable](moved-circuit-disables-history.md)
+- [A surviving node with a moved data directory kept running](moved-data-directory-leaves-node-running.md)
+- [A moved node that had outlived its supervisor kept running](moved-orphan-keeps-running.md)
+- [One router was added to itself](named-router-is-added-to-itself.md)
+- [A rarely active router replaced another](second-router-is-read-as-retry.md)
+- [An added circuit could not be drained before the last commit](new-circuit-cannot-be-drained.md)
+- [A new cluster took the commands of an old one](new-cluster-inherits-old-commands.md)
+- [A new cluster ran the old cluster's deployment](new-cluster-runs-old-clusters-deployment.md)
+- [A frozen controller reported "not frozen" just after a start](new-controller-reports-no-freeze.md)
+- [A new gNMI cache reads as repeated stops](new-gnmi-cache-reads-as-stop.md)
+- [A shift of 11% lost 5.7% and caused no replan](no-replan-below-12-percent.md)
+- [No standby took over during a telemetry outage](no-takeover-without-telemetry.md)
+- [A node's crash was not logged as JSON](node-crash-is-not-logged-as-json.md)
+- [An unreachable router's old plan got a newer LOCAL_PREF](old-plan-gets-new-local-pref.md)
+- [Two short restarts appeared as one outage of 329 cycles](old-restart-spans-retained-logs.md)
+- [One flipped bit raised an estimate fivefold](one-bad-read-corrupts-estimate.md)
+- [One burst stopped a slice's loans](one-burst-stops-loans.md)
+- [One caller could hold all calls of a router](one-caller-exhausts-calls.md)
+- [One down row doubles every link](one-down-row-doubles-every-link.md)
+- [One faulty request locked every later controller out](one-fence-locks-out-controllers.md)
+- [One node that could not start blocked its machine](one-node-blocks-machine-start.md)
+- [One refusing router blocked every command](one-refusing-router-blocks-commands.md)
+- [A router could lower the baseline by keeping a link down](one-sided-timeout-lowers-baseline.md)
+- [A clock error of 1.8 s at a first start stopped loans](one-wrong-clock-stops-loans.md)
+- [An open migration stopped the loans of links whose shares it changes](open-migration-stops-loans.md)
+- [An overloaded slice with classes carried 87 to 95% of the maximum](overloaded-classes-lose-throughput.md)
+- [A flood of one small site stopped rerouting everywhere](overloaded-stub-stops-rerouting.md)
+- [A plan with millions of paths stalled a router](oversized-plan-stalls-router.md)
+- [A plan with millions of paths stopped transit traffic](oversized-plan-stops-transit.md)
+- [The page kept replaced certificates](page-keeps-replaced-certificates.md)
+- [`commit --slice` was checked as the whole migration](partial-commit-is-unchecked.md)
+- [No check covered the end of only some faults](partial-recovery-is-unchecked.md)
+- [Past states used the old capacity during a migration](past-capacity-in-open-migration.md)
+- [Past states had no leader after a cut-off leader returned](past-state-loses-returning-leader.md)
+- [Past states lacked a leader after a contested election, and a controller beside cut-off routers](past-state-misjudges-controllers.md)
+- [The limit of 16 paths lost throughput](path-limit-loses-throughput.md)
+- [A pause that no neighbour could see was ignored](pause-behind-paused-routers-unlogged.md)
+- [A pause during a drain failed the fallback check](pause-during-drain-fails-fallback.md)
+- [A paused borrower used a revoked loan across a heal](paused-borrower-outlasts-heal-delay.md)
+- [A node that was paused at its start outlived `run`](paused-node-outlives-run.md)
+- [A paused router counts traffic](paused-router-counts-traffic.md)
+- [The bins of periodic traffic were summed](periodic-bins-are-summed.md)
+- [A periodic burst loses to another slice's overload (open)](periodic-burst-loses-to-flood.md)
+- [Plan below bound under overload](plan-below-bound-under-overload.md)
+- [Plan leaves long backup link idle](plan-leaves-long-backup-link-idle.md)
+- [`plan` predicted less traffic than controllers carry](plan-predicts-less-than-controllers.md)
+- [`plan` selected its matrix by traffic that uses no link](plan-selects-matrix-by-self-demand.md)
+- [Plan with classes drops traffic that fits](plan-with-classes-drops-traffic-that-fits.md)
+- [A slow disk delayed the leader's heartbeats](polls-wait-for-writes.md)
+- [A power loss after a copy of the cluster's directory kept its routers from restarting](power-loss-after-copy.md)
+- [A power loss emptied the inventory](power-loss-empties-inventory.md)
+- [A backup from before an upgrade resumed an old plan](pre-upgrade-backup-resumes-old-plan.md)
+- [`prepare` skipped its check after a `circuit add`](prepare-skips-loss-check.md)
+- [The check of a migration omitted the shares of a prepared slice](prepared-shares-are-unchecked.md)
+- [`events` listed an outage of a site that was only prepared](prepared-site-shown-as-down.md)
+- [Protecting long pairs lost a tenth of the throughput](protected-fraction-loses-throughput.md)
+- [`provision --from` moved circuit IDs to other links](provision-from-mismatches-circuits.md)
+- [`provision --from` reset the segment depth](provision-from-resets-segment-depth.md)
+- [Provision imports the working directory](provision-imports-working-directory.md)
+- [`provision --from` restored a circuit without a message](provision-restores-circuit-silently.md)
+- [One caller's unread requests locked out another slice's controller](queued-calls-lock-out-controller.md)
+- [A log that lost events was marked complete](queued-events-lost-without-gap.md)
+- [One failed read discarded an intact store](read-error-discards-store.md)
+- [A read error counted as a configuration error](read-error-exits-as-configuration-error.md)
+- [A negative or NaN offset raised an internal error](read-offset-not-a-number.md)
+- [A read-only disk stopped a node's start](read-only-disk-stops-start.md)
+- [A circuit that was added again lost its drain](readded-circuit-loses-its-drain.md)
+- [A router that was added to another slice refused its controller](readded-router-refuses-its-controller.md)
+- [Reading noise recalled all loans](reading-noise-recalls-all-loans.md)
+- [Link readings differed from the replay in cycles with faults](readings-differ-from-replay.md)
+- [A rebooted router admitted nothing beside two silent neighbours](reboot-beside-silent-neighbours.md)
+- [A site whose bundles were all replaced never returned](recabled-site-never-returns.md)
+- [Sites with only inbound links kept a slice from electing a leader](receive-only-site-prevents-leader.md)
+- [`verify --reference` failed runs of processes that had no bug](reference-fails-every-process-run.md)
+- [`verify --reference` held for processes whose other slices lost traffic](reference-hides-lost-traffic.md)
+- [A refitted allowance crashed a controller](refitted-allowance-crashes-controller.md)
+- [A refused migration made the logs unreadable](refused-prepare-disables-history.md)
+- [A router that restarted without its driver kept that driver's traffic](removed-driver-keeps-its-traffic.md)
+- [A removed series returns](removed-series-returns.md)
+- [Going back left a removed site's policies in GoBGP](removed-site-keeps-bgp-policies.md)
+- [`prepare` could not repair mirrors that lacked an address](repair-omits-added-address.md)
+- [A repeated `shares dynamic` ended all loans for 4 to 6 s](repeated-dynamic-command-ends-loans.md)
+- [A repeated `freeze` ended a slice's loans](repeated-freeze-ends-loans.md)
+- [A repeated `freeze` reset the plan's age in a live `status`](repeated-freeze-resets-plan-age.md)
+- [A repeated `shares static` put a restarted router back on the floor](repeated-static-command-restores-floor.md)
+- [A replaced machine's missing log caused violations](replaced-machine-false-violations.md)
+- [A local user could replay captured tokens](replayable-tokens.md)
+- [Replayed shares diverged from those of whole routers](replayed-shares-diverge.md)
+- [A replayer kept the wrong clock of its start](replayer-keeps-wrong-clock.md)
+- [The history had traffic and failures that no router received](replayer-outage-invents-traffic.md)
+- [A replayer's restart recomputed the cluster's whole age](replayer-restart-replays-whole-history.md)
+- [Replicas without a replica label count twice](replicas-without-label-count-twice.md)
+- [`report` held the traffic of all cycles in memory](report-memory-grows-per-cycle.md)
+- [Parallel oversized requests stopped another slice](request-flood-stops-other-slice.md)
+- [A rerun deleted the user's files](rerun-deletes-user-files.md)
+- [A rerun overwrote an edited scenario in a run of 0.4.0](rerun-overwrites-edited-scenario-of-release-4.md)
+- [A reserve for bursts idled links that another slice needed](reserve-idles-links-in-series.md)
+- [In short cycles, a slow rollout counted as a missed cycle](slow-rollout-counts-as-missed-cycle.md)
+- [An unrelated overload made a slice lend its reserve](unrelated-overload-lends-reserve.md)
+- [Replicas counted twice after a reset](reset-counts-replicas-twice.md)
+- [A reset of a slow counter idles its pair](reset-of-slow-counter-idles-pair.md)
+- [A resize and a concurrent drain lost 30%](resize-beside-drain-unchecked.md)
+- [The resize of a failed link was not checked for its heal](resize-of-failed-link-is-unchecked.md)
+- [Traffic above a circuit's old capacity is omitted](resized-circuit-traffic-omitted.md)
+- [A restart ended the loans of a frozen slice](restart-ends-loans-of-frozen-slice.md)
+- [A restarted router was exempt for as long as its links stayed down](restart-exemption-has-no-limit.md)
+- [A restarted controller planned for the last cycle's traffic](restart-plans-for-past-traffic.md)
+- [Rate limits were counted on links that their traffic could not reach](restart-races-with-revocation.md)
+- [A restart repeated a quarantine that had ended](restart-repeats-ended-quarantine.md)
+- [A failed member with unequal directions was advertised as up](restart-revives-asymmetric-member.md)
+- [A failed member was advertised as up after both of its routers restarted](restart-revives-failed-member.md)
+- [A lost reading after a restart stopped a slice's loans](restart-with-lost-reading-stops-loans.md)
+- [Restart with standby withdraws policies](restart-with-standby-withdraws-policies.md)
+- [A restarted owner polices borrowed traffic (open)](restarted-owner-polices-loans.md)
+- [The check of a drain believed a restarted router's zero traffic](restarted-router-hides-its-traffic.md)
+- [A restore left routers on two deployments](restore-splits-cluster-between-deployments.md)
+- [An operator's directory from before a migration could not drain](restored-directory-cannot-drain.md)
+- [A migration from a restored directory reversed a retirement](restored-directory-reverses-retirement.md)
+- [A restored disk image resumed an old plan](restored-image-resumes-old-plan.md)
+- [A controller with a restored inventory exited at every start](restored-inventory-lacks-added-site.md)
+- [A resume accepts a partial result](resume-accepts-partial-result.md)
+- [A resume counts its start as loss](resume-counts-startup-as-loss.md)
+- [Deleted log segments took a driver, a fallback and a takeover with them](retention-forgets-driver.md)
+- [`circuit retire` cut off a drained site while its router restarted](retire-cuts-off-restarting-site.md)
+- [A retirement cut off a small site of a frozen slice](retire-cuts-off-site-beside-frozen-slice.md)
+- [A retirement loses more than it predicts](retire-loses-more-than-predicted.md)
+- [A retirement read as 250% on an emulated link](retire-reports-false-overload.md)
+- [Retired circuits kept a rebooted router in quarantine](retired-circuits-quarantine-rebooted-router.md)
+- [A retired member kept a cut-off router from being revoked](retired-member-blocks-revocation.md)
+- [A second attempt at a migration reversed a retirement](retried-migration-reverses-retirement.md)
+- [A recovering replica made its pair idle](returning-replica-zeroes-pair.md)
+- [A router that a drain had skipped returned to the link](returning-site-uses-drained-link.md)
+- [A revocation on a cut that was younger than one flooding time](revocation-during-a-heal.md)
+- [A revocation waited 14 s for a region that was cut off](revocation-waits-for-cut-region.md)
+- [A router that was revoked without telemetry stayed empty](revoked-during-telemetry-outage.md)
+- [A revoked router and a member used the same allowance after a heal](revoked-router-shares-link-after-heal.md)
+- [A revoked router was on its plan in past states](revoked-router-shown-on-its-plan.md)
+- [A revoked router admits nothing while no controller runs](revoked-router-waits-without-controller.md)
+- [A revoked router with a full disk admitted nothing for a lease](revoked-router-with-full-disk.md)
+- [A rise and an equal fall look like a corrupt read](rise-and-equal-fall-is-retracted.md)
+- [A router did not start if no node had a copy of its own file](router-file-without-copy.md)
+- [A router's restart made `prepare` fail as refused](router-restart-refuses-migration.md)
+- [A lender with repeated steps stayed at its minimum](sawtooth-lender-stays-at-minimum.md)
+- [A gap in scrapes distorts a slow counter](scrape-gap-distorts-slow-counter.md)
+- [A long second detour was never claimed](second-detour-is-never-claimed.md)
+- [A router's second stall in a cycle had no timeout](second-outage-has-no-timeout.md)
+- [A second `start` emptied the process list](second-supervisor-empties-process-list.md)
+- [Traffic from a site to itself fires the alerts on drops](self-demand-fires-drop-alerts.md)
+- [The views showed a site's traffic to itself as lost](self-demand-shown-as-lost.md)
+- [A self-loop crashed its router](self-loop-crashes-router.md)
+- [A shadow cluster took no sample after a site was added](shadow-added-site-stops-samples.md)
+- [A migration to classes tripled the traffic of a shadow report](shadow-classes-triple-traffic.md)
+- [The shadow report is wrong after a drain](shadow-report-wrong-after-drain.md)
+- [`shadow` resumed without an added site](shadow-resumes-without-added-site.md)
+- [Shadow with classes never plans](shadow-with-classes-never-plans.md)
+- [The floors of idle slices left a link idle](share-floors-idle-a-link.md)
+- [Provisioned shares ignored the latency bound](shares-ignore-latency-bound.md)
+- [A link of high latency was never lent](shares-never-lend-long-link.md)
+- [One shift between slices cost a tenth of a cycle](shift-between-slices-costs-a-tenth.md)
+- [A controller's pause of under a cycle was missing from the history](short-controller-pause-fails-throughput.md)
+- [Interactive traffic was dropped after a short dip](short-dip-drops-interactive.md)
+- [Short-lived series made their pair idle](short-lived-series-idle-their-pair.md)
+- [Traffic between recreated series counted twice](recreated-series-count-twice.md)
+- [A relay that was briefly short of CPU time ended its slice's loans](short-overload-ends-loans.md)
+- [Short timeouts were missing from the history and the replay](short-timeouts-missing-from-verdicts.md)
+- [A live `show router` omitted drops beyond the first hop](show-router-omits-transit-loss.md)
+- [Simulate crashes with rogue and one way link](simulate-crashes-with-rogue-and-one-way-link.md)
+- [Single pairs got under 1% of their demand](single-pairs-starve.md)
+- [The router of a site without circuits got no plan](site-without-circuits-gets-no-plan.md)
+- [A site without circuits made all grants lapse](site-without-circuits-lapses-all-grants.md)
+- [An added site without links or an address blocked all commands](site-without-links-blocks-commands.md)
+- [Sites option permutes repetita demands](sites-option-permutes-repetita-demands.md)
+- [A slice that lost half of its traffic with a paused router showed the lowest loss](slice-with-stopped-router-looks-healthy.md)
+- [A slice without plans lends the share that its last plan needs (partly fixed)](slice-without-controller-lends-needed-share.md)
+- [A slow counter reads zero early](slow-counter-reads-zero-early.md)
+- [A slow drain missed a retirement](slow-drain-misses-retirement.md)
+- [One slow router made a slice's controllers take over in turn](slow-router-alternates-leaders.md)
+- [A slow write installed a plan from a time that was already corrected](slow-write-outlasts-clock-correction.md)
+- [A clock error of 0.96 s left a slice without plans](small-clock-error-stops-plans.md)
+- [Small input faults](small-input-faults.md)
+- [The solver needed a writable cache](solver-import-needs-writable-cache.md)
+- [A sparse export gets a longer interval](sparse-export-gets-longer-interval.md)
+- [Series of rare bursts hid a fall of their pair](sporadic-series-hide-a-fall.md)
+- [A series with an irregular collector read as idle](irregular-collector-reads-as-idle.md)
+- [Lists of shared-risk groups were misread](srlg-cell-hides-shared-risk.md)
+- [Srlg list is garbled](srlg-list-is-garbled.md)
+- [Logs copied 7 s apart showed an overload](staggered-copy-false-overload.md)
+- [Staggered polls split the matrix](staggered-polls-split-the-matrix.md)
+- [Another copy of the cluster directory showed a retired circuit as up](stale-copy-shows-retired-link-up.md)
+- [A controller without an added router's address exited](stale-inventory-crashes-nodes.md)
+- [A stale price delayed a loan by a minute](stale-price-delays-loan.md)
+- [A slow or stalled disk blocked a router](stalled-disk-blocks-router.md)
+- [A stalled replica zeroes its pair](stalled-replica-zeroes-pair.md)
+- [A standby's fast clock froze its leader's reads](standby-clock-makes-reads-stale.md)
+- [`start` crashed on an added router's machine](start-crashes-on-added-router.md)
+- [A full disk started no node](start-fails-on-full-disk.md)
+- [`start` cut off a router that already ran](start-isolates-router-that-already-runs.md)
+- [A starved router that had just started failed the fallback check](starved-start-fails-fallback.md)
+- [`status` listed a removed router as unreachable](status-lists-removed-router.md)
+- [Status needs a temporary directory](status-needs-temporary-directory.md)
+- [SIGTERM to a loading `start` left nodes running](stop-of-loading-supervisor-leaves-nodes.md)
+- [A stopped counter keeps its rate for 7 updates (open)](stopped-counter-keeps-its-rate.md)
+- [A drain predicted a stopped frozen router on its safe plan](stopped-frozen-router-is-misjudged.md)
+- [The page of a stopped cluster missed logs that were collected later](stopped-page-keeps-partial-logs.md)
+- [A stopped router overloaded a distant emulated link](stopped-router-overloads-distant-link.md)
+- [A stopped series returns with probes](stopped-series-returns-with-probes.md)
+- [The alert for a full disk is silent after a controller's restart](store-failing-alert-silent.md)
+- [Parallel oversized subscriptions stopped another slice](subscribe-flood-stops-other-slice.md)
+- [A superseded command wrote an old selection](superseded-command-writes-stale-selection.md)
+- [A supervisor's wrong clock misdated faults](supervisor-clock-misdates-faults.md)
+- [A deleted working directory stopped a machine's nodes](supervisor-depends-on-working-directory.md)
+- [An unwritable standard error stopped a machine's nodes](supervisor-dies-on-unwritable-stderr.md)
+- [A killed supervisor stopped its nodes](supervisor-kill-stops-nodes.md)
+- [A surge stopped the loans on its bottleneck](surge-stops-loans.md)
+- [A healthy slice returned to its static routing for good](suspension-renews-itself.md)
+- [Swaps between two routers of one slice lost a fifth](swap-inside-slice-loses-throughput.md)
+- [A sweep hid lost interactive traffic](sweep-hides-interactive-loss.md)
+- [A plan of an unloaded deployment failed durability](switched-off-site-fails-durability.md)
+- [A switched-off site's BGP policies crossed a drained link](switched-off-site-keeps-bgp-policies.md)
+- [`--traffic-interval` multiplied the rates of the other file](traffic-interval-multiplies-other-file.md)
+- [Traffic option ignores latency bound](traffic-option-ignores-latency-bound.md)
+- [A truncated store kept a node from starting](truncated-store-never-starts.md)
+- [Two faults of a counter distort its pair's rate](two-counter-faults-distort-rate.md)
+- [Two short bursts idled a link for half a minute](two-short-bursts-idle-link.md)
+- [Four unexplained reports of an audit](unexplained-audit-reports.md)
+- [A call without a peer address logged a traceback](unknown-peer-raises.md)
+- [Going back took an unreachable router as stopped](unreachable-added-router-counts-as-stopped.md)
+- [`status` listed a router with an unreadable device as unreachable](unreadable-driver-shown-as-unreachable.md)
+- [An unreadable device silenced the lease's alerts](unreadable-driver-silences-lease-alerts.md)
+- [An unreadable driver was verified on its last reading](unreadable-driver-verified-as-held.md)
+- [An unreadable device without traffic passed the throughput check](unreadable-idle-device-passes-throughput.md)
+- [A controller exited when its disk failed just after its start](unreadable-manifest-ends-controller.md)
+- [Polls with unrecognized times were summed](unrecognized-times-are-summed.md)
+- [Bursts on one link stopped a slice's rerouting on all](unrelated-bursts-stop-rerouting.md)
+- [Unrelated commands kept a router without a plan](unrelated-commands-repeat-refusals.md)
+- [A policy without flow was announced with an even split](unweighted-policy-is-announced.md)
+- [Upgrade adds reverse capacity](upgrade-adds-reverse-capacity.md)
+- [An upgraded `start` killed the nodes that it should adopt](upgraded-start-kills-surviving-nodes.md)
+- [Upgrades omitted a failed bundle](upgrades-omit-failed-bundle.md)
+- [`--upgrades` omits a link that is not full](upgrades-omit-narrow-link.md)
+- [Upgrades omits overloaded link](upgrades-omits-overloaded-link.md)
+- [`verify` said "held" for what it had excused](verify-excuses-too-much.md)
+- [`verify` said "violated" after correct restarts](verify-false-alarms-after-restarts.md)
+- [`verify` did not compare a router's weights with its plan](verify-ignores-weights.md)
+- [`verify` crashed when retention deleted a segment](verify-traceback-during-rotation.md)
+- [A volatile fence released an allowance that a restart resumed](volatile-fence-releases-unsaved-quarantine.md)
+- [A volatile slice claimed too little under overload](volatile-slice-claims-too-little.md)
+- [Two wrong clocks of five confirmed a wrong time](vote-outlasts-clock-step.md)
+- [`web` exited if it was started just after `run`](web-exits-before-run-starts.md)
+- [An open page showed an added router as unreachable, and its panel failed](web-ignores-added-nodes.md)
+- [A replayer without its disk made every counter jump](wiped-replayer-corrupts-estimate.md)
+- [A clock that was behind cut a router off under TLS](wrong-clock-with-certificates.md)
+- [A burst of one second kept a limit below its share](short-burst-keeps-planned-limit.md)
+- [A `start` whose nodes all failed slowly never exited](slow-second-start-never-exits.md)
+- [Routers with a wrong time stopped those with the right one](wrong-time-revokes-routers.md)

@@ -1,0 +1,38 @@
+# Tests of the running cluster
+
+- [Retaining what static shares would carry, and no more](../bounded-retention.md)
+- [A sweep of random networks](../random-networks.md)
+- [Fault schedules after the routers' fixes](../schedules-after-the-router-fixes.md)
+- [Testing BGP, gNMI, drivers and verdicts](bgp-gnmi-and-verdicts.md)
+- [Testing classes and standbys under faults](classes-and-standbys-under-faults.md)
+- [Testing clients and connectors under faults](connectors-under-faults.md)
+- [Testing imports, plans, shadow mode and alerts](imports-plans-and-shadow.md)
+- [Testing supervised machines and upgrades](supervised-machines-and-upgrades.md)
+- [Testing the clock and command fixes](the-clock-and-command-fixes.md)
+- [Testing the command fixes](the-command-fixes.md)
+- [Testing the connectors](the-connectors.md)
+- [Testing the core's fixes](the-core-fixes.md)
+- [Testing the core under load](the-core-under-load.md)
+- [Testing the core on processes](the-core.md)
+- [Checking the core's records against the promises](core-records.md)
+- [Testing the guard and controller fixes](the-guard-and-controller-fixes.md)
+- [Testing the fixes of the history, the importer and shadow mode](the-history-and-input-fixes.md)
+- [Testing the fixes of importers, shadow mode and live views](the-import-shadow-and-view-fixes.md)
+- [Testing the operator's tools](the-operator-tools.md)
+- [Testing the fixes for requests and inputs](the-request-and-input-fixes.md)
+- [Testing the router and command fixes](the-router-and-command-fixes.md)
+- [Testing the share and planner fixes](the-share-and-planner-fixes.md)
+- [Testing the step reports](the-step-reports.md)
+- [Testing the supervisor and guard fixes](the-supervisor-and-guard-fixes.md)
+- [Testing the verdict fixes](the-verdict-fixes.md)
+- [Testing upgrades and restores](upgrades-and-restores.md)
+- [A second reading of the checks that the fixes changed](../review-of-changed-checks.md)
+- [The checks that were looser than in 0.4.0](../restoring-looser-checks.md)
+- [Testing the fixes to readings and replans](the-reading-and-replan-fixes.md)
+- [Testing the fixes to frozen plans, takeovers and clocks](frozen-plans-and-controller-clocks.md)
+- [Testing the fixes to routers, clocks and stores](router-and-clock-fixes.md)
+- [Testing the fixes to loans, headends and commands](loan-and-command-fixes.md)
+- [Testing frozen slices and released files](frozen-slices-and-released-files.md)
+- [Testing first starts and gradual traffic](first-starts-and-gradual-traffic.md)
+- [Testing dated counters and filled gaps](dated-counters-and-filled-gaps.md)
+- [Testing changing series, imports and clients' records](changing-series-and-client-records.md)
