@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import time
 from dataclasses import replace
 
 import numpy as np
@@ -204,6 +205,18 @@ def test_no_cached_flow_keeps_a_replaced_path():
             await testbed.apply_change(0, policies=build_policy(weights))
             traffic = await measure_for(testbed, 0.25)
             assert traffic.offered[FIRST_ARCS] == approx(weights / 10, abs=0.11)
+
+    with PacketTestbed(DIAMOND) as testbed:
+        asyncio.run(run(testbed))
+
+
+def test_excess_traffic_overloads_no_path_of_its_policy():
+    async def run(testbed):
+        await start_diamond(testbed, build_policy((200, 56, 0), 64), 160)
+        started_at_s = time.monotonic()
+        traffic = await measure_for(testbed, 2)
+        rate_gbps = traffic.offered[FIRST_ARCS] / (time.monotonic() - started_at_s - 0.3)
+        assert rate_gbps == approx([50, 14, 0], rel=0.1)
 
     with PacketTestbed(DIAMOND) as testbed:
         asyncio.run(run(testbed))

@@ -7,12 +7,14 @@ segment, so no transit switch has state for a path. A segment is the index of an
     destination  class (6 bits)  1 0  unused (4 bits)  segments 6 to 1 (6 bits each)
     source       slice (6 bits)  1 0  unused (4 bits)  segments 12 to 7
 
-A policy splits by 8 bits of the TCP or UDP source port, so a connection stays on one path.
+A policy splits by 8 bits of the TCP or UDP source port, so a connection stays on one path. Each
+path has a meter for its part of the rate limit: one for the policy drops some paths' packets first,
+which overloads the others.
+
 Counters are meters whose rate is never reached: a flow's counters lag by up to 0.5 s, and a limit's
 are reset when it changes. See journal/open-vswitch.md for the alternatives.
 """
 
-import math
 import socket
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -56,9 +58,9 @@ CLASS_DSCP = {TrafficClass.INTERACTIVE: 46, TrafficClass.DEFAULT: 0, TrafficClas
 
 POLICY_BURST_S = 0.03
 POLICER_BURST_S = 0.1  # it must pass the bursts of the policies
-MIN_BURST_KBIT = 13  # one full frame
+MIN_BURST_KBIT = 17  # a full frame, or two of 1,000 bytes
 MAX_RATE_KBPS = 2**31
-METER_INDEX_BITS = 16
+METER_INDEX_BITS = 28
 
 _SEGMENT_MASK = 2**SEGMENT_BITS - 1
 _ADDRESS_BITS = SEGMENT_BITS * SEGMENTS_PER_ADDRESS
@@ -87,7 +89,7 @@ class MeterKind(IntEnum):
     LOAD = 3  # before the policer
     PASSED = 4
     DELIVERED = 5
-    LIMIT = 6
+    LIMIT = 6  # of a path; its index is a hash
     POLICER = 7
 
     def get_meter_id(self, index: int = 0) -> int:
@@ -110,6 +112,12 @@ class Program:
     def add_meter(self, kind: MeterKind, index: int, rate_kbps: int) -> int:
         self.rate_kbps[meter_id := kind.get_meter_id(index)] = rate_kbps
         return meter_id
+
+    def add_path_meter(self, key: int, rate_kbps: int) -> int:
+        """It gets the first free index from ``key`` on."""
+        while MeterKind.LIMIT.get_meter_id(key % 2**METER_INDEX_BITS) in self.rate_kbps:
+            key += 1
+        return self.add_meter(MeterKind.LIMIT, key % 2**METER_INDEX_BITS, rate_kbps)
 
 
 def get_site_prefix(site: int) -> int:
@@ -237,59 +245,54 @@ class Pipeline:
                 )
 
     def _add_policies(self, program: Program, policies: PolicyTable) -> None:
-        paths = policies.paths
+        paths, slice_index = policies.paths, self.config.slice_index
         segments, weights = self._arc_segment[paths.arc].tolist(), policies.weight.tolist()
         first_path, first_hop = paths.demand_offset.tolist(), paths.path_offset.tolist()
+        limit_kbps = (policies.rate_limit_gbps * self._kbps_per_gbps).clip(0, MAX_RATE_KBPS)
         # The margin keeps a limit of exactly n kbit/s from being rounded down to n - 1.
-        limit_kbps = (policies.rate_limit_gbps * self._kbps_per_gbps + 1e-6).clip(0, MAX_RATE_KBPS)
-        has_classes = self.config.network.has_classes
-        for policy, (endpoint, traffic_class, rate_kbps) in enumerate(
-            zip(
-                policies.endpoint.tolist(),
-                policies.policy_class.tolist(),
-                limit_kbps.tolist(),
-                strict=True,
-            )
-        ):
+        path_kbps = limit_kbps[paths.path_demand] * policies.compute_splits() + 1e-6
+        rates_kbps = path_kbps.astype(np.int64).clip(1).tolist()
+        indexes = (policies.endpoint * CLASS_COUNT + policies.policy_class).tolist()
+        has_all_classes = self.config.network.has_classes and not policies.has_classes
+        offsets = [each - TrafficClass.DEFAULT for each in TrafficClass] if has_all_classes else [0]
+        for policy in np.flatnonzero(limit_kbps).tolist():
+            used = [p for p in range(first_path[policy], first_path[policy + 1]) if weights[p]]
             split = tuple(
-                (tuple(segments[first_hop[path] : first_hop[path + 1]]), weights[path])
-                for path in range(first_path[policy], first_path[policy + 1])
-                if weights[path]
+                (tuple(segments[first_hop[p] : first_hop[p + 1]]), weights[p]) for p in used
             )
-            if rate_kbps < 1 or not split:
-                continue
-            index = endpoint * CLASS_COUNT + traffic_class
-            meter_id = program.add_meter(MeterKind.LIMIT, index, math.floor(rate_kbps))
-            classes = TrafficClass if has_classes and not policies.has_classes else [traffic_class]
-            for each in classes:
-                index = endpoint * CLASS_COUNT + each
+            # Another split has other meters, so that it replaces paths and rates atomically.
+            key = hash((indexes[policy], split))
+            meter_ids = tuple(program.add_path_meter(key, rates_kbps[path]) for path in used)
+            for offset in offsets:
                 program.flows |= _build_policy_flows(
-                    index, meter_id, self.config.slice_index, split
+                    indexes[policy] + offset, slice_index, split, meter_ids
                 )
 
 
 @lru_cache(2048)
 def _build_policy_flows(
-    index: int, meter_id: int, slice_index: int, split: tuple[tuple[tuple[int, ...], int], ...]
+    index: int,
+    slice_index: int,
+    split: tuple[tuple[tuple[int, ...], int], ...],
+    meter_ids: tuple[int, ...],
 ) -> dict[FlowKey, bytes]:
     """``split`` has each path's segments and weight.
 
     A path takes the buckets below the sum of the weights up to its own, except those of earlier
     paths, which have a higher priority. The last path also takes packets without ports.
     """
-    is_policy = METADATA.match(index)
-    flows = {
-        FlowKey(Table.LIMIT, 0, is_policy): encode_instructions(meter_id, next_table=Table.ADMITTED)
-    }
+    flows, is_policy = {}, METADATA.match(index)
     total_weight, summed_weight = sum(weight for _, weight in split), 0
-    for path, (segments, weight) in enumerate(split):
+    for path, ((segments, weight), meter_id) in enumerate(zip(split, meter_ids, strict=True)):
         summed_weight += weight
+        path_key, priority = meter_id << 32 | index, len(split) - 1 - path
+        flows[FlowKey(Table.LIMIT, 0, METADATA.match(path_key))] = encode_instructions(
+            meter_id, b"", index, Table.ADMITTED
+        )
         actions = _encode_path(segments, index % CLASS_COUNT, slice_index)
-        instructions = encode_instructions(actions=actions, next_table=Table.LEASE)
-        if not (priority := len(split) - 1 - path):
-            flows[FlowKey(Table.SPLIT, 0, is_policy)] = instructions
-            continue
-        for match in _list_bucket_matches(summed_weight * BUCKET_COUNT // total_weight):
+        instructions = encode_instructions(0, actions, path_key, Table.LEASE)
+        bucket_count = summed_weight * BUCKET_COUNT // total_weight
+        for match in _list_bucket_matches(bucket_count) if priority else [b""]:
             flows[FlowKey(Table.SPLIT, priority, is_policy + match)] = instructions
     return flows
 
