@@ -23,7 +23,7 @@ from geltrun.cli.exit_status import ExitStatus
 from geltrun.drivers.ovs.connection import OpenFlowConnection
 from geltrun.drivers.ovs.namespaces import enter_namespace
 from geltrun.drivers.ovs.pipeline import ACCESS_PORT, METER_INDEX_BITS, MeterKind
-from geltrun.drivers.ovs.switch import ANNOUNCEMENT_INTERVAL_S, encode_announcement
+from geltrun.drivers.ovs.switch import ANNOUNCEMENT_HEADER, ANNOUNCEMENT_INTERVAL_S
 from geltrun.lab.packets.layout import Layout, read_layout
 from geltrun.lab.packets.network import get_host_address
 from geltrun.lab.packets.system import PACKET_NICENESS
@@ -39,7 +39,9 @@ WINDOW_SAMPLE_COUNT = 10  # a window of 1 s starts at every sample
 # Samples are taken between the senders' batches, so that few packets are in flight.
 SAMPLE_PHASE_S = 0.008
 FAILURE_EXCEPTION_S = 1.0  # of promise 3
-ANNOUNCED_BYTES_PER_S = len(encode_announcement(IngressState.READY)) / ANNOUNCEMENT_INTERVAL_S
+ANNOUNCED_BYTES_PER_S = (
+    len(ANNOUNCEMENT_HEADER) + len(IngressState.READY)
+) / ANNOUNCEMENT_INTERVAL_S
 MAX_REPAIRED_LOSS = 0.01  # of the packets sent in one sample interval
 
 

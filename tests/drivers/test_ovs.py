@@ -1,9 +1,11 @@
 """What a switch does with real packets, by the state that its driver has applied."""
 
 import asyncio
+import itertools
 import math
 import time
 from dataclasses import replace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -218,5 +220,29 @@ def test_excess_traffic_overloads_no_path_of_its_policy():
         rate_gbps = traffic.offered[FIRST_ARCS] / (time.monotonic() - started_at_s - 0.3)
         assert rate_gbps == approx([50, 14, 0], rel=0.1)
 
+    with PacketTestbed(DIAMOND) as testbed:
+        asyncio.run(run(testbed))
+
+
+@pytest.mark.parametrize("other_weights", [(200, 56, 0), (199, 57, 0)], ids=["limit", "split"])
+def test_frequent_changes_admit_no_excess_traffic(other_weights):
+    """A meter's token bucket is full after each change, which alone would admit 15% more."""
+
+    async def change_policy(testbed):
+        for policies in itertools.cycle([build_policy(other_weights, 101), initial_policies]):
+            await asyncio.sleep(0.15)
+            await testbed.apply_change(0, policies=policies)
+
+    async def run(testbed):
+        await start_diamond(testbed, initial_policies, 160)
+        reporting = asyncio.create_task(testbed.drivers[0].run(Mock()))
+        await testbed.send_traffic(0.5)
+        changing, started_at_s = asyncio.create_task(change_policy(testbed)), time.monotonic()
+        traffic = await measure_for(testbed, 3)
+        rate_gbps = traffic.host_received[3] / (time.monotonic() - started_at_s - 0.3)
+        assert not (reporting.done() or changing.done())
+        assert 90 < rate_gbps < 105
+
+    initial_policies = build_policy((200, 56, 0), 100)
     with PacketTestbed(DIAMOND) as testbed:
         asyncio.run(run(testbed))

@@ -16,6 +16,8 @@ from geltrun.model.settings import SAMPLE_INTERVAL_S
 from geltrun.model.traffic import BYTES_PER_GIGABIT
 
 KBPS_PER_GBPS = 1e6
+# A policy that admitted less over these samples exceeds its rate limit.
+MIN_ADMITTED_FRACTION, RECENT_SAMPLE_COUNT = 0.99, 4
 MIN_SPAN_S = 0.95 * SAMPLE_INTERVAL_S  # of the samples; a poll can be a little late
 
 
@@ -72,6 +74,17 @@ class CounterHistory:
 
     def get_offered_counts(self) -> IntArray:
         return self._scale_counts(self._samples[-1].offered)
+
+    def find_limited_policies(self) -> frozenset[int]:
+        """Return ``site * CLASS_COUNT + class`` of those that exceed their rate limit."""
+        first, last = (
+            self._samples[-min(len(self._samples), RECENT_SAMPLE_COUNT)],
+            self._samples[-1],
+        )
+        offered, admitted = last.offered - first.offered, last.admitted - first.admitted
+        *classes, site = np.nonzero(admitted < MIN_ADMITTED_FRACTION * offered)
+        index = site * CLASS_COUNT + (classes[0] if classes else int(TrafficClass.DEFAULT))
+        return frozenset(index.tolist())
 
     def build_measurements(self, capacity_gbps: FloatArray) -> Measurements:
         """The rates are means over ``SAMPLE_INTERVAL_S``."""

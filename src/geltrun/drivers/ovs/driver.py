@@ -8,9 +8,7 @@ from contextlib import closing
 from geltrun.clock import node_clock
 from geltrun.drivers.ovs.connection import OpenFlowConnection
 from geltrun.drivers.ovs.counters import CounterHistory
-from geltrun.drivers.ovs.openflow import encode_packet_out
 from geltrun.drivers.ovs.pipeline import (
-    ACCESS_PORT,
     BUCKET_COUNT,
     MAX_SEGMENT_DEPTH,
     Pipeline,
@@ -61,7 +59,8 @@ class OvsDriver(Driver):
         if any(getattr(state, name) is not getattr(previous, name, None) for name in parts):
             self._program = self._pipeline.build_program(state)
         self._state = state
-        await self._programmer.install_program(self._program, state.expires_at_s)
+        limited = self._history.find_limited_policies() if self._history else frozenset()
+        await self._programmer.install_program(self._program, state.expires_at_s, limited)
 
     async def run(self, listener: DriverListener) -> None:
         loop, self._failed_links = asyncio.get_running_loop(), None
@@ -122,7 +121,6 @@ class OvsDriver(Driver):
                 interval = now_s // ANNOUNCEMENT_INTERVAL_S
                 if self._state and announced != (self._state.ingress_state, interval):
                     announced = self._state.ingress_state, interval
-                    frame = encode_announcement(self._state.ingress_state)
-                    await connection.send_messages(encode_packet_out(ACCESS_PORT, frame))
+                    await connection.send_messages(encode_announcement(self._state.ingress_state))
             elapsed_s = (node_clock.read_time() - POLL_PHASE_S) % POLL_INTERVAL_S
             await asyncio.sleep(POLL_INTERVAL_S - elapsed_s)

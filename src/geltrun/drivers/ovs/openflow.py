@@ -1,7 +1,7 @@
 """Encodes the few OpenFlow 1.4 messages that the driver sends. No I/O.
 
 Section numbers refer to the OpenFlow Switch Specification 1.4.1. The actions that copy and load
-bit ranges are extensions of Open vSwitch; see ovs-actions(7).
+bit ranges, and resubmit, are extensions of Open vSwitch; see ovs-actions(7).
 """
 
 import struct
@@ -16,6 +16,7 @@ HEADER = struct.Struct("!BBHI")  # version, type, length, transaction ID
 MULTIPART_HEADER = struct.Struct("!HH4x")  # type, flags
 REPLY_HAS_MORE = 1
 MAX_TIMEOUT_S = 2**16 - 1
+CONTROLLER_PORT = 0xFFFFFFFD
 # The statistics of a meter with one band (7.3.5.12).
 METER_STATISTICS = np.dtype(
     [
@@ -30,7 +31,6 @@ METER_STATISTICS = np.dtype(
 
 _ANY = 0xFFFFFFFF  # port, group, meter or buffer
 _ALL_TABLES = 0xFF
-_CONTROLLER_PORT = 0xFFFFFFFD
 _NICIRA = 0x2320
 
 
@@ -109,6 +109,10 @@ def encode_output(port: int) -> bytes:
     return struct.pack("!HHIH6x", 0, 16, port, 0)
 
 
+def encode_resubmit(table: int) -> bytes:
+    return struct.pack("!HHIHHB3x", 0xFFFF, 16, _NICIRA, 14, 0xFFF8, table)
+
+
 def encode_load(field: Field, value: int, offset: int = 0, bit_count: int = 48) -> bytes:
     bits = offset << 6 | bit_count - 1
     return struct.pack("!HHIHH4sQ", 0xFFFF, 24, _NICIRA, 7, bits, field.match(0), value)
@@ -165,7 +169,6 @@ def encode_bundle(messages: Iterable[bytes]) -> bytes:
     return b"".join([opening, *parts, commit])
 
 
-def encode_packet_out(port: int, frame: bytes) -> bytes:
-    action = encode_output(port)
-    body = struct.pack("!IIH6x", _ANY, _CONTROLLER_PORT, len(action)) + action + frame
+def encode_packet_out(actions: bytes, frame: bytes) -> bytes:
+    body = struct.pack("!IIH6x", _ANY, CONTROLLER_PORT, len(actions)) + actions + frame
     return encode_message(MessageType.PACKET_OUT, body)

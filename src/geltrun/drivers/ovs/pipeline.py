@@ -15,6 +15,7 @@ Counters are meters whose rate is never reached: a flow's counters lag by up to 
 are reset when it changes. See journal/open-vswitch.md for the alternatives.
 """
 
+import math
 import socket
 from collections.abc import Iterator
 from dataclasses import dataclass, field
@@ -59,6 +60,8 @@ CLASS_DSCP = {TrafficClass.INTERACTIVE: 46, TrafficClass.DEFAULT: 0, TrafficClas
 POLICY_BURST_S = 0.03
 POLICER_BURST_S = 0.1  # it must pass the bursts of the policies
 MIN_BURST_KBIT = 17  # a full frame, or two of 1,000 bytes
+SATURATED_BURST_S, SATURATED_BURST_KBIT = 0.005, 4  # half a batch, and half a packet
+MAX_PADDING_BYTES, MAX_PADDING_COUNT = 60_000, 64
 MAX_RATE_KBPS = 2**31
 METER_INDEX_BITS = 28
 
@@ -105,6 +108,7 @@ LEASE_INSTRUCTIONS = encode_instructions(next_table=Table.LIMIT)
 class Program:
     flows: dict[FlowKey, bytes] = field(default_factory=dict)  # the instructions of each
     rate_kbps: dict[int, int] = field(default_factory=dict)  # by meter ID
+    meter_policy: dict[int, int] = field(default_factory=dict)  # the index, by a path's meter ID
 
     def add_counter(self, kind: MeterKind, index: int = 0) -> int:
         return self.add_meter(kind, index, MAX_RATE_KBPS)
@@ -152,6 +156,19 @@ def encode_meter(command: openflow.MeterCommand, meter_id: int, rate_kbps: int) 
     return openflow.encode_meter(command, meter_id, rate_kbps, MIN_BURST_KBIT + burst_kbit)
 
 
+def encode_bucket_drain(meter_id: int, policy: int, rate_kbps: int) -> list[bytes]:
+    """Return messages that take a path's full token bucket to the level that excess traffic leaves.
+
+    They send padding through the meter, which the next table drops.
+    """
+    kbit = (POLICY_BURST_S - SATURATED_BURST_S) * rate_kbps + MIN_BURST_KBIT - SATURATED_BURST_KBIT
+    frame_count = math.ceil(kbit * 125 / MAX_PADDING_BYTES)
+    actions = encode_load(METADATA, meter_id << 32 | policy, bit_count=64)
+    actions += openflow.encode_resubmit(Table.LIMIT)
+    message = openflow.encode_packet_out(actions, bytes(int(kbit * 125 / frame_count)))
+    return [message] * min(frame_count, MAX_PADDING_COUNT)
+
+
 class Pipeline:
     """Builds the programs of one configuration, without the lease flow."""
 
@@ -179,6 +196,7 @@ class Pipeline:
         flows[FlowKey(Table.PORT, 0, openflow.IN_PORT.match(ACCESS_PORT) + _IS_IPV4)] = (
             encode_instructions(next_table=Table.CLASS)
         )
+        flows[FlowKey(Table.ADMITTED, 1, openflow.IN_PORT.match(openflow.CONTROLLER_PORT))] = b""
         for traffic_class in TrafficClass if has_classes else [TrafficClass.DEFAULT]:
             dscp = CLASS_DSCP[traffic_class]
             match = _IS_IPV4 + openflow.IP_DSCP.match(dscp) if dscp else b""
@@ -263,6 +281,7 @@ class Pipeline:
             # Another split has other meters, so that it replaces paths and rates atomically.
             key = hash((indexes[policy], split))
             meter_ids = tuple(program.add_path_meter(key, rates_kbps[path]) for path in used)
+            program.meter_policy |= dict.fromkeys(meter_ids, indexes[policy])
             for offset in offsets:
                 program.flows |= _build_policy_flows(
                     indexes[policy] + offset, slice_index, split, meter_ids

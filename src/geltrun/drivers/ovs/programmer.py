@@ -7,7 +7,7 @@ it, and therefore follows that thread's round.
 """
 
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 
 from geltrun.clock import node_clock
 from geltrun.drivers.ovs import openflow
@@ -19,6 +19,7 @@ from geltrun.drivers.ovs.pipeline import (
     METER_INDEX_BITS,
     MeterKind,
     Program,
+    encode_bucket_drain,
     encode_meter,
 )
 from geltrun.drivers.ovs.switch import Switch
@@ -41,14 +42,20 @@ class SwitchProgrammer:
     def invalidate_state(self) -> None:
         self._failure_count += 1
 
-    async def install_program(self, program: Program, expires_at_s: float) -> None:
-        """Lower the rates, replace the flows atomically, and then raise the rates."""
+    async def install_program(
+        self, program: Program, expires_at_s: float, limited_policies: Set[int]
+    ) -> None:
+        """Lower the rates, replace the flows atomically, and then raise the rates.
+
+        A meter that is added or modified has a full token bucket, so each change would admit one
+        more burst of ``limited_policies``. Their buckets are drained.
+        """
         failure_count = self._failure_count
         self._failure_count += 1  # until this call has succeeded
         if failure_count or not self._connections:
             self._connections = await self._reconnect()
         connection, control = self._connections
-        before, after = self._encode_meter_changes(program)
+        before, drains, after = self._encode_meter_changes(program, limited_policies)
         if before:
             await connection.send_messages(before)
         flow_changes = self._encode_flow_changes(program)
@@ -56,7 +63,7 @@ class SwitchProgrammer:
         if flow_changes or lease:
             # A request after the change could miss its round, and wait 0.5 s for the next.
             control.send_command("revalidator/wait")
-            await connection.send_messages(openflow.encode_bundle(flow_changes + lease))
+            await connection.send_messages(openflow.encode_bundle(flow_changes + lease + drains))
             await control.wait_for_reply()
         if flow_changes:
             control.send_command("revalidator/purge")
@@ -83,18 +90,24 @@ class SwitchProgrammer:
             connection.close()
             raise
 
-    def _encode_meter_changes(self, program: Program) -> tuple[bytes, bytes]:
-        """Return the messages to send before the flows change, and after."""
-        before, after = list[bytes](), list[bytes]()
+    def _encode_meter_changes(
+        self, program: Program, limited_policies: Set[int]
+    ) -> tuple[bytes, list[bytes], bytes]:
+        """Return the messages to send before the flows change, with them, and after."""
+        before, drains, after = list[bytes](), list[bytes](), list[bytes]()
         for meter_id, rate_kbps in program.rate_kbps.items() - self._rate_kbps.items():
+            drain = []
+            if (policy := program.meter_policy.get(meter_id, -1)) in limited_policies:
+                drain = encode_bucket_drain(meter_id, policy, rate_kbps)
             if meter_id not in self._rate_kbps:
                 before.append(encode_meter(MeterCommand.ADD, meter_id, rate_kbps))
+                drains += drain
             elif meter_id >> METER_INDEX_BITS in (MeterKind.LIMIT, MeterKind.POLICER):
                 messages = before if rate_kbps < self._rate_kbps[meter_id] else after
-                messages.append(encode_meter(MeterCommand.MODIFY, meter_id, rate_kbps))
+                messages += encode_meter(MeterCommand.MODIFY, meter_id, rate_kbps), *drain
         for meter_id in self._rate_kbps.keys() - program.rate_kbps.keys():
             after.append(openflow.encode_meter(MeterCommand.DELETE, meter_id))
-        return b"".join(before), b"".join(after)
+        return b"".join(before), drains, b"".join(after)
 
     def _encode_flow_changes(self, program: Program) -> list[bytes]:
         if program.flows is self._flows:

@@ -9,7 +9,8 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from geltrun.drivers.ovs.namespaces import enter_namespace
-from geltrun.drivers.ovs.pipeline import HOST_ADDRESS
+from geltrun.drivers.ovs.openflow import encode_output, encode_packet_out
+from geltrun.drivers.ovs.pipeline import ACCESS_PORT, HOST_ADDRESS
 from geltrun.model.ingress import IngressState
 
 BRIDGE_NAME = "br0"
@@ -56,7 +57,8 @@ def get_link_interface(link: int) -> str:
 
 
 def encode_announcement(state: IngressState) -> bytes:
-    return ANNOUNCEMENT_HEADER + state.encode()
+    """Return the OpenFlow message that sends it."""
+    return encode_packet_out(encode_output(ACCESS_PORT), ANNOUNCEMENT_HEADER + state.encode())
 
 
 def decode_announcement(frame: bytes) -> IngressState:

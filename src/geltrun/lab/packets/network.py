@@ -20,7 +20,6 @@ from pathlib import Path
 import numpy as np
 
 from geltrun.drivers.ovs.connection import OpenFlowConnection
-from geltrun.drivers.ovs.openflow import encode_packet_out
 from geltrun.drivers.ovs.pipeline import ACCESS_PORT, HOST_ADDRESS, TAG_OFFSET, get_site_prefix
 from geltrun.drivers.ovs.switch import (
     ACCESS_INTERFACE,
@@ -251,5 +250,4 @@ def _run_vsctl(switch: Switch, arguments: list[str]) -> None:
 async def _send_first_packet(switch: Switch) -> None:
     """The switch opens its sending socket for its first packet."""
     with closing(await OpenFlowConnection.open(switch.openflow_path)) as connection:
-        frame = encode_announcement(IngressState.UNREADY)
-        await connection.send_messages(encode_packet_out(ACCESS_PORT, frame))
+        await connection.send_messages(encode_announcement(IngressState.UNREADY))
