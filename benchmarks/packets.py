@@ -80,6 +80,7 @@ def measure_maintenance(arguments: argparse.Namespace, seed: int, root: Path) ->
         "rollout loss": f"{result.rollout_loss:.3%}",
         "drain loss": f"{result.drain_loss:.3%}",
         "left on the drained link": f"{result.drained_fraction:.1%}",
+        "router drain loss": f"{result.router_drain_loss:.3%}",
         "controller loss": f"{result.controller_loss:.3%}",
         "restart loss": f"{result.restart_loss:.3%}",
         "cut loss": f"{result.cut_loss:.3%}",

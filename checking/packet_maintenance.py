@@ -1,8 +1,8 @@
 """One TCP connection and a scenario's packets, through a series of operations and faults.
 
 The connection joins the two ends of the largest long-haul bundle, which is drained and later cut.
-Each event has cycles of its own. The traffic changes only for the rollout, because any later step
-would add its loss to that of another event.
+The drained router is one of a site that has several. Each event has cycles of its own. The traffic
+changes only for the rollout, because a later step would add its loss to that of another event.
 """
 
 import asyncio
@@ -28,10 +28,12 @@ class Cycle(IntEnum):
     ROLLOUT = 1
     DRAIN = 2
     UNDRAIN = 4
-    CONTROLLER_KILL = 5
-    AGENT_RESTART = 6
-    CUT = 7
-    END = 8
+    ROUTER_DRAIN = 5
+    ROUTER_UNDRAIN = 6
+    CONTROLLER_KILL = 7
+    AGENT_RESTART = 8
+    CUT = 9
+    END = 10
 
 
 @dataclass(frozen=True)
@@ -41,6 +43,7 @@ class MaintenanceResult:
     rollout_loss: float
     drain_loss: float  # the higher of the drain and the undrain
     drained_fraction: float  # the bundle's least load in the drain, of its load before
+    router_drain_loss: float  # likewise
     controller_loss: float
     restart_loss: float
     cut_loss: float
@@ -59,11 +62,14 @@ def check_maintenance(
         duration_s = int((Cycle.END - Cycle.ROLLOUT) * cycle_s)
         sites = topology.router_site[[source, topology.arc_head[arc]]].tolist()
         transfer = asyncio.create_task(lab.run_transfer(*sites, transfer_gbps, duration_s))
-        for command, cycle in ("drain", Cycle.DRAIN), ("undrain", Cycle.UNDRAIN):
+        for cycle, command, *arguments in (
+            (Cycle.DRAIN, "drain", "--force", "--link", *links),
+            (Cycle.UNDRAIN, "undrain", "--link", *links),
+            (Cycle.ROUTER_DRAIN, "drain", "--force", "--router", router),
+            (Cycle.ROUTER_UNDRAIN, "undrain", "--router", router),
+        ):
             await lab.wait_for_cycle(cycle)
-            await _run_geltrun(
-                command, lab.directory, "--link", *links, *["--force"] * (command == "drain")
-            )
+            await _run_geltrun(command, lab.directory, *arguments)
         return await transfer
 
     rows = np.minimum(np.arange(Cycle.END), Cycle.ROLLOUT)
@@ -72,6 +78,7 @@ def check_maintenance(
     capacity_gbps = topology.compute_arc_capacity() * topology.is_long_haul
     arc = int(capacity_gbps.argmax())
     source, links = int(topology.arc_tail[arc]), topology.find_bundle_links(arc // 2)
+    router = topology.router_names[topology.site_router_count[topology.router_site].argmax()]
     transfer_gbps = TRANSFER_FRACTION * capacity_gbps[arc]
     write_scenario(replace(scenario, faults=()), root / "scenario")
     asyncio.run(
@@ -116,6 +123,7 @@ def check_maintenance(
         loss[Cycle.ROLLOUT],
         max(loss[Cycle.DRAIN], loss[Cycle.UNDRAIN]),
         load[is_drained].min() / load[window_cycle == Cycle.ROLLOUT].mean(),
+        max(loss[Cycle.ROUTER_DRAIN], loss[Cycle.ROUTER_UNDRAIN]),
         loss[Cycle.CONTROLLER_KILL],
         loss[Cycle.AGENT_RESTART],
         loss[Cycle.CUT],
