@@ -28,6 +28,7 @@ BENCHMARKS = {
     "classes": Arguments("", "demo --faults links"),
     "cycle_latency": Arguments("{root}/cycles", "{root}/cycles --preset demo"),
     "data_plane": Arguments("{run}", "{run}"),
+    "device_limits": Arguments("", "demo --cycles 2 --limits buckets-16 --workers 1"),
     "durability": Arguments("{deployment}", "{deployment} --kills 5"),
     "evaluation": Arguments("{root}/evaluation", "{root}/evaluation --preset demo --workers 1"),
     "exclusions": Arguments("", "demo --policies by-class --faults links --workers 1"),

@@ -52,8 +52,8 @@ class _Installed:
 
 
 class SimulatedDevice:
-    def __init__(self, faults: "DeviceFaults", machine: Machine, limits: DeviceLimits) -> None:
-        self.limits, self._faults, self._machine = limits, faults, machine
+    def __init__(self, faults: "DeviceFaults", machine: Machine) -> None:
+        self._faults, self._machine = faults, machine
         self._installed: _Installed | None = None
         self._latest: _Installed | None = None  # of the last call
         self._boot_count = self._call_count = 0
@@ -120,7 +120,7 @@ class DeviceFaults:
         self.generator = generator = random.Random(f"devices {seed}")
         self._duration_s = generator.choice(APPLY_DURATIONS_S)
         self._failure_probability = generator.choice([0.0, 0.0, 0.05, 0.4])
-        limits = DeviceLimits(
+        self._environment.device_limits = DeviceLimits(
             None,
             *map(generator.choice, ([1, 2, 64], [None, 4, 256], [0.0, 0.5])),
             expiry_lead_s=0.0,
@@ -128,7 +128,7 @@ class DeviceFaults:
         self.devices: dict[int, SimulatedDevice] = {}  # by router
         for node, machine in self.cluster.machines.items():
             if node.role is Role.ROUTER:
-                machine.device = self.devices[node.index] = SimulatedDevice(self, machine, limits)
+                machine.device = self.devices[node.index] = SimulatedDevice(self, machine)
         for kind, start_fault in (
             ("failing_device", self._fail_devices),
             ("slow_device", self._slow_devices),
@@ -252,7 +252,7 @@ class DeviceChecker:
         failed_links: frozenset[int],
     ) -> FloatArray:
         """Return the load at the rate limits."""
-        policies, limits = installed.state.policies, self._devices[router].limits
+        policies, limits = installed.state.policies, self._cluster.environment.device_limits
         paths, limit_gbps, topology = policies.paths, policies.rate_limit_gbps, self._topology
         flow_gbps = compute_flow(policies)
         is_live = topology.compute_arc_capacity(blocked_links | failed_links)

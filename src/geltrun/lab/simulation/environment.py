@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from typing import Protocol
 
-from geltrun.model.device import DesiredState, DeviceLimits
+from geltrun.model.device import NO_LIMITS, DesiredState
 from geltrun.model.events import EventSink
 from geltrun.model.node import NodeId
 from geltrun.model.shares import ShareMessage
@@ -15,8 +15,6 @@ SOLVE_DURATION_S = 0.1  # at least twice a warm planning step on 180 sites
 
 class Device(Protocol):
     """What a router programs through a driver. It outlives the router's process."""
-
-    limits: DeviceLimits
 
     def is_running(self) -> bool:
         """Return False from a power loss of its machine until the next ``start_apply``."""
@@ -56,6 +54,8 @@ class Environment:
 
     A subclass injects faults by overriding the draws.
     """
+
+    device_limits = NO_LIMITS  # of every router
 
     def draw_message_delays(self, sender: Machine, receiver: Machine) -> tuple[float, ...]:
         """Return the delay, beyond propagation, of each copy of a message that arrives."""

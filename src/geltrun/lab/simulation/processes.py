@@ -20,7 +20,6 @@ from geltrun.lab.simulation.flooding import Step
 from geltrun.lab.simulation.scheduler import TIMER_RESOLUTION_S, Action
 from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
-from geltrun.model.device import NO_LIMITS
 from geltrun.model.events import CycleTimed, Event, RolloutFinished, StoreOpened
 from geltrun.model.flows import TrafficReading
 from geltrun.model.ingress import IngressState
@@ -146,7 +145,7 @@ class RouterProcess(Process):
             is_first_start,
             partial(cluster.load_router_config, config.site),
             machine.marker,
-            machine.device.limits if machine.device else NO_LIMITS,
+            cluster.environment.device_limits,
         )
         has_valid_marker = machine.marker is not WriteMarker.INVALID
         machine.log(StoreOpened(now_s, str(machine.boot_count), has_valid_marker, ""))
