@@ -30,7 +30,7 @@ from checking.invariants import (
 from checking.operator import OperatedCluster
 from geltrun.lab.simulation.environment import Machine
 from geltrun.lab.simulation.scheduler import Action
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.device import DesiredState, DeviceLimits
 from geltrun.model.node import Role
 from geltrun.model.plan import Allowance
@@ -244,6 +244,12 @@ class DeviceChecker:
             link for link in failed_links if cluster.failed_at_s[link] + REPAIR_DEADLINE_S <= now_s
         )
 
+    def _find_able_routers(self) -> BoolArray:
+        """A path on which no router can change its device cannot be repaired."""
+        link_layer = self._cluster.link_layer
+        routers = link_layer.speakers.keys() - link_layer.paused_at_s.keys() - link_layer.withdrawn_sites
+        return np.isin(range(self._topology.router_count), list(routers))
+
     def _check_limits(
         self,
         router: int,
@@ -257,6 +263,8 @@ class DeviceChecker:
         flow_gbps = compute_flow(policies)
         is_live = topology.compute_arc_capacity(blocked_links | failed_links)
         live_gbps = flow_gbps * (paths.compute_path_minimum(is_live) > 0)
+        if failed_links and not (is_able := self._find_able_routers())[router]:
+            live_gbps *= paths.sum_along_paths(1.0 * is_able[topology.arc_head]) > 0
         budget_gbps = installed.allowance.to_dense(
             topology.arc_count
         ) * topology.compute_arc_capacity(failed_links)

@@ -254,7 +254,7 @@ class Forwarding:
         # The rate limits do not show whether the traffic exceeds a smaller soft budget.
         if fit and budget.soft_fraction is not None and (budget_gbps < fit.budget_gbps).any():
             fit = None
-        if fit and fit.key == key:
+        if fit and fit.key == key and self._measured_gbps.size:  # A delay's cost must be known.
             delay_s = fit.compute_refit_delay(budget_gbps)
             if delay_s >= MIN_REFIT_DELAY_S:
                 self._refit_at_s = min(self._refit_at_s, now_s + delay_s)
