@@ -247,7 +247,9 @@ class DeviceChecker:
     def _find_able_routers(self) -> BoolArray:
         """A path on which no router can change its device cannot be repaired."""
         link_layer = self._cluster.link_layer
-        routers = link_layer.speakers.keys() - link_layer.paused_at_s.keys() - link_layer.withdrawn_sites
+        routers = (
+            link_layer.speakers.keys() - link_layer.paused_at_s.keys() - link_layer.withdrawn_sites
+        )
         return np.isin(range(self._topology.router_count), list(routers))
 
     def _check_limits(

@@ -16,13 +16,14 @@ from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
 
 from geltrun.model.device import DesiredState
-from geltrun.model.messages import Advertisement
+from geltrun.model.messages import Advertisement, GrantReset
 from geltrun.router.liveness import HOLD_TIME_S, MAX_HOLD_TIME_S
 from geltrun.router.shares.timing import FLOODING_BOUND_S
 from geltrun.router.synchronization import Synchronizer
 
 MAX_LAG_S = MAX_HOLD_TIME_S - HOLD_TIME_S - FLOODING_BOUND_S
-# A starting router admits nothing, so for up to this long it leaves its device as it is.
+# A restarted router admits nothing until it has synchronized, and little until it has its grants.
+# For up to this long it leaves its device as it is, within what its last process has acknowledged.
 MAX_START_DELAY_S = 2.0
 FIRST_RETRY_DELAY_S, MAX_RETRY_DELAY_S = 0.05, 1.0
 MAX_HELD_COUNT = 4096  # of one batch; the oldest are lost, as any message can be
@@ -65,7 +66,11 @@ class DeviceGate:
         self._published: dict[Hashable, Advertisement] = {}
         self._withheld_keys: set[Hashable] = set()  # omitted from an update
 
-    def set_desired(self, state: DesiredState, admits_traffic: bool, now_s: float) -> None:
+    def set_desired(
+        self, state: DesiredState, admits_traffic: bool, is_on_floor: bool, now_s: float
+    ) -> None:
+        if not (self._synchronizer.is_starting or (admits_traffic and is_on_floor)):
+            self._start_by_s = -math.inf
         previous, self._desired, self._now_s = self._desired, state, now_s
         has_stopped, self._admits_traffic = self._admits_traffic > admits_traffic, admits_traffic
         if previous and state is not previous:
@@ -167,15 +172,16 @@ class DeviceGate:
             batch.withdraw_at_s = min(batch.withdraw_at_s, now_s + MAX_LAG_S)
 
     def _get_due_time(self) -> float:
-        start_at_s = self._start_by_s if self._synchronizer.is_starting else -math.inf
-        return max(start_at_s, self._retry_at_s)
+        return max(self._start_by_s, self._retry_at_s)
 
     def _list_batches(self) -> list[_Batch]:
         """Return them oldest first."""
         return list(filter(None, [self._applying and self._applying[0], self._waiting]))
 
     def _is_own(self, advertisement: Advertisement) -> bool:
-        return getattr(advertisement, "origin", None) == self._router
+        """A reset only withdraws acknowledgments, so it need not wait."""
+        is_reset = isinstance(advertisement, GrantReset)
+        return getattr(advertisement, "origin", None) == self._router and not is_reset
 
 
 def _has_topology_change(previous: DesiredState, state: DesiredState) -> bool:

@@ -29,7 +29,7 @@ from geltrun.model.messages import (
     StepReport,
     is_status_poll,
 )
-from geltrun.model.shares import Envelope, ShareMessage
+from geltrun.model.shares import Envelope, MemberReport, ShareMessage
 from geltrun.router.core import PendingWrite, Router
 from geltrun.router.device_gate import Action, DeviceGate
 from geltrun.router.pauses import PauseDetector
@@ -243,14 +243,20 @@ class Sequencer:
 
     def _pass_gate(self, gate: DeviceGate, output: Output, now_s: float) -> Output:
         """Hold the status and the envelopes of ``output``, and return those that are released."""
-        gate.set_desired(self.get_desired_state(), self._router.admits_traffic, now_s)
+        units = self._router.shares.granted_units
+        is_on_floor = bool(units) and not any(units)
+        gate.set_desired(self.get_desired_state(), self._router.admits_traffic, is_on_floor, now_s)
         statuses, envelopes = self._released_statuses, self._released_envelopes
         actions, self._unheld_actions = self._unheld_actions, []
         if output.status:
             action = partial(statuses.append, (output.status, output.pushes_status))
             actions.append((("status", output.pushes_status), action))
-        # A receiver also keeps only the newest message of each type.
-        actions += (((e[0], type(e[1])), partial(envelopes.append, e)) for e in output.envelopes)
+        for envelope in output.envelopes:
+            receiver, message = envelope
+            if _only_requests_grants(message):
+                envelopes.append(envelope)
+            else:  # A receiver also keeps only the newest message of each type.
+                actions.append(((receiver, type(message)), partial(envelopes.append, envelope)))
         for each in actions:
             gate.hold_action(*each)
         output = replace(
@@ -332,3 +338,10 @@ class Sequencer:
         self._pushed_state, self._pushed_report = state, report
         status = self._router.get_status()
         return replace(status, step_report=report) if report else status
+
+
+def _only_requests_grants(message: ShareMessage) -> bool:
+    """Such a report of a restarted router acknowledges no grant, and confirms no cut."""
+    if not isinstance(message, MemberReport) or message.copy or message.cut_id:
+        return False
+    return bool(message.request and (message.acknowledged_s.to_array() == -math.inf).all())
