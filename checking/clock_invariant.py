@@ -13,6 +13,7 @@ A router cannot know its error in the following cases (see docs/design/time.md).
   trip to the farthest connected router. If the right wall clocks are so far apart that no majority
   supports their median, they are a source only after ``VOTE_TIMEOUT_S`` without a new one. Until
   then, their votes equal those of a group with a wrong clock, which later votes would outvote.
+  A neighbour whose device lags passes no time on, since it holds its responses.
 - It was connected to a faulty router while it had no source. A right wall clock votes for any time
   within ``VOTE_RADIUS`` clock errors of itself, and a running router leaves ``MIN_STEP_S``
   uncorrected, so the tolerance grows by their sum.
@@ -33,6 +34,7 @@ from geltrun.model.node import NodeId, Role
 
 # After a router has gained a time source. A source that starts first waits 1 s for its neighbours.
 CORRECTION_DEADLINE_S = 2.0
+MAX_DEVICE_LAG_S = 0.5
 
 
 class ClockChecker:
@@ -80,6 +82,8 @@ class ClockChecker:
     def _update_time_sources(self) -> None:
         link_layer, now_s = self._cluster.link_layer, self._cluster.scheduler.now_s
         neighbours = self._cluster.find_connected_neighbours(link_layer.failed_links)
+        lagging = {s for s, each in self._cluster.routers.items() if _has_lagging_device(each)}
+        neighbours = {site: others - lagging for site, others in neighbours.items()}
         speakers = link_layer.speakers
         faulty_sites = {node.index for node in self.faulty_nodes if node.role is Role.ROUTER}
         self._drift_rate = SLEW_RATE * any(
@@ -141,3 +145,8 @@ class ClockChecker:
         is_right = -tolerance_s - MIN_STEP_S <= error_s <= tolerance_s + TIMER_TOLERANCE_S
         if router.core.admits_traffic and not is_right:
             raise InvariantError("clock", now_s, f"{router.node} is {error_s:+.3f} s off")
+
+
+def _has_lagging_device(router: RouterProcess) -> bool:
+    gate = router.sequencer.gate
+    return bool(gate and (gate.error or gate.compute_lag(router.read_clock()) > MAX_DEVICE_LAG_S))
