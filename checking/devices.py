@@ -224,7 +224,7 @@ class DeviceChecker:
             if each := installed.get(router):
                 links |= each.state.blocked_links
             elif router in installed or router not in speakers:
-                links.update(self._topology.find_site_links(router))
+                links.update(self._topology.find_router_links(router))
             else:
                 links |= speakers[router].synchronizer.blocked_links
         return frozenset(links)

@@ -121,7 +121,7 @@ class FakeDriver(Driver):
         await self._write_state(state)
 
     async def run(self, listener):
-        own_links = set(self.config.network.topology.find_site_links(self.config.site))
+        own_links = set(self.config.network.topology.find_router_links(self.config.site))
         reported_links, boot_count = None, self._device.boot_count
         while True:
             if not self._device.is_readable:
