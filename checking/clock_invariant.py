@@ -128,7 +128,10 @@ class ClockChecker:
         router_count = self._cluster.scenario.topology.router_count
         if 2 * len(voters) <= router_count:
             return math.inf
-        votes_s = [voter.clock.read_wall_clock() for voter in voters]
+        votes_s = [  # A transit speaker has the true time.
+            each.clock.read_wall_clock() if isinstance(each, RouterProcess) else each.read_clock()
+            for each in voters
+        ]
         median_s, radius_s = statistics.median_low(votes_s), self._cluster.settings.clock_error_s
         support_count = sum(abs(vote_s - median_s) <= VOTE_RADIUS * radius_s for vote_s in votes_s)
         has_median = len(voters) == router_count or 2 * support_count > router_count
