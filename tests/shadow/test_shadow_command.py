@@ -270,3 +270,15 @@ def test_a_restart_runs_and_measures_an_added_site(
     monkeypatch.setattr("geltrun.cli.shadow_command.run_cluster", lambda *_: pytest.fail("resumed"))
     assert run_command(*command) == 2
     assert "runs a deployment of 4 sites" in capsys.readouterr().err
+
+
+def test_a_policy_limits_the_links_and_cannot_change_on_resumption(command, tmp_path, capsys):
+    policy = tmp_path / "policy.toml"
+    policy.write_text("[[ceilings]]\nmax_utilization = 0.5\nhard = true\n")
+    with start_command(*command, "--policy", policy) as process:
+        read_until(process, r" 170\.00 Gbps offered; geltrun delivers .* busiest link 50%")
+        process.terminate()
+        assert process.wait() == 0
+    policy.write_text("")
+    assert run_command(*command, "--policy", policy) == 2
+    assert "provisioned with another policy" in capsys.readouterr().err

@@ -103,6 +103,20 @@ def test_tags_survive_import_and_a_scenario_directory(scenario, tmp_path):
         assert topology.site_tags == {"untrusted": (3,)}
 
 
+def test_tags_that_a_space_joins_are_reported(scenario, caplog):
+    with (scenario / "links.csv").open("a") as file:
+        file.write("fra,bos,1,1,X,subsea old\nams,nyc,1,1,Y,long haul\n")
+    read_topology(scenario)
+    assert ": 'subsea old' each count as one tag" in caplog.text
+
+
+def test_the_example_keeps_its_hard_ceiling(capsys):
+    options = "--traffic", "examples/traffic.csv", "--policy", "examples/policy.toml"
+    links = read_view(capsys, "plan", "examples/links.csv", *options)["links"]
+    limited = [e for e in links if {e["source"], e["target"]} == {"Paris", "Frankfurt"}]
+    assert 0 < max(each["utilization"] for each in limited) <= 0.5
+
+
 def test_a_graph_has_tags_on_nodes_and_on_either_direction_of_a_link(tmp_path):
     nodes = [{"id": "a1"}, {"id": "a2", "tags": ["EU"]}, {"id": "b1"}]
     edges = [

@@ -88,6 +88,18 @@ def test_a_policy_is_applied_to_one_slice_then_to_all_and_rolled_back(cluster, c
         assert verdicts[name].status == "held", verdicts[name]
 
 
+def test_a_frozen_slice_leaves_the_newly_excluded_link(cluster):
+    fra_slice = read_network(cluster.root / "old").router_slice[0]
+    assert run_command("freeze", "cluster", "--slice", fra_slice) == 0
+    cluster.wait_for_plans()
+    for step in "prepare", "commit", "finish":
+        assert run_step(step, "new", "--force") == 0
+        cluster.wait_for_plans()
+    assert not read_subsea_load(cluster, "fra", "nyc").any()
+    verdicts = verify_collected_logs(cluster.root).operations
+    assert [verdicts[name].status for name in ("freezes", "exclusions")] == ["held"] * 2
+
+
 def test_an_excluded_circuit_moves_the_traffic_off_its_bundle(cluster):
     for step in "prepare", "commit", "finish":
         assert run_step(step, "new") == 0

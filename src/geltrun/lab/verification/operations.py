@@ -131,7 +131,7 @@ def _list_frozen_renewals(
     frozen_at_s, digest, accepted_at_s = math.inf, "", -math.inf
     before_restart, migrated_at_s, interrupted_at_s = (frozen_at_s, digest), -math.inf, -math.inf
     has_network_change = history.has_segment_depth_change or bool(
-        history.absences or history.capacity_changes
+        history.absences or history.capacity_changes or history.policies.router_changes
     )
     policy_paths: list[list[list[int]]] = []
     for event in history.logs.get_router_log(site).events:

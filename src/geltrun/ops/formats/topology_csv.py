@@ -1,5 +1,6 @@
 """``sites.csv``, ``routers.csv`` and ``links.csv``, and the checks that every topology passes."""
 
+import logging
 import math
 import re
 from collections import defaultdict
@@ -14,7 +15,14 @@ from geltrun.model import limits
 from geltrun.model.arrays import FloatArray
 from geltrun.model.errors import InputError
 from geltrun.model.topology import Routers, Topology
-from geltrun.ops.formats.columns import ROUTER_FIELDS, SITE_FIELDS, TAGS_FIELD, Field, Schema
+from geltrun.ops.formats.columns import (
+    ROUTER_FIELDS,
+    SITE_FIELDS,
+    TAGS_FIELD,
+    Field,
+    Schema,
+    format_names,
+)
 from geltrun.ops.formats.table import (
     MISSING_VALUES,
     Row,
@@ -34,6 +42,8 @@ LINK_SCHEMA = Schema(
 CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
 GROUP_SEPARATOR = re.compile(r"[;,|]|(?<=\d) +(?=\S*\d)")  # a space only between numbered names
 BRACKETED_LIST = re.compile(r"\[[^][]*]|\{[^{}]*}|\([^()]*\)")
+
+logger = logging.getLogger(__name__)
 
 
 class Site(NamedTuple):
@@ -183,6 +193,10 @@ def build_topology(
                 )
         if link.circuit_id and circuit_links.setdefault(link.circuit_id, index) != index:
             raise InputError(f"{origin}: two links have circuit_id {link.circuit_id!r}")
+    tags = {tag for link in links for tag in link.tags}.union(*(site.tags for site in sites))
+    if joined_tags := sorted(tag for tag in tags if " " in tag and tags.intersection(tag.split())):
+        message = "%s: %s each count as one tag; separate several tags with ';'"
+        logger.warning(message, origin, format_names(joined_tags))
     reverse_capacity_gbps = {
         index: link.reverse_capacity_gbps
         for index, link in enumerate(links)
