@@ -95,6 +95,7 @@ def test_a_frozen_slice_leaves_the_newly_excluded_link(cluster):
     for step in "prepare", "commit", "finish":
         assert run_step(step, "new", "--force") == 0
         cluster.wait_for_plans()
+    cluster.wait_for_plans()
     assert not read_subsea_load(cluster, "fra", "nyc").any()
     verdicts = verify_collected_logs(cluster.root).operations
     assert [verdicts[name].status for name in ("freezes", "exclusions")] == ["held"] * 2

@@ -229,7 +229,8 @@ class ClusterModel:
         if headend.reaction is Reaction.SAFE_PLAN or headend.routing is None:
             return None
         hop_count = np.diff(headend.routing.policies.paths.path_offset).max(initial=0)
-        if not headend.is_expired and hop_count <= network.max_segment_depth:
+        is_unchanged = hop_count <= network.max_segment_depth
+        if is_unchanged and not (headend.is_expired or network.get_operator_policy().exclusions):
             return headend.routing
         routing = fit_routing(network, headend.routing, site)
         if routing and headend.is_expired:
