@@ -13,10 +13,11 @@ The way back is the same three steps with the old deployment as the target, from
 """
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import StrEnum
 
 import numpy as np
+from msgspec import UNSET
 
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
@@ -136,6 +137,22 @@ def merge_topologies(first: Topology, second: Topology) -> Topology:
     common_gbps = capacity_gbps[: small.link_count]
     np.maximum(common_gbps, small.compute_link_capacity(), out=common_gbps)
     return large.replace_capacity(capacity_gbps)
+
+
+def copy_policy(source: Network, network: Network) -> Network:
+    """Return ``network``, which extends ``source``, with that policy and the names that it uses."""
+    if not source.operator_policy:
+        return replace(network, operator_policy=UNSET) if network.operator_policy else network
+    named, topology = source.topology, network.topology
+    circuit_links = topology.circuit_links | named.circuit_links
+    topology = replace(
+        topology,
+        circuit_ids={link: name for name, link in circuit_links.items()}
+        | (named.circuit_ids or {}),
+        link_tags=named.link_tags,
+        site_tags=named.site_tags,
+    )
+    return replace(network, topology=topology, operator_policy=source.operator_policy)
 
 
 def get_topology_size(topology: Topology) -> tuple[int, int]:

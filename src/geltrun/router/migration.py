@@ -14,7 +14,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.messages import Fence, Refusal
-from geltrun.model.migration import get_topology_size, merge_topologies
+from geltrun.model.migration import copy_policy, get_topology_size, merge_topologies
 from geltrun.model.plan import Allowance, Plan
 from geltrun.router.validation import RefusalError
 
@@ -53,8 +53,7 @@ def build_forwarding_config(config: RouterConfig) -> RouterConfig:
         [config, config.other], key=lambda each: get_topology_size(each.network.topology)
     )
     topology = merge_topologies(small.network.topology, large.network.topology)
-    policy = config.network.operator_policy
-    network = replace(large.network, topology=topology, operator_policy=policy)
+    network = copy_policy(config.network, replace(large.network, topology=topology))
     policer_share = stack_deployment_shares(config)[0][:, topology.find_outgoing_arcs(config.site)]
     return replace(config, network=network, policer_share=policer_share)
 

@@ -9,7 +9,8 @@ from geltrun.model.errors import InputError
 from geltrun.model.link_state import LinkState
 from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.paths import PathSet
-from geltrun.model.plan import Allowance, PolicyTable, Routing
+from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, Allowance, PolicyTable, Routing
+from geltrun.model.policy import CeilingRule, ExclusionRule, OperatorPolicy
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.operations.circuits import replace_topology, set_capacity
@@ -74,6 +75,24 @@ def test_without_classes_each_class_loses_the_same_fraction(deployment, reaction
     loss = Loss.from_models([(before, build_model(target, reaction))])
     assert loss.total_gbps == pytest.approx(20, rel=0.1)  # A safe plan leaves some capacity unused.
     assert loss.interactive_gbps == pytest.approx(loss.total_gbps / 40)
+
+
+@pytest.mark.parametrize(
+    ("policy", "expected_gbps"),
+    [
+        (OperatorPolicy((CeilingRule(0.25, is_hard=True, tags=("first",)),)), 15),
+        (OperatorPolicy(exclusions=(ExclusionRule(("first",)),)), 40),
+    ],
+)
+def test_a_frozen_plan_obeys_the_policy_of_the_target(deployment, policy, expected_gbps):
+    topology = replace(RING, link_tags={"first": (0,)})
+    network = replace(deployment.network, topology=topology, operator_policy=policy)
+    empty_routings = (Routing(NO_POLICIES, NO_ALLOWANCE),) * 4
+    target = replace(deployment, network=network, safe_routings=empty_routings)
+    before = build_model(deployment, Reaction.FROZEN_PLAN)
+    before = replace(before, headends={0: replace(before.headends[0], network=deployment.network)})
+    loss = Loss.from_models([(before, replace(before, deployment=target))])
+    assert loss.total_gbps == pytest.approx(expected_gbps, rel=1e-3)
 
 
 def test_any_interactive_loss_or_over_one_percent_needs_force():

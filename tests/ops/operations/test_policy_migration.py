@@ -1,13 +1,17 @@
 """Changing the operator's policy on a running cluster: in one slice, in all, and back."""
 
+from dataclasses import replace
+
 import pytest
+from msgspec import UNSET
 
 from checking.invariants import InvariantError
 from checking.policies import NETWORK_COUNT, PolicySchedule
 from geltrun import api
 from geltrun.model.events import LinkLoadChanged
 from geltrun.model.path_constraints import PathConstraints
-from geltrun.storage.deployment import read_network
+from geltrun.router.migration import build_forwarding_config
+from geltrun.storage.deployment import read_deployment, read_network
 from tests.commands import list_events, read_view, run_command, wait_until
 from tests.ops.operations.separate_nodes import start_separate_nodes, verify_collected_logs
 from tests.ops.operations.test_added_site import run_step
@@ -37,6 +41,26 @@ def read_subsea_load(cluster, source_name, target_name):
     node = f"router-{router}"
     reading = list_events(cluster.root / node, node, LinkLoadChanged)[-1]
     return reading.slice_load_gbps[:, topology.find_outgoing_arcs(router).tolist().index(arc)]
+
+
+@pytest.mark.parametrize("has_policy", [False, True])
+def test_a_router_with_two_deployments_resolves_its_policy_by_its_own_tags(tmp_path, has_policy):
+    scenario = write_tagged_scenario(tmp_path / "scenario")
+    policy = write_policy(tmp_path, EXCLUSION + CEILING + "circuits = 'EU-1'")
+    assert run_command("provision", scenario, tmp_path / "new", "--policy", policy) == 0
+    new = read_deployment(tmp_path / "new").build_router_config(0)
+    topology = replace(new.network.topology, link_tags=UNSET, circuit_ids=UNSET)
+    old = replace(new, network=replace(new.network, topology=topology, operator_policy=UNSET))
+    active, other = (new, old) if has_policy else (old, new)
+    networks = active.network, build_forwarding_config(replace(active, other=other)).network
+    expected, actual = (
+        [
+            each.arc_ceilings.hard.tolist(),
+            each.get_operator_policy().compute_excluded_arcs(each.topology).is_excluded.tolist(),
+        ]
+        for each in networks
+    )
+    assert actual == expected
 
 
 def test_a_policy_is_applied_to_one_slice_then_to_all_and_rolled_back(cluster, capsys):

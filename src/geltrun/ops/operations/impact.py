@@ -20,6 +20,7 @@ from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
 from geltrun.model.ingress import compute_ingress_fractions, find_routers_in_service
 from geltrun.model.link_state import LinkState
+from geltrun.model.migration import copy_policy
 from geltrun.model.path_constraints import NOT_DRAINED, PathConstraints
 from geltrun.model.plan import Routing
 from geltrun.model.settings import ClusterSettings, Mode
@@ -244,6 +245,7 @@ class ClusterModel:
         """For a router without a new plan. The capacity in Gbps is that of the network's arcs."""
         headend, capacity_gbps = self.headends[site], topology.compute_arc_capacity()
         network, routing = headend.network or self.deployment.network, self._find_plan_routing(site)
+        network = copy_policy(self.deployment.network, network)
         if routing is None:
             network, routing = self.deployment.network, self.deployment.safe_routings[site]
             constraints = network.build_path_constraints(self.link_state)

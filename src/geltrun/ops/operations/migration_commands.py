@@ -180,8 +180,9 @@ async def _review_reversals(
         for link in sorted(links)
     ]
     old, new, inherited = (each.get_operator_policy() for each in (network, target.network, base))
+    policy_subject = f"the change to the policy {old}"
     if old != new and (new == inherited or not (new or base_id)):
-        subjects.append(f"the change to the policy {old}")
+        subjects.append(policy_subject)
     for subject in subjects:
         if not (request.is_forced or is_going_back):
             advice = f"go back with `--to {directory}`, " if was_committed else ""
@@ -189,7 +190,8 @@ async def _review_reversals(
                 f"deployment {target_id} lacks {subject}; provision again "
                 f"with `--from CLUSTER_DIRECTORY`, {advice}or pass --force to remove it"
             )
-        client.report_message(f"This migration removes {subject}.")
+        if subject != policy_subject:
+            client.report_message(f"This migration removes {subject}.")
     if old != new:
         client.report_message(f"This migration changes the policy from {old} to {new}.")
 
