@@ -86,6 +86,8 @@ class PlanAccepted(Event, frozen=True):
     digest: str
     paths_digest: str = ""  # of the plan's segment lists; empty in logs of earlier releases
     policies_digest: str = ""  # likewise, with their weights and rate limits
+    # Likewise. A plan that was being written during a commit is of the previous deployment.
+    deployment_id: str = ""
 
 
 class PoliciesSelected(Event, frozen=True):

@@ -212,6 +212,7 @@ class Router(ControlState):
                 compute_digest(plan),
                 plan.routing.policies.paths_digest,
                 plan.routing.policies.digest,
+                plan.deployment_id,
             )
         )
 

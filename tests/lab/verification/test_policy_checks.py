@@ -140,6 +140,7 @@ def test_a_new_policy_binds_a_router_from_its_first_routing_after_the_commit(
     run.log_router(0, events.MigrationStepApplied(50, "test", "new"))
     run.install_plan(0, 101, direct_table)
     run.log_router(0, events.MigrationStepApplied(150, "new", "test"))
+    run.install_plan(0, 150.1, direct_table, deployment_id="test")  # written during the commit
     run.change_table(0, 160, direct_table)
     if change == "excluded safe plan":
         run.change_table(0, 201, direct_table, ForwardingKind.SAFE)

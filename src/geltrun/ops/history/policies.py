@@ -121,7 +121,7 @@ def _list_bindings(
     """
     active_id, loaded_ids, binding_ids = first_id, {first_id}, {first_id}
     yield (time_s := -math.inf), binding_ids
-    has_new_plan, state_times_s = False, (state.time_s for state in states)
+    new_plan_id, state_times_s = "", (state.time_s for state in states)
     for event in log.events:
         previous_ids = binding_ids
         if isinstance(event, MigrationStepApplied):
@@ -135,9 +135,10 @@ def _list_bindings(
             binding_ids, at_s = loaded_ids, event.time_s - margin_s
         elif isinstance(event, ForwardingState):
             at_s = next(state_times_s)
-            if has_new_plan or event.lease_state is ForwardingKind.SAFE:
-                binding_ids, has_new_plan = {active_id}, False
-        has_new_plan |= isinstance(event, PlanAccepted)
+            if new_plan_id or event.lease_state is ForwardingKind.SAFE:
+                binding_ids, new_plan_id = {new_plan_id} & loaded_ids or {active_id}, ""
+        elif isinstance(event, PlanAccepted):
+            new_plan_id = event.deployment_id or active_id
         if binding_ids != previous_ids:
             yield (time_s := max(time_s, at_s)), binding_ids
 
