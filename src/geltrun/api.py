@@ -336,14 +336,19 @@ def read_cluster_state(
     topology, state = snapshot.topology, snapshot.link_state
     deployment = read_deployment(snapshot.cluster.deployment_directory)
     demands, forecast_sites = build_site_demands(snapshot, deployment.planning_model)
-    transit_sites = topology.router_site[sorted(state.drained_sites - state.withdrawn_routers)]
+    # The logs do not tell the kinds of drain apart. A site's drain covers all of its routers.
+    is_drained = np.isin(np.arange(topology.router_count), list(state.drained_sites))
+    is_transit = topology.find_sites_with(~is_drained)
+    routers = np.flatnonzero(is_drained & is_transit[topology.router_site]).tolist()
     options = PlanOptions(
         deployment=deployment,
         share_mode=statistics.mode(each.share_mode for each in snapshot.routers.values()),
         class_priority=snapshot.settings.class_priority,
         down_links=sorted((state.down_links | state.drained_links) - topology.retired_links),
-        drained_sites=[topology.site_names[site] for site in np.unique(transit_sites)],
-        drained_routers=[topology.router_names[each] for each in sorted(state.withdrawn_routers)],
+        drained_sites=[topology.site_names[site] for site in np.flatnonzero(~is_transit)],
+        drained_routers=[
+            topology.router_names[each] for each in sorted(state.withdrawn_routers.union(routers))
+        ],
     )
     return ClusterState(
         topology,

@@ -88,6 +88,7 @@ class Rollout:
         return (
             link_state.drained_links <= planned.drained_links
             and link_state.drained_sites <= planned.drained_sites
+            and link_state.withdrawn_routers <= planned.withdrawn_routers
         )
 
     def build_plans(self, now_s: float, is_phase_over: bool = True) -> list[Plan]:

@@ -136,6 +136,7 @@ class PlanningScheduler:
         is_drain = link_state.down_links == previous.down_links and (
             link_state.drained_links - previous.drained_links
             or link_state.drained_sites - previous.drained_sites
+            or link_state.withdrawn_routers - previous.withdrawn_routers
         )
         delay_s = (
             SHARE_TRANSFER_S if is_drain and self._shares.granted_units else MIN_REPAIR_DELAY_S

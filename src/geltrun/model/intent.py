@@ -140,6 +140,11 @@ class Intent:
     policed_id: str = ""  # empty before the first migration
     withdrawn_routers: frozenset[int] = frozenset()  # those of kind ROUTER_DRAIN
 
+    @property
+    def stranded_routers(self) -> frozenset[int]:
+        """Only link state shows which routers depend on a withdrawn sibling."""
+        return frozenset()
+
     @classmethod
     def from_records(cls, records: Iterable[IntentRecord]) -> "Intent":
         latest = select_latest(records)

@@ -38,11 +38,13 @@ class LinkState:
     drained_sites: frozenset[int] = frozenset()  # the routers that must carry no transit traffic
     unverified_links: frozenset[int] = frozenset()  # see ``LinkAdvertisement``
     withdrawn_routers: frozenset[int] = frozenset()  # the drained ones that take no ingress traffic
+    stranded_routers: frozenset[int] = frozenset()  # see ``LinkStateDatabase.routing_state``
 
     def has_other_drains(self, other: "LinkState") -> bool:
-        return (self.drained_links, self.drained_sites) != (
+        return (self.drained_links, self.drained_sites, self.withdrawn_routers) != (
             other.drained_links,
             other.drained_sites,
+            other.withdrawn_routers,
         )
 
 
@@ -101,7 +103,9 @@ class LinkStateDatabase:
                 links = state.down_links | state.drained_links
                 if routers := find_stranded_routers(self.topology, links, state.withdrawn_routers):
                     drained_sites = state.drained_sites | routers
-                    self._routing_state = replace(state, drained_sites=drained_sites)
+                    self._routing_state = replace(
+                        state, drained_sites=drained_sites, stranded_routers=frozenset(routers)
+                    )
         return self._routing_state
 
     def set_topology(self, topology: Topology) -> None:

@@ -1,7 +1,8 @@
 """What a path must satisfy besides using live arcs. Every path search takes one such value.
 
 No path transits a drained router, and none ends at one unless it can reach no other router of its
-target site. If all routers of a site are drained, they still relay the traffic that enters there.
+target site. If all routers of a site are drained, they still receive and relay its own traffic,
+except for the withdrawn ones, unless those are all of them.
 
 No path uses an arc that the operator excludes for its pair and class. So the classes of a pair are
 one demand of a solve only as far as they have equal exclusions: see ``merge_classes``.
@@ -32,18 +33,20 @@ class Drains(Protocol):
     @property
     def withdrawn_routers(self) -> frozenset[int]: ...
 
+    @property
+    def stranded_routers(self) -> frozenset[int]: ...
+
 
 @dataclass(frozen=True)
 class PathConstraints:
     max_hops: int | None = None  # None: no limit
     drained_routers: frozenset[int] = frozenset()
     exclusions: tuple[ExclusionRule, ...] = ()
-    withdrawn_routers: frozenset[int] = frozenset()  # the drained ones without ingress traffic
+    withdrawn_routers: frozenset[int] = frozenset()  # the drained ones that siblings replace
 
     def replace_drains(self, drains: Drains) -> "PathConstraints":
-        return replace(
-            self, drained_routers=drains.drained_sites, withdrawn_routers=drains.withdrawn_routers
-        )
+        routers = drains.withdrawn_routers | drains.stranded_routers
+        return replace(self, drained_routers=drains.drained_sites, withdrawn_routers=routers)
 
     def remove_hop_limit(self) -> "PathConstraints":
         return replace(self, max_hops=None)
@@ -54,10 +57,10 @@ class PathConstraints:
     def compute_drain_groups(self, topology: Topology) -> IntArray:
         """Return ``group[router]``. A drained router relays only for sources of its own group.
 
-        The group of a wholly drained site is its index, and that of another drained router is
-        ``site_count`` plus the router's index.
+        The routers that serve a wholly drained site have its index, and any other drained router
+        has ``site_count`` plus its own index.
         """
-        return _compute_drain_groups(topology, self.drained_routers)
+        return _compute_drain_groups(topology, self.drained_routers, self.withdrawn_routers)
 
     def find_egress_routers(self, topology: Topology) -> BoolArray:
         """Return the routers at which a path should end."""
@@ -208,10 +211,14 @@ def _find_first_classes(rules: tuple[ExclusionRule, ...], topology: Topology) ->
 
 
 @lru_cache(maxsize=4)
-def _compute_drain_groups(topology: Topology, drained_routers: frozenset[int]) -> IntArray:
+def _compute_drain_groups(
+    topology: Topology, drained_routers: frozenset[int], withdrawn_routers: frozenset[int]
+) -> IntArray:
     routers, site = np.arange(topology.router_count), topology.router_site
-    is_drained = np.isin(routers, list(drained_routers))
-    group = np.where(
-        topology.find_sites_with(~is_drained)[site], topology.site_count + routers, site
+    is_drained, is_withdrawn = (
+        np.isin(routers, list(e)) for e in (drained_routers, withdrawn_routers)
     )
+    is_replaced = topology.find_sites_with(~is_drained)[site]
+    is_replaced |= is_withdrawn & topology.find_sites_with(~is_withdrawn)[site]
+    group = np.where(is_replaced, topology.site_count + routers, site)
     return np.where(is_drained, group, NOT_DRAINED).astype(np.int32)

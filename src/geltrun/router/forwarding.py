@@ -25,7 +25,7 @@ from geltrun.model.deployment import RouterConfig
 from geltrun.model.device import NO_LIMITS, DeviceLimits
 from geltrun.model.ingress import MOVE_DELAY_S
 from geltrun.model.link_state import LinkState
-from geltrun.model.path_constraints import PathConstraints
+from geltrun.model.path_constraints import NO_CONSTRAINTS
 from geltrun.model.plan import (
     NO_ALLOWANCE,
     NO_POLICIES,
@@ -192,7 +192,10 @@ class Forwarding:
         if not sites:
             return sites
         topology = migration.build_forwarding_config(inputs.config).network.topology
-        return PathConstraints(None, sites).list_avoided_routers(topology, inputs.config.site)
+        constraints = replace(
+            NO_CONSTRAINTS.replace_drains(inputs.link_state), drained_routers=sites
+        )
+        return constraints.list_avoided_routers(topology, inputs.config.site)
 
     def expire_policies(self, now_s: float) -> None:
         """If a timer is late, log that the data plane has already expired the policies."""

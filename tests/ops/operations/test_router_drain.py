@@ -120,32 +120,20 @@ def test_a_drained_site_keeps_its_own_traffic(cluster, read_view):
     )
 
 
+@pytest.mark.parametrize("flags", [(), ("--force",)])
 @pytest.mark.parametrize("order", [1, -1])
-def test_the_drains_of_a_site_and_of_its_router_are_refused_together(cluster, read_view, order):
-    first, second = [("--site", "c"), ("--router", "c2")][::order]
-    run_command("drain", cluster, *first)
-    try:
-        assert "router 'c2' would still" in run_command(
-            "drain", cluster, *second, expected_status=2
-        )
-    finally:
-        for options in first, second:
-            run_command("undrain", cluster, *options)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="paths cannot tell a site's drain from a router's"
-)
-def test_no_path_ends_at_a_drained_router_of_a_drained_site(cluster, read_view):
-    drains = ("--site", "c"), ("--router", "c2")
+def test_no_path_ends_at_a_drained_router_of_a_drained_site(cluster, read_view, order, flags):
+    drains = [("--site", "c"), ("--router", "c2")][::order]
     try:
         for options in drains:
-            run_command("drain", cluster, *options, "--force")
-        paths = read_view("show", "demand", "a2", "c")["paths"]
+            run_command("drain", cluster, *options, *flags)
+        pairs = ("a1", "c"), ("a2", "c"), ("b2", "c"), ("c1", "a"), ("c1", "b")
+        paths = [read_view("show", "demand", *pair)["paths"] for pair in pairs]
     finally:
         for options in drains:
             run_command("undrain", cluster, *options)
-    assert all("c2" not in path["sites"] for path in paths)
+    assert all(paths)
+    assert all("c2" not in path["sites"] for each in paths for path in each)
 
 
 @pytest.mark.parametrize("kind", [ForwardingKind.SAFE, ForwardingKind.EMPTY])

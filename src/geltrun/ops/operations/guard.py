@@ -186,16 +186,9 @@ class Guard:
         """The predictions assume that a drained router's siblings take all of its traffic."""
         snapshot, change, topology = self.snapshot, self.change, self.snapshot.network.topology
         withdrawn = snapshot.intent.withdrawn_routers | change.withdrawn_routers
-        drained = snapshot.intent.drained_sites | change.sites
         empty = {e for e, s in snapshot.routers.items() if s.status.kind is ForwardingKind.EMPTY}
         for site in sorted({int(topology.router_site[router]) for router in change.sites}):
             members = set(topology.find_site_routers(site))
-            if members & withdrawn and members - withdrawn and members <= drained:
-                raise InputError(
-                    f"router {topology.router_names[min(members & withdrawn)]!r} would still "
-                    f"receive and relay the traffic of site {topology.site_names[site]!r}, since "
-                    "all routers of that site would be drained"
-                )
             siblings = members - withdrawn - snapshot.stopped_sites
             if members & change.withdrawn_routers - empty and siblings and siblings <= empty:
                 raise InputError(
