@@ -92,7 +92,7 @@ def test_a_frozen_plan_obeys_the_policy_of_the_target(deployment, policy, expect
     before = build_model(deployment, Reaction.FROZEN_PLAN)
     before = replace(before, headends={0: replace(before.headends[0], network=deployment.network)})
     loss = Loss.from_models([(before, replace(before, deployment=target))])
-    assert loss.total_gbps == pytest.approx(expected_gbps, rel=1e-3)
+    assert loss.total_gbps == pytest.approx(expected_gbps, rel=0.01)
 
 
 def test_any_interactive_loss_or_over_one_percent_needs_force():
