@@ -12,7 +12,7 @@ from tabulate import tabulate
 
 from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
 from benchmarks.throughput import get_provisioning_workload
-from benchmarks.workloads import build_workload
+from benchmarks.workloads import build_workload, find_site_slices
 from geltrun.api import plan_traffic
 from geltrun.lab.evaluation.report import EvaluationOptions
 from geltrun.lab.evaluation.schema import Report
@@ -88,7 +88,7 @@ def build_case(name: str, seed: int, fault_kind: str, deployment: Deployment) ->
 def add_unforecast_traffic(scenario: Scenario, deployment: Deployment) -> Scenario:
     """Slice 0 sends 1.3 times its traffic, all interactive. The others' bulk grows 2.5 times."""
     traffic = scenario.traffic
-    is_first = deployment.network.site_slice[traffic.source] == 0
+    is_first = find_site_slices(deployment.network)[traffic.source] == 0
     _, pair = np.unique([traffic.source, traffic.target], axis=1, return_inverse=True)
     total_gbps = np.array([np.bincount(pair, row)[pair] for row in traffic.rate_gbps])
     rate_gbps = np.where(

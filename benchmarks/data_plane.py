@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 from tabulate import tabulate
 
+from benchmarks.logged_policies import get_router_rates
 from geltrun.model.arrays import FloatArray
 from geltrun.model.events import ForwardingChanged, LinkLoadChanged
 from geltrun.model.node import NodeId, Role
@@ -54,7 +55,7 @@ def compare_loads(directory: RunDirectory, scenario: Scenario) -> LoadComparison
     samples = np.arange(manifest.cycle_count * SAMPLES_PER_CYCLE)
     sample_s = settings.epoch_s + (samples + 0.5) * settings.cycle_s / SAMPLES_PER_CYCLE
     result = LoadComparison(*np.zeros((2, len(samples), topology.arc_count)))
-    for site in range(topology.site_count):
+    for site in range(topology.router_count):
         history = RouterHistory.from_log(directory, site)
         load_gbps = np.array([each.slice_load_gbps.sum(axis=0) for each in history.readings])
         capacity_gbps = np.array([each.capacity_gbps for each in history.readings])
@@ -71,7 +72,7 @@ def compare_loads(directory: RunDirectory, scenario: Scenario) -> LoadComparison
         sample_cycle = samples // SAMPLES_PER_CYCLE
         for cycle, index in set(zip(sample_cycle, change_index, strict=True)):
             policies = history.changes[index].policies
-            offered_gbps = scenario.get_offered_rates(site, cycle)
+            offered_gbps = get_router_rates(scenario, site, cycle * scenario.cycle_s)
             flow_gbps = policies.compute_path_flow(offered_gbps)
             result.expected_gbps[(sample_cycle == cycle) & (change_index == index)] += (
                 policies.paths.compute_arc_load(flow_gbps, topology.arc_count)
@@ -90,7 +91,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     error = error.reshape(manifest.cycle_count, SAMPLES_PER_CYCLE)
     usage = json.loads(directory.resource_usage_path.read_text())[Role.ROUTER]
     log_bytes = sum(path.stat().st_size for path in directory.log_directory.glob("router-*"))
-    router_cycle_count = scenario.topology.site_count * manifest.cycle_count
+    router_cycle_count = scenario.topology.router_count * manifest.cycle_count
     rows = {
         "plans per router and cycle": result.change_counts["plan"] / router_cycle_count,
         "refits per router and cycle": result.change_counts["repair"] / router_cycle_count,

@@ -21,7 +21,8 @@ import numpy as np
 from tabulate import tabulate
 
 from benchmarks.commands import run_geltrun
-from benchmarks.fault_events import find_boundary_links, find_nearest_sites
+from benchmarks.fault_events import find_boundary_links, find_nearest_routers
+from benchmarks.workloads import find_site_slices
 from geltrun.lab.generator.dynamics import add_shift
 from geltrun.lab.simulation.runner import simulate_scenario
 from geltrun.model.deployment import Network
@@ -52,10 +53,12 @@ def add_large_faults(scenario: Scenario, network: Network) -> Scenario:
     The shift lasts from 0.7 to 1.4 cycles. The faults start in cycle 0 and end in cycle 1.
     """
     topology, traffic, rng = scenario.topology, scenario.traffic, np.random.default_rng(101)
-    factor = np.where(network.site_slice[traffic.source] % 4 == 0, 1.6, 0.8)
+    factor = np.where(find_site_slices(network)[traffic.source] % 4 == 0, 1.6, 0.8)
     scenario = add_shift(scenario, factor / np.average(factor, weights=traffic.rate_gbps[0]), 0.7)
-    sites = rng.choice(topology.site_count, max(topology.site_count // 50, 1), replace=False)
-    links = find_boundary_links(topology, find_nearest_sites(topology, 0, topology.site_count // 4))
+    sites = rng.choice(topology.router_count, max(topology.router_count // 50, 1), replace=False)
+    links = find_boundary_links(
+        topology, find_nearest_routers(topology, 0, topology.site_count // 4)
+    )
     faults = (
         *(Fault(FaultKind.ROUTER_POWER_LOSS, site, 0, 1, offset_s=80.0) for site in sites.tolist()),
         *(Fault(FaultKind.LINK_DOWN, link, 0, 1, offset_s=240.0) for link in links),
@@ -110,15 +113,18 @@ def write_cluster(simulation: RunDirectory, cluster: RunDirectory, worker_count:
     cluster.write_manifest(dataclasses.replace(manifest, is_simulated=False))
     end_s = manifest.settings.get_cycle_start(manifest.cycle_count)
     traffic = read_scenario(cluster.scenario_directory).traffic
-    site_count = network.topology.site_count
-    delivered_gbps = np.bincount(traffic.target, traffic.rate_gbps.max(axis=0), site_count)
+    topology = network.topology
+    site_gbps = np.bincount(traffic.target, traffic.rate_gbps.max(axis=0), topology.site_count)
+    delivered_gbps = (site_gbps / topology.site_router_count)[topology.router_site]
 
     def copy_node(source: Path, target: Path) -> None:
         role, _, index = source.stem.partition("-")
         if role != "router":
             return copy_log(source, target, iter(()), 0.0)
         readings = generate_readings(network, int(index), delivered_gbps[int(index)], end_s)
-        return copy_log(source, target, readings, MAX_CLOCK_OFFSET_S * int(index) / site_count)
+        return copy_log(
+            source, target, readings, MAX_CLOCK_OFFSET_S * int(index) / topology.router_count
+        )
 
     create_parallel(worker_count)(
         joblib.delayed(copy_node)(path, cluster.log_directory / path.name)

@@ -16,11 +16,12 @@ from dataclasses import dataclass, replace
 import numpy as np
 from tabulate import tabulate
 
-from benchmarks.fault_events import FAULT_KINDS, find_boundary_links, find_nearest_sites
+from benchmarks.fault_events import FAULT_KINDS, find_boundary_links, find_nearest_routers
 from benchmarks.fault_runs import add_run_arguments, measure_runs
 from benchmarks.workloads import CUT_OFFSET_S, build_workload
 from geltrun.lab.evaluation.network_events import NetworkEvent
 from geltrun.lab.simulation.flooding import DETECTION_DELAY_S, PAUSE_DETECTION_DELAY_S
+from geltrun.model.ingress import split_demands
 from geltrun.model.node import Role
 from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.solver.throughput import maximize_throughput
@@ -71,10 +72,11 @@ def rank_targets(scenario: Scenario, kind: str) -> list[tuple[str, tuple[int, ..
     """
     if FAULT_KINDS[kind].role is Role.CONTROLLER:
         return [(f"slice {index}", (index,)) for index in range(scenario.slice_count)]
-    topology, demands = scenario.topology, scenario.traffic.get_demands(0)
+    topology = scenario.topology
+    demands = split_demands(scenario.traffic.get_demands(0), topology)
     solution = maximize_throughput(topology, topology.compute_arc_capacity(), demands)
     load_gbps = solution.paths.compute_arc_load(solution.flow_gbps, topology.arc_count)
-    names, link_bundle = topology.site_names, topology.link_bundle
+    names, link_bundle = topology.router_names, topology.link_bundle
     if kind in ("bundle", "group"):
         link_gbps = (load_gbps.reshape(-1, 2).sum(axis=1) / np.bincount(link_bundle))[link_bundle]
         bundles = {
@@ -83,11 +85,13 @@ def rank_targets(scenario: Scenario, kind: str) -> list[tuple[str, tuple[int, ..
         }
         targets = bundles if kind == "bundle" else topology.group_links
         return sorted(targets.items(), key=lambda item: -link_gbps[list(item[1])].sum())
-    site_gbps = np.bincount(topology.arc_tail, load_gbps, topology.site_count)
+    site_gbps = np.bincount(topology.router_site[topology.arc_tail], load_gbps, topology.site_count)
     site_count = topology.site_count // 4 if kind in REGION_KINDS else 1
     regions: dict[tuple[int, ...], str] = {}
     for site in np.argsort(-site_gbps):
-        regions.setdefault(find_nearest_sites(topology, site, site_count), names[site])
+        regions.setdefault(
+            find_nearest_routers(topology, site, site_count), topology.site_names[site]
+        )
     return [
         (name, find_boundary_links(topology, sites) if kind == "partition" else sites)
         for sites, name in regions.items()

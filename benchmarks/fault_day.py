@@ -14,7 +14,7 @@ from dataclasses import replace
 
 from tabulate import tabulate
 
-from benchmarks.fault_events import FAULT_KINDS, find_boundary_links, find_nearest_sites
+from benchmarks.fault_events import FAULT_KINDS, find_boundary_links, find_nearest_routers
 from benchmarks.fault_runs import RunResult, add_run_arguments, measure_runs
 from benchmarks.workloads import build_workload, select_cycles
 from geltrun.model.node import Role
@@ -74,7 +74,7 @@ class DayPart:
             return [replace(fault, target=index, instance=len(earlier) % INSTANCE_COUNT)]
         max_count = max(topology.site_count // (10 if kind == "partition" else 30), 1)
         site = generator.randrange(topology.site_count)
-        targets = find_nearest_sites(topology, site, generator.randint(1, max_count))
+        targets = find_nearest_routers(topology, site, generator.randint(1, max_count))
         if kind == "partition":
             targets = find_boundary_links(topology, targets)
         if kind == "clock-step":  # from a second to four months

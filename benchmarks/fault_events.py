@@ -22,14 +22,15 @@ FAULT_KINDS = {
 }
 
 
-def find_nearest_sites(topology: Topology, site: int, site_count: int) -> tuple[int, ...]:
-    """Return ``site`` and the sites nearest to it, by great-circle distance."""
+def find_nearest_routers(topology: Topology, site: int, site_count: int) -> tuple[int, ...]:
+    """Return the routers of ``site`` and of the sites nearest to it, by great-circle distance."""
     latitude, longitude = np.radians(topology.latitude), np.radians(topology.longitude)
     cosine = np.sin(latitude) * np.sin(latitude[site])
     cosine += np.cos(latitude) * np.cos(latitude[site]) * np.cos(longitude - longitude[site])
-    return tuple(sorted(np.argsort(-cosine)[:site_count].tolist()))
+    is_near = np.isin(topology.router_site, np.argsort(-cosine)[:site_count])
+    return tuple(np.flatnonzero(is_near).tolist())
 
 
-def find_boundary_links(topology: Topology, sites: Collection[int]) -> tuple[int, ...]:
-    is_crossing = np.isin(topology.link_source, sites) != np.isin(topology.link_target, sites)
+def find_boundary_links(topology: Topology, routers: Collection[int]) -> tuple[int, ...]:
+    is_crossing = np.isin(topology.link_source, routers) != np.isin(topology.link_target, routers)
     return tuple(np.flatnonzero(is_crossing).tolist())

@@ -10,7 +10,7 @@ from pathlib import Path
 import numpy as np
 from tabulate import tabulate
 
-from benchmarks.fault_events import find_nearest_sites
+from benchmarks.fault_events import find_nearest_routers
 from benchmarks.simulated_run import (
     provision_scenario,
     simulate_and_evaluate,
@@ -22,6 +22,7 @@ from geltrun.lab.evaluation.schema import Report
 from geltrun.lab.simulation.environment import Environment, Machine
 from geltrun.lab.verification.verdict import PromiseStatus
 from geltrun.model.events import ForwardingChanged, PlanAccepted
+from geltrun.model.ingress import split_demands
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.model.settings import LEASE_CYCLES
@@ -124,11 +125,13 @@ class FaultBenchmark:
             return [Fault(kind, int(each), *cycles, offset_s=CUT_OFFSET_S) for each in targets]
 
         topology, site_slice = self._network.topology, self._network.site_slice
-        demands = self._scenario.traffic.get_demands(0)
+        demands = split_demands(self._scenario.traffic.get_demands(0), topology)
         small, *others, large = np.argsort(np.bincount(demands.source, demands.rate_gbps))
         peers = set(self._network.find_slice_sites(site_slice[small])) - {small}
         neighbour = topology.arc_head[topology.find_outgoing_arcs(large)[0]]
-        machine = find_nearest_sites(topology, large, max(topology.site_count // 30, 1))
+        machine = find_nearest_routers(
+            topology, topology.router_site[large], max(topology.site_count // 30, 1)
+        )
         lose_power = partial(build_faults, FaultKind.ROUTER_POWER_LOSS)
         down = lose_power([small], 1, CYCLE_COUNT)
         steps = [replace(f, step_s=20.0) for f in build_faults(FaultKind.CLOCK_STEP, machine, 1)]
@@ -152,7 +155,7 @@ class FaultBenchmark:
             "every active controller is cut off": (2, [], partitions),
             "they were killed, and the busiest bundle fails": (2, kills, cut),
         }
-        if topology.site_count > MAX_REBOOTED_SITE_COUNT:
+        if topology.router_count > MAX_REBOOTED_SITE_COUNT:
             del cases["a router is down, and all others reboot"]
         for name, (instance_count, earlier_faults, faults) in cases.items():
             scenario = replace(
@@ -169,7 +172,7 @@ class FaultBenchmark:
             scenario, self._deployment, options.worker_count, cycle + 1
         ) as directory:
             report = compute_report(directory, write_trace=False, options=options)
-            sites = range(self._network.topology.site_count)
+            sites = range(self._network.topology.router_count)
             paths = [directory.get_event_log_path(NodeId(Role.ROUTER, site)) for site in sites]
             admitted_s, fenced_s = np.max([find_recovery_times(p, start_s) for p in paths], axis=0)
         event, summary = report.network_events[-1], report.cycles[cycle]

@@ -133,7 +133,7 @@ def main(argv: Sequence[str] | None = None) -> None:
         run_geltrun("run", *options)
     directory, topology = RunDirectory(arguments.output), scenario.topology
     settings = directory.read_manifest().settings
-    histories = [RouterHistory.from_log(directory, site) for site in range(topology.site_count)]
+    histories = [RouterHistory.from_log(directory, site) for site in range(topology.router_count)]
     acknowledged_s = read_event_times(directory, PlanAcknowledged)
     rows = [
         [

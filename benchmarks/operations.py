@@ -12,6 +12,8 @@ import numpy as np
 from tabulate import tabulate
 
 from benchmarks.commands import GELTRUN
+from benchmarks.logged_policies import get_router_rates
+from benchmarks.workloads import find_site_slices
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.arrays import FloatArray
 from geltrun.model.events import ForwardingChanged, LinkLoadChanged, RolloutFinished
@@ -40,15 +42,16 @@ def prepare_inputs(preset: str, seed: int, load: float, root: Path) -> Scenario:
         settings = ProvisionSettings(slice_count, site_slice=site_slice, worker_count=4)
         deployment = provision_deployment(topology, history, settings)
         write_deployment(deployment, root / name)
-        site_slice = tuple(deployment.network.site_slice.tolist())
+        site_slice = tuple(find_site_slices(deployment.network).tolist())
     return scenario
 
 
 def list_commands(scenario: Scenario) -> list[str]:
     topology = scenario.topology
     degree = np.bincount(topology.arc_tail)
-    site = topology.site_names[np.argsort(degree)[len(degree) // 2]]
-    far_site = topology.site_names[np.argmin(degree)]
+    router = np.argsort(degree)[len(degree) // 2]
+    site = topology.site_names[topology.router_site[router]]
+    ends = " ".join(topology.router_names[each] for each in (router, np.argmin(degree)))
     return [
         "migrate status out",
         "drain out --link 0 --dry-run",
@@ -58,7 +61,7 @@ def list_commands(scenario: Scenario) -> list[str]:
         f"undrain out --site {site}",
         "freeze out --slice 0",
         "unfreeze out --slice 0",
-        f"circuit add out NEW-1 {site} {far_site} --capacity-gbps 400 --latency-ms 20",
+        f"circuit add out NEW-1 {ends} --capacity-gbps 400 --latency-ms 20",
         "circuit resize out NEW-1 --capacity-gbps 100",
         "circuit retire out NEW-1",
         *(f"migrate {step} out --to new" for step in ("prepare", "commit", "finish")),
@@ -68,10 +71,10 @@ def list_commands(scenario: Scenario) -> list[str]:
 def sample_admitted(scenario: Scenario, directory: RunDirectory, time_s: FloatArray) -> FloatArray:
     """Return the fraction of offered traffic that the headends admit at each time."""
     admitted_gbps = np.zeros(time_s.shape)
-    for site in range(scenario.topology.site_count):
+    for site in range(scenario.topology.router_count):
         path = directory.get_event_log_path(f"router-{site}")
         changes = list(read_events(path, [ForwardingChanged]))
-        offered_gbps = scenario.get_offered_rates(site, 0)
+        offered_gbps = get_router_rates(scenario, site, 0.0)
         rates = np.array([each.policies.compute_path_flow(offered_gbps).sum() for each in changes])
         admitted_gbps += rates[np.searchsorted([each.time_s for each in changes], time_s) - 1]
     return admitted_gbps / scenario.traffic.rate_gbps[0].sum()
@@ -79,7 +82,7 @@ def sample_admitted(scenario: Scenario, directory: RunDirectory, time_s: FloatAr
 
 def describe_links(scenario: Scenario, directory: RunDirectory) -> str:
     utilization = drop_gbps = 0.0
-    for site in range(scenario.topology.site_count):
+    for site in range(scenario.topology.router_count):
         for each in read_events(directory.get_event_log_path(f"router-{site}"), [LinkLoadChanged]):
             capacity_gbps = np.where(each.capacity_gbps > 0, each.capacity_gbps, np.inf)
             utilization = (each.slice_load_gbps.sum(0) / capacity_gbps).max(initial=utilization)
@@ -121,7 +124,7 @@ def run_commands(scenario: Scenario, root: Path, cycle_s: float) -> None:
 
 def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--preset", default="small")
+    parser.add_argument("--preset", default="demo")
     parser.add_argument("--seed", type=int, default=101)
     parser.add_argument("--load", type=float, default=1.0)
     parser.add_argument("--cycle-seconds", type=float, default=8.0)

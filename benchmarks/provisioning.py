@@ -13,7 +13,7 @@ import numpy as np
 from tabulate import tabulate
 
 from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
-from benchmarks.workloads import WORKLOADS, build_workload
+from benchmarks.workloads import WORKLOADS, build_router_matrix, build_workload, find_site_slices
 from geltrun.lab.evaluation.report import EvaluationOptions
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.lab.generator.traffic import ORDINARY_DRIFT, Drift
@@ -33,13 +33,15 @@ def measure_deployment(workload: str, seed: int, worker_count: int) -> Row:
     deployment = provision_scenario(scenario, worker_count)
     wall_s, cpu_s = time.perf_counter() - start_s, sum(os.times()[:4]) - start_cpu_s
     network, history = deployment.network, scenario.history
-    slice_gbps = np.bincount(network.site_slice[history.source], history.rate_gbps.sum(axis=0))
+    slice_gbps = np.bincount(
+        find_site_slices(network)[history.source], history.rate_gbps.sum(axis=0)
+    )
     with tempfile.TemporaryDirectory() as root:
         write_deployment(deployment, Path(root, "deployment"))
         size_mib = {path.name: path.stat().st_size / 2**20 for path in Path(root).glob("*/*")}
     router_mib = max(
         sum(size_mib[name] for name in list_node_files(network, NodeId(Role.ROUTER, site)))
-        for site in range(network.topology.site_count)
+        for site in range(network.topology.router_count)
     )
     return {
         "workload": workload,
@@ -55,7 +57,7 @@ def measure_deployment(workload: str, seed: int, worker_count: int) -> Row:
 
 
 def count_connected_slices(network: Network) -> int:
-    graph = nx.empty_graph(network.topology.site_count)
+    graph = nx.empty_graph(network.topology.router_count)
     graph.add_edges_from(np.c_[network.topology.arc_tail, network.topology.arc_head].tolist())
     slices = map(network.find_slice_sites, range(network.slice_count))
     return sum(nx.is_connected(graph.subgraph(sites)) for sites in slices)
@@ -67,8 +69,8 @@ def compute_safe_fraction(scenario: Scenario, deployment: Deployment) -> float:
     capacity_gbps = topology.compute_arc_capacity()
     admitted_gbps = offered_gbps = 0.0
     for row in np.linspace(0, traffic.row_count - 1, 12, dtype=int):
-        matrix = traffic.get_demands(row).to_dense(topology.site_count)
-        offered_gbps += matrix.sum() - matrix.trace()
+        matrix = build_router_matrix(traffic.get_demands(row), topology)
+        offered_gbps += matrix.sum()
         for routing, rate_gbps in zip(deployment.safe_routings, matrix, strict=True):
             budget_gbps = routing.allowance.to_dense(topology.arc_count) * capacity_gbps
             policies = fit_policies(routing.policies, budget_gbps, rate_gbps)
@@ -87,7 +89,7 @@ def list_forecast_errors(network: Network, seed: int) -> Iterator[tuple[str, Dri
     is_surging = rng.permutation(network.topology.site_count) < 8
     for factor in 2.5, 4, 6:
         yield f"8 sites x{factor}", Drift(source_factor=np.where(is_surging, factor, 1.0))
-    is_shifted = rng.permutation(network.slice_count)[network.site_slice] < 2
+    is_shifted = rng.permutation(network.slice_count)[find_site_slices(network)] < 2
     for factor in 1.2, 1.4, 1.5, 1.6, 1.8:
         other_factor = (network.slice_count - 2 * factor) / (network.slice_count - 2)
         source_factor = np.where(is_shifted, factor, other_factor)

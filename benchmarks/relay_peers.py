@@ -70,10 +70,10 @@ class RelayPeer:
             grants = self._draw_records(network.site_slice == own_slice, [relay_slice], now_s)
             records = self._draw_records(network.site_slice == relay_slice, [own_slice], now_s)
             return RelayReport(self._site, now_s, grants, records, is_urgent=True)
-        is_owner = np.arange(site_count) == self._site
+        is_owner = np.arange(network.topology.router_count) == self._site
         grants = self._draw_records(is_owner, range(network.slice_count), now_s)
         rate_gbps = self._generator.uniform(0, 5, (self._class_count, site_count))
-        acknowledged_s = PackedArray.from_array(grants.time_s[1:3, 0].repeat(site_count, axis=1))
+        acknowledged_s = PackedArray.from_array(grants.time_s[1:3, 0].repeat(len(is_owner), axis=1))
         return MemberReport(self._site, now_s, rate_gbps, grants, acknowledged_s, True)
 
     def _draw_records(self, is_owner: BoolArray, slices: Sequence[int], now_s: float) -> Records:

@@ -159,7 +159,7 @@ async def measure_router(
     arc_flows = [collect_flows(deployment, arc) for arc in arcs]
     safe_counts = np.array([len(flows.header) for flows in arc_flows])
     is_busiest = np.isin(range(len(arcs)), np.argsort([len(f.segment) for f in arc_flows])[-2:])
-    min_generation, has_update, rows = np.zeros(topology.site_count, int), asyncio.Event(), []
+    min_generation, has_update, rows = np.zeros(topology.router_count, int), asyncio.Event(), []
     async with AsyncExitStack() as stack:
         sites = topology.arc_tail[arcs].tolist()
         tasks = await stack.enter_async_context(asyncio.TaskGroup())

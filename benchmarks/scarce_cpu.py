@@ -20,6 +20,7 @@ from numpy.lib.stride_tricks import sliding_window_view
 from tabulate import tabulate
 
 from benchmarks.commands import GELTRUN, run_geltrun
+from benchmarks.logged_policies import get_router_rates
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray
@@ -105,7 +106,7 @@ def summarize_logs(
     time_s = np.arange(start_s, stop_s, SAMPLE_INTERVAL_S)
     offered_gbps, admitted_gbps, ungranted_count, dynamic_count = np.zeros((4, len(time_s)))
     lost_count = 0
-    for site in range(scenario.topology.site_count):
+    for site in range(scenario.topology.router_count):
         event_types = events.ForwardingChanged, events.GrantsChanged, events.NeighbourLost
         log = list(
             read_events(directory.get_event_log_path(NodeId(Role.ROUTER, site)), event_types)
@@ -114,7 +115,7 @@ def summarize_logs(
         for index, change in enumerate(select_latest(log, events.ForwardingChanged, time_s)):
             cycle = settings.get_cycle(time_s[index])
             offset_s = settings.get_offset(cycle, time_s[index])
-            rate_gbps = scenario.get_offered_rates(site, cycle, offset_s)
+            rate_gbps = get_router_rates(scenario, site, cycle * scenario.cycle_s + offset_s)
             offered_gbps[index] += rate_gbps.sum()
             if change:
                 admitted_gbps[index] += change.policies.compute_path_flow(rate_gbps).sum()

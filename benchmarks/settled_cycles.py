@@ -9,6 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from benchmarks.workloads import build_router_matrix
 from geltrun.controller.estimator import WARM_UP_CYCLES, Estimator
 from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.model.arrays import FloatArray, take_matches
@@ -64,13 +65,12 @@ def plan_cycles(
             routings |= result.routings
         if cycle < FIRST_MEASURED_CYCLE:
             continue
-        offered_gbps = scenario.traffic.get_demands(cycle).to_dense(topology.site_count)
-        offered_gbps[range(topology.site_count), ..., range(topology.site_count)] = 0.0
-        budget_gbps = np.full((topology.site_count, topology.arc_count), np.inf)
+        offered_gbps = build_router_matrix(scenario.traffic.get_demands(cycle), topology)
+        budget_gbps = np.full((topology.router_count, topology.arc_count), np.inf)
         if mode is Mode.BUDGETED:
             for site, routing in routings.items():
                 budget_gbps[site] = routing.allowance.to_dense(topology.arc_count) * capacity_gbps
-        policies = [routings[site].policies for site in range(topology.site_count)]
+        policies = [routings[site].policies for site in range(topology.router_count)]
         yield PlannedCycle(offered_gbps, policies, budget_gbps, estimates, planning_s)
 
 
@@ -78,7 +78,7 @@ def measure_cycles(
     topology: Topology, cycles: list[PlannedCycle], fit: FitFunction = fit_policies
 ) -> dict[str, str]:
     """Return formatted measures of the traffic that the headends admit, before any link drops."""
-    pairs = np.indices((topology.site_count, topology.site_count))
+    pairs = np.indices((topology.router_count, topology.site_count))
     distance_ms = compute_distances(topology, topology.arc_latency_ms, *pairs.reshape(2, -1))
     distance_ms = distance_ms.reshape(pairs.shape[1:])
     load_gbps = np.zeros((len(cycles), topology.arc_count))

@@ -35,7 +35,7 @@ class CountingEnvironment(Environment):
 
 def measure_messages(name: str, seed: int, deployment: Deployment) -> dict[str, str]:
     scenario = build_workload(name, seed, CYCLE_COUNT, deployment.network.site_slice)
-    environment = CountingEnvironment(scenario.topology.site_count)
+    environment = CountingEnvironment(scenario.topology.router_count)
     settings = ClusterSettings(share_mode=ShareMode.DYNAMIC)
     cluster = SimulatedCluster(
         scenario, deployment, settings, [], lambda _: print, environment, has_share_agents=True

@@ -16,9 +16,11 @@ from geltrun.lab.generator.presets import generate_scenario
 from geltrun.lab.generator.scaling import scale_to_utilization
 from geltrun.lab.generator.traffic import HEAVY_DRIFT, ORDINARY_DRIFT, Drift, TrafficSettings
 from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.deployment import Network
+from geltrun.model.ingress import split_demands
 from geltrun.model.scenario import Fault, FaultKind, Scenario, TelemetryModel, TelemetrySettings
 from geltrun.model.topology import Topology
-from geltrun.model.traffic import TrafficSeries
+from geltrun.model.traffic import Demands, TrafficSeries
 from geltrun.ops.formats.scenario import read_scenario
 from geltrun.ops.formats.topology_import import TopologyOptions, import_topology
 from geltrun.ops.formats.traffic_import import import_traffic
@@ -317,7 +319,9 @@ def get_provisioning_workload(name: str) -> str:
         return get_provisioning_workload(workload.base)
     if not isinstance(workload, SyntheticWorkload):
         return name
-    return {"backbone": "peak", "small": "demo"}.get(workload.preset, workload.preset)
+    return {"backbone": "peak", "small": "demo", "demo": "demo-routers"}.get(
+        workload.preset, workload.preset
+    )
 
 
 def main(argv: Sequence[str] | None = None) -> None:
@@ -331,3 +335,15 @@ def main(argv: Sequence[str] | None = None) -> None:
 
 if __name__ == "__main__":
     main()
+
+
+def find_site_slices(network: Network) -> IntArray:
+    """Return ``slice[site]``. All routers of a site are in one slice."""
+    first_router = np.unique(network.topology.router_site, return_index=True)[1]
+    return network.router_slice[first_router]
+
+
+def build_router_matrix(demands: Demands, topology: Topology) -> FloatArray:
+    """Return Gbps[router, (class,) site], without the traffic of a site to itself."""
+    demands = split_demands(demands.select_pairs(demands.source != demands.target), topology)
+    return demands.to_dense(topology.site_count, topology.router_count)
