@@ -3,6 +3,7 @@
 A first plan has only the allowance that is free, and all of a share is usually granted. That is
 right after a failure, but a drained link or router still forwards. So a router that would lose
 traffic on its new paths first keeps its old ones, and releases the allowance that they do not need.
+The released allowance then goes to the needs of the new paths, and only afterwards to headroom.
 See journal/detours-before-drains.md.
 """
 
@@ -45,17 +46,24 @@ class ReleasePlanner:
         unusable_links = link_state.down_links | link_state.drained_links
         self._is_drained = topology.compute_arc_capacity(unusable_links) < live_gbps
 
+    def compute_needed_allowance(self, router: int, installed: Plan | None) -> Allowance:
+        """Return the part of its target that ``router`` holds already or needs on its new paths."""
+        target, arc_count = self._routings[router].allowance, len(self._capacity_gbps)
+        needed = RETAINED_LOAD_FACTOR * self._compute_needed_fraction(router)
+        if installed:
+            needed = np.maximum(needed, installed.routing.allowance.to_dense(arc_count))
+        is_whole = (needed[target.arc] >= target.fraction).all()
+        fraction = np.minimum(target.fraction, needed[target.arc])
+        return target if is_whole else Allowance(target.arc, fraction)
+
     def compute_retained_allowance(self, installed: Plan, granted: Allowance) -> Allowance | None:
         """Return what the paths of ``installed`` keep; None if the router takes its new paths."""
-        target, arc_count = self._routings[installed.headend], len(self._capacity_gbps)
-        rate_gbps, held = self._matrix_gbps[installed.headend], installed.routing.allowance
+        router, arc_count = installed.headend, len(self._capacity_gbps)
+        rate_gbps, held = self._matrix_gbps[router], installed.routing.allowance
         old_gbps = _compute_load(installed.routing.policies, rate_gbps, arc_count)
-        new_gbps = _compute_load(target.policies, rate_gbps, arc_count)
-        target_fraction = target.allowance.to_dense(arc_count)
-        target_gbps, min_gbps = target_fraction * self._capacity_gbps, MIN_LOSS * rate_gbps.sum()
-        # Traffic that does not fit the planned weights needs the allowance of the other paths too.
-        needed_gbps = target_gbps if (new_gbps - target_gbps).max() > min_gbps else new_gbps
-        missing_gbps = needed_gbps - granted.to_dense(arc_count) * self._capacity_gbps
+        target_fraction = self._routings[router].allowance.to_dense(arc_count)
+        missing = self._compute_needed_fraction(router) - granted.to_dense(arc_count)
+        missing_gbps, min_gbps = missing * self._capacity_gbps, MIN_LOSS * rate_gbps.sum()
         if old_gbps[self._is_failed].any() or missing_gbps.max() <= min_gbps:
             return None
         old_fraction = (old_gbps / (self._capacity_gbps + EPSILON_GBPS))[held.arc]
@@ -65,6 +73,15 @@ class ReleasePlanner:
             return held  # The headend has moved traffic to other paths, so its loads are unknown.
         needed = np.maximum(RETAINED_LOAD_FACTOR * old_fraction, target_fraction[held.arc])
         return Allowance(held.arc, np.minimum(held.fraction, needed))
+
+    def _compute_needed_fraction(self, router: int) -> FloatArray:
+        """Traffic that does not fit the planned weights needs the other paths' allowance too."""
+        target, rate_gbps = self._routings[router], self._matrix_gbps[router]
+        load_gbps = _compute_load(target.policies, rate_gbps, len(self._capacity_gbps))
+        fraction = target.allowance.to_dense(len(load_gbps))
+        if (load_gbps - fraction * self._capacity_gbps).max() > MIN_LOSS * rate_gbps.sum():
+            return fraction
+        return load_gbps / (self._capacity_gbps + EPSILON_GBPS)
 
 
 def _compute_load(policies: PolicyTable, rate_gbps: FloatArray, arc_count: int) -> FloatArray:

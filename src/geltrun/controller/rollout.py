@@ -118,11 +118,7 @@ class Rollout:
             if plans or not self._is_release_over(is_phase_over):
                 return plans
             self.release_ends_at_s = -math.inf
-        if self._release_sites:  # The released allowance is for those on their old paths.
-            order = sorted(
-                targets, key=lambda s: (s not in self._deferred_sites, bool(self._get_installed(s)))
-            )
-            targets = {site: targets[site] for site in order}
+        targets = self._select_needs(targets) or targets
         grants = self._reservation_table.grant_allowances(targets, quorum.time_s)
         return self._select_plans([self._build_plan(site, allowance) for site, allowance in grants])
 
@@ -168,6 +164,15 @@ class Rollout:
                 plan = replace(plan, routing=routing, drained_links=old.drained_links)
             plans.append(plan)
         return self._select_plans(plans)
+
+    def _select_needs(self, targets: Mapping[int, Allowance]) -> dict[int, Allowance]:
+        """Return what the routers on their old paths need of the released allowance, if any are."""
+        planner, sessions = self._release_planner, self._election.sessions
+        sites = [site for site in targets if not self._get_installed(site)]
+        if not (planner and any(sessions[site].installed for site in sites)):
+            return {}
+        sites.sort(key=lambda site: site not in self._deferred_sites)
+        return {s: planner.compute_needed_allowance(s, sessions[s].installed) for s in sites}
 
     def _is_release_over(self, is_phase_over: bool) -> bool:
         """Until the first reply, ``is_phase_over`` is still that of the previous phase."""

@@ -39,6 +39,9 @@ TELEMETRY_WAIT_S = 1.0
 MAX_PAUSE_S = 2.0
 # In scenario seconds: how long both phases of a share transfer take over wide-area delays.
 SHARE_TRANSFER_S = 1.2
+# The plan for a drain waits for one transfer. It is then paced like a repair, and waits while loans
+# keep arriving, but at most this long in all.
+MAX_DRAIN_DELAY_S = 5.0
 STEP_COLLECTION_S = 0.15  # so that the routers' reports of one change share a plan
 # A *repair* is the plan for new link state, or for the shares that follow it. It collects further
 # changes for the first delay. Unless it is for a drain or for a failure in a stable network, it is
@@ -91,6 +94,7 @@ class PlanningScheduler:
         self._change: Trigger | None = None  # the last of demand or shares since that job started
         self._replan_at_s = math.inf  # from when the changes justify a plan
         self._transfer_ends_at_s = self._idle_until_s = -math.inf
+        self._drain_deadline_s = -math.inf  # of the pending plan, if it is only for a drain
         self._moved_at_s = -math.inf  # until then, a withdrawn router needs its allowance
         self._steps_collected_at_s: float | None = None  # None without a step since the last job
         self._has_discarded_result = self._has_reservation_change = False
@@ -138,9 +142,10 @@ class PlanningScheduler:
             or link_state.drained_sites - previous.drained_sites
             or link_state.withdrawn_routers - previous.withdrawn_routers
         )
-        delay_s = (
-            SHARE_TRANSFER_S if is_drain and self._shares.granted_units else MIN_REPAIR_DELAY_S
-        )
+        delay_s, self._drain_deadline_s = MIN_REPAIR_DELAY_S, -math.inf
+        if is_drain and self._shares.granted_units:
+            delay_s, is_paced = SHARE_TRANSFER_S, True
+            self._drain_deadline_s = now_s + MAX_DRAIN_DELAY_S * scale
         self._request_job("link_state", now_s, delay_s, is_paced)
         if (planned := self._get_planned_inputs()) and self._is_equivalent(planned.link_state):
             del self._requests["link_state"]
@@ -159,6 +164,10 @@ class PlanningScheduler:
         self._record_change("shares", now_s)
         if now_s > self._transfer_ends_at_s:
             self._transfer_ends_at_s = now_s + SHARE_TRANSFER_S * scale
+        if (drain := self._requests.get("link_state")) and now_s < self._drain_deadline_s:
+            due_at_s = min(now_s + SHARE_TRANSFER_S / 2 * scale, self._drain_deadline_s)
+            self._requests["link_state"] = drain._replace(due_at_s=max(drain.due_at_s, due_at_s))
+            return
         added_gbps = np.maximum(self._shares.share - self._planned_share, 0.0) @ self._capacity_gbps
         is_large = added_gbps > MIN_REPAIR_BUDGET * (self._planned_share @ self._capacity_gbps)
         if is_large and now_s < self._policy.link_state_at_s + REPAIR_DURATION_S * scale:
