@@ -149,7 +149,8 @@ function describeSelection(layout, { show, site: names, slice }, view) {
   const isSelected = (router) => routers.includes(router);
   if (show === "link")
     return { openSites, paths: listBundles((ends) => ends.every(isSelected), { split: 1 }) };
-  if (show !== "demand") return { openSites, paths: listBundles((ends) => ends.some(isSelected)) };
+  if (show !== "demand")
+    return { openSites, paths: listBundles(([a, b]) => isSelected(a) !== isSelected(b)) };
   const ends = [...routers, ...listSiteRouters(layout, layout.site_names.indexOf(names[1]))];
   const paths = (view?.paths ?? []).map(({ sites, split }) => ({
     routers: findRouters(sites),
