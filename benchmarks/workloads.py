@@ -150,11 +150,15 @@ class DynamicWorkload:
     base: str
     change: Change | None = None
     cycle_count: int = 6
+    is_isolated: bool = False  # the traffic is constant, except for ``change``
 
     def build_scenario(self, seed: int, site_slice: IntArray | None) -> Scenario:
         scenario = build_workload(self.base, seed, self.cycle_count, site_slice)
         scenario, rng = divide_cycles(scenario, ROWS_PER_CYCLE), np.random.default_rng([seed, 2])
         source, rate_gbps = scenario.traffic.source, scenario.traffic.rate_gbps[0]
+        if self.is_isolated:
+            rows_gbps = np.tile(rate_gbps, (scenario.traffic.row_count, 1))
+            scenario = replace(scenario, traffic=replace(scenario.traffic, rate_gbps=rows_gbps))
         match self.change:
             case Change.STEP:
                 factor = _draw_slice_factors(rng, site_slice)[source]
@@ -291,6 +295,11 @@ WORKLOADS: dict[str, Workload] = {
         f"{base}-{change or 'fluctuation'}": DynamicWorkload(base, change)
         for base in ("longhaul", "demo")
         for change in (None, *Change)
+    },
+    **{
+        f"{base}-isolated-{change}": DynamicWorkload(base, change, is_isolated=True)
+        for base in ("peak", "peak-1.3", "longhaul", "demo")
+        for change in (Change.STEP, Change.BURST)
     },
 }
 
