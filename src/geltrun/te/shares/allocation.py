@@ -110,16 +110,21 @@ class ShareAllocator:
 
         @cache
         def solve_stage(stage: int) -> Flows:
-            gbps, solver, settings = stages[stage], self._solvers[stage], self.settings
+            gbps, solver = stages[stage], self._solvers[stage]
             tiers = self._build_tiers(gbps, rate_gbps, static_gbps, is_flood, stage == 0)
             reserve_gbps = (burst_gbps * ~is_flood + stages[0] - gbps).sum(axis=0).clip(min=0)
+            if stage > 1:  # One pair's margin yields to the undiscounted reading of another.
+                margin_gbps = (stages[0] - np.maximum(gbps, rate_gbps)).sum(axis=0)
+                reserve_gbps -= (margin_gbps := margin_gbps.clip(0, reserve_gbps))
+                tiers.append(Tier(settings.reserve_value / 2, len(gbps), margin_gbps))
             tiers.append(Tier(settings.reserve_value, len(gbps), reserve_gbps))
             solver.solution = solver.solution or self._solvers[0].solution
             # Within the budget, interactive traffic exceeds its bound only to avoid a drop.
             bound_cost = 0.0 if stage > 1 else settings.class_factor**2 / 2
             return solver.solve_tiers(tiers, share, traffic, bound_cost)
 
-        flows = _limit_cost(solve_stage(0), solve_stage, stages, [1], self.settings.priority_budget)
+        settings, later = self.settings, [*range(2, len(stages))]
+        flows = _limit_cost(solve_stage(0), solve_stage, stages[1], [1], settings.priority_budget)
         for gbps in stages[2:]:  # A pair with drops may well need all that is left to it.
             gbps += (rate_gbps - np.maximum(gbps, flows.carried_gbps[:-1])).clip(min=0)
         # The floors of idle slices displace claims.
@@ -128,8 +133,9 @@ class ShareAllocator:
         )
         total = np.maximum(self.compute_bids(flows, traffic)[:-1].sum(axis=0), floor).sum(axis=0)
         idle_gbps = (total - 1).clip(min=0) @ traffic.capacity_gbps
-        budget = self.settings.budget - idle_gbps / (flows.carried_gbps[:-1].sum() + EPSILON_GBPS)
-        return _limit_cost(flows, solve_stage, stages, [*range(2, len(stages))], max(budget, 0.0))
+        idle = idle_gbps / (flows.carried_gbps[:-1].sum() + EPSILON_GBPS)
+        flows = _limit_cost(flows, solve_stage, stages[-1], later, max(settings.budget - idle, 0.0))
+        return _limit_cost(flows, solve_stage, rate_gbps, later, settings.expected_budget, True)
 
     def compute_bids(self, flows: Flows, traffic: NetworkTraffic) -> FloatArray:
         """Return ``bid[row, slice, arc]``: the claims by class, and then the retained share."""
@@ -214,18 +220,20 @@ class ShareAllocator:
 def _limit_cost(
     flows: Flows,
     solve_stage: Callable[[int], Flows],
-    stage_gbps: list[FloatArray],
+    rate_gbps: FloatArray,
     stages: list[int],
     budget: float,
+    has_reserve: bool = False,
 ) -> Flows:
-    """Move toward ``stages`` in turn, until the last one's rates lose only the fraction ``budget``.
+    """Move toward ``stages`` in turn, until ``rate_gbps`` loses only the fraction ``budget``.
 
-    Of several stages, the last is only that reference, so interactive traffic is never discounted.
+    Of several stages, the last is only the reference, so interactive traffic is never discounted.
+    With ``has_reserve``, a pair's reserve counts as carried.
     """
-    true_gbps = stage_gbps[stages[-1]].sum(axis=0)
+    true_gbps, rows = rate_gbps.sum(axis=0), slice(None if has_reserve else -1)
 
     def sum_carried(flows: Flows) -> float:
-        return float(np.minimum(flows.carried_gbps[:-1].sum(axis=0), true_gbps).sum())
+        return float(np.minimum(flows.carried_gbps[rows].sum(axis=0), true_gbps).sum())
 
     has_path = np.bincount(flows.pair, minlength=len(true_gbps)) > 0
     if sum_carried(flows) >= (1 - budget) * true_gbps @ has_path:

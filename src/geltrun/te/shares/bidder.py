@@ -183,9 +183,17 @@ class SliceBidder:
         lost_gbps = LOAD_FACTOR * np.delete(rate_gbps, -2) - new_gbps
         return bool((new_gbps - old_gbps > gain * new_gbps + noise * lost_gbps).any())
 
-    def _sum_carried(self, solution: _Solution, share: FloatArray) -> FloatArray:
+    def _is_below_static(self, solution: _Solution, share: FloatArray, factor: float) -> bool:
+        static_gbps = (1 - MAX_SHORTFALL) * self._sum_carried(
+            solution, self._provisioned_share, factor
+        )
+        return bool((self._sum_carried(solution, share, factor) < static_gbps).any())
+
+    def _sum_carried(
+        self, solution: _Solution, share: FloatArray, factor: float = LOAD_FACTOR
+    ) -> FloatArray:
         """Return the Gbps of each class with the higher ones."""
-        return np.cumsum(self._solve_own(solution, share, LOAD_FACTOR).carried_gbps.sum(axis=1))
+        return np.cumsum(self._solve_own(solution, share, factor).carried_gbps.sum(axis=1))
 
     def _check_loans(self, job: BidJob) -> bool:
         """Return whether the granted shares now carry less than both expected and provisioned.
@@ -196,10 +204,11 @@ class SliceBidder:
         is_short = now_s > self._denied_until_s and self._is_short(
             solution, share, MAX_SHORTFALL, 0
         )
-        if is_short:
-            static_gbps = (1 - MAX_SHORTFALL) * self._sum_carried(solution, self._provisioned_share)
-            is_short = bool((self._sum_carried(solution, share) < static_gbps).any())
+        is_short = is_short and self._is_below_static(solution, share, LOAD_FACTOR)
         self._short_since_s = min(self._short_since_s, now_s) if is_short else math.inf
         if now_s > self._short_since_s + SHORTFALL_DURATION_S:
-            self._short_since_s, self._denied_until_s = math.inf, now_s + DENIAL_DURATION_S
+            # Bids that differ slightly cost only headroom, which is not worth ending the loans.
+            self._short_since_s = math.inf
+            if self._is_below_static(solution, share, 1.0):
+                self._denied_until_s = now_s + DENIAL_DURATION_S
         return self._short_since_s == now_s

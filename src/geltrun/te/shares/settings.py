@@ -27,6 +27,7 @@ class ShareRuleSettings:
     scatter: float = 0.6  # of the error; so far, the higher classes keep their recent peak
     interactive_margin: tuple[float, float] = (0.15, 0.35)  # in this range, its recent peak
     budget: float = 0.047  # of the maximum throughput, if the readings are too high by their error
+    expected_budget: float = 0.025  # the same if the readings are exact
     priority_budget: float = 0.015  # the part for the guarantee and the latency bound
     flood_factor: float = 3.0  # a slice floods a site above this multiple of the site's capacity
 
