@@ -15,7 +15,6 @@ from geltrun.model.flows import TrafficReading
 from geltrun.model.traffic import SHORT_READING_S
 from geltrun.router.counter_meter import CounterMeter
 from geltrun.router.driver import DataPlaneListener, Driver
-from geltrun.router.forwarding import MIN_METERING_DELAY_S
 
 RESTART_DELAY_S = 1.0  # of ``Driver.run``
 
@@ -36,10 +35,8 @@ class DriverAdapter:
         self._record_state_loss = record_state_loss
         self.states: asyncio.Queue[DesiredState] = asyncio.Queue(1)  # to apply
         self._report_error = ""  # of ``run``, until its next report
-        settings = driver.context.settings
-        short_interval_s = max(SHORT_READING_S * settings.reaction_scale, MIN_METERING_DELAY_S)
-        self._short_meter = CounterMeter(short_interval_s)
-        self._meter = CounterMeter(settings.share_reading_interval_s)
+        self._short_meter = CounterMeter(SHORT_READING_S)
+        self._meter = CounterMeter(driver.context.settings.share_reading_interval_s)
         self._has_reading = False
         self._offered_gbps: FloatArray = np.zeros(driver.config.network.topology.site_count)
         self._failed_links: Collection[int] | None = None

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 from collections.abc import AsyncIterator, Callable
+from contextlib import suppress
 
 import numpy as np
 
@@ -22,12 +23,14 @@ from geltrun.model.settings import SAMPLE_INTERVAL_S
 # A bundle may be overloaded for one second after a member fails, which a driver may report late.
 # So each poll looks for a failure, and all polls of the second after one are logged.
 POLL_INTERVAL_S = 0.05
+FIRST_POLL_COUNT = 10
 
 logger = logging.getLogger(__name__)
 
 
 async def log_driver_readings(get_state: Callable[[], RouterState], log: EventSink) -> None:
     log(DriverStarted(node_clock.read_time()))
+    await _wait_for_first_state(get_state)
     logged_rates, logged_loads, has_warned = None, None, False
     async for state in _sample_states(get_state, log):
         offered_gbps = state.offered_gbps.astype(np.float32)
@@ -64,6 +67,15 @@ async def _sample_states(
             sampled_at_s = state.time_s
             yield state
         await asyncio.sleep(POLL_INTERVAL_S - node_clock.read_time() % POLL_INTERVAL_S)
+
+
+async def _wait_for_first_state(get_state: Callable[[], RouterState]) -> None:
+    """A driver has no measurements until it has polled its device, which is no error."""
+    for _ in range(FIRST_POLL_COUNT):
+        with suppress(Exception):
+            get_state()
+            return
+        await asyncio.sleep(POLL_INTERVAL_S)
 
 
 async def _wait_for_state(get_state: Callable[[], RouterState], log: EventSink) -> RouterState:
