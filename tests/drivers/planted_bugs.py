@@ -1,10 +1,6 @@
 """Each function removes one rule of ``router.device_gate``, with a ``pytest.MonkeyPatch``."""
 
-import math
-
-from geltrun.router import device_gate
 from geltrun.router.device_gate import DeviceGate
-from geltrun.router.sequencer import Sequencer
 
 
 def _skip_hold(monkeypatch, is_skipped):
@@ -25,18 +21,6 @@ def send_share_messages_before_the_device(monkeypatch):
 
 def answer_commands_before_the_device(monkeypatch):
     _skip_hold(monkeypatch, lambda key: type(key) is object)
-
-
-def respond_before_the_device(monkeypatch):
-    monkeypatch.setattr(Sequencer, "release_response", lambda _, __, send: send())
-
-
-def advertise_before_the_device(monkeypatch):
-    monkeypatch.setattr(DeviceGate, "filter_advertisements", lambda _, entries: entries)
-
-
-def never_withdraw(monkeypatch):
-    monkeypatch.setattr(device_gate, "MAX_LAG_S", math.inf)
 
 
 def take_a_failure_for_success(monkeypatch):

@@ -14,6 +14,8 @@ from geltrun.model.errors import InputError
 from geltrun.model.plan import ForwardingKind
 from geltrun.node.transport import OBSERVER
 from geltrun.protocols.rpc.clients import RouterClient
+from geltrun.protocols.rpc.generated import operations_pb2
+from geltrun.protocols.rpc.generated.operations_pb2_grpc import RouterOperationsStub
 from geltrun.router import device_gate
 from geltrun.router.service import RouterService
 from tests.drivers.fake_device import FakeDriver, FakeNetwork
@@ -95,6 +97,17 @@ async def test_a_failing_device_keeps_forwarding_and_then_gets_only_the_newest_p
         await asyncio.gather(*installs)
         assert cluster.network.peak_gbps.max() == pytest.approx(10, rel=1e-3)
         await cluster.wait_for_state("router-0", lambda e: not (e.device_error or e.device_lag_s))
+
+
+@run_in_event_loop
+async def test_a_command_reads_a_state_only_once_the_device_has_it(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        cluster.device.write_duration_s, install = 0.3, cluster.install_limit(2, 10)
+        await cluster.wait_for_state("router-0", lambda state: state.status.version == 2)
+        stub = RouterOperationsStub(await cluster.connect(OBSERVER, "router-0"))
+        await stub.GetOperationalState(operations_pb2.GetOperationalStateRequest())
+        assert cluster.get_delivered_rate() == pytest.approx(10, rel=1e-3)
+        await install
 
 
 @run_in_event_loop

@@ -14,14 +14,14 @@ from geltrun.model.device import build_idle_measurements
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_POLICIES, PolicyTable
 from geltrun.model.traffic import BYTES_PER_GIGABIT
-from tests.drivers.testbeds import EmulatorTestbed, FakeTestbed
+from tests.drivers.testbeds import EmulatorTestbed, FakeTestbed, OvsTestbed
 from tests.router.loopback_cluster import run_in_event_loop
 
 PATH_ARCS = {0: [[0, 2], [4, 6]], 1: [[2]]}  # to router 3, by headend
 LAST_ARCS = [2, 6]  # of router 0's paths
 
 
-@pytest.fixture(params=[EmulatorTestbed, FakeTestbed])
+@pytest.fixture(params=[EmulatorTestbed, FakeTestbed, OvsTestbed])
 def testbed(request):
     return request.param()
 
@@ -152,7 +152,7 @@ async def test_new_drivers_and_new_weights_interrupt_no_traffic(testbed):
         await start_flow(testbed, 0, (1, 0), 40)
         async with repeat_changes(replace_driver):
             traffic = await testbed.measure_traffic()
-        assert traffic.min_delivered_gbps[3] == pytest.approx(40)
+        assert traffic.min_delivered_gbps[3] == pytest.approx(40, rel=0.003)
 
 
 @run_in_event_loop
@@ -181,11 +181,10 @@ async def test_both_ends_report_the_signal_of_a_link(testbed):
 async def test_measurements_count_traffic_before_and_after_the_limit(testbed):
     async with testbed:
         await start_flow(testbed, 0, (1, 0), 60, 30)
-        await testbed.measure_traffic()
+        await asyncio.sleep(1)
         driver, started_at_s = testbed.drivers[0], node_clock.read_time()
         first = driver.get_measurements(started_at_s)
-        for _ in range(3):
-            await testbed.measure_traffic()
+        await asyncio.sleep(2.5)
         last = driver.get_measurements(ended_at_s := node_clock.read_time())
 
         idle = build_idle_measurements(driver.config)

@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from geltrun.clock import node_clock
+from geltrun.drivers.ovs.driver import OvsDriver
 from geltrun.lab.dataplane.emulated import EmulatedDataPlane
 from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.device import DesiredState
@@ -19,6 +20,7 @@ from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, Routing
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import BYTES_PER_GIGABIT
 from tests.drivers.fake_device import FakeNetwork
+from tests.drivers.packet_network import PacketTestbed
 from tests.topologies import build_topology
 
 # Router 0 reaches router 3 by arcs 0 and 2, or by arcs 4 and 6. It alone is in slice 0.
@@ -213,3 +215,34 @@ class EmulatorTestbed(Testbed):
 
         receiver = self.drivers[head]
         await self.drivers[tail].stream_flows(head, SimpleNamespace(stream_flows=stream_flows))
+
+
+class OvsTestbed(Testbed):
+    """The kernel counts the packets. A meter admits its burst on top of its rate."""
+
+    tolerance_gbps = 3.0
+
+    async def __aenter__(self):
+        self._packets = self.enter_context(PacketTestbed(TOPOLOGY))
+        self._sender = asyncio.create_task(self._packets.send_traffic(3600))
+        self.callback(lambda: self._sender.cancel())
+        return await super().__aenter__()
+
+    def build_driver(self, config):
+        context = SimpleNamespace(settings=ClusterSettings())
+        return OvsDriver(context, config, self._packets.network.layout.get_switch(config.site))
+
+    def set_offered(self, router, offered_gbps):
+        self._packets.senders[router].set_rates(offered_gbps)
+
+    def set_failed_links(self, links):
+        self._packets.network.set_failed_links(links)
+
+    async def measure_traffic(self):
+        """Count exactly one second of traffic, even on a busy machine."""
+        self._sender.cancel()
+        await asyncio.sleep(0.2)  # for the packets in queues
+        with self._packets.measure_traffic() as traffic:
+            await self._packets.send_traffic(1.0)
+        self._sender = asyncio.create_task(self._packets.send_traffic(3600))
+        return Traffic(*[traffic.offered, traffic.host_received] * 2)

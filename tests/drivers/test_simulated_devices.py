@@ -1,0 +1,177 @@
+"""The cores with slow and failing devices, on the virtual clock."""
+
+import logging
+from functools import cache
+from itertools import chain
+
+import pytest
+
+from benchmarks.fault_schedules import check_schedule
+from benchmarks.simulated_run import provision_scenario
+from checking.dynamic_shares import DynamicShareSchedule
+from checking.fuzzing import FaultSchedule
+from checking.machine_faults import MachineSchedule
+from checking.operator import MigrationSchedule, OperatorSchedule
+from geltrun.lab.generator.presets import generate_scenario
+from geltrun.lab.simulation.cluster import SimulatedCluster
+from geltrun.model.node import Role
+from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import ShareMode
+from geltrun.router.device_gate import MAX_LAG_S
+from tests.drivers import planted_bugs
+
+APPLY_DURATION_S = 0.02
+SCHEDULE_TYPES = (
+    FaultSchedule,
+    OperatorSchedule,
+    DynamicShareSchedule,
+    MigrationSchedule,
+    MachineSchedule,
+)
+
+
+class Device:
+    def __init__(self, cluster, router):
+        self._cluster, self._router = cluster, router
+        self.state, self.is_failing = None, False
+
+    def is_running(self):
+        return True
+
+    def start_apply(self, state):
+        def finish_apply():
+            self.state = self.state if self.is_failing else state
+            process.finish_apply("failed" * self.is_failing)
+
+        process = self._cluster.routers[self._router]
+        self._cluster.scheduler.call_later(APPLY_DURATION_S, finish_apply)
+
+
+@cache
+def build_network():
+    scenario = generate_scenario("small", 101, cycle_count=2)
+    return scenario, provision_scenario(scenario, worker_count=1)
+
+
+def start_cluster(share_mode, has_devices=True):
+    scenario, deployment = build_network()
+    cluster = SimulatedCluster(
+        scenario,
+        deployment,
+        ClusterSettings(share_mode=share_mode),
+        range(deployment.network.slice_count),
+        lambda _: lambda _: None,
+        has_share_agents=share_mode is ShareMode.DYNAMIC,
+    )
+    devices = {}
+    for node, machine in cluster.machines.items():
+        if node.role is Role.ROUTER and has_devices:
+            machine.device = devices[node.index] = Device(cluster, node.index)
+    cluster.start_nodes()
+    advance_time(cluster, 20.0)
+    return cluster, devices
+
+
+def advance_time(cluster, duration_s):
+    cluster.scheduler.run_until(cluster.scheduler.now_s + duration_s)
+
+
+def compute_admitted_rate(cluster, router, policies):
+    return policies.compute_path_flow(cluster.get_offered_rates(router)).sum()
+
+
+def find_bundle(cluster):
+    """Return a neighbour of router 0, and the links to it."""
+    return next(iter(cluster.routers[0].synchronizer.bundles.items()))
+
+
+@pytest.mark.parametrize("share_mode", ShareMode)
+@pytest.mark.parametrize("router", [0, 3, 7])
+def test_a_restart_of_the_agent_loses_no_traffic(router, share_mode):
+    cluster, devices = start_cluster(share_mode)
+    device, config = devices[router], devices[router].state.config
+    expected_gbps = compute_admitted_rate(cluster, router, device.state.policies)
+    cluster.crash_process(cluster.routers[router], delay_s=1.0)
+    for _ in range(500):
+        advance_time(cluster, 0.01)
+        assert compute_admitted_rate(cluster, router, device.state.policies) > 0.97 * expected_gbps
+        assert not any(each.state.blocked_links for each in devices.values())
+    assert device.state.config is not config
+
+
+def test_a_restarted_router_uses_its_grants_before_it_has_metered_its_traffic():
+    cluster, _ = start_cluster(ShareMode.DYNAMIC, has_devices=False)
+    expected_gbps = compute_admitted_rate(cluster, 3, cluster.routers[3].core.policies)
+    cluster.crash_process(cluster.routers[3], delay_s=0.0)
+    advance_time(cluster, 0.8)
+    assert compute_admitted_rate(cluster, 3, cluster.routers[3].core.policies) > 0.9 * expected_gbps
+
+
+def test_a_router_advertises_a_link_as_down_only_once_its_device_blocks_it():
+    cluster, devices = start_cluster(ShareMode.STATIC)
+    neighbour, links = find_bundle(cluster)
+    database = cluster.routers[neighbour].synchronizer.database
+    devices[0].is_failing = True
+    cluster.routers[0].set_down_links(sorted(links))
+    advance_time(cluster, 3.0)
+    assert not database.link_state.down_links
+    devices[0].is_failing = False
+    advance_time(cluster, 1.5)
+    assert database.link_state.down_links == devices[0].state.blocked_links == links
+
+
+def test_a_healed_link_stays_blocked_until_the_device_behind_it_has_caught_up():
+    cluster, devices = start_cluster(ShareMode.STATIC)
+    neighbour, links = find_bundle(cluster)
+    devices[0].is_failing = True
+    for is_failed in True, False:
+        for link in links:
+            cluster.link_layer.set_link_failure(link, is_failed)
+        advance_time(cluster, 3.0)
+    assert devices[neighbour].state.blocked_links == links
+    devices[0].is_failing = False
+    advance_time(cluster, 3.0)
+    assert not devices[neighbour].state.blocked_links
+
+
+def test_a_failing_device_stays_in_service_until_link_state_changes():
+    cluster, devices = start_cluster(ShareMode.STATIC)
+    neighbour, links = find_bundle(cluster)
+    devices[0].is_failing = True
+    advance_time(cluster, 400.0)
+    assert cluster.routers[0].sequencer.gate.error
+    assert not devices[neighbour].state.blocked_links
+
+    own_links = cluster.scenario.topology.find_router_links(0)
+    link = min(set(range(cluster.scenario.topology.link_count)).difference(own_links))
+    cluster.link_layer.set_link_failure(link, True)
+    advance_time(cluster, MAX_LAG_S + 4.0)
+    assert devices[neighbour].state.blocked_links >= links
+
+
+def list_violations(seed):
+    try:
+        return check_schedule(SCHEDULE_TYPES[seed % 6], seed, None, (), False, has_devices=True)[1]
+    finally:
+        logging.disable(logging.NOTSET)
+
+
+@pytest.mark.parametrize("seed", [3, 4, 22, 26, 34, 39, 46, 60, 97])
+def test_schedules_with_devices_keep_every_invariant(seed):
+    assert not list_violations(seed)
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "known_seeds"),
+    [
+        (planted_bugs.reply_before_the_device, [22, 4, 19, 16]),
+        (planted_bugs.take_a_failure_for_success, [4, 22, 33, 34]),
+        (planted_bugs.answer_commands_before_the_device, [39, 129, 51]),
+        (planted_bugs.send_share_messages_before_the_device, [170, 164, 158]),
+    ],
+)
+def test_the_schedules_detect_a_planted_bug(monkeypatch, plant_bug, known_seeds):
+    """A change of timing can move the violation to another seed of the same kind of schedule."""
+    plant_bug(monkeypatch)
+    seeds = chain(known_seeds, range(known_seeds[0] % 6, 600, 6))
+    assert any(": device " in each for seed in seeds for each in list_violations(seed))
