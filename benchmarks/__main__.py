@@ -79,6 +79,7 @@ BENCHMARKS = {
     "simulated_day": Arguments("", "--workload demo --workers 1"),
     "solver_peers": Arguments("", "--workload demo --repeats 1 --methods clarabel"),
     "throughput": Arguments("", "demo"),
+    "upgrades": Arguments("", "--seeds 1000 1003"),
 }
 INPUT_NAMES = ("scenario", "deployment", "run")
 

@@ -49,6 +49,13 @@ class Verdict(NamedTuple):
     is_limited: bool  # no set of the candidates would carry all traffic that has a live path
 
 
+def price_closed_arcs(topology: Topology, price: FloatArray, is_open: BoolArray) -> FloatArray:
+    """Give each arc without capacity the price of its cheapest detour, up to 1."""
+    weight = np.where(is_open, price, np.inf)
+    distance = compute_router_distances(topology, weight, np.arange(topology.router_count))
+    return np.where(is_open, price, distance[topology.arc_tail, topology.arc_head].clip(0, 1))
+
+
 @dataclass(frozen=True, eq=False)
 class CutFinder:
     predictor: Predictor  # for the arcs of ``topology``
@@ -198,12 +205,10 @@ class _CapacityProblem:
     def _list_prices(
         self, sparse_price: FloatArray, price: FloatArray, is_open: BoolArray
     ) -> Iterator[FloatArray]:
-        """The solver does not price an arc without capacity. It first gets that of its detour."""
-        topology, is_closed = self.topology, self._is_usable & ~is_open
+        """The solver does not price an arc without capacity. Each guess gives a valid cut."""
+        is_closed = self._is_usable & ~is_open
         if is_closed.any():
-            weight, tails = np.where(is_open, sparse_price, np.inf), topology.arc_tail
-            distance = compute_router_distances(topology, weight, np.arange(topology.router_count))
-            yield np.where(is_closed, distance[tails, topology.arc_head].clip(0, 1), sparse_price)
+            yield price_closed_arcs(self.topology, sparse_price, is_open)
         yield sparse_price + is_closed
         yield price + is_closed
         if is_closed.any():

@@ -27,7 +27,7 @@ from geltrun.model.classes import CLASS_NAMES, TrafficClass
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.limits import MAX_LINK_COUNT
 from geltrun.model.topology import Topology
-from geltrun.te.offline.capacity_cuts import Cut, CutFinder, Verdict
+from geltrun.te.offline.capacity_cuts import Cut, CutFinder, Verdict, price_closed_arcs
 from geltrun.te.offline.circuits import (
     Circuit,
     name_circuits,
@@ -192,14 +192,19 @@ class UpgradeSelection:
 
     def _find_corrections(self, keys: list[Key], workers: Workers) -> dict[Key, Cut]:
         """Ask for as much more capacity as the prediction loses, on the arcs that limit it."""
-        analysis, cuts = self._analysis, {}
+        analysis, complete, cuts = self._analysis, self._finder.topology, {}
         links_by_key = self._list_failed_links(analysis.topology)
         keys = [key for key in keys if key in links_by_key]
         losses = analysis.find_limits([links_by_key[e] for e in keys], self._lowest_class, workers)
         for key, (lost_gbps, weights) in zip(keys, losses, strict=True):
+            if not weights:
+                continue
             circuit_gbps = self._finder.compute_circuit_capacity(self._links_by_key[key])
+            capacity_gbps = analysis.topology.compute_arc_capacity(links_by_key[key])
+            is_open = _renumber_arcs(capacity_gbps, analysis.topology, complete) > 0
             for weight in weights:
-                weight = _renumber_arcs(weight, analysis.topology, self._finder.topology)
+                weight = _renumber_arcs(weight, analysis.topology, complete)
+                weight = price_closed_arcs(complete, weight, is_open)
                 if (coefficient := weight @ circuit_gbps).any():
                     logger.debug("%s still loses %g Gbps", key, lost_gbps)
                     cuts[key] = Cut(coefficient, coefficient @ self._master.count + lost_gbps)
