@@ -142,14 +142,14 @@ def _check_measurement(measurement: Measurement, is_new_query: bool = True) -> N
 def _load_deployment(
     arguments: argparse.Namespace, topology: Topology, source: TrafficSource
 ) -> Deployment:
-    policy = read_policy_argument(arguments) or NO_POLICY
-    check_operator_policy(policy, topology, bool(arguments.class_label))
     latest = asyncio.run(source.wait_for_traffic())
     _check_measurement(latest)
     if arguments.deployment:
         deployment = read_deployment(arguments.deployment)
         _check_networks(arguments, topology, [deployment.network], arguments.deployment)
         return deployment
+    policy = read_policy_argument(arguments) or NO_POLICY
+    check_operator_policy(policy, topology, bool(arguments.class_label))
     if arguments.traffic:
         history = read_traffic_file(arguments, arguments.traffic, topology)
         history = replace(history, traffic_class=history.pair_class)
