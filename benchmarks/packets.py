@@ -55,20 +55,23 @@ def measure_scenario(scenario: Scenario, root: Path, options: list[object]) -> R
         "before policers": f"{trace.compute_utilization(is_before_policer=True).max():.1%}",
         "lost": f"{trace.compute_loss():.3%}",
         "delivered": f"{trace.compute_delivery():.2%}",
+        "exit status": trace.exit_status,
     }
 
 
 def measure_demo(arguments: argparse.Namespace, seed: int, root: Path) -> Iterator[Row]:
-    """The demo with its faults, beside the emulator on the same scenario and cycles."""
+    """The demo with its faults. The mode ``emulator`` is ``budgeted`` without packets."""
     scenario = generate_scenario("demo", seed, arguments.cycles)
+    options = ["--cycle-seconds", arguments.cycle_seconds]
     for mode in arguments.modes:
-        options = ["--mode", mode, "--cycle-seconds", arguments.cycle_seconds]
-        row = measure_scenario(scenario, root / mode, options + _list_rate_options(arguments))
-        if mode == "budgeted":
-            run_geltrun("run", root / mode / "scenario", "--output", root / "emulated", *options)
-            report = json.loads((root / "emulated" / "report.json").read_text())
-            row["emulator"] = f"{report['throughput_vs_offered']:.2%}"
-        yield {"mode": mode} | row
+        if mode == "emulator":
+            write_scenario(scenario, root / "scenario")
+            run_geltrun("run", root / "scenario", "--output", root / mode, *options)
+            report = json.loads((root / mode / "report.json").read_text())
+            yield {"mode": mode, "delivered": f"{report['throughput_vs_offered']:.2%}"}
+        else:
+            packet_options = [*options, "--mode", mode, *_list_rate_options(arguments)]
+            yield {"mode": mode} | measure_scenario(scenario, root / mode, packet_options)
 
 
 def measure_maintenance(arguments: argparse.Namespace, seed: int, root: Path) -> Iterator[Row]:
@@ -181,7 +184,9 @@ def main() -> None:
     parser.add_argument("--cycles", type=int, help="of demo and size")
     parser.add_argument("--cycle-seconds", type=float, default=10)
     parser.add_argument("--packet-rate", type=int)
-    parser.add_argument("--modes", nargs="+", default=["budgeted", "lp"], help="of demo")
+    parser.add_argument(
+        "--modes", nargs="+", default=["budgeted", "lp", "emulator"], help="of demo"
+    )
     parser.add_argument("--load", type=float, default=0.6, help="of maintenance")
     parser.add_argument("--sites", type=int, nargs="+", default=[50], help="of size")
     parser.add_argument("--scenario", type=Path, help="of install")
