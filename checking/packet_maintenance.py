@@ -127,7 +127,7 @@ def check_maintenance(
         loss[Cycle.CONTROLLER_KILL],
         loss[Cycle.AGENT_RESTART],
         loss[Cycle.CUT],
-        trace.compute_repair_time((Cycle.CUT + 0.3) * cycle_s, Cycle.END * cycle_s),
+        trace.compute_repair_time((Cycle.CUT + 0.3) * cycle_s),
         utilization.max(),
         transferred_gbps.mean() / transfer_gbps,
         max(stalls, default=0) * SAMPLE_INTERVAL_S,

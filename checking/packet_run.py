@@ -136,11 +136,13 @@ class PacketTrace:
         expected = mean_gbps * np.ptp(self.time_s) * self._bytes_per_gigabit
         return (received[-1] - received[0]) / expected
 
-    def compute_repair_time(self, failed_at_s: float, end_s: float) -> float:
-        """Return the time until the end of the last interval before ``end_s`` that loses 1%."""
-        time_s, sent, lost = self._select_losses(failed_at_s - SAMPLE_INTERVAL_S, end_s)
+    def compute_repair_time(self, failed_at_s: float) -> float:
+        """Return the time until the first whole second in which no interval loses 1%."""
+        time_s, sent, lost = self._select_losses(failed_at_s - SAMPLE_INTERVAL_S, np.inf)
         is_lossy = np.diff(lost) > MAX_REPAIRED_LOSS * np.diff(sent)
-        return float(time_s[1:][is_lossy].max(initial=failed_at_s) - failed_at_s)
+        ends_s = np.append(failed_at_s, time_s[1:][is_lossy])
+        is_repaired = np.diff(ends_s, append=np.inf) > 1 + SAMPLE_INTERVAL_S
+        return float(ends_s[is_repaired][0] - failed_at_s)
 
     @property
     def _bytes_per_gigabit(self) -> float:
@@ -231,5 +233,5 @@ async def _read_policer_input(
     time_s, meter_id, byte_count = await connection.read_meters()
     kind, index = np.divmod(meter_id, 1 << METER_INDEX_BITS)
     port = index[kind == MeterKind.LOAD] % ACCESS_PORT - 1
-    sample[0, arcs] = time_s
+    sample[0, arcs] = time_s + time.time() - time.monotonic()
     sample[1, arcs] = np.bincount(port, byte_count[kind == MeterKind.LOAD], len(arcs))

@@ -1,6 +1,7 @@
 """Programs one switch, and reports its counters and the signals of its links."""
 
 import asyncio
+import itertools
 import math
 import time
 from contextlib import closing
@@ -105,7 +106,7 @@ class OvsDriver(Driver):
     ) -> None:
         announced: tuple[IngressState, float] | None = None
         reported = math.nan
-        while True:
+        for poll_count in itertools.count():
             async with asyncio.timeout(READ_TIMEOUT_S):
                 meters = await connection.read_meters()
                 now_s = node_clock.read_time() - (time.monotonic() - meters.time_s)
@@ -116,11 +117,12 @@ class OvsDriver(Driver):
                     self._report_links(monitor, listener)
                 self._history.add_sample(meters, monitor.read_sent_bytes())
                 self._measurements = None
-                if reported != (reported := now_s // REPORT_INTERVAL_S):
+                # A restarted agent admits little until it has rates, which takes two reports.
+                if reported != (reported := now_s // REPORT_INTERVAL_S) or poll_count == 1:
                     listener.receive_counters(self._history.get_offered_counts(), now_s)
                 interval = now_s // ANNOUNCEMENT_INTERVAL_S
                 if self._state and announced != (self._state.ingress_state, interval):
                     announced = self._state.ingress_state, interval
                     await connection.send_messages(encode_announcement(self._state.ingress_state))
             elapsed_s = (node_clock.read_time() - POLL_PHASE_S) % POLL_INTERVAL_S
-            await asyncio.sleep(POLL_INTERVAL_S - elapsed_s)
+            await asyncio.sleep(POLL_INTERVAL_S - elapsed_s * bool(poll_count))
