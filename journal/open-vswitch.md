@@ -1,0 +1,67 @@
+# Real packets through Open vSwitch
+
+Until now only geltrun's own fluid model had judged promise 3. The goal was a driver for Debian's Open vSwitch 3.1.0 (userspace datapath), a lab that runs any scenario
+as packets, and a judge that reads the kernel instead of geltrun's logs. [The benchmark page](../docs/benchmarks/packets.md) has the results. Figures here are single runs on four
+cores of a busy 32-core VM, unless stated.
+
+## The design
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Where the path goes | 12 segments of 6 bits in the two Ethernet addresses | An earlier probe found that MPLS holds 3 labels, and that micro-SIDs hold 7 or 8 but need a GRE tunnel, a second bridge and 62 bytes. A deployment permits 12 segments by default. Neither is standard SRv6, so nothing is lost. |
+| Weights | 256 buckets by the source port's bits, reversed, as prefix matches | That probe measured select groups: 1.3 to 17 points from their weights. A hash also adds binomial noise that a real pair with millions of flows lacks. Port bits split any run of ports to within a packet or two. Real connections are split as by any hash. |
+| Counters | Meters whose rate is never reached | Flow counters wait for the revalidator, up to 0.5 s. The counters of a limiting meter are reset when it changes. |
+| OpenFlow | 200 lines of `struct` | `ovs-ofctl` costs a process per call, and takes no meter in a bundle. os-ken is a whole controller framework, and every router process would load it. We did not try it. |
+| Lease | One flow with a hard timeout, which all policies pass | A timeout per policy would rewrite every flow at each renewal. |
+| Bundle | One shaped veth pair, and a carrier-only pair per member | Spreading over real members needs another hash at every hop, at 99.8% load and 160 packets/s per member. |
+| Cleanup | Namespaces without names, held by descriptors | Named ones outlive a `kill -9`, and need a registry of owners. |
+
+## What packets showed
+
+Each of these passed the first tests of the switch, and failed under the real controllers.
+
+### Cached flows kept a replaced path
+
+A drained bundle still carried 1.4% of its capacity, 17 s after every router had acknowledged: 5 buckets of one policy. Our reading of the cause is that Open vSwitch 3.1.0 updates a
+cached flow by looking up one of its packets, which can find another, overlapping flow. Splits examine different numbers of port bits, so their cached flows overlap.
+
+| Attempt | Changes with a wrong split, 3 seeds |
+| --- | --- |
+| Wait for the revalidator's round | 6, 6 and 0 of 80; by up to 10 of 256 packets |
+| Make every change examine other bits of the packet mark, so that cached flows are deleted and never updated | 13 and 18 of 40 (2 seeds); by up to 84 packets. The drained bundle was empty, but a round seems to skip flows while it deletes many. |
+| Wait for the round, then `revalidator/purge` | 0 of 240 |
+
+Two hand-written sequences of changes did not reproduce it; random ones did. The lease's table follows the split so that an expiry, which no purge follows, creates no overlap.
+
+### One meter per policy overloads a path
+
+The datapath runs a meter on one cached flow's batch after another, so it drops some paths' packets first. With weights 200 and 56, and traffic at 143% of the limit, the paths carried
+108 to 126% and 6 to 71% of their parts. With a meter per path, all of 9 cases were within 97.5 to 100.2%. One large connection cannot exceed its path's part either.
+
+A changed split gets new meters, whose IDs are a hash of the split. One atomic bundle of flows then replaces paths and rates together.
+
+### Every change of a meter admits another burst
+
+A new or modified meter has a full token bucket. With a change every 0.15 s, a policy admitted 115% of its limit. On the demo at 1.3 times its load, the worst link was offered 107.8%.
+The driver now sends padding through such a meter if its policy is dropping packets: 101% and 104.2%. It drains no other bucket, since conforming traffic needs its burst.
+
+### Switches take every idle core
+
+A switch wakes for each packet, and one turn of its loop costs about 120 µs: 17 switches used 2.3 of 4 cores at 25,000 packets/s, at a priority above the agents. Rollouts took 3 to 10 s.
+Confined to half of the cores they use 1.6, and forward larger batches. Rollouts then took 2 s, and delivery rose from 94.5% to 97.8%.
+
+### Rates over 0.1 s are noise
+
+A run compresses its cycles, and the agent compressed its metering with them. It refitted 8 times a second to a handful of packets, and each refit purged the cache.
+Metering over 0.5 s alone raised delivery from 97.8% to 99.6%. A router at a low priority also reads replies late: one link read 116%. The age of the switch's oldest meter now dates each sample.
+
+### Smaller findings
+
+- Batches of 20 ms instead of 10 ms halved the loss (0.38% and 0.80%), but the worst link at 1.3 times the load rose from 104.2% to 106.1%. We kept 10 ms.
+- A link that is planned at 99.9% measures up to 102% in a second. `verify` therefore counts a measured load only above 105% in these runs, and judges 100% by the replay alone.
+- Precautions that we took from the kernel's and the switch's design, and did not measure: queues that drop their oldest packet, larger socket buffers, and distinct interface indexes at the two ends of a veth pair.
+
+## Left
+
+- A refit of a `backbone` router replaces about 3,000 flows, because each split has a match per weight bit for TCP and for UDP. A table that copies the port into a register would halve that.
+- The slice policer does not prefer a class, and its bucket is refilled at each change of a share.
