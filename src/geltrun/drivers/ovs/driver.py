@@ -1,8 +1,6 @@
 """Programs one switch, and reports its counters and the signals of its links."""
 
 import asyncio
-import itertools
-import math
 import time
 from contextlib import closing
 
@@ -33,8 +31,6 @@ from geltrun.router.driver import Driver, DriverListener
 POLL_INTERVAL_S = 0.1
 # All routers poll at the same instants, shortly before their agents sample the measurements.
 POLL_PHASE_S = 0.075
-# The agent refits to each interval's rates. Over a shorter one they are a handful of packets.
-REPORT_INTERVAL_S = 0.5
 READ_TIMEOUT_S = 5.0
 
 
@@ -105,8 +101,7 @@ class OvsDriver(Driver):
         self, connection: OpenFlowConnection, monitor: InterfaceMonitor, listener: DriverListener
     ) -> None:
         announced: tuple[IngressState, float] | None = None
-        reported = math.nan
-        for poll_count in itertools.count():
+        while True:
             async with asyncio.timeout(READ_TIMEOUT_S):
                 meters = await connection.read_meters()
                 now_s = node_clock.read_time() - (time.monotonic() - meters.time_s)
@@ -117,12 +112,10 @@ class OvsDriver(Driver):
                     self._report_links(monitor, listener)
                 self._history.add_sample(meters, monitor.read_sent_bytes())
                 self._measurements = None
-                # A restarted agent admits little until it has rates, which takes two reports.
-                if reported != (reported := now_s // REPORT_INTERVAL_S) or poll_count == 1:
-                    listener.receive_counters(self._history.get_offered_counts(), now_s)
+                listener.receive_counters(self._history.get_offered_counts(), now_s)
                 interval = now_s // ANNOUNCEMENT_INTERVAL_S
                 if self._state and announced != (self._state.ingress_state, interval):
                     announced = self._state.ingress_state, interval
                     await connection.send_messages(encode_announcement(self._state.ingress_state))
             elapsed_s = (node_clock.read_time() - POLL_PHASE_S) % POLL_INTERVAL_S
-            await asyncio.sleep(POLL_INTERVAL_S - elapsed_s * bool(poll_count))
+            await asyncio.sleep(POLL_INTERVAL_S - elapsed_s)
