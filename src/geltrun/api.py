@@ -61,7 +61,7 @@ from geltrun.te.offline.traffic_plan import (
     TrafficPlan,
     build_traffic_plan,
 )
-from geltrun.te.offline.upgrade_selection import UpgradePlan, UpgradeSelection
+from geltrun.te.offline.upgrade_selection import UpgradePlan, UpgradeSelection, find_lowest_class
 from geltrun.te.offline.what_if import (
     ClassLoss,
     FailureImpact,
@@ -309,20 +309,9 @@ def select_upgrades(
         extended = replace(predictor, deployment=deployment)
         return WhatIfAnalysis(extended, topologies[0], topologies[1], worker_count, show_progress)
 
-    lowest_class = find_lowest_class(demands, classes)
+    lowest_class = find_lowest_class(demands, _list_items(classes))
     selection = UpgradeSelection(build_analysis, candidates, _parse_kinds(kinds), lowest_class)
     return selection.select_circuits(failures)
-
-
-def find_lowest_class(demands: Demands, classes: Collection[str]) -> TrafficClass:
-    """Return the lowest of ``classes``. Raise ``InputError`` if it covers no demand."""
-    names = _list_items(classes)
-    if not names or not set(names) <= set(CLASS_NAMES):
-        raise InputError(f"classes is {list(names)}; expected some of {', '.join(CLASS_NAMES)}")
-    lowest_class = TrafficClass(max(map(CLASS_NAMES.index, names)))
-    if demands.pair_class.min(initial=TrafficClass.BULK) > lowest_class:
-        raise InputError(f"the traffic has no class {CLASS_NAMES[lowest_class]}")
-    return lowest_class
 
 
 def read_cluster_state(

@@ -34,6 +34,7 @@ from geltrun.ops.formats.topology_import import import_topology_rows
 from geltrun.ops.inspection.times import TIME_FORMATS
 from geltrun.storage.run_directory import check_outside_run
 from geltrun.te.offline.circuits import list_circuits
+from geltrun.te.offline.upgrade_selection import find_lowest_class
 from geltrun.te.offline.what_if import FailureKind
 
 MAX_DEFAULT_WORKER_COUNT = 16
@@ -210,7 +211,7 @@ def _prepare_selection(
     if cost is not None and (empty_count := int(np.isnan(cost).sum())):
         logger.warning("%d links have no cost, and are no candidates for an upgrade", empty_count)
     arguments.has_costs, classes = cost is not None, arguments.survive or CLASS_NAMES
-    api.find_lowest_class(inputs.demands, classes)
+    find_lowest_class(inputs.demands, classes)
     scenario = arguments.output and inputs.build_scenario(arguments)
     if scenario:
         check_outside_run(arguments.output)

@@ -135,9 +135,13 @@ class Predictor:
     def predict_next_splits(
         self, routing: NetworkRouting, controllers: Sequence[Controller]
     ) -> NetworkRouting:
-        """Like ``predict_splits``, after only one more plan of ``controllers``."""
-        step = PlanningStep(self.build_network(routing.topology), routing.demands, routing.share)
-        return self.apply_controller_splits(routing, [each.run_step(step) for each in controllers])
+        """Like ``predict_splits``, but ``controllers`` continue, and no relay is replayed."""
+        if not (controllers and (last_step := controllers[0].last_step)):
+            return routing
+        network = self.build_network(routing.topology)
+        steps = _build_steps(network, routing.demands, last_step.share, routing.share)
+        controllers = [reduce(Controller.run_step, steps, each) for each in controllers]
+        return self.apply_controller_splits(routing, controllers)
 
     def apply_controller_splits(
         self, routing: NetworkRouting, controllers: Sequence[Controller]
@@ -169,9 +173,9 @@ class Predictor:
             )
         share_pairs = pairwise([deployment.share, *shares])
         return [
-            PlanningStep(self.build_network(topology), demands, share)
+            step
             for (topology, demands), (old, new) in zip(states, share_pairs, strict=True)
-            for share in ([old] if np.array_equal(old, new) else [old, new])
+            for step in _build_steps(self.build_network(topology), demands, old, new)
         ]
 
     def move_demands(self, demands: Demands, topology: Topology) -> Demands:
@@ -287,6 +291,13 @@ def _apply_soft_ceiling(
     new_paths, new_gbps = round_flows(limited, route_demands(limited, allocation))
     split = new_gbps / new_paths.repeat_by_path(new_paths.sum_by_demand(new_gbps) + EPSILON_GBPS)
     return apply_splits((paths, flow_gbps), (new_paths, split), finder.capacity_gbps)
+
+
+def _build_steps(
+    network: Network, demands: Demands, old_share: FloatArray, new_share: FloatArray
+) -> list[PlanningStep]:
+    shares = [old_share] if np.array_equal(old_share, new_share) else [old_share, new_share]
+    return [PlanningStep(network, demands, share) for share in shares]
 
 
 def _list_starts(previous: NetworkRouting | None, slice_count: int) -> Sequence[Allocation | None]:

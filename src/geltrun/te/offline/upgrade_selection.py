@@ -27,6 +27,7 @@ from geltrun.model.classes import CLASS_NAMES, TrafficClass
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.limits import MAX_LINK_COUNT
 from geltrun.model.topology import Topology
+from geltrun.model.traffic import Demands
 from geltrun.te.offline.capacity_cuts import Cut, CutFinder, Verdict, price_closed_arcs
 from geltrun.te.offline.circuits import (
     Circuit,
@@ -58,6 +59,7 @@ SOLVES_PER_FAILURE = 32  # an estimate, for the number of processes
 MAX_TESTED_COUNT = 64  # failures per round; the others wait until these lose nothing
 MASTER_OPTIONS = {"mip_rel_gap": 0.005, "node_limit": 1000}
 TIE_COST = 1e-6  # of the mean cost; of two sets of equal cost, the one with fewer circuits wins
+FRACTION_STEP = 2.0**-16  # in circuits
 MIN_STEP = 1e-4  # in circuits, by which a cut excludes an integer count; above HiGHS's tolerance
 
 logger = logging.getLogger(__name__)
@@ -110,7 +112,9 @@ class _Master:
         )
         if result.x is None:
             raise RunError(f"the selection of upgrades failed: {result.message}")
-        self.count = result.x.round(0 if is_integer else 6).clip(0)
+        # Rounded down, a fraction would violate its cuts again.
+        steps = np.ceil(result.x / FRACTION_STEP - FRACTION_STEP)
+        self.count = (result.x.round() if is_integer else FRACTION_STEP * steps).clip(0)
         if self.count.sum() > MAX_LINK_COUNT:
             raise InputError(
                 f"the upgrades need over {MAX_LINK_COUNT:,} circuits; expected larger candidates"
@@ -277,6 +281,16 @@ class UpgradeSelection:
                 and analysis.disconnects_others(each, self._lowest_class)
             ),
         )
+
+
+def find_lowest_class(demands: Demands, classes: Collection[str]) -> TrafficClass:
+    """Return the lowest of ``classes``. Raise ``InputError`` if it covers no demand."""
+    if not classes or not set(classes) <= set(CLASS_NAMES):
+        raise InputError(f"classes is {list(classes)}; expected some of {', '.join(CLASS_NAMES)}")
+    lowest_class = TrafficClass(max(map(CLASS_NAMES.index, classes)))
+    if demands.pair_class.min(initial=TrafficClass.BULK) > lowest_class:
+        raise InputError(f"the traffic has no class {CLASS_NAMES[lowest_class]}")
+    return lowest_class
 
 
 def _select_live_circuits(analysis: WhatIfAnalysis, circuits: Sequence[Circuit]) -> list[Circuit]:
