@@ -219,8 +219,10 @@ async def _collect_samples(lab: RunningLab) -> tuple[KernelSample, np.ndarray, n
                 SAMPLE_INTERVAL_S - (time.time() - SAMPLE_PHASE_S) % SAMPLE_INTERVAL_S
             )
             samples.append(counters.read_sample())
-            meters.append(sample := np.zeros((2, topology.arc_count)))
-            await asyncio.gather(*(_read_policer_input(*each, sample) for each in switches))
+            meters.append(sample := np.full((2, topology.arc_count), np.nan))
+            reads = (_read_policer_input(*each, sample) for each in switches)
+            errors = await asyncio.gather(*reads, return_exceptions=True)  # of a killed switch
+            switches = [each for each, error in zip(switches, errors, strict=True) if not error]
     columns = (
         np.array([getattr(each, field.name) for each in samples]) for field in fields(KernelSample)
     )

@@ -64,4 +64,5 @@ Metering over 0.5 s alone raised delivery from 97.8% to 99.6%. A router at a low
 ## Left
 
 - A refit of a `backbone` router replaces about 3,000 flows, because each split has a match per weight bit for TCP and for UDP. A table that copies the port into a register would halve that.
+- A purge can still overlap a round of the revalidator, which then logs `Failed to acquire udpif_key`. We saw no other effect. The lab restarts a switch that ends.
 - The slice policer does not prefer a class, and its bucket is refilled at each change of a share.

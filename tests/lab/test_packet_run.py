@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import signal
 from contextlib import ExitStack, suppress
 from dataclasses import replace
 from pathlib import Path
@@ -56,6 +57,19 @@ def test_a_transfer_and_the_traffic_survive_faults(tmp_path):
     assert rate_gbps[-10:].any()
     # Only the long way round the ring is left.
     assert trace.compute_loss(4.7 * CYCLE_S) < 0.01
+
+
+def test_a_killed_switch_is_restarted_and_programmed_again(tmp_path):
+    async def kill_switch(lab):
+        await lab.wait_for_cycle(0.2)
+        process_id = (lab.layout.get_switch(0).directory / "ovs-vswitchd.pid").read_text()
+        os.kill(int(process_id), signal.SIGKILL)
+
+    require_packet_network()
+    scenario = write_ring(tmp_path / "scenario", [[40, 20]] * 3)
+    trace, _ = asyncio.run(trace_run(tmp_path / "run", [scenario, *OPTIONS], kill_switch))
+    assert trace.compute_loss(0, CYCLE_S) > 0.01
+    assert trace.compute_loss(2 * CYCLE_S) < 0.01
 
 
 @pytest.mark.parametrize(("mode", "is_overloaded"), [("budgeted", False), ("lp", True)])

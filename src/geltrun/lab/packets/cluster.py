@@ -1,6 +1,7 @@
 """A whole cluster whose routers program switches, for a fixed number of cycles."""
 
 import asyncio
+import logging
 from collections.abc import Callable
 
 from geltrun.lab.packets.faults import inject_link_faults
@@ -15,6 +16,9 @@ from geltrun.storage.run_directory import RunDirectory
 
 # A router needs up to 1 s to measure the next row's traffic, whatever the length of a cycle.
 MIN_DEFAULT_CYCLE_S = 10.0
+SWITCH_POLL_INTERVAL_S = 0.5
+
+logger = logging.getLogger(__name__)
 
 
 def run_packet_cluster(
@@ -30,13 +34,24 @@ def run_packet_cluster(
             await inject_link_faults(network, scenario, await settings)
 
         settings = asyncio.Future[ClusterSettings]()
-        faults = asyncio.create_task(inject_faults())
+        tasks = [
+            asyncio.create_task(each) for each in (inject_faults(), _restart_switches(network))
+        ]
         instance_count = scenario.controllers_per_slice
         await run_local_cluster(
             directory, on_cycle_end, instance_count, load_packet_role, settings.set_result
         )
-        if faults.done() and (error := faults.exception()):
-            raise RunError(f"cannot inject a fault into the packet network: {error}") from error
+        for task in tasks:
+            if task.done() and (error := task.exception()):
+                raise RunError(f"the packet network failed: {error}") from error
 
     with create_network(scenario.topology, kbps_per_gbps, directory.root / LINK_NAME) as network:
         asyncio.run(run_cluster(network))
+
+
+async def _restart_switches(network: PacketNetwork) -> None:
+    while True:
+        await asyncio.sleep(SWITCH_POLL_INTERVAL_S)
+        for router in network.list_stopped_switches():
+            logger.warning("router-%d: its ovs-vswitchd ended; restarting it", router)
+            await asyncio.to_thread(network.restart_switch, router)

@@ -115,6 +115,9 @@ class PacketNetwork:
                 run_program(self._get_namespace(router), [program, "-batch", "-"], lines)
         self._failed_links = failed_links
 
+    def list_stopped_switches(self) -> list[int]:
+        return [router for router, daemon in self._daemons.items() if daemon.poll() is not None]
+
     def restart_switch(self, router: int) -> None:
         """It loses its flows and its counters."""
         self._daemons[router].kill()
@@ -191,7 +194,12 @@ class PacketNetwork:
 
     def _start_switch(self, router: int) -> None:
         switch = self.layout.get_switch(router)
-        command = ["ovs-vswitchd", "--disable-system", f"--unixctl={switch.control_path}"]
+        command = [
+            "ovs-vswitchd",
+            "--disable-system",
+            "--pidfile",
+            f"--unixctl={switch.control_path}",
+        ]
         self._daemons[router] = daemon = self._sandbox.start_daemon(
             switch.namespace_path, [*command, *_LOG_OPTIONS], _get_environment(switch)
         )
