@@ -67,8 +67,9 @@ def measure_unit_times(hop_count: int, arc_count: int) -> Work:
 
 def count_demand_work(demands, blocks, arc_table, order, is_updated) -> Work:
     """Padding is not counted. ``is_updated`` is ``[block, lane]``."""
-    is_hop = blocks.arc[: blocks.hop_start[-1]] < len(arc_table) - PADDING_ARC_COUNT
-    path_hops = np.add.reduceat(is_hop, blocks.hop_start[:-1], dtype=int)
+    is_hop = blocks.arc[: blocks.hop_end.max()] < len(arc_table) - PADDING_ARC_COUNT
+    earlier_hops = np.pad(is_hop.cumsum(axis=0), [(1, 0), (0, 0)])
+    path_hops = earlier_hops[blocks.hop_end] - earlier_hops[blocks.hop_start]
     first, last = demands.block_start[order], demands.block_end[order]
     hop_offset = build_offsets(path_hops.sum(axis=1))
     hop_count = np.sum(hop_offset[last] - hop_offset[first])

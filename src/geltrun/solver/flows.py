@@ -25,11 +25,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, take_matches
+from geltrun.model.arrays import FloatArray, IntArray, take_matches
 from geltrun.model.paths import PathSet
 from geltrun.solver import sweeps
-from geltrun.solver.blocks import MIN_DIVISOR, PADDING_ARC_COUNT, PROHIBITIVE_COST, build_blocks
-from geltrun.solver.compiled_paths import append_paths, match_paths
+from geltrun.solver.blocks import MIN_DIVISOR, PADDING_ARC_COUNT, PROHIBITIVE_COST, PathBlocks
+from geltrun.solver.compiled_paths import match_paths
 from geltrun.solver.problem import (
     FlowProblem,
     FlowSolution,
@@ -38,7 +38,7 @@ from geltrun.solver.problem import (
     SolverStatus,
     compute_relative_gap,
 )
-from geltrun.solver.vectors import allocate_vectors
+from geltrun.solver.vectors import LANE_COUNT, allocate_vectors
 
 logger = logging.getLogger(__name__)
 
@@ -97,13 +97,13 @@ def solve_flows(
     problem: FlowProblem,
     warm_start: FlowSolution | None = None,
     settings: SolverSettings = DEFAULT_SETTINGS,
-    find_paths: Callable[[FlowProblem, FloatArray], NewPaths | None] = lambda *_: None,
+    find_paths: Callable[[FloatArray, FloatArray], NewPaths | None] = lambda *_: None,
     max_rounds: int = 0,
 ) -> FlowSolution:
     """``warm_start`` is any solution on the same arcs; its demands and paths may differ.
 
-    After each epoch, ``find_paths`` receives the problem and the arcs' prices, until it has added
-    paths in ``max_rounds`` rounds. ``settings.max_iterations`` applies to each round.
+    After each epoch, ``find_paths`` receives the result of ``Iterate.price_paths``, until it has
+    added paths in ``max_rounds`` rounds. ``settings.max_iterations`` applies to each round.
     """
     problem.check_arrays()
     iterate, tolerance = Iterate(problem, warm_start), settings.gap_tolerance
@@ -116,7 +116,7 @@ def solve_flows(
         sweep_count = max(min_sweep_count, int(EPOCH_GROWTH * round_sweep_count))
         iterate.run_epoch(min(sweep_count, settings.max_iterations - round_sweep_count), min_gain)
         round_sweep_count += sweep_count
-        if round_count < max_rounds and (new := find_paths(iterate.problem, iterate.price)):
+        if round_count < max_rounds and (new := find_paths(*iterate.price_paths())):
             iterate.add_paths(new)
             round_count, round_sweep_count, is_near = round_count + 1, 0, True
             continue
@@ -128,7 +128,7 @@ def solve_flows(
         is_near = gap <= NEAR_GAP_FACTOR * tolerance
         min_gain = max(MIN_GAIN_DECAY * min_gain, ROUNDING_GAIN)
     return FlowSolution(
-        iterate.problem,
+        iterate.build_problem(),
         bounds.flow_gbps,
         bounds.price,
         iterate.limit_price,
@@ -164,7 +164,9 @@ class Iterate:
     """The flows and multipliers, which each sweep updates."""
 
     def __init__(self, problem: FlowProblem, warm_start: FlowSolution | None) -> None:
-        self._set_problem(problem)
+        self._layout, self._soft_limits = PathBlocks(problem), problem.soft_limits
+        self._demands, self._blocks = self._layout.demands, self._layout.blocks
+        self._scratch = _allocate_scratch(self._demands.path_count)
         self._limit, self._curvature = problem.limit_gbps.astype(float), problem.curvature
         self._closed_price = PROHIBITIVE_COST * (self._limit == 0)
         arc_count = len(self._limit)
@@ -192,19 +194,31 @@ class Iterate:
     def price(self) -> FloatArray:
         return self._curvature * np.maximum(self._load, 0.0) + self.limit_price
 
+    def build_problem(self) -> FlowProblem:
+        return self._layout.build_problem()
+
+    def price_paths(self) -> tuple[FloatArray, FloatArray]:
+        """Return each demand's least cost of a path at the arcs' prices, and those prices.
+
+        A closed arc has the price ``inf``, and a demand without an open path has that cost.
+        """
+        price, least_cost = self.price, np.empty(len(self._demands.path_count))
+        self._arc_table[: len(price), sweeps.PRICE] = price + self._closed_price
+        sweeps.compute_least_costs(self._demands, self._blocks, self._arc_table, least_cost)
+        return least_cost, np.where(self._limit > 0, price, np.inf)
+
     def set_flows(self, flow_gbps: FloatArray) -> None:
-        self._blocks.flow.ravel()[self._path_slot] = flow_gbps
+        self._blocks.flow.ravel()[self._layout.path_slot] = flow_gbps
         self._load[:] = self._load_flows(self._blocks.flow)
 
     def add_paths(self, new: NewPaths) -> None:
         """The new paths start without flow, so the loads and prices stay valid."""
-        problem, flow_gbps = self.problem, self._blocks.flow.take(self._path_slot)
-        paths, (old_index, new_index) = append_paths(problem.paths, new.paths)
-        cost, anchor_gbps = np.zeros((2, paths.path_count))
-        cost[old_index], cost[new_index] = problem.path_cost, new.cost
-        anchor_gbps[old_index] = flow_gbps.clip(0) if new.moves_anchor else problem.anchor_gbps
-        self._set_problem(replace(problem, paths=paths, path_cost=cost, anchor_gbps=anchor_gbps))
-        self._blocks.flow.ravel()[self._path_slot.take(old_index)] = flow_gbps
+        if new.moves_anchor:
+            self._layout.move_anchor()
+        self._layout.add_paths(new.paths, new.cost)
+        self._blocks, path_count = self._layout.blocks, self._demands.path_count
+        if path_count.max(initial=0) > self._scratch.price.size:
+            self._scratch = _allocate_scratch(2 * path_count)
 
     def run_warm_up(self, max_sweeps: int, max_gap: float, min_gain: float) -> None:
         """Sweep with momentum, which speeds up a solve far from the optimum but stalls near it."""
@@ -247,14 +261,14 @@ class Iterate:
         if curvature.any():
             lower -= compute_arc_cost(self._load_flows(flow))
         best_load = np.minimum(load + limit_price / np.maximum(curvature, MIN_DIVISOR), limit)
-        if soft := self.problem.soft_limits:
+        if soft := self._soft_limits:
             lower -= soft.compute_cost(self._load_flows(flow))
             limit, best_load = soft.compute_best_limit(limit_price, limit), load
             upper += float(limit_price @ (limit - load)) - soft.compute_cost(limit)
             limit = self._update_soft_limits(soft, self._overload_price)
             lagrangian -= soft.compute_cost(limit)
         return Bounds(
-            flow.take(self._path_slot),
+            flow.take(self._layout.path_slot),
             price,
             lower,
             lagrangian - compute_arc_cost(load) - float(np.sum(limit_price * (load - limit))),
@@ -269,16 +283,10 @@ class Iterate:
         factor = min(max(factor, 1 / MAX_ADAPTATION), MAX_ADAPTATION)
         self._overload_price = np.clip(factor * self._overload_price, *OVERLOAD_PRICE_RANGE)
 
-    def _set_problem(self, problem: FlowProblem) -> None:
-        self.problem = problem
-        self._demands, self._blocks, self._path_slot = build_blocks(problem)
-        max_blocks = int((self._demands.block_end - self._demands.block_start).max(initial=0))
-        self._scratch = sweeps.Scratch(*(allocate_vectors(max_blocks) for _ in range(4)))
-
     def _sweep_demands(self, index: int, overload_price: float, min_gain: float) -> None:
         """``index`` counts the sweeps of the warm-up or of the current epoch."""
         order = self._working_set
-        if soft := self.problem.soft_limits:
+        if soft := self._soft_limits:
             self._update_soft_limits(soft, overload_price)
         if index % FULL_SWEEP_INTERVAL == 0:
             order = np.arange(len(self._demands.inverse_size), dtype=np.uint64)
@@ -310,6 +318,11 @@ class Iterate:
         load = np.zeros(len(self._arc_table))
         sweeps.load_flows(self._blocks, flow, self._arc_table, load)
         return load[: len(self._limit)]
+
+
+def _allocate_scratch(path_count: IntArray) -> sweeps.Scratch:
+    block_count = int(path_count.max(initial=0)) // LANE_COUNT + 1
+    return sweeps.Scratch(*allocate_vectors(4 * block_count).reshape(4, block_count, LANE_COUNT))
 
 
 def _transfer_flows(solution: FlowSolution, problem: FlowProblem) -> FloatArray:

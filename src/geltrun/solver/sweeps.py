@@ -8,7 +8,7 @@ from typing import NamedTuple, cast
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray
-from geltrun.solver.blocks import MIN_DIVISOR, BlockArrays, DemandArrays
+from geltrun.solver.blocks import MIN_DIVISOR, PROHIBITIVE_COST, BlockArrays, DemandArrays
 from geltrun.solver.compilation import compile_in_place, compile_inline
 from geltrun.solver.vectors import (
     LANE_COUNT,
@@ -235,7 +235,9 @@ def sweep_demands(
         prefetch_row(demands.tier_gbps, distant)
         prefetch_row(demands.inverse_size, distant)
         prefetch_row(demands.split_curvature, distant)
-        prefetch_row(blocks.hop_start, distant)  # exact if every demand has one block
+        middle = order[min(index + 3 * PREFETCH_DISTANCE // 2, len(order) - 1)]
+        prefetch_row(blocks.hop_start, demands.block_start[middle])
+        prefetch_row(blocks.hop_end, demands.block_start[middle])
         block = demands.block_start[order[min(index + PREFETCH_DISTANCE, len(order) - 1)]]
         prefetch_row(blocks.cost, block)
         prefetch_row(blocks.flow, block)
@@ -253,6 +255,20 @@ def sweep_demands(
     for arc in range(len(arcs.limit_price)):
         arcs.limit_price[arc] = max(arcs.state[arc, LIMIT_TERM], 0.0)
     return moved_count
+
+
+@compile_in_place
+def compute_least_costs(
+    demands: DemandArrays, blocks: BlockArrays, arc_table: FloatArray, least_cost: FloatArray
+) -> None:
+    """Set each demand's least sum of a path's cost and its ``PRICE``; inf without an open path."""
+    for demand in range(len(least_cost)):
+        first, cost = demands.block_start[demand], fill_vector(np.inf)
+        for index in range(np.uint64((demands.path_count[demand] + LANE_COUNT - 1) // LANE_COUNT)):
+            price = _reduce_paths(blocks, first + index, arc_table)[0][PRICE]
+            cost = select_minimum(cost, load_vector(blocks.path_cost, first + index) + price)
+        least = find_least_lane(cost)
+        least_cost[demand] = least if least < PROHIBITIVE_COST else np.inf
 
 
 @compile_in_place

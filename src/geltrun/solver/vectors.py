@@ -39,9 +39,11 @@ _LANE = ir.IntType(32)
 register_model(VectorType)(lambda manager, type_: models.PrimitiveModel(manager, type_, _REGISTER))
 
 
-def allocate_vectors(row_count: int, value: float = 0.0) -> FloatArray:
-    """Return a ``[row, lane]`` table of ``value`` whose rows are aligned to their size."""
-    buffer = np.full((row_count + 1) * LANE_COUNT, value)
+def allocate_vectors(row_count: int, value: float | None = 0.0) -> FloatArray:
+    """Return a ``[row, lane]`` table of ``value``, if any, whose rows are aligned to their size."""
+    buffer = np.empty((row_count + 1) * LANE_COUNT)
+    if value is not None:
+        buffer.fill(value)
     start = -buffer.ctypes.data // buffer.itemsize % LANE_COUNT
     return buffer[start : start + row_count * LANE_COUNT].reshape(row_count, LANE_COUNT)
 

@@ -334,10 +334,8 @@ class _Stage(ABC):
         headroom_gbps = shrink_flows(paths, flow_gbps * growth.take(paths.path_demand), spare_gbps)
         return flow_gbps + _ANCHORED_HEADROOM * headroom_gbps
 
-    def _find_new_paths(self, problem: FlowProblem, price: FloatArray) -> NewPaths | None:
-        price, settings = np.where(self.budget_gbps > 0, price, np.inf), self.settings
-        total_cost = problem.path_cost + problem.paths.sum_along_paths(price)
-        least_cost = compute_demand_minimum(problem.paths, total_cost)
+    def _find_new_paths(self, least_cost: FloatArray, price: FloatArray) -> NewPaths | None:
+        settings = self.settings
         max_cost = np.where(self.rate_gbps > 0, least_cost - settings.min_path_gain, 0.0)
         found = self._search_paths(price, max_cost)
         cost = self._compute_path_cost(found)

@@ -15,7 +15,7 @@ from geltrun.model.arrays import FloatArray, sum_by_index
 from geltrun.model.classes import ClassArray
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.paths import PathSet
-from geltrun.solver.compiled_paths import compute_demand_minimum, merge_paths
+from geltrun.solver.compiled_paths import merge_paths
 from geltrun.solver.flows import NewPaths, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution, SoftLimits, SolverSettings
 from geltrun.te.path_finder import PathFinder
@@ -55,8 +55,7 @@ def compute_planned_ceiling(
     problem = FlowProblem(paths, 0 * flow_gbps, rate_gbps[:, None], np.ones(1), hard_gbps, zeros)
     problem = replace(problem, soft_limits=soft_limits)
 
-    def find_paths(problem: FlowProblem, price: FloatArray) -> NewPaths | None:
-        least_price = compute_demand_minimum(problem.paths, problem.paths.sum_along_paths(price))
+    def find_paths(least_price: FloatArray, price: FloatArray) -> NewPaths | None:
         max_price = np.where(rate_gbps > 0, least_price - _MIN_PATH_GAIN, 0.0)
         found = finder.find_cheapest_paths(price + _HOP_WEIGHT, max_price)
         gain = max_price[found.path_demand] - found.sum_along_paths(price)

@@ -25,7 +25,6 @@ from geltrun.model.packing import (
 )
 from geltrun.model.paths import PathSet
 from geltrun.solver.compiled_paths import (
-    compute_demand_minimum,
     merge_flows,
     merge_paths,
     stack_paths,
@@ -150,10 +149,8 @@ def _solve_jointly(
         cost[: interactive.path_count] += settings.bound_cost * is_unbounded
         return stacked, cost
 
-    def find_paths(current: FlowProblem, price: FloatArray) -> NewPaths | None:
-        price = np.where(budget_gbps > 0, price, np.inf)
-        total_cost = current.path_cost + current.paths.sum_along_paths(price)
-        max_cost = compute_demand_minimum(current.paths, total_cost) - settings.min_path_gain
+    def find_paths(least_cost: FloatArray, price: FloatArray) -> NewPaths | None:
+        max_cost = least_cost - settings.min_path_gain
         cheapest = finder.find_cheapest_paths(price + problem.arc_cost)
         shorter = [
             finder.find_cheapest_paths(price + f * problem.arc_cost) for f in _LATENCY_FACTORS

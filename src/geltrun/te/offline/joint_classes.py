@@ -7,7 +7,7 @@ Interactive traffic may move within its latency bound. Its flows above the bound
 import itertools
 from collections.abc import Iterator
 from dataclasses import dataclass, field
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 
@@ -15,7 +15,7 @@ from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import TrafficClass
 from geltrun.model.packing import compute_spare
 from geltrun.model.paths import PathSet
-from geltrun.solver.compiled_paths import compute_demand_minimum, merge_flows, merge_paths
+from geltrun.solver.compiled_paths import merge_flows, merge_paths
 from geltrun.solver.flows import NewPaths, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 from geltrun.solver.refinement import PathPricer, RefinementProblem
@@ -103,17 +103,17 @@ class JointClassSolver:
         # The gap is relative to an objective that the tiers' values inflate.
         inflation = (tier_gbps @ self._tier_value).sum() / self.finder.demands.rate_gbps.sum()
         solver = SolverSettings(settings.slice_solver.gap_tolerance / max(inflation, 1.0))
-        return solve_flows(problem, None, solver, self._find_new_paths, settings.path_rounds)
+        find_paths = partial(self._find_new_paths, problem.demand_gbps)
+        return solve_flows(problem, None, solver, find_paths, settings.path_rounds)
 
     def _find_bounded_paths(self, paths: PathSet) -> BoolArray:
         latency_ms = paths.sum_along_paths(self.finder.network.topology.arc_latency_ms)
         return latency_ms <= self.problem.max_latency_ms.take(paths.path_demand)
 
-    def _find_new_paths(self, problem: FlowProblem, price: FloatArray) -> NewPaths | None:
-        settings, rate_gbps = self.settings, problem.demand_gbps
-        price = np.where(problem.limit_gbps > 0, price, np.inf)
-        total_cost = problem.path_cost + problem.paths.sum_along_paths(price)
-        least_cost = compute_demand_minimum(problem.paths, total_cost)
+    def _find_new_paths(
+        self, rate_gbps: FloatArray, least_cost: FloatArray, price: FloatArray
+    ) -> NewPaths | None:
+        settings = self.settings
         max_weight = max_cost = np.where(rate_gbps > 0, least_cost - settings.min_path_gain, 0.0)
 
         def compute_gain(paths: PathSet) -> FloatArray:

@@ -172,9 +172,8 @@ class _PathSearch:
         split = sum_by_index(index, split[is_kept], paths.path_count)
         return paths, split * self._demand_gbps[paths.path_demand]
 
-    def find_paths(self, problem: FlowProblem, price: FloatArray) -> NewPaths | None:
-        cost: FloatArray = problem.path_cost + problem.paths.sum_along_paths(price)
-        max_cost = compute_demand_minimum(problem.paths, cost) - _MIN_PATH_GAIN
+    def find_paths(self, least_cost: FloatArray, price: FloatArray) -> NewPaths | None:
+        max_cost = least_cost - _MIN_PATH_GAIN
         max_cost[self._demand_gbps == 0] = 0.0
         found = self._finder.find_cheapest_paths(price + self._arc_cost, max_cost)
         if (is_slow := found.sum_by_demand(1.0 * self._find_slow_paths(found)) > 0).any():
