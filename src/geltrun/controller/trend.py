@@ -6,10 +6,11 @@ cannot use each other's allowances, so that lag loses traffic on a full link.
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.traffic import MIN_READ_INTERVAL_S, Pairs
+from geltrun.solver.compilation import compile_in_place
 
 _SAMPLE_COUNT = 4
 _LEAD_READ_COUNT = 1.5
@@ -33,10 +34,9 @@ class TrendTracker:
     ) -> None:
         """Add a sample to each group with a measured pair. All arrays are by pair."""
         group_count = len(self._missed_count)
-        group_time_s = np.full(group_count, np.nan)
-        group_time_s[group[is_measured]] = time_s[is_measured]
+        total_gbps, group_time_s = np.zeros(group_count), np.full(group_count, np.nan)
+        _sum_groups(group, level_gbps, is_measured, time_s, total_gbps, group_time_s)
         has_sample = np.isfinite(group_time_s)
-        total_gbps = sum_by_index(group, level_gbps, group_count)
         for samples, sample in (self._level_gbps, total_gbps), (self._time_s, group_time_s):
             np.copyto(samples, np.vstack([samples[1:], sample]), where=has_sample)
         self._missed_count = np.where(has_sample, 0, self._missed_count + 1)
@@ -55,6 +55,23 @@ class TrendTracker:
         has_trend &= self._missed_count <= _MAX_MISSED_COUNT
         factor: FloatArray = 1 + has_trend * _LEAD_READ_COUNT * np.copysign(change, changes[-1])
         return factor.take(group)
+
+
+@compile_in_place
+def _sum_groups(
+    group: IntArray,
+    level_gbps: FloatArray,
+    is_measured: BoolArray,
+    time_s: FloatArray,
+    total_gbps: FloatArray,
+    group_time_s: FloatArray,
+) -> None:
+    """A group gets the time of its last measured pair."""
+    for pair in range(len(group)):
+        index = np.uint64(group[pair])
+        total_gbps[index] += level_gbps[pair]
+        if is_measured[pair]:
+            group_time_s[index] = time_s[pair]
 
 
 def compute_groups(pairs: Pairs) -> IntArray:

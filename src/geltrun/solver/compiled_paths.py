@@ -53,6 +53,9 @@ class CompiledPathSet(PathSet):
         _minimize_indexed(minimum, self.hop_path, value, self.arc)
         return minimum
 
+    def compute_demand_minimum(self, path_value: FloatArray) -> FloatArray:
+        return compute_demand_minimum(self, path_value)
+
     def select_demands(self, demands: IntArray) -> "CompiledPathSet":
         return self.gather_paths(*select_rows(self.demand_offset, demands))
 
@@ -144,9 +147,8 @@ def stack_paths(*path_sets: PathSet) -> CompiledPathSet:
 
 def _concatenate_offsets(offsets: list[IntArray]) -> IntArray:
     """Return the offsets of the rows of all ``offsets``, each of which starts at 0."""
-    starts = accumulate((int(offset[-1]) for offset in offsets), initial=0)
-    ends = [offset[1:] + start for offset, start in zip(offsets, starts, strict=False)]
-    return np.concatenate([np.zeros(1, np.int32), *ends], dtype=np.int32)
+    joined = np.concatenate([np.zeros(1, np.int32), *offsets], dtype=np.int32)
+    return joined[: _join_offsets(joined, np.array([len(offset) for offset in offsets]))]
 
 
 def match_paths(
@@ -203,6 +205,18 @@ def _expand_offsets(offset: IntArray) -> IntArray:
     row = np.empty(offset[-1] + _COPY_LENGTH, np.int32)
     _fill_row_indexes(offset, row)
     return row[:-_COPY_LENGTH]
+
+
+@compile_in_place
+def _join_offsets(joined: IntArray, lengths: IntArray) -> int:
+    """``joined`` has a 0, and then offset arrays of ``lengths``. Return the result's length."""
+    end = 1
+    for index in range(len(lengths)):
+        shift = joined[end - 1]
+        for write in range(end, end + lengths[index] - 1):
+            joined[np.uint64(write)] = joined[np.uint64(write + index + 1)] + shift
+        end += lengths[index] - 1
+    return end
 
 
 @compile_in_place

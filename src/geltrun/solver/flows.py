@@ -209,7 +209,7 @@ class Iterate:
 
     def set_flows(self, flow_gbps: FloatArray) -> None:
         self._blocks.flow.ravel()[self._layout.path_slot] = flow_gbps
-        self._load[:] = self._load_flows(self._blocks.flow)
+        self._load[:] = self._load_flows(self._blocks.flow, clips=True)
 
     def add_paths(self, new: NewPaths) -> None:
         """The new paths start without flow, so the loads and prices stay valid."""
@@ -313,10 +313,10 @@ class Iterate:
     def _get_variables(self) -> tuple[FloatArray, ...]:
         return self._blocks.flow, self._load, self.limit_price
 
-    def _load_flows(self, flow: FloatArray) -> FloatArray:
-        """Clip ``flow[block, lane]`` to the limits, and return its load by arc."""
+    def _load_flows(self, flow: FloatArray, clips: bool = False) -> FloatArray:
+        """Return the load of ``flow[block, lane]`` by arc. ``clips`` first caps each flow."""
         load = np.zeros(len(self._arc_table))
-        sweeps.load_flows(self._blocks, flow, self._arc_table, load)
+        sweeps.load_flows(self._blocks, flow, self._arc_table, clips, load)
         return load[: len(self._limit)]
 
 

@@ -146,6 +146,19 @@ def _select_egress(
     return int(best)
 
 
+@compile_inline
+def _find_target_distances(targets: Targets, distance: FloatArray, least: FloatArray) -> None:
+    """Set ``least[target, root]`` to the distance of the nearest router that is no fallback."""
+    for target in range(len(least)):
+        for root in range(ROOT_COUNT):
+            least[target, root] = np.inf
+        for index in range(targets.offset[target], targets.offset[target + 1]):
+            router = targets.router[index]
+            if not targets.is_fallback[index]:
+                for root in range(ROOT_COUNT):
+                    least[target, root] = min(least[target, root], distance[router, root])
+
+
 @compile_kernel
 def search_shortest_paths(
     graph: Graph,
@@ -165,7 +178,7 @@ def search_shortest_paths(
     distance, demand_root = np.empty(len(source)), np.empty(len(source), np.uint32)
     demand_offset = np.empty(len(source) + 1, np.int32)
     path_offset = np.empty(len(source) + 1, np.int32)
-    roots = np.empty(ROOT_COUNT, np.int32)
+    roots, target_distance = np.empty(ROOT_COUNT, np.int32), _allocate_rows(len(targets.offset) - 1)
     arcs: IntArray = np.empty(4 * len(source), np.int32)
     demand_offset[0] = path_offset[0] = end = path_count = 0
     while end < len(source):
@@ -179,14 +192,22 @@ def search_shortest_paths(
         router_distance, label, history = _label_routers(
             graph, roots[:root_count], drain_group, max_hops
         )
+        _find_target_distances(targets, router_distance, target_distance)
         for demand in range(start, end):
             router, root = source[demand], demand_root[demand]
+            limit = max_weight[min(demand, len(max_weight) - 1)]
             if targets.router_target[router] != target[demand]:
+                distance[demand], demand_offset[demand + 1] = (
+                    target_distance[target[demand], root],
+                    path_count,
+                )
+                if limit <= distance[demand] < np.inf:
+                    continue
                 router = np.uint32(
                     _select_egress(targets, target[demand], root, router_distance, label)
                 )
             distance[demand], hop_label = router_distance[router, root], label[router, root]
-            if distance[demand] < max_weight[min(demand, len(max_weight) - 1)]:
+            if distance[demand] < limit:
                 hop_start, last = path_offset[path_count], last_arc[min(demand, len(last_arc) - 1)]
                 hop_end = hop_start + (hop_label >> _HOP_SHIFT)
                 if hop_end >= len(arcs):

@@ -273,16 +273,17 @@ def compute_least_costs(
 
 @compile_in_place
 def load_flows(
-    blocks: BlockArrays, flow: FloatArray, arc_table: FloatArray, load: FloatArray
+    blocks: BlockArrays, flow: FloatArray, arc_table: FloatArray, clips: bool, load: FloatArray
 ) -> None:
-    """Clip ``flow[block, lane]`` to each path's least ``LIMIT``, and add it to ``load[arc]``."""
+    """Add ``flow[block, lane]`` to ``load[arc]``. If ``clips``, first cap it at each ``LIMIT``."""
     for block in range(np.uint64(len(flow))):
-        limit = _reduce_paths(blocks, block, arc_table)[1][LIMIT]
-        clipped = select_minimum(load_vector(flow, block), limit)
-        store_vector(flow, block, clipped)
+        added = load_vector(flow, block)
+        if clips:
+            added = select_minimum(added, _reduce_paths(blocks, block, arc_table)[1][LIMIT])
+            store_vector(flow, block, added)
         for hop in range(blocks.hop_start[block], blocks.hop_end[block]):
             for lane in range(LANE_COUNT):
-                load[blocks.arc[hop, lane]] += get_lane(clipped, lane)
+                load[blocks.arc[hop, lane]] += get_lane(added, lane)
 
 
 @compile_in_place

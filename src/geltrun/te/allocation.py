@@ -16,6 +16,7 @@ from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import NO_CLASSES, ClassArray, TrafficClass
 from geltrun.model.packing import (
     EPSILON_GBPS,
+    PAIR_FLOOR_FRACTION,
     compute_floor,
     compute_protected_rate,
     compute_spare,
@@ -259,6 +260,8 @@ class _Stage(ABC):
         solution = finish_solve(solution, solver)
         # A steep first tier makes starvation rare, but no finite slope excludes it.
         paths = solution.problem.paths
+        if np.all(paths.sum_by_demand(solution.flow_gbps) >= PAIR_FLOOR_FRACTION * self.rate_gbps):
+            return solution, solution.flow_gbps
         floor_gbps = compute_floor(self.rate_gbps, compute_width(paths, self.budget_gbps))
         return solution, serve_floors(paths, solution.flow_gbps, floor_gbps, self.budget_gbps)
 

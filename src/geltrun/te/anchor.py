@@ -10,12 +10,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, sum_by_index
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import ClassArray
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Routing
 from geltrun.model.traffic import Demands
+from geltrun.solver.compilation import compile_in_place
 from geltrun.solver.compiled_paths import match_paths
 from geltrun.te.installed_routings import InstalledRoutings
 from geltrun.te.pairs import SliceTraffic
@@ -61,11 +62,10 @@ def predict_anchor(
     rows = matrix_gbps if traffic.has_classes else matrix_gbps[:, 0]
     rate_gbps = installed.select_rates(dict(zip(routings, rows, strict=True)))
     flow_gbps = installed.predict_flows(rate_gbps, installed.compute_budget(capacity_gbps))
-    paths, flow_gbps = installed.paths.select_paths(flow_gbps > 0), flow_gbps[flow_gbps > 0]
-    served_gbps = paths.sum_by_demand(flow_gbps)
-    flow_gbps *= flow_gbps > _MIN_SPLIT * served_gbps.take(paths.path_demand)
-    factor = served_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS)
-    endpoint = np.concatenate([routing.policies.endpoint for routing in routings.values()])
+    served_gbps, endpoint = np.empty(len(rate_gbps)), installed.policy_endpoint
+    offset, index = installed.paths.demand_offset.copy(), np.empty(len(flow_gbps) + 1, np.uint32)
+    count = _select_main_flows(offset, flow_gbps, served_gbps, index)
+    paths = installed.paths.gather_paths(offset, index[:count])
     policies = Demands(installed.policy_headend, endpoint, served_gbps)
     if demands.has_classes:
         policies = replace(policies, traffic_class=installed.policy_class)
@@ -76,9 +76,32 @@ def predict_anchor(
         pair_gbps = sum_by_index(policy_cell, served_gbps, cell_count).take(cell)
     return Anchor(
         paths,
-        flow_gbps * factor.take(paths.path_demand),
+        flow_gbps[:count],
         installed.is_interactive.take(paths.path_demand),
         policies.traffic_class,
         max(1 - served_gbps.sum() / (rate_gbps.sum() + EPSILON_GBPS), 0.0),
         1 - pair_gbps / traffic.demands.rate_gbps,
-    ).select_paths(flow_gbps > 0)
+    )
+
+
+@compile_in_place
+def _select_main_flows(
+    offset: IntArray, flow_gbps: FloatArray, served_gbps: FloatArray, index: IntArray
+) -> int:
+    """Move each policy's flows below ``_MIN_SPLIT`` to its others, and count those.
+
+    ``offset`` and the start of ``flow_gbps`` then describe only them; ``index`` has their paths.
+    """
+    start = count = 0
+    for policy in range(len(served_gbps)):
+        end, first, total_gbps, kept_gbps = offset[policy + 1], count, 0.0, EPSILON_GBPS
+        for path in range(start, end):
+            total_gbps += flow_gbps[np.uint64(path)]
+        for path in range(start, end):
+            gbps = flow_gbps[np.uint64(count)] = flow_gbps[np.uint64(path)]
+            is_kept, index[np.uint64(count)] = gbps > _MIN_SPLIT * total_gbps, path
+            count, kept_gbps = count + is_kept, kept_gbps + gbps * is_kept
+        for path in range(first, count):
+            flow_gbps[np.uint64(path)] *= total_gbps / kept_gbps
+        served_gbps[policy], offset[policy + 1], start = total_gbps, count, end
+    return count

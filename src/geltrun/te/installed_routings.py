@@ -17,7 +17,7 @@ from geltrun.model.arrays import (
     expand_offsets,
     sum_by_index,
 )
-from geltrun.model.classes import TrafficClass
+from geltrun.model.classes import NO_CLASSES, TrafficClass, fill_classes
 from geltrun.model.packing import EPSILON_GBPS, USABLE_FRACTION, compute_spare
 from geltrun.model.plan import Routing
 from geltrun.solver.compilation import compile_inline, compile_kernel
@@ -64,7 +64,10 @@ class InstalledRoutings:
             paths.arc.view(np.uint32),
             np.concatenate([table.weight for table in tables], dtype=np.uint32),
         )
-        self.policy_class = np.concatenate([table.policy_class for table in tables])
+        self.policy_endpoint = np.concatenate([table.endpoint for table in tables])
+        self.policy_class = fill_classes(NO_CLASSES, len(self.policy_endpoint))
+        if any(table.has_classes for table in tables):
+            self.policy_class = np.concatenate([table.policy_class for table in tables])
         self.is_interactive = self.policy_class == TrafficClass.INTERACTIVE
         self.policy_headend = np.repeat(list(routings), policy_count)
 

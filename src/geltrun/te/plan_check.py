@@ -17,12 +17,14 @@ def verify_routings(
     network: Network, routings: dict[int, Routing], capacity_gbps: FloatArray, share: FloatArray
 ) -> None:
     """Check that limits fit allowances, and that allowances fit ``share``, with no tolerance."""
-    total_fraction = np.zeros(len(share))
+    total_fraction, capacity_gbps = np.zeros(len(share)), capacity_gbps.astype(float)
     for router, routing in routings.items():
-        load_gbps = verify_paths(network, router, routing.policies)
-        fraction = routing.allowance.to_dense(len(share))
-        total_fraction += fraction
-        _verify_bound(f"the load in Gbps of headend {router}", load_gbps, fraction * capacity_gbps)
+        load_gbps, allowance = verify_paths(network, router, routing.policies), routing.allowance
+        entries = np.require(allowance.arc, np.int32, "W"), allowance.fraction.astype(float)
+        if not _add_allowance(load_gbps, *entries, capacity_gbps, total_fraction):
+            description = f"the load in Gbps of headend {router}"
+            load_gbps = verify_paths(network, router, routing.policies)
+            _verify_bound(description, load_gbps, allowance.to_dense(len(share)) * capacity_gbps)
     _verify_bound("the sum of allowances", total_fraction, share)
 
 
@@ -46,8 +48,11 @@ def verify_paths(network: Network, headend: int, policies: PolicyTable) -> Float
             f"headend {headend} has a path of {depth} segments; "
             f"max_segment_depth is {network.max_segment_depth}"
         )
-    constraints = network.build_path_constraints()
-    if constraints.find_excluded_paths(topology, paths, policies.traffic_class).any():
+    constraints, traffic_class = network.build_path_constraints(), policies.traffic_class
+    if (
+        constraints.exclusions
+        and constraints.find_excluded_hops(topology, paths, traffic_class).size
+    ):
         raise PlanningError(f"headend {headend} has a path over a link that the policy excludes")
     return load_gbps
 
@@ -86,6 +91,24 @@ def _follow_paths(
                 load_gbps[arc] += flow_gbps
             is_valid &= router_site[router] == endpoint[policy]
     return is_valid, depth
+
+
+@compile_checked
+def _add_allowance(
+    load_gbps: FloatArray,
+    entry_arc: IntArray,
+    fraction: FloatArray,
+    capacity_gbps: FloatArray,
+    total_fraction: FloatArray,
+) -> bool:
+    """Add to ``total_fraction``. Return whether ``load_gbps``, which is overwritten, fits."""
+    is_valid = True
+    for entry in range(len(entry_arc)):
+        arc = np.uint32(entry_arc[entry])
+        is_valid &= (load_gbps[arc] >= 0) & (load_gbps[arc] <= fraction[entry] * capacity_gbps[arc])
+        load_gbps[arc] = 0.0
+        total_fraction[arc] += fraction[entry]
+    return is_valid and np.count_nonzero(load_gbps) == 0
 
 
 def _verify_bound(description: str, value: FloatArray, bound: FloatArray) -> None:

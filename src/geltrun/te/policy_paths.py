@@ -32,7 +32,8 @@ from geltrun.te.latency import compute_latency_cost
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.planner_settings import PlannerSettings
 
-_BACKUP_LIFETIME = 8  # in plans; each plan searches for this part of the pairs again
+# In plans; each plan searches for this part of the pairs again. Pairs with one backup are small.
+_BACKUP_LIFETIME, _SINGLE_BACKUP_LIFETIME = 8, 32
 _MAX_DISCARDED_FRACTION = 0.01  # of the slice's flow, on paths beyond the preferred count
 _MAX_SEGMENT_COUNT = 384  # of a policy with more paths than that, so that it fits a BGP UPDATE
 
@@ -110,8 +111,10 @@ def _update_backups(
     generation = previous.generation + 1
     is_kept = np.zeros(len(path_count), bool)
     is_kept[primaries.path_demand] = match_paths(primaries, previous.primaries) >= 0
-    is_kept &= path_count == previous.requested_count
-    is_kept[generation % _BACKUP_LIFETIME :: _BACKUP_LIFETIME] = False
+    is_kept &= path_count <= previous.requested_count
+    lifetime = np.where(previous.requested_count > 1, _BACKUP_LIFETIME, _SINGLE_BACKUP_LIFETIME)
+    is_kept &= (np.arange(len(path_count)) - generation) % lifetime > 0
+    path_count = np.where(is_kept, previous.requested_count, path_count)
     searched = primaries.select_paths(~is_kept.take(primaries.path_demand))
     kept = previous.paths.select_paths(is_kept.take(previous.paths.path_demand))
     paths = merge_paths(kept, finder.find_backup_paths(arc_weight, searched, path_count)).paths
