@@ -3,8 +3,10 @@
 import argparse
 from collections.abc import Sequence
 from dataclasses import replace
+from itertools import product
 
 import numpy as np
+from joblib import delayed
 from tabulate import tabulate
 
 from benchmarks.classes import CYCLE_COUNT, list_faults
@@ -22,8 +24,10 @@ from geltrun.model.topology import Topology
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 from geltrun.te.connectivity import find_disconnected_pairs
+from geltrun.te.parallel import create_parallel
 
-POLICY_NAMES = "none", "all-traffic", "none-with-classes", "by-class"
+# "removed" has no policy, and lacks the capacity of the bundles that "heavy" excludes.
+POLICY_NAMES = "all-traffic", "by-class", "heavy", "removed"
 FAULT_KINDS = "none", "links", "controllers"
 TAGGED_LINK_FRACTION = {"leased": 0.06, "satellite": 0.03}
 TAGGED_SITE_FRACTION = 0.03
@@ -44,14 +48,16 @@ def draw_tags(topology: Topology, seed: int) -> Topology:
         }
         site_tags = {"foreign": draw_indexes(topology.site_count, TAGGED_SITE_FRACTION)}
         tagged = replace(topology, link_tags=link_tags, site_tags=site_tags)
-        constraints = PathConstraints(exclusions=build_policy("all-traffic", tagged).exclusions)
+        constraints = PathConstraints(exclusions=(ExclusionRule((*link_tags, *site_tags)),))
         if not len(find_disconnected_pairs(tagged, constraints, has_classes=False).source):
             return tagged
 
 
 def build_policy(name: str, topology: Topology) -> OperatorPolicy:
     if name == "all-traffic":
-        return OperatorPolicy(exclusions=(ExclusionRule((*TAGGED_LINK_FRACTION, "foreign")),))
+        return OperatorPolicy(exclusions=(ExclusionRule(("satellite", "foreign")),))
+    if name == "heavy":
+        return OperatorPolicy(exclusions=(ExclusionRule(tuple(TAGGED_LINK_FRACTION)),))
     if name == "by-class":
         named_sites = topology.site_names[:: round(1 / NAMED_SITE_FRACTION)]
         rules = (
@@ -66,8 +72,14 @@ def build_policy(name: str, topology: Topology) -> OperatorPolicy:
 def build_case(workload: str, seed: int, policy_name: str, fault_kind: str = "none") -> Scenario:
     scenario = build_workload(workload, seed, CYCLE_COUNT)
     faults = tuple(list_faults(scenario, fault_kind))
-    scenario = replace(scenario, topology=draw_tags(scenario.topology, seed), faults=faults)
-    return assign_classes(scenario) if "class" in policy_name else scenario
+    topology = draw_tags(scenario.topology, seed)
+    if policy_name == "removed":
+        bundles = topology.link_bundle[topology.find_tagged_links(TAGGED_LINK_FRACTION)]
+        topology = topology.fail_links(
+            np.flatnonzero(np.isin(topology.link_bundle, bundles)).tolist()
+        )
+    scenario = replace(scenario, topology=topology, faults=faults)
+    return assign_classes(scenario) if policy_name == "by-class" else scenario
 
 
 def count_excluded_paths(directory: RunDirectory, deployment: Deployment) -> int:
@@ -81,9 +93,14 @@ def count_excluded_paths(directory: RunDirectory, deployment: Deployment) -> int
     )
 
 
-def run_case(scenario: Scenario, deployment: Deployment, worker_count: int) -> list[str]:
-    with simulate_in_directory(scenario, deployment, worker_count) as directory:
-        options = EvaluationOptions(worker_count=worker_count)
+def provision_case(workload: str, seed: int, policy_name: str) -> Deployment:
+    scenario = build_case(workload, seed, policy_name)
+    return provision_scenario(scenario, 1, build_policy(policy_name, scenario.topology))
+
+
+def run_case(scenario: Scenario, deployment: Deployment) -> list[str]:
+    with simulate_in_directory(scenario, deployment, 1) as directory:
+        options = EvaluationOptions(worker_count=1)
         report = compute_report(directory, write_trace=False, options=options)
         excluded_count = count_excluded_paths(directory, deployment)
     fractions = [cycle.delivered_gbps / cycle.optimum_gbps for cycle in report.cycles]
@@ -104,18 +121,20 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--seed", type=int, default=101)
     parser.add_argument("--workers", type=int, default=8)
     arguments = parser.parse_args(argv)
-    rows, seed, worker_count = [], arguments.seed, arguments.workers
-    for name in arguments.policies:
-        deployments: dict[str, Deployment] = {}
-        for workload in arguments.workloads:
-            if (base := get_provisioning_workload(workload)) not in deployments:
-                scenario = build_case(base, seed, name)
-                policy = build_policy(name, scenario.topology)
-                deployments[base] = provision_scenario(scenario, worker_count, policy)
-            for fault_kind in arguments.faults:
-                scenario = build_case(workload, seed, name, fault_kind)
-                figures = run_case(scenario, deployments[base], worker_count)
-                rows.append([name, workload, fault_kind, *figures])
+    seed, parallel = arguments.seed, create_parallel(arguments.workers)
+    bases = {workload: get_provisioning_workload(workload) for workload in arguments.workloads}
+    keys = list(product(arguments.policies, sorted(set(bases.values()))))
+    results = parallel(delayed(provision_case)(base, seed, name) for name, base in keys)
+    deployments = dict(zip(keys, results, strict=True))
+    # A simulation's shares are sequential, so the cases run in parallel.
+    cases = list(product(arguments.policies, arguments.workloads, arguments.faults))
+    results = parallel(
+        delayed(run_case)(
+            build_case(workload, seed, name, kind), deployments[name, bases[workload]]
+        )
+        for name, workload, kind in cases
+    )
+    rows = [[*case, *figures] for case, figures in zip(cases, results, strict=True)]
     headers = "of offered", "of the optimum", "worst cycle", "overloaded cycles", "excluded paths"
     print(tabulate(rows, ["policy", "workload", "faults", *headers], "github"))
 
