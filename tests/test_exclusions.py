@@ -17,12 +17,14 @@ from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.classes import TrafficClass
 from geltrun.model.events import ForwardingChanged, PlanAccepted
 from geltrun.model.intent import IntentRecord, Version
+from geltrun.model.link_state import LinkState
 from geltrun.model.messages import Refusal
 from geltrun.model.migration import LoadedDeployments, Step
 from geltrun.model.plan import ForwardingKind, Plan
 from geltrun.model.policy import ExclusionRule, LatencyRule, OperatorPolicy, SitePairs
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.ops.formats.scenario import write_scenario
+from geltrun.ops.operations.impact import find_connected_pairs
 from geltrun.router.validation import RefusalError, validate_plan
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from tests.commands import (
@@ -91,6 +93,24 @@ def test_a_class_is_dropped_while_only_excluded_links_are_live(has_controllers):
         assert get_class_rates(report, cycle) == approx(rates_gbps, abs=0.5)
         assert report.cycles[cycle].optimum_gbps == approx(sum(rates_gbps), abs=0.1)
         assert report.cycles[cycle].central_gbps == approx(sum(rates_gbps), abs=0.1)
+
+
+@pytest.mark.parametrize("links", [(2, 3), (4,)])
+def test_traffic_without_a_permitted_path_causes_no_replans(links):
+    faults = tuple(Fault(FaultKind.LINK_DOWN, link, 0, offset_s=100.0) for link in links)
+    scenario = build_tagged_scenario(faults=faults)
+    with simulate_in_directory(scenario, provision_policy(NEW_POLICY), 1) as directory:
+        plans = list_events(directory.root, "router-0", PlanAccepted)
+    # Each of the two later cycles has one plan, of at most two phases.
+    assert 2 <= sum(plan.time_s > scenario.cycle_s for plan in plans) <= 4
+
+
+def test_a_drain_of_the_only_permitted_path_disconnects_the_pair():
+    network = provision_policy(NEW_POLICY).network
+    constraints = network.build_path_constraints(LinkState(drained_sites=frozenset([4])))
+    assert find_connected_pairs(network.topology, replace(constraints, exclusions=())).all()
+    is_connected = find_connected_pairs(network.topology, constraints)
+    assert np.argwhere(~is_connected).tolist() == [[0, 3], [1, 3], [2, 3], [3, 0], [3, 1], [3, 2]]
 
 
 def test_shares_follow_the_exclusions_of_each_class():

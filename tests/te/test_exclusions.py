@@ -10,6 +10,7 @@ from benchmarks.standard_form import build_standard_form
 from geltrun.controller.backup_policies import add_backup_policies
 from geltrun.controller.interim_routing import build_interim_routing
 from geltrun.controller.last_routings import fit_routing
+from geltrun.controller.reachability import find_permitted_demands
 from geltrun.model.classes import CLASS_COUNT, LatencyBound, TrafficClass
 from geltrun.model.errors import InputError
 from geltrun.model.link_state import LinkState
@@ -139,6 +140,18 @@ def test_disconnected_pairs_are_those_without_a_permitted_path(case):
     case.policy = OperatorPolicy()
     is_lost &= np.array(list(map(bool, case.list_permitted_paths(capacity_gbps))))
     assert found.pair_keys.tolist() == demands.pair_keys[is_lost].tolist()
+
+
+def test_a_controller_knows_which_demands_have_a_permitted_live_path(case):
+    down_links, demands = (
+        frozenset(case.rng.choice(case.topology.link_count, 3).tolist()),
+        case.demands,
+    )
+    paths = case.list_permitted_paths(case.topology.compute_arc_capacity(down_links))
+    is_permitted = find_permitted_demands(case.network, SITES, down_links)
+    assert is_permitted[demands.source, demands.pair_class, demands.target].tolist() == list(
+        map(bool, paths)
+    )
 
 
 @pytest.mark.parametrize("mode", list(Mode))

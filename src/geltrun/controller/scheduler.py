@@ -23,9 +23,11 @@ from geltrun.controller.planning_job import (
     PlanningResult,
     RoutingPlanner,
 )
+from geltrun.controller.reachability import find_permitted_demands, find_reachable_pairs
 from geltrun.controller.replan_policy import ReplanPolicy
 from geltrun.controller.reported_shares import ReportedShares
 from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.classes import TrafficClass
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.events import Trigger
 from geltrun.model.ingress import MOVE_DELAY_S, find_routers_with_exit
@@ -80,6 +82,7 @@ class PlanningScheduler:
         self._is_reachable = self._find_reachable_pairs(self._inputs.link_state)
         self._was_reachable = self._is_reachable  # at the last job
         self._is_planned = self._is_reachable  # those, and the pairs with a backup policy
+        self._is_permitted: BoolArray | None = None  # [index in the slice, class, site]; None: all
         self._healing_sites: set[int] = set()  # they have returned with only some of their links
         self._has_unconfirmed_failure = self._is_gain_outdated = False
         self._estimate: DemandEstimate | None = None
@@ -135,6 +138,10 @@ class PlanningScheduler:
             self._moved_at_s = now_s + MOVE_DELAY_S * scale
         self._update_healing_sites(link_state.down_links)
         self._is_reachable = self._find_reachable_pairs(link_state)
+        if self._network.get_operator_policy().exclusions:
+            self._is_permitted = find_permitted_demands(
+                self._network, self._sites, link_state.down_links
+            )
         self._inputs = replace(self._inputs, link_state=link_state)
         # A drained link still forwards, so the plan for a drain waits for the detour's loans.
         is_drain = link_state.down_links == previous.down_links and (
@@ -373,12 +380,7 @@ class PlanningScheduler:
         """Return ``is_reachable[index in the slice, router]``."""
         topology = self._network.topology
         is_live = topology.compute_arc_capacity(link_state.down_links) > 0
-        is_symmetric = np.array_equal(is_live[::2], is_live[1::2])
-        rows: list[BoolArray] = []
-        for site in self._sites:
-            row = next((row for row in rows if row[site]), None) if is_symmetric else None
-            rows.append(topology.find_reachable_routers([site], is_live) if row is None else row)
-        return np.array(rows, bool).reshape(len(self._sites), topology.router_count)
+        return find_reachable_pairs(topology, self._sites, is_live)
 
     def _build_matrix(self, estimate: DemandEstimate) -> FloatArray:
         """Omit the traffic that no plan could deliver, so that it counts as no loss."""
@@ -386,6 +388,11 @@ class PlanningScheduler:
         matrix_gbps = estimate.demands.to_dense(topology.site_count, topology.router_count)
         for row in np.flatnonzero(~self._is_reachable.all(axis=1)).tolist():
             matrix_gbps[self._sites[row]] *= topology.find_sites_with(self._is_reachable[row])
+        if (is_permitted := self._is_permitted) is not None:
+            has_classes = estimate.demands.has_classes
+            matrix_gbps[self._sites] *= is_permitted[
+                :, slice(None) if has_classes else TrafficClass.DEFAULT
+            ]
         return matrix_gbps
 
     def _charge_wait(self, now_s: float) -> None:
