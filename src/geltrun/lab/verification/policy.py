@@ -5,8 +5,9 @@ routers share cannot hide itself.
 
 - Hard ceilings hold at every instant, except in a bundle's first second after a member fails.
 - Exclusions hold for every path that a rate limit lets traffic onto, in every lease state.
-- A latency bound is soft. At the end of an undisturbed cycle, a pair's traffic may exceed it only
-  if no live path within it has ample room in the slice's shares.
+- A latency bound is soft. A headend whose allowance is full spills onto a slower path until its
+  next plan. So a pair violates the bound if it exceeds it at the end of two undisturbed cycles in a
+  row, while a live path within it has ample room in the slice's shares.
 """
 
 from collections.abc import Callable, Collection, Iterable, Sequence
@@ -35,11 +36,11 @@ LATENCY_TOLERANCE_MS = 1e-6
 
 @dataclass(eq=False)
 class PolicyFindings:
-    """Of one cycle. Each list of violations keeps one entry for each arc or router."""
+    """Of one cycle, with at most one entry for each arc, router or pair."""
 
     ceiling_violations: list[str] = field(default_factory=list)
     exclusion_violations: dict[int, str] = field(default_factory=dict)
-    latency_violations: list[str] = field(default_factory=list)
+    spills: dict[tuple[int, int], str] = field(default_factory=dict)  # by router and target site
     ceiling_fill: float | None = None  # the highest utilization over its hard ceiling
     table_count: int = 0  # that were checked against an exclusion
     bounded_gbps: float = 0.0  # admitted under a latency rule, at the end of the cycle
@@ -130,7 +131,7 @@ class PolicyChecker:
             is_usable = (room_gbps >= gbps) & ~rules.list_excluded_arcs(router, table, index)
             lowest_ms = self._find_lowest_latency(router, table.endpoint[index], is_usable, state)
             if lowest_ms <= max_ms:
-                findings.latency_violations.append(
+                findings.spills[router, int(table.endpoint[index])] = (
                     f"{gbps:.3g} Gbps of {self._describe_traffic(router, table, index)} exceeded "
                     f"{max_ms:g} ms, although a path of {lowest_ms:g} ms had room"
                 )
@@ -261,11 +262,17 @@ def judge_policy(
     if any(policy.latency_bounds for policy in policies):
         bounded_gbps = sum(each.bounded_gbps for each in cycles)
         above_fraction = sum(each.above_bound_gbps for each in cycles) / (bounded_gbps or 1.0)
+        evidence = f"{1 - above_fraction:.3%} of the bounded traffic was within its bound"
+        if spill_count := sum(len(each.spills) for each in cycles):
+            evidence += f"; pairs that exceeded it for one cycle despite room: {spill_count}"
         verdicts["latency_bounds"] = build_verdict(
-            list_violations(lambda each: each.latency_violations),
-            f"{1 - above_fraction:.3%} of the bounded traffic was within its bound"
-            if bounded_gbps
-            else "no undisturbed cycle had bounded traffic",
+            (
+                f"{text} in cycles {cycle - 1} and {cycle}"
+                for cycle, each in findings.items()
+                for pair, text in each.spills.items()
+                if cycle - 1 in findings and pair in findings[cycle - 1].spills
+            ),
+            evidence if bounded_gbps else "no undisturbed cycle had bounded traffic",
             bounded_gbps > 0,
         )
     return verdicts
