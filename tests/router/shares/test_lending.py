@@ -5,6 +5,9 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from benchmarks.designs import Design
+from benchmarks.share_guarantee import FAULTY_SLICE, list_cases, simulate_case
+from benchmarks.workloads import build_workload
 from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.environment import Environment
 from geltrun.model.classes import TrafficClass
@@ -513,3 +516,14 @@ def test_a_lender_with_sudden_rises_idles_under_5_percent_of_a_full_link(monkeyp
     monkeypatch.setattr(f"{__name__}.ROW_S", 1.0)
     cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: np.linspace(45, 22, 15).tolist() * 20})
     assert measure_bottleneck_gbps(cluster, 60, 300) > 95
+
+
+def test_a_slice_carries_its_static_traffic_beside_one_that_claims_everything(tmp_path):
+    (case,) = (each for each in list_cases("isolation") if each.name == "claims everything")
+    designs, path = (
+        [Design(mode, None, 1) for mode in (ShareMode.DYNAMIC, ShareMode.STATIC)],
+        tmp_path / "deployment",
+    )
+    designs[0].provision_scenario(build_workload("demo", 101), path)
+    dynamic, static = (simulate_case("demo", 101, case, each, path).slice_gbps for each in designs)
+    assert np.delete(dynamic / static, FAULTY_SLICE).min() > 0.99

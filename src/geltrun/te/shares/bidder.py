@@ -33,6 +33,7 @@ MIN_SERVED_FRACTION = 0.85  # of its rate; with less, a pair's load does not fol
 # A slice's loans are denied if it lacks this fraction of its traffic for the first duration. It
 # then retains its static load for the second, and for as long as any slice is not pooled.
 MAX_SHORTFALL, SHORTFALL_DURATION_S, DENIAL_DURATION_S = 0.01, 8.0, 300.0
+MIN_DENIED_SHORTFALL = 0.02  # replaces the fraction while only headroom is lacking
 TRANSFER_TIMEOUT_S = 3.0  # from a publication until its grants are expected
 
 
@@ -209,6 +210,8 @@ class SliceBidder:
         if now_s > self._short_since_s + SHORTFALL_DURATION_S:
             # Bids that differ slightly cost only headroom, which is not worth ending the loans.
             self._short_since_s = math.inf
-            if self._is_below_static(solution, share, 1.0):
+            if self._is_short(solution, share, MIN_DENIED_SHORTFALL, 0) or self._is_below_static(
+                solution, share, 1.0
+            ):
                 self._denied_until_s = now_s + DENIAL_DURATION_S
         return self._short_since_s == now_s
