@@ -86,7 +86,7 @@ class Controller:
         self._sessions = self._election.sessions
         self._rollout: Rollout | None = None
         self._unlogged_rollout: Rollout | None = None
-        self._has_result = self.is_frozen = self._has_new_link_state = self._has_new_steps = False
+        self._has_result = self._has_new_link_state = self._has_new_steps = False
         self._granted_units: dict[int, bytes] = {}  # by site, until the next ``advance``
         self._result_expires_at_s = -math.inf
         self._unwritable_sites: set[int] = set()
@@ -108,6 +108,10 @@ class Controller:
     @property
     def is_standby(self) -> bool:
         return self._election.state is ElectionState.STANDBY
+
+    @property
+    def is_frozen(self) -> bool:
+        return self.config.slice_index in self._link_state.database.intent.frozen_slices
 
     @property
     def is_leading(self) -> bool:
@@ -239,6 +243,7 @@ class Controller:
     def advance(self, now_s: float) -> list[RouterRequest]:
         """Return the requests to send now."""
         self._now_s, monitor = now_s, self._monitor
+        self._scheduler.defer_gain()
         self._apply_statuses(now_s)
         if now_s >= monitor.takeover_at_s:
             self._take_over(now_s)
@@ -338,7 +343,6 @@ class Controller:
             self._unwritable_sites ^= {status.site}
             self._timer_at_s = now_s
         self._has_new_link_state |= self._link_state.merge_status(status, requested_at_s, now_s)
-        self.is_frozen = self.config.slice_index in self._link_state.database.intent.frozen_slices
 
     def _apply_statuses(self, now_s: float) -> None:
         """Statuses that arrive together cost one estimate of the gain."""
@@ -359,7 +363,6 @@ class Controller:
         self._move_ingress_traffic(database.link_state, now_s)
         self._scheduler.set_link_state(database.routing_state, now_s)
         self._monitor.set_down_links(database.link_state.down_links, now_s, set(ends.values()))
-        self.is_frozen = self.config.slice_index in database.intent.frozen_slices
         self._timer_at_s = now_s
 
     def _move_ingress_traffic(self, link_state: LinkState, now_s: float) -> None:

@@ -5,6 +5,7 @@ controller has read it. No router would supersede that entry, so the controller 
 For the same reason, a router that is isolated or does not answer counts only for its own links.
 """
 
+import math
 from collections.abc import Collection, Iterable, Set
 from dataclasses import dataclass
 from typing import NamedTuple
@@ -13,39 +14,39 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray
 from geltrun.model.intent import COPY_COUNT, IntentRecord
-from geltrun.model.link_state import LinkStateDatabase, index_by_id, select_new_entries
+from geltrun.model.link_state import LinkStateDatabase, list_changed_indexes
 from geltrun.model.messages import Advertisement, LinkAdvertisement, RouterStatus
 from geltrun.model.topology import Topology
 
 # A record has flooded to every connected router this long after one of them has reported it.
 MAX_FLOODING_DELAY_S = 3.0
-MAX_SEEN_FACTOR = 8  # times the size of the database
 
 
 class _Entries(NamedTuple):
-    """The advertisements of one status. Each dictionary is by ``id``."""
+    """The advertisements of one status."""
 
-    complete: dict[int, Advertisement]
-    own: dict[int, Advertisement]  # the router's own link advertisement, and the intent records
+    complete: tuple[Advertisement, ...]
+    own: dict[int, Advertisement]  # by index: the router's link advertisement, and intent records
 
-    @classmethod
-    def from_status(cls, status: RouterStatus, previous: "_Entries") -> "_Entries":
-        complete = index_by_id(status.advertisements)
-        candidates = previous.own | select_new_entries(complete, previous.complete)
-        own: dict[int, Advertisement] = {
-            key: entry
-            for key, entry in candidates.items()
-            if key in complete and (entry.key == status.site or isinstance(entry, IntentRecord))
+    def build_successor(self, status: RouterStatus, changed_indexes: list[int]) -> "_Entries":
+        entries = status.advertisements
+        indexes = (index for index in (*self.own, *changed_indexes) if index < len(entries))
+        own = {
+            index: entries[index]
+            for index in indexes
+            if entries[index].key == status.site or isinstance(entries[index], IntentRecord)
         }
-        return cls(complete, own)
+        return _Entries(entries, own)
 
     def select_by_type(self, is_intent: bool) -> "_Entries":
-        return _Entries(
-            *(
-                {key: e for key, e in each.items() if isinstance(e, IntentRecord) == is_intent}
-                for each in self
-            )
-        )
+        def is_selected(entry: Advertisement) -> bool:
+            return isinstance(entry, IntentRecord) == is_intent
+
+        own = {index: entry for index, entry in self.own.items() if is_selected(entry)}
+        return _Entries(tuple(filter(is_selected, self.complete)), own)
+
+
+_NO_ENTRIES = _Entries((), {})
 
 
 @dataclass
@@ -60,11 +61,26 @@ class ReportedLinkState:
         self._topology = topology
         self._reports: dict[int, dict[int, _BootReport]] = {}  # by site, then by boot nonce
         self._usable_links: dict[int, set[int]] = {}  # by site
-        self._seen_entries: dict[int, Advertisement] = {}  # by ``id``; offered to the database
+        # By router and whether it pushed the status, since replies have another order:
+        self._last_entries: dict[tuple[int, bool], _Entries] = {}
+        self._merged_sources: set[tuple[int, bool]] = set()  # the database has all of those entries
         self._stored_intent: list[IntentRecord] = []
         self._answering_sites: Set[int] = set()
         self._received_at_s: dict[int, float] = {}  # by site, of its last status, while that counts
-        self.database = LinkStateDatabase(topology)
+        self._database: LinkStateDatabase | None = None  # None until it is rebuilt
+
+    @property
+    def database(self) -> LinkStateDatabase:
+        """Routers that stop or return together share one rebuild."""
+        if self._database is None:
+            entries = dict[int, Advertisement]((id(each), each) for each in self._stored_intent)
+            for router, reports in self._reports.items():
+                for report in reports.values():
+                    current = self._select_current(router, report.entries)
+                    entries.update(zip(map(id, current), current, strict=True))
+            self._database, self._merged_sources = LinkStateDatabase(self._topology), set()
+            self._database.merge_advertisements(entries.values())
+        return self._database
 
     def merge_stored_intent(self, records: list[IntentRecord]) -> None:
         self._stored_intent = records
@@ -74,22 +90,21 @@ class ReportedLinkState:
         """Return whether the database may have changed."""
         if has_changed := sites != self._answering_sites:
             self._answering_sites = sites
-            self._rebuild_database()
+            self._database = None
         return has_changed
 
     def merge_status(self, status: RouterStatus, requested_at_s: float, now_s: float) -> bool:
         """Return whether the database changed. ``requested_at_s`` is -inf for a pushed status."""
         reports = self._reports.setdefault(status.site, {})
-        report = _BootReport(now_s, status.clock_s, _Entries({}, {}))
+        report = _BootReport(now_s, status.clock_s, _NO_ENTRIES)
         report = reports.setdefault(status.boot_nonce, report)
-        entries = _Entries.from_status(status, report.entries)
+        source = status.site, requested_at_s == -math.inf
+        previous = self._last_entries.get(source, _NO_ENTRIES)
+        indexes = list_changed_indexes(status.advertisements, previous.complete)
+        entries = self._last_entries[source] = previous.build_successor(status, indexes)
         if status.clock_s >= report.clock_s:
             report.clock_s, report.entries = status.clock_s, entries
-        unseen = select_new_entries(self._select_current(status.site, entries), self._seen_entries)
-        if len(self._seen_entries) > MAX_SEEN_FACTOR * len(self.database.advertisements):
-            self._seen_entries.clear()
-        self._seen_entries |= unseen
-        has_changed = bool(self.database.merge_advertisements(unseen.values()))
+        has_changed = self._merge_entries(source, entries, indexes)
         earlier_nonces = [
             nonce
             for nonce, each in reports.items()
@@ -144,7 +159,7 @@ class ReportedLinkState:
             reports[nonce].entries = reports[nonce].entries.select_by_type(is_intent=True)
             if has_majority or not reports[nonce].entries.complete:
                 del reports[nonce]
-        self._rebuild_database()
+        self._database = None
 
     def _discard_unconfirmed_intent(self, status: RouterStatus, requested_at_s: float) -> bool:
         """Discard the intent of unresponsive routers, if ``status`` has every confirmed record.
@@ -168,24 +183,32 @@ class ReportedLinkState:
             del self._received_at_s[site]
             for report in self._reports[site].values():
                 report.entries = report.entries.select_by_type(is_intent=False)
-        self._rebuild_database()
+        self._database = None
         return self.database.intent_records != previous_records
 
-    def _rebuild_database(self) -> None:
-        entries = index_by_id(self._stored_intent)
-        for site, reports in self._reports.items():
-            for report in reports.values():
-                entries |= self._select_current(site, report.entries)
-        self.database, self._seen_entries = LinkStateDatabase(self._topology), entries
-        self.database.merge_advertisements(entries.values())
+    def _merge_entries(
+        self, source: tuple[int, bool], entries: _Entries, indexes: list[int]
+    ) -> bool:
+        """``indexes`` are those of the entries that the last status of ``source`` lacked."""
+        if (database := self._database) is None:
+            return True
+        current = self._select_current(source[0], entries)
+        if current is not entries.complete:
+            self._merged_sources.discard(source)
+        elif source in self._merged_sources:
+            current = tuple(current[index] for index in indexes)
+        else:
+            self._merged_sources.add(source)
+            known_ids = set(map(id, database.advertisements.values()))
+            current = tuple(each for each in current if id(each) not in known_ids)
+        return bool(database.merge_advertisements(current))
 
-    def _select_current(self, site: int, entries: _Entries) -> dict[int, Advertisement]:
-        down_links = (
-            e.down_links for e in entries.own.values() if isinstance(e, LinkAdvertisement)
-        )
+    def _select_current(self, site: int, entries: _Entries) -> tuple[Advertisement, ...]:
+        own = entries.own.values()
+        down_links = (each.down_links for each in own if isinstance(each, LinkAdvertisement))
         is_linked = bool(self._find_usable_links(site).difference(*down_links))
         is_answering = site in self._answering_sites or not self._answering_sites
-        return entries.complete if is_linked and is_answering else entries.own
+        return entries.complete if is_linked and is_answering else tuple(own)
 
     def _find_usable_links(self, site: int) -> set[int]:
         """Return those of ``site`` that have capacity in either direction."""

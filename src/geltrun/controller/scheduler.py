@@ -84,8 +84,9 @@ class PlanningScheduler:
         self._is_planned = self._is_reachable  # those, and the pairs with a backup policy
         self._is_permitted: BoolArray | None = None  # [index in the slice, class, site]; None: all
         self._healing_sites: set[int] = set()  # they have returned with only some of their links
-        self._has_unconfirmed_failure = self._is_gain_outdated = False
+        self._has_unconfirmed_failure = self._is_gain_outdated = self._is_gain_deferred = False
         self._estimate: DemandEstimate | None = None
+        self._matrix: tuple[DemandEstimate, BoolArray, FloatArray] | None = None  # with its inputs
         self._shares, self._planned_share = ReportedShares(config, settings), config.share
         self._policy = ReplanPolicy(settings, config.network.arc_ceilings.soft)
         self._budget = PlanBudget(settings)
@@ -212,8 +213,13 @@ class PlanningScheduler:
     def record_solve_end(self, now_s: float) -> None:
         self._add_busy_time(now_s - self._policy.start_times_s[-1], now_s)
 
+    def defer_gain(self) -> None:
+        """Let all changes until the next ``set_installing`` share one estimate of the gain."""
+        self._is_gain_deferred = True
+
     def set_installing(self, is_installing: bool, now_s: float) -> None:
         """Record whether the routers are still working on the requests of the last result."""
+        self._is_gain_deferred = False
         if is_installing and self._installing_since_s is None:
             self._installing_since_s = now_s
         elif not is_installing and self._installing_since_s is not None:
@@ -384,6 +390,8 @@ class PlanningScheduler:
 
     def _build_matrix(self, estimate: DemandEstimate) -> FloatArray:
         """Omit the traffic that no plan could deliver, so that it counts as no loss."""
+        if self._matrix and self._matrix[0] is estimate and self._matrix[1] is self._is_reachable:
+            return self._matrix[2]
         topology = self._network.topology
         matrix_gbps = estimate.demands.to_dense(topology.site_count, topology.router_count)
         for row in np.flatnonzero(~self._is_reachable.all(axis=1)).tolist():
@@ -393,6 +401,7 @@ class PlanningScheduler:
             matrix_gbps[self._sites] *= is_permitted[
                 :, slice(None) if has_classes else TrafficClass.DEFAULT
             ]
+        self._matrix = estimate, self._is_reachable, matrix_gbps
         return matrix_gbps
 
     def _charge_wait(self, now_s: float) -> None:
@@ -404,7 +413,8 @@ class PlanningScheduler:
     def _update_gain(self, now_s: float) -> None:
         """An estimate takes a tenth of a solve, so it is deferred while it decides nothing."""
         self._is_gain_outdated = (
-            self._installing_since_s is not None
+            self._is_gain_deferred
+            or self._installing_since_s is not None
             or now_s < self._get_collection_end()
             or ("link_state" in self._requests and self._has_unplanned_pairs())
         )

@@ -6,9 +6,10 @@ duplication of messages. An origin that has never had anything to report has no 
 """
 
 import math
-from collections.abc import Collection, Hashable, Iterable, Mapping
+import operator
+from collections.abc import Hashable, Iterable, Sequence
 from dataclasses import dataclass, replace
-from itertools import filterfalse
+from itertools import compress, count
 
 from geltrun.model.arrays import BoolArray
 from geltrun.model.ingress import find_stranded_routers
@@ -231,16 +232,21 @@ class LinkStateDatabase:
         self._routing_state = self._routing_state if link_state == previous else None
 
 
-def index_by_id(entries: Collection[Advertisement]) -> dict[int, Advertisement]:
-    """Statuses repeat most of their entries, and equal ones are usually the same object."""
-    return dict(zip(map(id, entries), entries, strict=True))
+def list_changed_indexes(
+    entries: Sequence[Advertisement], previous: Sequence[Advertisement]
+) -> list[int]:
+    """Return where ``entries`` has another object than ``previous``.
+
+    A status repeats most entries of the one before in the same order. No Python code runs for them.
+    """
+    changed = compress(count(), map(operator.is_not, entries, previous))
+    return [*changed, *range(len(previous), len(entries))]
 
 
-def select_new_entries(
-    entries: Mapping[int, Advertisement], previous: Mapping[int, Advertisement]
-) -> dict[int, Advertisement]:
-    """Both are results of ``index_by_id``. No Python code runs for an entry that both have."""
-    return {key: entries[key] for key in filterfalse(previous.__contains__, entries)}
+def select_changed_entries(
+    entries: Sequence[Advertisement], previous: Sequence[Advertisement]
+) -> list[Advertisement]:
+    return [entries[index] for index in list_changed_indexes(entries, previous)]
 
 
 def is_later_version(advertisement: Advertisement, current: Advertisement | None) -> bool:

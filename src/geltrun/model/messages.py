@@ -4,6 +4,8 @@ import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
 from enum import StrEnum
+from itertools import compress, repeat
+from typing import Any
 
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.intent import IntentRecord
@@ -214,7 +216,8 @@ class RouterStatus:
 
     def find_generation(self, slice_index: int) -> Generation:
         default = Generation(slice_index)
-        generations = (each for each in self.advertisements if isinstance(each, Generation))
+        entries: tuple[Any, ...] = self.advertisements  # There can be thousands.
+        generations = compress(entries, map(isinstance, entries, repeat(Generation)))
         return next((each for each in generations if each.key == default.key), default)
 
 

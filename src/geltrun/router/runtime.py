@@ -16,7 +16,7 @@ from geltrun.model.device import Measurements, build_idle_measurements, build_ro
 from geltrun.model.events import NeighbourLost, QuarantineChanged, TimerDelayed
 from geltrun.model.flows import TrafficReading
 from geltrun.model.intent import IntentWrite, OperationalState
-from geltrun.model.link_state import index_by_id, select_new_entries
+from geltrun.model.link_state import select_changed_entries
 from geltrun.model.messages import (
     Advertisement,
     LinkStateUpdate,
@@ -248,12 +248,12 @@ class RouterRuntime:
 
     async def watch_status(self) -> AsyncGenerator[RouterStatus]:
         """Yield the status at each change, with only the advertisements that are new."""
-        sent: dict[int, Advertisement] = {}
+        sent: tuple[Advertisement, ...] = ()
         while True:
             status, status_changed = self._status, self._status_changed
             if status:
-                previous, sent = sent, index_by_id(status.advertisements)
-                unsent = tuple(select_new_entries(sent, previous).values())
+                unsent = tuple(select_changed_entries(status.advertisements, sent))
+                sent = status.advertisements
                 yield replace(status, advertisements=unsent, clock_s=self._read_clock())
             await status_changed.wait()
 

@@ -11,7 +11,7 @@ import math
 from collections.abc import Iterable
 
 from geltrun.model.deployment import RouterConfig
-from geltrun.model.link_state import LinkStateDatabase, index_by_id, select_new_entries
+from geltrun.model.link_state import LinkStateDatabase, select_changed_entries
 from geltrun.model.messages import REPORTER_COUNT, Advertisement, LinkAdvertisement, RouterStatus
 
 PUSH_INTERVAL_S = 2.0
@@ -56,10 +56,9 @@ class StatusPacer:
 
 def _has_own_change(pushed: RouterStatus, status: RouterStatus) -> bool:
     """Commands and generations are rare, so they count too."""
-    old, new = index_by_id(pushed.advertisements), index_by_id(status.advertisements)
-    return _select_own_state(pushed, select_new_entries(old, new).values()) != _select_own_state(
-        status, select_new_entries(new, old).values()
-    )
+    old, new = pushed.advertisements, status.advertisements
+    old_state = _select_own_state(pushed, select_changed_entries(old, new))
+    return old_state != _select_own_state(status, select_changed_entries(new, old))
 
 
 def _select_own_state(status: RouterStatus, entries: Iterable[Advertisement]) -> object:
