@@ -8,6 +8,8 @@ from tabulate import tabulate
 
 from experiments.large_cluster.drill import CYCLE_S
 
+MAX_INCIDENT_GAP_S = 5.0
+
 
 def print_verdict(run_directory: Path) -> None:
     report = json.loads((run_directory / "report.json").read_text())
@@ -27,18 +29,39 @@ def print_verdict(run_directory: Path) -> None:
         }
         for each in report["cycles"]
     ]
-    events = [
-        {
-            "time, s": each["cycle"] * CYCLE_S + each["offset_s"],
-            "changes": dict(Counter(change.split()[0] for change in map(str, each["changes"]))),
-            "window, s": each["window_s"],
-            "within 1%, s": each["near_optimum_s"],
-            "avoidable, Tb": each["avoidable_gigabits"] / 1000,
-        }
-        for each in report["network_events"]
+    incidents = map(summarize_incident, group_events(report["network_events"]))
+    print(tabulate(cycles, "keys", floatfmt=".4f"), end="\n\n")
+    print(tabulate([each for each in incidents if each["below 99%, s"]], "keys", floatfmt=".1f"))
+
+
+def get_event_time(event: dict) -> float:
+    return event["cycle"] * CYCLE_S + event["offset_s"]
+
+
+def group_events(events: list[dict]) -> list[list[dict]]:
+    """A region's routers stop and return at different times, and so are many events."""
+    groups: list[list[dict]] = []
+    for event in events:
+        if not groups or groups[-1][-1]["window_s"] > MAX_INCIDENT_GAP_S:
+            groups.append([])
+        groups[-1].append(event)
+    return groups
+
+
+def summarize_incident(events: list[dict]) -> dict:
+    """The duration ends with the last instant at which throughput was 1% below the optimum."""
+    start_s, changes = get_event_time(events[0]), [c for each in events for c in each["changes"]]
+    ends_s = [
+        get_event_time(each) + (each["near_optimum_s"] or each["window_s"])
+        for each in events
+        if each["near_optimum_s"] != 0
     ]
-    print(
-        tabulate(cycles, "keys", floatfmt=".4f"),
-        tabulate(events, "keys", floatfmt=".1f"),
-        sep="\n\n",
-    )
+    counts = Counter(" ".join(change.split()[:2]) for change in changes)
+    return {
+        "start, s": start_s,
+        "last change, s": get_event_time(events[-1]),
+        "below 99%, s": max(ends_s, default=start_s) - start_s,
+        "has recovered": events[-1]["near_optimum_s"] is not None,
+        "lost, Tb": sum(each["lost_gigabits"] for each in events) / 1000,
+        "changes": ", ".join(f"{count} {name}" for name, count in counts.most_common(3)),
+    }

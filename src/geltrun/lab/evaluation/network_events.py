@@ -237,17 +237,35 @@ def _compute_floor(
     is_live = after.capacity_gbps > 0
     ends = topology.arc_tail[is_live], topology.arc_head[is_live]
     graph = csr_array((after.latency_ms[is_live] / 1000, ends), (topology.router_count,) * 2)
-    distance_s = np.nan_to_num(dijkstra(graph), posinf=np.nan)
-    witnesses = topology.arc_tail[before.capacity_gbps != after.capacity_gbps]
-    known_at_s = np.nan_to_num(np.fmin.reduce(distance_s[witnesses], initial=np.nan))
+    witnesses = np.unique(topology.arc_tail[before.capacity_gbps != after.capacity_gbps])
+    known_at_s = np.nan_to_num(dijkstra(graph, indices=witnesses, min_only=True), posinf=0.0)
     known_at_s += MIN_DETECTION_S
-    replan_s = 0.0
-    for sites in map(network.find_slice_sites, range(network.slice_count)):
-        # For a controller at each site: one round trip to shrink, and one way to grow.
-        delay_s = np.fmax.reduce(distance_s[np.ix_(sites, sites)], axis=1, initial=0.0)
-        finished_at_s = known_at_s[sites] + 3 * delay_s + 2 * MIN_FSYNC_S
-        replan_s = max(replan_s, min(finished_at_s[~after.is_down[sites]].tolist(), default=0.0))
+    graphs, replan_s = (graph, graph.T.tocsr()), 0.0
+    for routers in map(network.find_slice_sites, range(network.slice_count)):
+        start_s = np.where(after.is_down, np.inf, known_at_s + 2 * MIN_FSYNC_S)[routers]
+        if np.isfinite(start_s).any():
+            replan_s = max(replan_s, _find_fastest_replan(graphs, routers, start_s))
     drop_gbps = np.where(site_drop_gbps > 1e-6, site_drop_gbps, 0.0)
     drop_gbps *= min(peak_gbps / (drop_gbps.sum() or 1.0), 1.0)
     repair_s = _compute_quantile(known_at_s, drop_gbps, STOPPED_FRACTION)
     return Floor(float(drop_gbps @ known_at_s), repair_s, replan_s)
+
+
+def _find_fastest_replan(
+    graphs: tuple[csr_array, csr_array], routers: list[int], start_s: FloatArray
+) -> float:
+    """Return the least ``start_s`` plus one round trip to shrink and one way to grow.
+
+    The way to one candidate's farthest router bounds all others, so few of them need a search.
+    """
+
+    def compute_durations(graph: csr_array, index: np.intp) -> FloatArray:
+        delay_s = dijkstra(graph, indices=routers[index])[routers]
+        return np.asarray(3 * np.nan_to_num(delay_s, posinf=0.0))
+
+    bound_s, evaluated = start_s, set()
+    while (index := bound_s.argmin()) not in evaluated:
+        evaluated.add(index)
+        farthest = compute_durations(graphs[0], index).argmax()
+        bound_s = np.maximum(bound_s, start_s + compute_durations(graphs[1], farthest))
+    return float(bound_s[index])
