@@ -21,8 +21,6 @@ from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, PolicyTable, Routing
 from geltrun.model.traffic import Demands, compute_pair_keys
 
-_PathsByEndpoint = dict[int, list[list[int]]]
-
 
 def add_backup_policies(
     network: Network,
@@ -40,15 +38,14 @@ def add_backup_policies(
     is_in_service = topology.compute_arc_capacity(link_state.drained_links) > 0
     is_live = topology.compute_arc_capacity(link_state.down_links | link_state.drained_links) > 0
     constraints = network.build_path_constraints(link_state)
-    new_paths: dict[int, dict[int, list[list[int]]]] = {}  # by router, then by index in its pairs
-    pairs: dict[int, Demands] = {}
+    tables: dict[int, PolicyTable] = {}  # by router, those that gain a policy
     request_gbps: dict[int, FloatArray] = {}
     for router, routing in routings.items():
         table = routing.policies
         has_classes = table.has_classes if len(table.endpoint) else network.has_classes
         if len(table.endpoint) == (topology.site_count - 1) * (CLASS_COUNT if has_classes else 1):
             continue
-        pairs[router] = own = list_policy_pairs(topology, router, has_classes)
+        own = list_policy_pairs(topology, router, has_classes)
         installed = compute_pair_keys(np.array([router]), table.endpoint, table.policy_class)
         is_absent = ~np.isin(own.pair_keys, installed)
         is_transit = constraints.find_transit_routers(topology, router)[topology.arc_tail]
@@ -69,48 +66,54 @@ def add_backup_policies(
             paths = _find_paths(
                 network, router, is_missing, is_allowed & is_in_service & is_permitted
             )
-            for index, endpoint in zip(members.tolist(), own.target[members].tolist(), strict=True):
-                if endpoint in paths:
-                    new_paths.setdefault(router, {})[index] = paths[endpoint]
-            for endpoint, endpoint_paths in paths.items():
-                arcs = np.unique(np.concatenate(endpoint_paths))
-                rate_gbps = matrix_gbps[router][..., endpoint].sum() + EPSILON_GBPS
-                arc_gbps = request_gbps.setdefault(router, np.zeros(topology.arc_count))
-                arc_gbps[arcs[is_inward[arcs]]] += rate_gbps
+            members = members[np.diff(paths.demand_offset)[own.target[members]] > 0]
+            if not len(members):
+                continue
+            added = own.select_pairs(members), paths.select_demands(own.target[members])
+            tables[router] = _insert_policies(tables.get(router, table), *added)
+            rate_gbps = np.atleast_2d(matrix_gbps[router]).sum(axis=0) + EPSILON_GBPS
+            is_requested = is_inward[paths.arc]
+            endpoint = paths.path_demand[paths.hop_path[is_requested]].astype(np.int64)
+            keys = np.unique(endpoint * topology.arc_count + paths.arc[is_requested])
+            endpoint, arcs = np.divmod(keys, topology.arc_count)
+            arc_gbps = request_gbps.setdefault(router, np.zeros(topology.arc_count))
+            np.add.at(arc_gbps, arcs, rate_gbps[endpoint])
     total_gbps = np.maximum(sum(request_gbps.values()), EPSILON_GBPS)
     return dict(routings) | {
         router: Routing(
-            _insert_policies(routings[router].policies, pairs[router], paths),
+            table,
             Allowance.from_dense(shares[router] + unused_share * request_gbps[router] / total_gbps),
         )
-        for router, paths in new_paths.items()
+        for router, table in tables.items()
     }
 
 
 def _find_paths(
     network: Network, router: int, is_missing: BoolArray, is_allowed: BoolArray
-) -> _PathsByEndpoint:
-    """Return the lowest-latency path over each arc that enters a missing endpoint."""
-    topology, paths = network.topology, _PathsByEndpoint()
-    max_hop_count = network.max_segment_depth - 1
+) -> PathSet:
+    """Return, for each missing site, the lowest-latency paths that enter it over different arcs."""
+    topology, max_hop_count = network.topology, network.max_segment_depth - 1
     prefixes = ShortestPaths(topology, router, topology.arc_latency_ms, is_allowed, max_hop_count)
-    for arc in np.flatnonzero(is_allowed & is_missing[topology.arc_head_site]).tolist():
-        endpoint = int(topology.arc_head_site[arc])
-        prefix = prefixes.get_path(topology.arc_tail[arc])
-        if prefix is not None and endpoint not in topology.arc_head_site[prefix]:
-            paths.setdefault(endpoint, []).append([*prefix, arc])
-    for endpoint_paths in paths.values():
-        endpoint_paths.sort(key=lambda path: topology.arc_latency_ms[path].sum())
-        del endpoint_paths[PREFERRED_PATHS_PER_POLICY:]
-    return paths
+    latency_ms = prefixes.distance[topology.arc_tail] + topology.arc_latency_ms
+    arcs = np.flatnonzero(is_allowed & is_missing[topology.arc_head_site] & np.isfinite(latency_ms))
+    # An arc inside the site is no candidate, since its prefix has entered the site already.
+    arcs = arcs[topology.is_long_haul[arcs]]
+    arcs = arcs[np.lexsort((latency_ms[arcs], topology.arc_head_site[arcs]))]
+    endpoint, prefix = topology.arc_head_site[arcs], prefixes.trace_paths(topology.arc_tail[arcs])
+    is_new = ~((prefix >= 0) & (topology.arc_head_site[prefix] == endpoint[:, None])).any(axis=1)
+    endpoint, hops = endpoint[is_new], np.column_stack([prefix, arcs])[is_new]
+    is_kept = np.arange(len(hops)) - endpoint.searchsorted(endpoint) < PREFERRED_PATHS_PER_POLICY
+    is_hop = (hops >= 0) & is_kept[:, None]
+    return PathSet(
+        build_offsets(np.bincount(endpoint[is_kept], minlength=topology.site_count)),
+        build_offsets(is_hop.sum(axis=1)[is_kept]),
+        hops[is_hop].astype(np.int32),
+    )
 
 
-def _insert_policies(
-    policies: PolicyTable, pairs: Demands, new_paths: Mapping[int, list[list[int]]]
-) -> PolicyTable:
-    """``new_paths`` is by index in ``pairs``. The first path of each has the weight 1."""
-    added = pairs.select_pairs(np.array(list(new_paths)))
-    both = policies.paths, PathSet.from_lists(list(new_paths.values()))
+def _insert_policies(policies: PolicyTable, added: Demands, added_paths: PathSet) -> PolicyTable:
+    """The first path of each added policy has the weight 1."""
+    both = policies.paths, added_paths
     paths = PathSet(
         build_offsets(np.concatenate([np.diff(each.demand_offset) for each in both])),
         build_offsets(np.concatenate([np.diff(each.path_offset) for each in both])),
@@ -123,8 +126,8 @@ def _insert_policies(
     order = np.lexsort((policy_class, endpoint))
     return PolicyTable(
         endpoint[order],
-        np.append(policies.rate_limit_gbps, np.zeros(len(new_paths)))[order],
+        np.append(policies.rate_limit_gbps, np.zeros(len(added.target)))[order],
         paths.select_demands(order),
         weight[select_rows(paths.demand_offset, order)[1]],
-        policy_class[order] if pairs.has_classes else NO_CLASSES,
+        policy_class[order] if added.has_classes else NO_CLASSES,
     )

@@ -135,32 +135,33 @@ class ShortestPaths:
     ) -> None:
         self._topology, arcs = topology, np.flatnonzero(is_allowed)
         tail, head, weight = topology.arc_tail[arcs], topology.arc_head[arcs], arc_weight[arcs]
-        self._distance = np.where(np.arange(topology.router_count) == router, 0.0, np.inf)
+        self.distance = np.where(np.arange(topology.router_count) == router, 0.0, np.inf)
         self._hop_count = np.zeros(topology.router_count, int)
         self._last_arcs: list[IntArray] = []  # [hop count - 1][router], where that round improved
         for hop_count in range(1, max_hop_count + 1):  # Each round of Bellman-Ford adds one hop.
-            via = self._distance.take(tail) + weight
-            improving = np.flatnonzero(via < self._distance.take(head))
+            via = self.distance.take(tail) + weight
+            improving = np.flatnonzero(via < self.distance.take(head))
             if not len(improving):
                 break
-            np.minimum.at(self._distance, head[improving], via[improving])
-            best = improving[via[improving] == self._distance[head[improving]]]
+            np.minimum.at(self.distance, head[improving], via[improving])
+            best = improving[via[improving] == self.distance[head[improving]]]
             self._last_arcs.append(np.full(topology.router_count, topology.arc_count))
             np.minimum.at(self._last_arcs[-1], head[best], arcs[best])
             self._hop_count[head[best]] = hop_count
 
-    def get_path(self, router: int) -> list[int] | None:
-        """Return None if ``router`` is unreachable."""
-        if self._distance[router] == np.inf:
-            return None
-        path: list[int] = []
-        for last_arc in reversed(self._last_arcs[: self._hop_count[router]]):
-            path.append(int(last_arc[self._topology.arc_tail[path[-1]] if path else router]))
-        return path[::-1]
+    def trace_paths(self, routers: IntArray) -> IntArray:
+        """Return ``arc[index in routers, hop]``, padded with -1. An unreachable one has no hop."""
+        arc, head = np.full((len(routers), len(self._last_arcs)), -1), routers.copy()
+        hop_count = self._hop_count[routers]
+        for hop, last_arc in reversed(list(enumerate(self._last_arcs))):
+            rows = np.flatnonzero(hop_count > hop)
+            arc[rows, hop] = arcs = last_arc[head[rows]]
+            head[rows] = self._topology.arc_tail[arcs]
+        return arc
 
     def list_site_paths(self) -> dict[int, list[int]]:
         """Return, by other site, the path to its nearest router."""
-        order = np.lexsort((self._hop_count, self._distance))
+        order = np.lexsort((self._hop_count, self.distance))
         sites, first = np.unique(self._topology.router_site[order], return_index=True)
-        paths = zip(sites.tolist(), map(self.get_path, order[first]), strict=True)
-        return {site: path for site, path in paths if path}
+        paths = zip(sites.tolist(), self.trace_paths(order[first]), strict=True)
+        return {site: path for site, arcs in paths if (path := arcs[arcs >= 0].tolist())}
