@@ -189,7 +189,10 @@ def _step_demand(
         flow = slope * select_maximum(level - load_vector(scratch.threshold, index), 0.0)
         change: Vector = flow - load_vector(blocks.flow, first + index)
         store_vector(scratch.change, index, change)
-        modelled += sum_lanes(change / slope * change)
+        block_modelled = sum_lanes(change / slope * change)
+        if block_modelled == 0:  # Most steps move flow inside one block.
+            continue
+        modelled += block_modelled
         measured += sum_lanes(change * (split_curvature * change - 2.0 * price))
         measured += _add_flow(blocks, first + index, change, arcs)
     if measured > MAX_CURVATURE_RATIO * modelled:

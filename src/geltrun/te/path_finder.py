@@ -98,12 +98,15 @@ class PathFinder:
     ) -> PathSet:
         """Return each demand's path of least weight, if that is below ``max_weight``."""
         demands, weight = self.demands, self._close_dead_arcs(arc_weight)
-        is_searched = np.broadcast_to(max_weight, len(demands.source)) > 0
-        index = slice(None) if is_searched.all() else np.flatnonzero(is_searched)
+        index: DemandIndex = slice(None)
+        if isinstance(max_weight, np.ndarray) and not (is_searched := max_weight > 0).all():
+            index = np.flatnonzero(is_searched)
+            max_weight = max_weight.take(index)
         pairs = demands.source[index], demands.target[index]
-        max_weight = max_weight[index] if isinstance(max_weight, np.ndarray) else max_weight
         options = self.constraints, select_classes(demands.traffic_class, index)
         paths, _ = search_paths(self.network.topology, weight, *pairs, max_weight, *options)
+        if isinstance(index, slice):
+            return paths
         return replace(
             paths, demand_offset=paths.demand_offset.take(build_offsets(is_searched.view(np.int8)))
         )

@@ -41,6 +41,7 @@ class Planner:
     ) -> None:
         self._topology = config.network.topology  # with every link up
         self._network = config.network  # with the arc latencies of the last call
+        self._unusable_links: frozenset[int] = frozenset()  # of the last call
         self._model = config.planning_model
         self._mode = mode
         if mode is Mode.LP:
@@ -133,6 +134,9 @@ class Planner:
 
     def _update_latency(self, unusable_links: frozenset[int]) -> None:
         """Keep the topology object while its latencies hold, so that cached paths stay valid."""
+        if unusable_links == self._unusable_links:
+            return
+        self._unusable_links = unusable_links
         latency_ms = self._topology.compute_arc_latency(unusable_links)
         if not np.allclose(latency_ms, self._network.topology.arc_latency_ms):
             topology = self._topology.fail_links(unusable_links)
