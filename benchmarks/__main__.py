@@ -2,7 +2,6 @@
 
 import argparse
 import importlib
-import os
 import subprocess
 import sys
 import tempfile
@@ -120,7 +119,6 @@ def main(argv: Sequence[str] | None = None) -> None:
     if not names:
         print(tabulate([(name, read_summary(name)) for name in BENCHMARKS], tablefmt="plain"))
         return
-    os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")
     with tempfile.TemporaryDirectory(prefix="geltrun-benchmark-") as root:
         failed_names = [name for name in names if run_benchmark(name, Path(root), arguments.quick)]
     if failed_names:

@@ -13,7 +13,9 @@ from benchmarks.workloads import WORKLOADS, build_workload
 from geltrun.controller.estimator import WARM_UP_CYCLES, Estimator
 from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.model.arrays import FloatArray
+from geltrun.model.node import Role
 from geltrun.model.settings import Mode
+from geltrun.node.entry import configure_malloc
 from geltrun.solver.problem import FlowProblem
 from geltrun.solver.throughput import build_throughput_problem
 from geltrun.te.planner import Planner, SliceRouting
@@ -24,6 +26,7 @@ class PlanningCycle:
     """The estimator and planner of slice 0, from a read to a verified plan."""
 
     def __init__(self, workload: str, seed: int, worker_count: int) -> None:
+        configure_malloc(Role.CONTROLLER)
         self.scenario = scenario = build_workload(workload, seed, cycle_count=3)
         deployment = provision_scenario(scenario, worker_count)
         self.config = deployment.build_controller_config(0)

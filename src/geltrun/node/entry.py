@@ -135,7 +135,7 @@ def run_node(
     raise_descriptor_limit()
     node_clock.reset_offset()  # A forked process has its parent's.
     with options.lock_node(NODE_LOCK_NAME):
-        _configure_malloc(options.node.role)
+        configure_malloc(options.node.role)
         message_counts = configure_logging(options.node, log_path)
         connector = options.build_connector()
         if connector.credentials:
@@ -182,7 +182,7 @@ def _log_crash(expected_errors: tuple[type[Exception], ...] = ()) -> Iterator[No
         raise NodeCrashError(str(error) if is_reported else repr(error)) from error
 
 
-def _configure_malloc(role: Role) -> None:
+def configure_malloc(role: Role) -> None:
     with suppress(AttributeError):  # another C library
         mallopt = ctypes.CDLL(None).mallopt
         if role is Role.ROUTER:  # Each thread's arena would retain the buffers that it has freed.
