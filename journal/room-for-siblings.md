@@ -81,3 +81,20 @@ still built square matrices of rates, refused each other's claims without a mess
 | Add only the new paths with at least the round's mean gain | 35% fewer paths in the solve, but twice the rounds, no faster, and stale 99.50% |
 | Train shares on failures of long-haul links only (**kept**) | `longhaul` on 200 routers, static shares: 99.30% against 99.24% in router failures |
 | Train on router failures too | the same 99.30% |
+
+## Sites of two routers, and why inheritance is still missing
+
+The same experiment on `longhaul` with 200 routers (`--routers 200 --seed 7 --load L`), where most sites have two. Single runs. Lost of a withdrawn router's traffic, and in parentheses of a failed one's with its transit:
+
+| Routing | At the peak | At 70% of it |
+| --- | --- | --- |
+| Plans | 41% (71%) | 3.4% (42%) |
+| Safe plans without the reserve | 51% (68%) | 10.9% (39%) |
+| Safe plans | 49% (66%) | 10.3% (36%) |
+| Safe plans whose refinement has a sibling out in 4 of 32 samples | 46% (66%), for 0.08 points of all traffic | 10.3% (36%) |
+| Safe plans with inheritance (a bound) | 2.4% (59%) | 0.1% (29%) |
+
+No static division helps, because allowances partition the share. Inheritance would remove a drain's loss, but only a tenth to a fifth of a failure's, and a failure is what happens without a controller: `drain` does not complete then.
+
+We did not build it. Besides the fence between owner and heir, a returning controller would have to reserve for each router that has not reported both its own safe allowance and any that it may have inherited,
+before it revokes the owner or sends it a smaller plan. That changes the proof in `controller/reservations.py`, and each router would need its siblings' allowances, which changes the deployment's format.

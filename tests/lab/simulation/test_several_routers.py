@@ -305,3 +305,15 @@ def test_router_whose_only_exit_is_a_drained_sibling_loses_no_traffic(
     assert fraction[others[0] if others else stranded] == 1
     cycle = report["cycles"][1]
     assert cycle["delivered_gbps"] == pytest.approx(cycle["offered_gbps"], rel=1e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="siblings inherit no allowance")
+def test_siblings_carry_a_drained_routers_traffic_on_safe_plans(tmp_path, network):
+    def compute_lost_gbps(name, faults):
+        cycle = run_scenario(network, tmp_path / name, faults, load=0.6)[1]["cycles"][1]
+        return cycle["optimum_gbps"] - cycle["delivered_gbps"]
+
+    kills = [Fault(FaultKind.CONTROLLER_KILL, index, 0) for index in range(2)]
+    drain = Fault(FaultKind.ROUTER_DRAIN, 10, 0, offset_s=10.0)
+    added_gbps = compute_lost_gbps("drain", [*kills, drain]) - compute_lost_gbps("intact", kills)
+    assert added_gbps < 1e-3 * network[0].traffic.rate_gbps.sum()
