@@ -36,7 +36,7 @@ def test_a_router_with_a_stored_lease_is_not_sampled_before_it_has_grants(monkey
             time_s=time.time(),
             node_errors={},
             routers={0: router},
-            topology=SimpleNamespace(site_count=1),
+            topology=SimpleNamespace(router_count=1),
         )
 
     def stop_sampling(_, snapshot):
