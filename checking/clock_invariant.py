@@ -34,7 +34,6 @@ from geltrun.model.node import NodeId, Role
 
 # After a router has gained a time source. A source that starts first waits 1 s for its neighbours.
 CORRECTION_DEADLINE_S = 2.0
-MAX_DEVICE_LAG_S = 0.5
 
 
 class ClockChecker:
@@ -82,8 +81,6 @@ class ClockChecker:
     def _update_time_sources(self) -> None:
         link_layer, now_s = self._cluster.link_layer, self._cluster.scheduler.now_s
         neighbours = self._cluster.find_connected_neighbours(link_layer.failed_links)
-        lagging = {s for s, each in self._cluster.routers.items() if _has_lagging_device(each)}
-        neighbours = {site: others - lagging for site, others in neighbours.items()}
         speakers = link_layer.speakers
         faulty_sites = {node.index for node in self.faulty_nodes if node.role is Role.ROUTER}
         self._drift_rate = SLEW_RATE * any(
@@ -148,8 +145,3 @@ class ClockChecker:
         is_right = -tolerance_s - MIN_STEP_S <= error_s <= tolerance_s + TIMER_TOLERANCE_S
         if router.core.admits_traffic and not is_right:
             raise InvariantError("clock", now_s, f"{router.node} is {error_s:+.3f} s off")
-
-
-def _has_lagging_device(router: RouterProcess) -> bool:
-    gate = router.sequencer.gate
-    return bool(gate and (gate.error or gate.compute_lag(router.read_clock()) > MAX_DEVICE_LAG_S))

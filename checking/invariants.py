@@ -47,6 +47,7 @@ TOLERANCE = 1e-9
 TIMER_TOLERANCE_S = 1e-3
 REPAIR_DEADLINE_S = 1.0
 MAX_PLANS_PER_CYCLE = 60
+MAX_DEVICE_LAG_S = 0.5
 
 
 class InvariantError(Exception):
@@ -187,11 +188,12 @@ class CheckedCluster(SimulatedCluster):
         return self.get_allowance(router).to_dense(topology.arc_count) * is_usable
 
     def find_connected_neighbours(self, down_links: set[int]) -> dict[int, set[int]]:
-        """Return them by site, among the routers that run and are not paused."""
+        """Return them by site, among the routers that run, and neither are paused nor lag."""
         speakers = self.link_layer.speakers
         sites = (
             speakers.keys() - self.link_layer.paused_at_s.keys() - self.link_layer.withdrawn_sites
         )
+        sites -= {site for site, each in self.routers.items() if _has_lagging_device(each)}
         return {
             site: {
                 neighbour
@@ -406,6 +408,12 @@ class CheckedCluster(SimulatedCluster):
         self._check_invariant(
             excess_gbps <= TOLERANCE, "limits", router.node, "exceeds by", excess_gbps
         )
+
+
+def _has_lagging_device(router: RouterProcess) -> bool:
+    """Such a router holds its responses, so it brings no link up and passes no time on."""
+    gate = router.sequencer.gate
+    return bool(gate and (gate.error or gate.compute_lag(router.read_clock()) > MAX_DEVICE_LAG_S))
 
 
 def compute_flow(policies: PolicyTable) -> FloatArray:

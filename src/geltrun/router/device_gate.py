@@ -13,10 +13,11 @@ its neighbours block its links. It returns once the device has caught up.
 
 import math
 from collections.abc import Callable, Hashable, Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 
 from geltrun.model.device import DesiredState
-from geltrun.model.messages import Advertisement, GrantReset
+from geltrun.model.messages import Advertisement, GrantReset, LinkAdvertisement
+from geltrun.router.bundles import find_partial_failures
 from geltrun.router.liveness import HOLD_TIME_S, MAX_HOLD_TIME_S
 from geltrun.router.shares.timing import FLOODING_BOUND_S
 from geltrun.router.synchronization import Synchronizer
@@ -80,6 +81,10 @@ class DeviceGate:
             own = {key: e for key, e in database.advertisements.items() if self._is_own(e)}
             if batches := self._list_batches():
                 batches[-1].advertisements = own
+                if self._has_only_member_failures(own.get(self._router)):
+                    self._publish_advertisements(
+                        self._published | {self._router: own[self._router]}
+                    )
             else:
                 self._publish_advertisements(own)
 
@@ -89,6 +94,20 @@ class DeviceGate:
             batches[-1].add_action(key, action)
         else:
             action()
+
+    def require_device_for_response(self) -> bool:
+        """Return whether a response must be held, and if so program the device without delay.
+
+        That of a synchronized router makes a neighbour accept its traffic. Any must name the
+        router's failed links, since no other router may know them after a joint restart.
+        """
+        if self._synchronizer.is_synchronized:
+            return True
+        own = self._synchronizer.database.get_link_advertisement(self._router)
+        if (own.down_links or own.unverified_links) and self._published.get(own.key) != own:
+            self._start_by_s = -math.inf
+            return True
+        return False
 
     def take_state(self, now_s: float) -> DesiredState | None:
         """Return the state to apply now, if any. Each needs one ``finish_apply``."""
@@ -158,6 +177,17 @@ class DeviceGate:
                 self._withheld_keys.add(entry.key)
                 if published := self._published.get(entry.key):
                     yield published
+
+    def _has_only_member_failures(self, entry: Advertisement | None) -> bool:
+        """Such news frees no capacity, and the headends have one second to act on it."""
+        database = self._synchronizer.database
+        published = self._published.get(self._router, LinkAdvertisement(self._router, 0, ()))
+        if not (isinstance(entry, LinkAdvertisement) and isinstance(published, LinkAdvertisement)):
+            return False
+        failed_links = find_partial_failures(database.topology, entry.down_links)
+        links = tuple(sorted(failed_links.union(published.down_links)))
+        is_same = entry == replace(published, sequence=entry.sequence, down_links=links)
+        return is_same and links != published.down_links
 
     def _publish_advertisements(self, own: dict[Hashable, Advertisement]) -> None:
         previous, self._published = self._published, own

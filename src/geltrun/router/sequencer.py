@@ -129,8 +129,7 @@ class Sequencer:
             action()
 
     def release_response(self, neighbour: int, send_response: Action) -> None:
-        """The response of a synchronized router makes ``neighbour`` accept its traffic."""
-        if self._synchronizer.is_synchronized:
+        if self.gate and self.gate.require_device_for_response():
             self.call_when_applied(("response", neighbour), send_response)
         else:
             send_response()
