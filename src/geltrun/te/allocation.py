@@ -254,16 +254,19 @@ class _Stage(ABC):
 
     def solve(self) -> tuple[FlowSolution, FloatArray]:
         """Return the solution, and its flows after every pair has received its floor."""
-        settings, solver = self.settings, self._get_solver_settings()
-        round_count = settings.cold_path_rounds if self.previous is None else settings.path_rounds
-        solution = solve_flows(*self._prepare_solve(), solver, self._find_new_paths, round_count)
-        solution = finish_solve(solution, solver)
+        solution = self._generate_columns(*self._prepare_solve())
         # A steep first tier makes starvation rare, but no finite slope excludes it.
         paths = solution.problem.paths
         if np.all(paths.sum_by_demand(solution.flow_gbps) >= PAIR_FLOOR_FRACTION * self.rate_gbps):
             return solution, solution.flow_gbps
         floor_gbps = compute_floor(self.rate_gbps, compute_width(paths, self.budget_gbps))
         return solution, serve_floors(paths, solution.flow_gbps, floor_gbps, self.budget_gbps)
+
+    def _generate_columns(self, problem: FlowProblem, start: FlowSolution | None) -> FlowSolution:
+        settings, solver = self.settings, self._get_solver_settings()
+        round_count = settings.cold_path_rounds if start is None else settings.path_rounds
+        solution = solve_flows(problem, start, solver, self._find_new_paths, round_count)
+        return finish_solve(solution, solver)
 
     @abstractmethod
     def _build_utility(self, paths: PathSet) -> Utility: ...
@@ -384,7 +387,7 @@ class _Classless(_Stage):
     def _maximize_flows(self, start: FlowSolution) -> FlowSolution:
         """Solve without protected parts, floors and headroom. The costs only break ties."""
         settings = self.settings
-        maximum, _ = replace(
+        stage = replace(
             self,
             settings=replace(settings, latency_cost=_TIE_COST_FACTOR * settings.latency_cost),
             curvature=_TIE_COST_FACTOR * self.curvature,
@@ -393,8 +396,13 @@ class _Classless(_Stage):
             anchor=None,
             previous=start,
             protects_pairs=False,
-        ).solve()
-        return maximum
+        )
+        problem = stage._build_problem(paths := start.problem.paths)
+        flow_gbps = start.split * problem.demand_gbps.take(paths.path_demand)
+        problem = replace(problem, anchor_gbps=flow_gbps)
+        return stage._generate_columns(
+            problem, replace(start, problem=problem, flow_gbps=flow_gbps)
+        )
 
     def _build_utility(self, paths: PathSet) -> Utility:
         protected_gbps = compute_protected_rate(
