@@ -169,6 +169,9 @@ class CheckedCluster(SimulatedCluster):
         if plan and router.status.kind is ForwardingKind.PLAN:
             is_loaded = any(each.deployment_id == plan.deployment_id for each in configs)
             is_entitled |= is_loaded and bool(plan.routing.allowance.fraction.any())
+            # Exclusions can leave a connected router without any permitted path.
+            if any(each.network.get_operator_policy().exclusions for each in configs):
+                is_entitled &= len(plan.routing.policies.endpoint) > 0
         return bool(core.allowance.fraction.any() if is_entitled else core.admits_traffic)
 
     def compute_usable_allowance(self, router: RouterProcess) -> FloatArray:

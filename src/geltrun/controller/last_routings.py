@@ -76,6 +76,10 @@ class LastRoutings:
             self._drains, self._interim_routings = drains, {}
         for site in self._leaseless_sites:
             routing, topology = self.by_site.get(site), self._config.network.topology
+            # An interim routing can end at a drained router. Resetting it would undo its fit.
+            interim = self._interim_routings.get(site)
+            if routing and interim and routing.policies is interim.policies:
+                continue
             if not (routing and can_renew_policies(routing.policies, topology, site, drains)):
                 self._set_routing(site, self.get_interim_routing(site))
         self._fit_share()

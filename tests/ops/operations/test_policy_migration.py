@@ -156,3 +156,8 @@ def test_the_schedules_find_a_planner_and_routers_that_ignore_exclusions(monkeyp
     )
     with pytest.raises(InvariantError, match="exclusion violated"):
         list(map(PolicySchedule.run, schedules))
+
+
+@pytest.mark.usefixtures("silence_logging")
+def test_a_frozen_slice_sends_an_interim_routing_that_ends_at_a_drained_router():
+    PolicySchedule(516).run()
