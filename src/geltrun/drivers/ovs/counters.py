@@ -12,6 +12,7 @@ from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.device import Measurements
+from geltrun.model.plan import PolicyTable
 from geltrun.model.settings import SAMPLE_INTERVAL_S
 from geltrun.model.traffic import BYTES_PER_GIGABIT
 
@@ -75,16 +76,22 @@ class CounterHistory:
     def get_offered_counts(self) -> IntArray:
         return self._scale_counts(self._samples[-1].offered)
 
-    def find_limited_policies(self) -> frozenset[int]:
-        """Return ``site * CLASS_COUNT + class`` of those that exceed their rate limit."""
+    def find_limited_policies(self, policies: PolicyTable) -> frozenset[int]:
+        """Return ``site * CLASS_COUNT + class`` of those that drop packets, or now will."""
         first, last = (
             self._samples[-min(len(self._samples), RECENT_SAMPLE_COUNT)],
             self._samples[-1],
         )
-        offered, admitted = last.offered - first.offered, last.admitted - first.admitted
-        *classes, site = np.nonzero(admitted < MIN_ADMITTED_FRACTION * offered)
-        index = site * CLASS_COUNT + (classes[0] if classes else int(TrafficClass.DEFAULT))
-        return frozenset(index.tolist())
+        offered, admitted = (
+            policies.select_rates(self._to_gbps(byte_count, last.time_s - first.time_s))
+            for byte_count in (last.offered - first.offered, last.admitted - first.admitted)
+        )
+        is_limited = (
+            np.minimum(admitted, policies.rate_limit_gbps) < MIN_ADMITTED_FRACTION * offered
+        )
+        return frozenset(
+            (policies.endpoint * CLASS_COUNT + policies.policy_class)[is_limited].tolist()
+        )
 
     def build_measurements(self, capacity_gbps: FloatArray) -> Measurements:
         """The rates are means over ``SAMPLE_INTERVAL_S``."""

@@ -56,7 +56,9 @@ class OvsDriver(Driver):
         if any(getattr(state, name) is not getattr(previous, name, None) for name in parts):
             self._program = self._pipeline.build_program(state)
         self._state = state
-        limited = self._history.find_limited_policies() if self._history else frozenset()
+        limited = frozenset[int]()
+        if self._history and self._history.config is state.config:
+            limited = self._history.find_limited_policies(state.policies)
         await self._programmer.install_program(self._program, state.expires_at_s, limited)
 
     async def run(self, listener: DriverListener) -> None:
