@@ -11,6 +11,7 @@ import pytest
 
 from geltrun.model.device import DeviceLimits
 from geltrun.model.errors import InputError
+from geltrun.model.events import DriverStatusChanged
 from geltrun.model.plan import ForwardingKind
 from geltrun.node.transport import OBSERVER
 from geltrun.protocols.rpc.clients import RouterClient
@@ -18,6 +19,7 @@ from geltrun.protocols.rpc.generated import operations_pb2
 from geltrun.protocols.rpc.generated.operations_pb2_grpc import RouterOperationsStub
 from geltrun.router import device_gate
 from geltrun.router.service import RouterService
+from geltrun.storage.event_log import read_events
 from tests.drivers.fake_device import FakeDriver, FakeNetwork
 from tests.router.loopback_cluster import (
     DEPLOYMENT,
@@ -139,6 +141,21 @@ async def test_traffic_continues_while_each_agent_restarts(tmp_path):
             await cluster.wait_for_state(name, lambda state: not state.device_lag_s)
         sampler.cancel()
         assert min(rates_gbps) == pytest.approx(OFFERED_GBPS)
+
+
+@run_in_event_loop
+async def test_the_log_marks_the_time_in_which_a_device_lacks_its_policies(tmp_path):
+    def list_changes():
+        path = cluster.directory.get_event_log_path("router-0")
+        return [each.is_readable for each in read_events(path, [DriverStatusChanged])]
+
+    async with start_cluster(tmp_path) as cluster:
+        await wait_until(lambda: list_changes() == [False, True])  # until its first state
+        cluster.device.failure_probability, install = 1.0, cluster.install_limit(2, 10)
+        await wait_until(lambda: list_changes()[2:] == [False])
+        cluster.device.failure_probability = 0.0
+        await install
+        await wait_until(lambda: list_changes()[2:] == [False, True])
 
 
 @run_in_event_loop

@@ -180,7 +180,7 @@ class OfferedRatesChanged(Event, frozen=True):
 
 
 class DriverStatusChanged(Event, frozen=True):
-    """A driver stopped or resumed answering reads. After a ``DriverStarted`` it is readable."""
+    """A device became unreadable or fell behind, or recovered. A ``DriverStarted`` resets it."""
 
     is_readable: bool
 

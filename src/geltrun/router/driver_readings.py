@@ -24,15 +24,37 @@ from geltrun.model.settings import SAMPLE_INTERVAL_S
 # So each poll looks for a failure, and all polls of the second after one are logged.
 POLL_INTERVAL_S = 0.05
 FIRST_POLL_COUNT = 10
+MAX_KNOWN_LAG_S = 1.0  # of the device behind the logged policies
 
 logger = logging.getLogger(__name__)
 
 
+class _DriverStatus:
+    """The traffic is unknown while the device is unreadable, or lacks the logged policies.
+
+    After a restart it has those of the previous process, until the first call returns.
+    """
+
+    def __init__(self, log: EventSink) -> None:
+        self._log, self._is_known, self._max_lag_s = log, True, 0.0
+
+    def record_state(self, state: RouterState | None) -> None:
+        is_known = state is not None and state.device_lag_s <= self._max_lag_s
+        if is_known:
+            self._max_lag_s = MAX_KNOWN_LAG_S
+        if is_known != self._is_known:
+            self._is_known = is_known
+            self._log(
+                DriverStatusChanged(state.time_s if state else node_clock.read_time(), is_known)
+            )
+
+
 async def log_driver_readings(get_state: Callable[[], RouterState], log: EventSink) -> None:
     log(DriverStarted(node_clock.read_time()))
-    await _wait_for_first_state(get_state)
+    status = _DriverStatus(log)
+    await _wait_for_first_state(get_state, status)
     logged_rates, logged_loads, has_warned = None, None, False
-    async for state in _sample_states(get_state, log):
+    async for state in _sample_states(get_state, status):
         offered_gbps = state.offered_gbps.astype(np.float32)
         if (rates := offered_gbps.tobytes()) != logged_rates:
             log(OfferedRatesChanged(state.time_s, offered_gbps))
@@ -46,13 +68,13 @@ async def log_driver_readings(get_state: Callable[[], RouterState], log: EventSi
 
 
 async def _sample_states(
-    get_state: Callable[[], RouterState], log: EventSink
+    get_state: Callable[[], RouterState], status: _DriverStatus
 ) -> AsyncIterator[RouterState]:
     """All routers sample at the same instants, so their readings form one matrix."""
     capacity_gbps: FloatArray = np.zeros(0)
     failed_at_s, sampled_at_s = -math.inf, math.nan
     while True:
-        state = await _wait_for_state(get_state, log)
+        state = await _wait_for_state(get_state, status)
         previous_gbps = resize_with_zeros(capacity_gbps, len(state.capacity_gbps))
         capacity_gbps = np.where(
             np.isfinite(state.capacity_gbps), state.capacity_gbps, previous_gbps
@@ -69,29 +91,33 @@ async def _sample_states(
         await asyncio.sleep(POLL_INTERVAL_S - node_clock.read_time() % POLL_INTERVAL_S)
 
 
-async def _wait_for_first_state(get_state: Callable[[], RouterState]) -> None:
+async def _wait_for_first_state(
+    get_state: Callable[[], RouterState], status: _DriverStatus
+) -> None:
     """A driver has no measurements until it has polled its device, which is no error."""
     for _ in range(FIRST_POLL_COUNT):
         with suppress(Exception):
             get_state()
             return
+        status.record_state(None)
         await asyncio.sleep(POLL_INTERVAL_S)
 
 
-async def _wait_for_state(get_state: Callable[[], RouterState], log: EventSink) -> RouterState:
+async def _wait_for_state(
+    get_state: Callable[[], RouterState], status: _DriverStatus
+) -> RouterState:
     """A device that cannot be read does not stop its router."""
-    is_readable = True
+    has_failed = False
     while True:
         try:
-            state = _check_offered_rates(get_state())
+            status.record_state(state := _check_offered_rates(get_state()))
         except Exception:
-            if is_readable:
-                log(DriverStatusChanged(node_clock.read_time(), is_readable := False))
+            status.record_state(None)
+            if not has_failed:
+                has_failed = True
                 logger.exception("cannot read the data plane's state")
             await asyncio.sleep(SAMPLE_INTERVAL_S)
         else:
-            if not is_readable:
-                log(DriverStatusChanged(state.time_s, is_readable=True))
             return state
 
 

@@ -100,7 +100,12 @@ def list_timeline(
     ]
     intervals += [
         _Interval(
-            gap.since_s, gap.time_s, "log_gap", "log", 0, f"router-{site} could not read its driver"
+            gap.since_s,
+            gap.time_s,
+            "log_gap",
+            "log",
+            0,
+            f"router-{site} could not read or program its device",
         )
         for site in range(history.network.topology.router_count)
         for gap in list_unreadable_periods(history.logs.get_router_log(site))
