@@ -38,6 +38,7 @@ class ReleasePlanner:
                 previous.inputs.link_state.withdrawn_routers - link_state.withdrawn_routers
             )
             is_sibling = np.isin(topology.router_site, topology.router_site[routers])
+            is_sibling[routers] = False
             self._matrix_gbps[is_sibling] = previous.matrix_gbps[is_sibling]
         self._capacity_gbps = network.arc_ceilings.soft * result.capacity_gbps
         live_gbps = topology.compute_arc_capacity(link_state.down_links)
@@ -56,15 +57,19 @@ class ReleasePlanner:
         fraction = np.minimum(target.fraction, needed[target.arc])
         return target if is_whole else Allowance(target.arc, fraction)
 
+    def is_sufficient(self, router: int, granted: Allowance) -> bool:
+        """Return whether ``granted`` carries the traffic of ``router`` on its new paths."""
+        missing = self._compute_needed_fraction(router) - granted.to_dense(len(self._capacity_gbps))
+        max_gbps = MIN_LOSS * self._matrix_gbps[router].sum()
+        return bool((missing * self._capacity_gbps).max() <= max_gbps)
+
     def compute_retained_allowance(self, installed: Plan, granted: Allowance) -> Allowance | None:
         """Return what the paths of ``installed`` keep; None if the router takes its new paths."""
         router, arc_count = installed.headend, len(self._capacity_gbps)
         rate_gbps, held = self._matrix_gbps[router], installed.routing.allowance
         old_gbps = _compute_load(installed.routing.policies, rate_gbps, arc_count)
         target_fraction = self._routings[router].allowance.to_dense(arc_count)
-        missing = self._compute_needed_fraction(router) - granted.to_dense(arc_count)
-        missing_gbps, min_gbps = missing * self._capacity_gbps, MIN_LOSS * rate_gbps.sum()
-        if old_gbps[self._is_failed].any() or missing_gbps.max() <= min_gbps:
+        if old_gbps[self._is_failed].any() or self.is_sufficient(router, granted):
             return None
         old_fraction = (old_gbps / (self._capacity_gbps + EPSILON_GBPS))[held.arc]
         if np.any(

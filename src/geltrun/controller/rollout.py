@@ -66,7 +66,7 @@ class Rollout:
             self._origin = previous._origin if is_superseded else previous.result.inputs.link_state
         # These get no plan in the release phase. One that returns to service attracts its traffic
         # with its first plan, and one whose plan is not known to be installed cannot be trimmed.
-        self._deferred_sites = set(self._origin.withdrawn_routers - link_state.withdrawn_routers)
+        self._returning_sites = self._origin.withdrawn_routers - link_state.withdrawn_routers
         detoured_sites = find_detoured_sites(topology, link_state, last_routings)
         self._release_planner: ReleasePlanner | None = None
         is_maintenance = bool(detoured_sites) or self._origin.has_other_drains(link_state)
@@ -75,7 +75,7 @@ class Rollout:
                 config.network, result, previous.result if previous else None
             )
             detoured_sites = {s for s in detoured_sites if not election.sessions[s].installed}
-        self._deferred_sites |= detoured_sites
+        self._deferred_sites = detoured_sites | self._returning_sites
         self._release_sites: dict[int, bool] = {}  # whether each got a plan in that phase
         duration_s = MAX_RELEASE_DURATION_S * settings.reaction_scale
         self.release_ends_at_s = now_s + duration_s if is_maintenance else -math.inf
@@ -118,9 +118,8 @@ class Rollout:
             if plans or not self._is_release_over(is_phase_over):
                 return plans
             self.release_ends_at_s = -math.inf
-        targets = self._select_needs(targets) or targets
-        grants = self._reservation_table.grant_allowances(targets, quorum.time_s)
-        return self._select_plans([self._build_plan(site, allowance) for site, allowance in grants])
+        needs = self._select_needs(targets)
+        return self._grant_plans(needs, quorum.time_s) or self._grant_plans(targets, quorum.time_s)
 
     def build_event(self, now_s: float) -> RolloutFinished:
         result = self.result
@@ -135,9 +134,18 @@ class Rollout:
             diagnostics=result.diagnostics,
         )
 
+    def _grant_plans(self, targets: dict[int, Allowance], confirmed_at_s: float) -> list[Plan]:
+        table = self._reservation_table
+        grants = table.grant_allowances(targets, confirmed_at_s) if targets else ()
+        return self._select_plans([self._build_plan(site, allowance) for site, allowance in grants])
+
     def _select_plans(self, plans: list[Plan]) -> list[Plan]:
         self._withheld_sites -= {plan.headend for plan in plans}
-        self._withheld_sites |= {plan.headend for plan in plans if self._prolongs_outage(plan)}
+        self._withheld_sites |= {
+            plan.headend
+            for plan in plans
+            if self._prolongs_outage(plan) or self._attracts_too_soon(plan)
+        }
         return [p for p in plans if p.headend not in self._withheld_sites and self._is_needed(p)]
 
     def _build_release_plans(
@@ -235,6 +243,16 @@ class Rollout:
             is_current = (plan.cycle, plan.drained_links) == (self._cycle, self._drained_links)
             return plan if is_current else None
         return None
+
+    def _attracts_too_soon(self, plan: Plan) -> bool:
+        """An undrained router takes its traffic back with its next plan."""
+        router, planner = plan.headend, self._release_planner
+        if not planner or router not in self._returning_sites or self._get_installed(router):
+            return False
+        topology = self._config.network.topology
+        siblings = set(topology.find_site_routers(topology.router_site[router]))
+        has_substitute = not siblings <= self._origin.withdrawn_routers
+        return has_substitute and not planner.is_sufficient(router, plan.routing.allowance)
 
     def _prolongs_outage(self, plan: Plan) -> bool:
         """A lease without any allowance would postpone the safe plan of a router in quarantine."""
