@@ -8,6 +8,7 @@ For the same reason, a router that is isolated or does not answer counts only fo
 import math
 from collections.abc import Collection, Iterable, Set
 from dataclasses import dataclass
+from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
@@ -220,8 +221,11 @@ class ReportedLinkState:
         return self._usable_links[site]
 
     def _find_live_arcs(self, advertisements: Iterable[Advertisement]) -> BoolArray:
-        database = LinkStateDatabase(self._topology)
-        database.merge_advertisements(
-            e for e in advertisements if isinstance(e, LinkAdvertisement) and e.down_links
-        )
-        return self._topology.find_connecting_arcs(database.link_state.down_links)
+        entries = [e for e in advertisements if isinstance(e, LinkAdvertisement) and e.down_links]
+        links = np.fromiter(chain.from_iterable(each.down_links for each in entries), int)
+        origin = np.repeat([e.origin for e in entries], [len(e.down_links) for e in entries])
+        topology = self._topology
+        is_own = (links >= 0) & (links < topology.link_count)
+        ends = np.array([topology.link_source[links[is_own]], topology.link_target[links[is_own]]])
+        is_own[is_own] = (ends == origin[is_own]).any(axis=0)
+        return topology.find_connecting_arcs(links[is_own].tolist())
