@@ -19,4 +19,4 @@ Each swept failure that loses reachable traffic is a further baseline, with its 
 On 200 random networks, each bundle's gain equals that of planning every failure again with a second circuit
 (`test_upgrades_gain_what_a_second_circuit_carries_during_each_failure`, with `PLAN_SEED_COUNT=200`). With a deployment this was not checked.
 
-No set of upgrades is selected that would survive all failures.
+No set of upgrades was selected that would survive all failures. [A selection](upgrade-selection.md) has since replaced this ranking.
