@@ -178,3 +178,25 @@ def test_neighbours_that_restart_in_turn_do_not_wait_for_each_other():
     network.start_routers([SITE + 1])
     network.run_seconds(3)
     assert all(network.speakers[site].synchronizer.has_joined for site in (SITE, SITE + 1))
+
+
+@pytest.mark.parametrize(
+    ("advertisements", "is_awaited"),
+    [
+        ([], True),
+        ([LinkAdvertisement(1, 1, (3,))], True),
+        ([LinkAdvertisement(1, 1, (3,)), LinkAdvertisement(2, 1, (4,))], False),
+    ],
+)
+def test_a_start_does_not_wait_for_a_neighbour_that_all_others_have_lost(
+    advertisements, is_awaited
+):
+    ends = (0, 1), (0, 2), (0, 3), (1, 3), (2, 3)
+    topology = build_topology([(*each, 100, 1) for each in ends])
+    synchronizer = Synchronizer(topology, 0, ClusterSettings(), is_first_start=False)
+    synchronizer.merge_advertisements(advertisements)
+    for neighbour in 1, 2:
+        synchronizer.record_response(neighbour, LinkStateUpdate(clock_s=100.0), 0.0, 100.0)
+    synchronizer.advance(100.0)
+    assert synchronizer.is_starting == is_awaited
+    assert (2 in synchronizer.down_links) != is_awaited

@@ -9,7 +9,7 @@ interruption of an adjacency, the router relies on it only once a synchronized n
 - A starting or resumed router is unsynchronized until then. At a start it also waits for its other
   neighbours, until none has responded for ``RESPONSE_TIMEOUT_S``: they may be down or starting.
   If neighbours start too, it waits longer while CPUs are scarce, since the others are as slow.
-  That does not apply to those which some router already reports as down.
+  For those that link state shows as down it waits no longer, and not at all if they are few.
 - While neither end of a bundle knows the signal of its members, only the smallest is advertised as
   up. A load that fits that one fits whichever are live. A starting router blocks the bundle.
 - A router that learns of skipped migration steps brings no further bundle up until its connected
@@ -438,7 +438,7 @@ class Synchronizer:
 
     def _compute_timeout(self) -> float:
         slowdown = min(self._cpu_slowdown, MAX_START_SLOWDOWN)
-        pending = (n for n, state in self._adjacencies.items() if state is AdjacencyState.PENDING)
+        pending = self._list_neighbours(AdjacencyState.PENDING)
         if not self._is_group_start or all(map(self._is_reported_down, pending)):
             slowdown = 1.0
         return min(
@@ -453,15 +453,27 @@ class Synchronizer:
             for router, links in find_bundles(self.database.topology, neighbour).items()
         )
 
+    def _awaits_pending_neighbours(self) -> bool:
+        """Return False if they are few, reported as down, and cut off from the other neighbours."""
+        pending, up = map(self._list_neighbours, (AdjacencyState.PENDING, AdjacencyState.UP))
+        if not pending:
+            return False
+        if len(pending) >= len(up) or not all(map(self._is_reported_down, pending)):
+            return True
+        topology, down_links = self.database.topology, self.database.link_state.down_links
+        is_live = topology.find_connecting_arcs(down_links.union(*self.bundles.values()))
+        return bool(topology.find_reachable_routers(up, is_live)[pending].any())
+
     def _end_complete_wait(self, now_s: float) -> None:
-        awaits_others = self.is_starting and (
-            AdjacencyState.PENDING in self._adjacencies.values() or self._list_unknown_bundles()
-        )
-        if self._has_synchronized_response and not (self.is_synchronized or awaits_others):
+        if self.is_synchronized or not self._has_synchronized_response:
+            return
+        if not self.is_starting or not (
+            self._list_unknown_bundles() or self._awaits_pending_neighbours()
+        ):
             self._timeout_at_s = min(self._timeout_at_s, now_s)
 
     def _find_synchronized_bundles(self) -> dict[int, frozenset[int]]:
-        neighbours = (n for n, state in self._adjacencies.items() if state is AdjacencyState.UP)
+        neighbours = self._list_neighbours(AdjacencyState.UP)
         return {n: self.bundles[n] for n in neighbours if n not in self._unsynchronized_neighbours}
 
     def _list_unknown_bundles(self) -> list[frozenset[int]]:
@@ -541,9 +553,11 @@ class Synchronizer:
     def _change_adjacencies(self, previous: AdjacencyState, state: AdjacencyState) -> None:
         self._adjacencies |= {n: state for n, each in self._adjacencies.items() if each is previous}
 
+    def _list_neighbours(self, state: AdjacencyState) -> list[int]:
+        return [neighbour for neighbour, each in self._adjacencies.items() if each is state]
+
     def _collect_links(self, state: AdjacencyState) -> frozenset[int]:
-        neighbours = (n for n, each in self._adjacencies.items() if each is state)
-        return frozenset(link for neighbour in neighbours for link in self.bundles[neighbour])
+        return frozenset(link for n in self._list_neighbours(state) for link in self.bundles[n])
 
     def _get_completion_time(self) -> float:
         """An unconfirmed time before the router's last write could revive an expired plan."""
