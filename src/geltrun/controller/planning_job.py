@@ -10,7 +10,7 @@ from typing import NamedTuple, Protocol
 import numpy as np
 
 from geltrun.controller.backup_policies import add_backup_policies
-from geltrun.controller.reservations import MIN_FRACTION
+from geltrun.controller.reservations import admits_traffic
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
 from geltrun.model.events import Trigger
@@ -128,7 +128,7 @@ class PlanningJob:
         solution = planner.compute_routings(
             self.estimate, self.capacity_gbps, share, sites, link_state
         )
-        planned = {site: _drop_residue(routing) for site, routing in solution.routings.items()}
+        planned = {site: self._drop_residue(site, each) for site, each in solution.routings.items()}
         routings = dict(sorted((kept | planned).items()))
         if self.budgeted_network and link_state.down_links:
             topology = self.budgeted_network.topology
@@ -137,6 +137,14 @@ class PlanningJob:
                 self.budgeted_network, routings, link_state, self.available_share, matrix_gbps
             )
         return planner, SliceRouting(routings, solution.diagnostics)
+
+    def _drop_residue(self, router: int, routing: Routing) -> Routing:
+        """The solver can leave an allowance to a router that has none on its own arcs."""
+        network, allowance = self.budgeted_network, routing.allowance
+        is_held = allowance.fraction.any()
+        if network and is_held and not admits_traffic(allowance, router, network.topology):
+            return Routing(routing.policies, NO_ALLOWANCE)
+        return routing
 
     def _predict_loss(self, routings: Mapping[int, Routing]) -> float:
         """Return the lost fraction of the slice's traffic; 1 if any policy is underserved."""
@@ -148,9 +156,3 @@ class PlanningJob:
         if np.any(rate_gbps - loss_gbps < MIN_SERVED_FRACTION * rate_gbps):
             return 1.0
         return float(loss_gbps.sum() / (rate_gbps.sum() + EPSILON_GBPS))
-
-
-def _drop_residue(routing: Routing) -> Routing:
-    """The solver can leave a router without any usable path an allowance under ``MIN_FRACTION``."""
-    is_residue = 0 < routing.allowance.fraction.max(initial=0.0) < MIN_FRACTION
-    return Routing(routing.policies, NO_ALLOWANCE) if is_residue else routing

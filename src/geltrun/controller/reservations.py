@@ -36,11 +36,18 @@ from geltrun.model.messages import RouterReply
 from geltrun.model.plan import NO_ALLOWANCE, Allowance, ForwardingKind, Plan
 from geltrun.model.reservations import Grant, Reservation
 from geltrun.model.settings import TIMER_LATENESS, ClusterSettings, Mode
+from geltrun.model.topology import Topology
 
 # Left out of the planner's share, so that rounding errors never withhold part of its allowances.
 ROUNDING_MARGIN = 1e-12
 # Less of an arc is left over only by rounding. A router would count it as an allowance.
 MIN_FRACTION = 1e-8
+
+
+def admits_traffic(allowance: Allowance, router: int, topology: Topology) -> bool:
+    """Every path starts on an arc of its router, so an allowance without one carries nothing."""
+    is_own = topology.arc_tail[allowance.arc] == router
+    return bool((allowance.fraction[is_own] >= MIN_FRACTION).any())
 
 
 @dataclass(frozen=True, eq=False)

@@ -20,7 +20,7 @@ import numpy as np
 from geltrun.controller.election import Election, ElectionState
 from geltrun.controller.planning_job import PlanningResult
 from geltrun.controller.release import ReleasePlanner, find_detoured_sites
-from geltrun.controller.reservations import ROUNDING_MARGIN, ReservationTable
+from geltrun.controller.reservations import ROUNDING_MARGIN, ReservationTable, admits_traffic
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.events import RolloutFinished
 from geltrun.model.link_state import LinkState
@@ -119,7 +119,10 @@ class Rollout:
                 return plans
             self.release_ends_at_s = -math.inf
         needs = self._select_needs(targets)
-        return self._grant_plans(needs, quorum.time_s) or self._grant_plans(targets, quorum.time_s)
+        plans = self._grant_plans(needs, quorum.time_s) or self._grant_plans(targets, quorum.time_s)
+        # A plan that would stop its router waits until no other can release an allowance for it.
+        other_plans = [plan for plan in plans if not self._is_denied(plan)]
+        return other_plans if other_plans or not is_phase_over else plans
 
     def build_event(self, now_s: float) -> RolloutFinished:
         result = self.result
@@ -256,10 +259,15 @@ class Rollout:
 
     def _prolongs_outage(self, plan: Plan) -> bool:
         """A lease without any allowance would postpone the safe plan of a router in quarantine."""
-        status, target = self._election.sessions[plan.headend].status, self.result.routings
-        is_empty = status is not None and status.kind is ForwardingKind.EMPTY
-        needs_allowance = is_empty and target[plan.headend].allowance.fraction.any()
-        return bool(needs_allowance and not plan.routing.allowance.fraction.any())
+        status = self._election.sessions[plan.headend].status
+        return bool(status and status.kind is ForwardingKind.EMPTY and self._is_denied(plan))
+
+    def _is_denied(self, plan: Plan) -> bool:
+        """Return whether the target admits traffic, and ``plan`` admits none."""
+        router, topology = plan.headend, self._config.network.topology
+        if admits_traffic(plan.routing.allowance, router, topology):
+            return False
+        return admits_traffic(self.result.routings[router].allowance, router, topology)
 
     def _is_needed(self, plan: Plan) -> bool:
         installed = self._get_installed(plan.headend)
