@@ -1,4 +1,4 @@
-# Six fault schedules, and a vote that cannot be faster
+# Eight fault schedules, and a vote that cannot be faster
 
 | Schedule (`--mixed`) | Invariant | Cause | Change |
 | --- | --- | --- | --- |
@@ -29,3 +29,16 @@ We built that rule to see whether the checker's demand could be met (`python -m 
 No rule is right in both cases, and a few wrong clocks among synchronized ones are the likely case. So the check was wrong.
 It now counts such a majority as a source after the vote's timeout. A majority that supports its median counts as early as before, and no tolerance has changed.
 Both effects remain in the known issues as limits.
+
+## Plans that admit nothing
+
+Two later schedules had a router that stopped under a running controller, while another router of its slice had not reported.
+
+| Schedule | Cause | Change |
+| --- | --- | --- |
+| `--mixed` 51011021, on b8a3e6b5 | The first phase of a rollout could grant the router none of its target, and sent that | Such a plan waits until no other plan is due. Two routers that swap all of their arcs still get one each |
+| `--mixed --devices` 1019 | The solver left a router 6e-7 of a distant arc and none of its own, and then nothing | An allowance without an own arc counts as none |
+
+The second change alone broke `--siblings` 9400001, where partial grants had only distant arcs too. The rollout now uses the same definition.
+The first seed no longer fails on later commits, so `tests/controller/test_rollout.py` scripts it.
+A router still gets a plan without any allowance if its *target* has none, which a missing report can cause.
