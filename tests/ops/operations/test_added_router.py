@@ -1,5 +1,7 @@
 """Circuits, migrations and an added router in a network with several routers per site."""
 
+import time
+
 import numpy as np
 import pytest
 
@@ -9,6 +11,7 @@ from geltrun.model.events import ConditionsApplied
 from geltrun.model.migration import check_compatible
 from geltrun.ops.formats.topology_csv import read_topology
 from geltrun.storage.deployment import read_network
+from geltrun.storage.run_directory import RunDirectory
 from tests.commands import list_events, read_view, run_command, wait_until
 from tests.ops.operations.separate_nodes import start_separate_nodes, verify_collected_logs
 from tests.ops.operations.test_added_site import run_step
@@ -103,8 +106,12 @@ def test_a_router_is_added_takes_its_part_and_is_removed(
         options = "--capacity-gbps", 100, "--latency-ms", 1
         assert run_command("circuit", "add", "cluster", "a2c", "a2", "c", *options) == 0
         assert run_command("circuit", "retire", "cluster", "a2b") == 0
+        settings = RunDirectory(tmp_path / "cluster").read_manifest().settings
+        first_cycle = settings.get_cycle(time.time())
         cluster.restart_nodes()
         wait_for_delivery()
+        # A router that starts before its replayer is offered nothing meanwhile.
+        restart_cycles = range(first_cycle, settings.get_cycle(time.time()) + 1)
         assert read_offered("a") == pytest.approx(PAIR_GBPS)
 
         assert run_step("prepare", "cluster/deployment") == 0
@@ -115,8 +122,7 @@ def test_a_router_is_added_takes_its_part_and_is_removed(
         assert read_offered("a") == pytest.approx(2 * PAIR_GBPS)
     checks = verify_collected_logs(tmp_path)
     assert [checks.promises[name].status for name in ("overload", "durability")] == ["held"] * 2
-    assert [each.offered_gbps for each in checks.cycles] == pytest.approx(
-        [6 * PAIR_GBPS] * len(checks.cycles)
-    )
+    offered_gbps = [each.offered_gbps for each in checks.cycles if each.cycle not in restart_cycles]
+    assert offered_gbps == pytest.approx([6 * PAIR_GBPS] * len(offered_gbps))
     assert run_command("report", "cluster") in (0, 1)
     assert run_command("status", "cluster", "--cycle", len(checks.cycles) - 2) == 0
