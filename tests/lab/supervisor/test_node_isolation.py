@@ -144,6 +144,8 @@ def test_nodes_survive_their_supervisor_and_the_next_one_adopts_them(cluster, st
 
 def test_sigterm_to_a_loading_supervisor_stops_the_nodes(cluster, start_machine, orphans):
     """The supervisor blocks on reading its inventory, which is a FIFO, until it has the signal."""
+    for process in orphans.values():  # A node rereads the inventory, and would take its content.
+        process.suspend()
     content = (path := cluster / "inventory.json").read_bytes()
     path.unlink()
     os.mkfifo(path)

@@ -3,7 +3,7 @@
 import ipaddress
 import socket
 import subprocess
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import grpc
 import tomli_w
@@ -37,6 +37,12 @@ class Daemon:
 
     def start_process(self):
         self.process = subprocess.Popen(self._command, stdout=subprocess.DEVNULL)
+
+    def has_started(self):
+        """The daemon serves its API before its BGP server, and fails the calls in between."""
+        with suppress(grpc.RpcError):
+            return self.count_policies() >= 0
+        return False
 
     def kill_process(self):
         self.process.kill()
@@ -127,6 +133,7 @@ def start_gobgp_pair(directory):
         receiver.start_process()
         speaker.start_process()
         try:
+            wait_until(lambda: speaker.has_started() and receiver.has_started())
             yield speaker, receiver
         finally:
             speaker.kill_process()
