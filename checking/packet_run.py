@@ -59,7 +59,7 @@ class RunningLab:
         self, source: int, target: int, rate_gbps: float, duration_s: int
     ) -> np.ndarray:
         """Return the Gbps that one TCP connection between two sites delivers, per 0.1 s."""
-        options = "--json", "--interval=0.1"
+        options = "--json", f"--interval={SAMPLE_INTERVAL_S}"
         with enter_namespace(self.layout.get_host_namespace(target)):
             server = subprocess.Popen(["iperf3", "-s", "-1", *options], stdout=subprocess.PIPE)
         try:
@@ -79,7 +79,7 @@ class RunningLab:
             server.kill()
         if error := (result := json.loads(output)).get("error"):
             raise RuntimeError(f"the transfer from site {source} to site {target} failed: {error}")
-        bit_rates = [each["sum"]["bits_per_second"] for each in result["intervals"]]
+        bit_rates = [each["sum"]["bytes"] * 8 / SAMPLE_INTERVAL_S for each in result["intervals"]]
         return np.array(bit_rates) / 1000 / self.layout.kbps_per_gbps
 
 
