@@ -61,8 +61,30 @@ Metering over 0.5 s alone raised delivery from 97.8% to 99.6%. A router at a low
 - A link that is planned at 99.9% measures up to 102% in a second. `verify` therefore counts a measured load only above 105% in these runs, and judges 100% by the replay alone.
 - Precautions that we took from the kernel's and the switch's design, and did not measure: queues that drop their oldest packet, larger socket buffers, and distinct interface indexes at the two ends of a veth pair.
 
+## Two sets of runs
+
+The first set drained the buckets only of policies that were already dropping packets. Two of its six runs exceeded 105%. Our guess: a limit that falls below its traffic is refitted several
+times before the counters show a drop. The driver now also drains a policy whose new limit is below its traffic, and the second set, which the benchmark page has, exceeded 105% in none of eight runs.
+
+The sets are not comparable for loss: the VM waited for its host's CPUs 0.5 to 8 s per batch of runs in the first, and 64 to 360 s in the second. Alternated on four busy cores, two cycles of the demo lost
+0.34, 0.35 and 0.38% without the change, and 0.58, 0.55 and 0.46% with it. So it costs about 0.2 points, probably where noise puts the traffic above a tight limit. We kept it for promise 3.
+
+| First set, by seed | 101 | 102 | 103 |
+| --- | --- | --- | --- |
+| Demo: worst link; before the policers | 104.1%; **108.5%** | 103.1%; 103.7% | 100.6%; 101.3% |
+| Demo: delivered | 97.56% | 99.77% | 99.75% |
+| Maintenance: worst link | 102.8% | **107.3%** | 98.6% |
+| Loss in a rollout | 0.008% | 0.003% | 0.024% |
+| In a bundle's drain | 0.052% | 8.1%, for lack of capacity | 0.003% |
+| In a router's drain | 0.155% | 0.104% | 0.084% |
+| In an agent's restart | 0.003% | 0.002% | 0.009% |
+| Repair of the cut | 0.8 s | none is possible | 0.1 s |
+
 ## Left
 
+- Drain a policy that is not dropping only if its traffic over 1 s exceeds the new limit by 5%. That should recover most of the 0.2 points.
+- A router's drain loses 0.08 to 0.18% of 10 s. We did not diagnose it. Its sibling's traffic doubles at once, and it measures that only 0.5 s later.
+- With 75 routers, rollouts take 6 to 10 s although about half of the cores are idle on average. We did not profile it. Every controller reads every router over gNMI twice a second.
 - A refit of a `backbone` router replaces about 3,000 flows, because each split has a match per weight bit for TCP and for UDP. A table that copies the port into a register would halve that.
 - A purge can still overlap a round of the revalidator, which then logs `Failed to acquire udpif_key`. We saw no other effect. The lab restarts a switch that ends.
 - The slice policer does not prefer a class, and its bucket is refilled at each change of a share.
