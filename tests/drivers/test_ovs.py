@@ -246,3 +246,26 @@ def test_frequent_changes_admit_no_excess_traffic(other_weights):
     initial_policies = build_policy((200, 56, 0), 100)
     with PacketTestbed(DIAMOND) as testbed:
         asyncio.run(run(testbed))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a meter does not prefer a class")
+def test_a_slice_policer_drops_the_lowest_class():
+    """Routers 1 and 2 are in one slice, and share its policer on the link from 1 to 0."""
+
+    async def run(testbed):
+        await testbed.apply_all()
+        await testbed.apply_change(1, policer_share=np.full((2, 2), 0.5))
+        for router, endpoint, path, traffic_class, rate_gbps in (
+            (1, 0, [1], TrafficClass.BULK, 200),
+            (2, 3, [3, 1, 4], TrafficClass.INTERACTIVE, 40),
+        ):
+            policies = build_policy([256], paths=[path], endpoint=endpoint)
+            policies = replace(policies, traffic_class=np.array([traffic_class], np.int8))
+            await testbed.apply_change(router, policies=policies)
+            testbed.senders[router].set_rates(policies.scatter_rates(np.array([rate_gbps]), (3, 4)))
+        await testbed.send_traffic(0.5)
+        assert (await measure_for(testbed, 2)).host_received[3] == approx(80, rel=0.02)
+
+    chain = build_topology([(0, 1, 100, 1), (1, 2, 100, 1), (0, 3, 100, 1)])
+    with PacketTestbed(chain, latency_bound=LatencyBound()) as testbed:
+        asyncio.run(run(testbed))
