@@ -14,7 +14,7 @@ from geltrun.lab.evaluation.conditions import RunContext
 from geltrun.lab.evaluation.estimates import Replan
 from geltrun.lab.evaluation.forwarding import compute_deliveries
 from geltrun.lab.evaluation.replay import CycleTraffic
-from geltrun.model.arrays import FloatArray, IntArray, select_rows, sum_by_index
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, select_rows, sum_by_index
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.ingress import find_local_pairs
 from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
@@ -42,9 +42,12 @@ class BaselineRates:
         default_factory=list
     )  # [segment][central or optimum, class]
     # The segments in which both baselines are an upper bound from another state's link prices.
-    unsolved_segments: list[int] = field(default_factory=list)
+    # Each has the Gbps of the connected pairs in the slices without a controller.
+    unsolved_segments: dict[int, float] = field(default_factory=dict)
 
     def repeat_segment(self, segment: int) -> None:
+        if segment in self.unsolved_segments:
+            self.unsolved_segments[len(self.central_gbps)] = self.unsolved_segments[segment]
         self.central_gbps.append(self.central_gbps[segment])
         self.optimum_gbps.extend(self.optimum_gbps[segment : segment + 1])
         self.class_gbps.extend(self.class_gbps[segment : segment + 1])
@@ -135,17 +138,16 @@ class Baselines:
             durations_s[state] += duration_s
         count = state_factor * MAX_CAPACITY_STATE_COUNT
         solved_states = heapq.nlargest(count, durations_s, key=durations_s.__getitem__)
+        is_controlled = context.find_controlled_slices(traffic.cycle)
         first_segments: dict[tuple[int, int, int], int] = {}  # by state, row and replan
         for segment, (time_s, state) in enumerate(zip(times_s, states, strict=True)):
             row_index, index = traffic.find_row(time_s), bisect_right(replan_times_s, time_s) - 1
-            if state not in solved_states:
-                rates.unsolved_segments.append(segment)
             if (first := first_segments.setdefault((state, row_index, index), segment)) < segment:
                 rates.repeat_segment(first)
                 continue
             row, usable = traffic.rows[row_index], self._build_usable_network(time_s)
             if state not in solved_states:
-                self._add_bound(rates, usable, row)
+                self._add_bound(rates, usable, row, is_controlled)
                 continue
             if planned_input != (index, usable.key):
                 planned_input, candidates = (index, usable.key), replans[index].candidates
@@ -179,8 +181,13 @@ class Baselines:
             context.ingress.get_fractions(time_s) if context.ingress else None,
         )
 
-    def _add_bound(self, rates: BaselineRates, usable: _UsableNetwork, row: Demands) -> None:
-        """Any link prices bound the throughput, and the last solve's are nearly optimal."""
+    def _add_bound(
+        self, rates: BaselineRates, usable: _UsableNetwork, row: Demands, is_controlled: BoolArray
+    ) -> None:
+        """Any link prices bound the throughput, and the last solve's are nearly optimal.
+
+        The slices in ``is_controlled`` get their part first, so that their sum is a bound too.
+        """
         network, solution = self._context.network, self._optimum.solution or self._central
         if self._priced_input != (usable.key, solution):
             self._priced_input = usable.key, solution
@@ -199,7 +206,13 @@ class Baselines:
         )
         pair_slice = network.site_slice[row.source]
         slice_gbps = sum_by_index(pair_slice, connected_gbps, network.slice_count)
-        rates.central_gbps.append(slice_gbps * bounds_gbps[-1] / (slice_gbps.sum() or 1.0))
+        rates.unsolved_segments[len(rates.central_gbps)] = float(slice_gbps[~is_controlled].sum())
+        remaining_gbps = bounds_gbps[-1]
+        for is_selected in is_controlled, ~is_controlled:
+            selected_gbps = slice_gbps[is_selected].sum()
+            slice_gbps[is_selected] *= min(remaining_gbps / (selected_gbps or 1.0), 1.0)
+            remaining_gbps = max(remaining_gbps - selected_gbps, 0.0)
+        rates.central_gbps.append(slice_gbps)
         if self._has_optimum:
             rates.optimum_gbps.append(float(bounds_gbps[-1]))
             if row.has_classes:

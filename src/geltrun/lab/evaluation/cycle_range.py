@@ -36,7 +36,12 @@ from geltrun.lab.evaluation.replay import CycleReplay, CycleTraffic
 from geltrun.lab.evaluation.trace import write_cycle_trace
 from geltrun.lab.verification.isolation import Deliveries
 from geltrun.lab.verification.policy import PolicyChecker, PolicyFindings
-from geltrun.lab.verification.traffic import MAX_UTILIZATION, CycleSummary, compute_ratio
+from geltrun.lab.verification.traffic import (
+    MAX_UTILIZATION,
+    MIN_THROUGHPUT_VS_CENTRAL,
+    CycleSummary,
+    compute_ratio,
+)
 from geltrun.model.arrays import FloatArray, sum_by_index
 from geltrun.model.events import LogGap
 from geltrun.model.ingress import IngressPairs
@@ -263,28 +268,28 @@ class _CycleEvaluation:
         state_factor = 1
         while True:
             rates = baselines.compute_rates(self._traffic, estimates.replans, state_factor)
-            self._add_central(central_gbps := rates.compute_mean_central())
+            self._add_central(rates.compute_mean_central())
             if self.summary.is_throughput_proven or not rates.unsolved_segments:
                 return rates
-            self._add_central(central_gbps * (1 - self._compute_unsolved_loss(rates)))
-            is_violated = not self.summary.is_throughput_proven
-            self._add_central(central_gbps)
-            if is_violated:
+            lowest = self._summarize_central(*self._compute_lowest_central(rates))
+            if _list_verdicts(lowest) == _list_verdicts(self.summary):
                 return rates
             state_factor *= 4
 
-    def _compute_unsolved_loss(self, rates: BaselineRates) -> float:
-        """Return the fraction of central by which its unsolved segments exceed the deliveries."""
-        boundary_s, delivered_gbps = (
-            self._replay.boundary_s,
-            self._replay.interval_gbps["delivered"],
-        )
-        gigabits = np.cumsum([0.0, *np.diff(boundary_s) * delivered_gbps])
-        central_gigabits = np.sum(rates.central_gbps, axis=1) * np.diff(rates.boundary_s)
-        lost_gigabits = central_gigabits - np.diff(
-            np.interp(rates.boundary_s, boundary_s, gigabits)
-        )
-        return compute_ratio(lost_gigabits[rates.unsolved_segments].sum(), central_gigabits.sum())
+    def _compute_lowest_central(self, rates: BaselineRates) -> tuple[float, float]:
+        """Return central's Gbps if its unsolved segments deliver only what the replay does.
+
+        The first value is of all slices, and the second of those whose controller is up.
+        """
+        replay, segments = self._replay, list(rates.unsolved_segments)
+        gigabits = np.cumsum([0.0, *np.diff(replay.boundary_s) * replay.interval_gbps["delivered"]])
+        duration_s = np.diff(rates.boundary_s)
+        delivered = np.diff(np.interp(rates.boundary_s, replay.boundary_s, gigabits))[segments]
+        uncontrolled = duration_s[segments] * list(rates.unsolved_segments.values())
+        central = duration_s[:, None] * np.array(rates.central_gbps)
+        total, healthy = central.sum(axis=1), central[:, self._is_controlled].sum(axis=1)
+        total[segments], healthy[segments] = delivered, np.maximum(delivered - uncontrolled, 0.0)
+        return float(total.sum() / duration_s.sum()), float(healthy.sum() / duration_s.sum())
 
     def _update_summary(self, **values: Any) -> None:
         self.summary = dataclasses.replace(self.summary, **values)
@@ -359,12 +364,17 @@ class _CycleEvaluation:
         )
 
     def _add_central(self, slice_gbps: FloatArray) -> None:
+        healthy_gbps = float(slice_gbps[self._is_controlled].sum())
+        self.summary = self._summarize_central(float(slice_gbps.sum()), healthy_gbps)
+
+    def _summarize_central(self, central_gbps: float, healthy_gbps: float) -> CycleSummary:
         is_up, delivered_gbps = self._is_controlled, self._result.deliveries[self._cycle].slice_gbps
-        ratio = compute_ratio(delivered_gbps[is_up].sum(), slice_gbps[is_up].sum())
-        self._update_summary(
-            central_gbps=float(slice_gbps.sum()),
+        ratio = compute_ratio(delivered_gbps[is_up].sum(), healthy_gbps)
+        return dataclasses.replace(
+            self.summary,
+            central_gbps=central_gbps,
             healthy_slices_vs_central=ratio if is_up.any() else None,
-            healthy_slices_central_gbps=float(slice_gbps[is_up].sum()),
+            healthy_slices_central_gbps=healthy_gbps,
         )
 
     def _attribute_loss(self, estimates: CycleEstimates, rates: BaselineRates) -> dict[str, float]:
@@ -380,3 +390,10 @@ class _CycleEvaluation:
             self._settled_configuration or self.configuration,
             sorted(self._planned_sites),
         ).compute_breakdown(dataclasses.replace(self.summary, delivered_gbps=replayed_gbps), rates)
+
+
+def _list_verdicts(summary: CycleSummary) -> list[bool]:
+    """Return whether each ratio reaches promise 5's limit, and whether the verdict is unknown."""
+    ratios = summary.throughput_vs_central, summary.healthy_slices_vs_central
+    are_met = (ratio is None or ratio >= MIN_THROUGHPUT_VS_CENTRAL for ratio in ratios)
+    return [*are_met, summary.is_throughput_unknown]
