@@ -1,6 +1,9 @@
 """Fault schedules that have violated an invariant; see journal/schedules-after-share-rounds.md."""
 
+import pytest
+
 from checking.dynamic_shares import DynamicShareSchedule
+from checking.invariants import InvariantError
 from checking.machine_faults import MachineSchedule
 from checking.operator import OperatorSchedule
 from checking.siblings import SiblingSchedule
@@ -31,6 +34,17 @@ def test_a_late_plan_does_not_stop_a_router_whose_quarantine_has_ended():
 
 def test_a_vote_of_skewed_clocks_corrects_a_region_with_a_wrong_time():
     OperatorSchedule(41007409, None, ()).run()
+
+
+@pytest.mark.xfail(strict=True, raises=InvariantError, reason="a vote of skewed clocks takes 3.5 s")
+@pytest.mark.parametrize(
+    ("schedule_type", "seed"),
+    [(SiblingSchedule, 42000117), (MachineSchedule, 41005048), (OperatorSchedule, 41007409)],
+)
+def test_skewed_clocks_decide_the_time_before_the_timeout(monkeypatch, schedule_type, seed):
+    """Only the checker loses its allowance for the timeout. The routers keep theirs."""
+    monkeypatch.setattr("checking.clock_invariant.VOTE_TIMEOUT_S", 0.0)
+    schedule_type(seed, None, ()).run()
 
 
 def test_a_late_witness_repeats_no_quarantine():
