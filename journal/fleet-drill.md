@@ -1,15 +1,69 @@
 # The drill of 1,000 routers
 
-`python -m experiments.large_cluster` prepares nine cycles of 60 s of `fleet` with classes and standbys.
+`python -m experiments.large_cluster` prepares nine cycles of 60 s of `fleet` (seed 9301), in real time, with classes and a standby per slice. Traffic shifts at 90 s,
+23 links are cut at 130 s, and then come a power loss, a lost disk, a killed leader, three drained reboots of five routers, a region's outage and a region's partition.
+Every figure here is from a single run, and the fixes were found on this seed.
 
 ## On one machine
 
-At 887d9316, seed 9301, as 1,024 processes on 32 cores, the machine is saturated from the first fault on.
+At 887d9316, as 1,024 processes on 32 cores beside some other work, the machine was saturated from the first fault on. The first cycle's rollout took 12 s and the second's 6 s. From the
+fibre cut on, slices missed their plans, and the counters showed 27% of the traffic after the region's return. Routers used 9,300 CPU s and 48 GiB, and controllers 2,350 s and 13 GiB.
+We ended its evaluation after six minutes, with one worker at 8.5 GiB.
 
 ## The question for more machines
 
-One machine cannot tell whether the late rollouts come from its lack of CPU time or from the protocol. It also has no real round trips, no TLS
-and no real power loss. So: with enough CPU time, does the drill keep the promises, and where does each process spend its time?
-The smallest cluster that should answer it has six times the cores: 24 machines of 8 cores for the routers.
+One machine cannot tell whether the late rollouts come from its lack of CPU time or from the protocol. It also has no real round trips, no TLS and no real power loss.
+So: with enough CPU time, does the drill keep the promises, and where does each process spend its time?
 
-The second rehearsal, on 53 machines, showed controllers that stall for 10 to 30 s. A third, of the same size, asks whether their fixes end that.
+We guessed that six times the cores would do. They did not: TLS, hellos and the VMs' tunnels make a router cost 8 to 12% of a core, and the hypervisor withheld up to 40%.
+So the second rehearsal had twice as many. It showed controllers that stall for 10 to 30 s, and a third of the same size asked whether their fixes end that.
+
+| | First | Second | Third |
+| --- | --- | --- | --- |
+| commit | 00e0fc40 | 037dffb8 | 9112d303 |
+| machines, and routers per core | 29; 5.2 | 53; 2.6 | 53; 2.6 |
+| isolation (by leases), durability, overload | held | held | held |
+| worst link | 99.8% | 99.8% | 99.9% |
+| cycles 0 to 6, of central | 91.0 to 97.8% | 98.2 to 99.6% | 98.1 to 99.7% |
+| cycle 7: the region's routers wait for plans, and the partition begins | 73.0% | 87.7% | 89.5% |
+| cycle 8: the heal | 66.7% | 82.4% | 86.5% |
+| cycle latency, p50 and p99 | 8.4 s, 38 s | 3.4 s, 25 s | 2.4 s, 16 s |
+| lost in the heal | 14,000 Tb with the partition | 5,400 Tb | 4,000 Tb |
+| `report` on 8 cores | 29 min | 8 min | 6 min |
+
+No lease expired, so fallback was not exercised. Other changes landed between the runs, and the first had half the cores, so no column isolates one change.
+Round trips were 50 to 200 ms. A power loss hit one machine, and so 42 or 21 routers. Restarted routers lose the end of their logs, so about 55 s of each run are unknown for some of them.
+
+## What did not scale
+
+| Work | Cause | Change | Alone |
+| --- | --- | --- | --- |
+| a plan while any site is unreachable | the backup paths were traced in Python, 340,000 per plan, holding the GIL. Beside a busy event loop a job took up to 39 s | array operations | 3.1 to 0.5 s with a region down; 4.8 to 0.3 s in a partition. The same policies and latencies |
+| a controller's merge of a status | every status has up to 1,000 advertisements, and each change of the answering routers merged all 125 statuses again | compare with the last status by position; rebuild once per pass | see below |
+| a reported step | each router's report filtered all 500,000 pairs, and estimated the gain | its own pairs; one estimate per pass | not timed alone |
+| a refit with classes | it routed twice whenever an interactive path was dead, and selected each class's paths every time | twice only for live detours; cached | 9 to 18 ms became 5 to 8, with equal totals |
+| reachability | a dozen callers each searched the graph at every change | one cached labelling of components | 3.7% of a router's time in a storm, before |
+| `report`: the baselines | every move of a router's traffic was five solves, and a row of 4 MB | solve the 16 longest states, and bound the others by link prices; build rows on demand | the worst cycle of the first run above: unfinished after 4 min, now 10 CPU min and 3.9 GiB |
+| `report`: the replay | every flap rerouted all 1,000 routers | only those that load the link | not timed alone |
+| `report`: faults and floors | two passes over all links or faults per fault, and all shortest paths per event | indexes; a few searches | reading the history: 53 to 29 s |
+
+The controllers' time for link state in the 65 s of the region's outage and return was 14.4 s in the first run and 6.0 s in the second, which had sets of object IDs.
+We expected those sets to be enough, since they run in C. But each still cost 0.3 ms per status, and a drain makes every router push one.
+
+## What is left
+
+1. **Returning routers admit nothing for 13 to 20 s,** which is the whole violation. After a region's return, or a heal that revokes one side, they are empty until their next plan.
+   Their links come up over 10 s, the scheduler collects those changes for its full 8 s, and a solve beside a busy event loop takes up to 9 s more. The routers that have already
+   returned could get their last routings meanwhile, as they do when no result is usable.
+2. **A controller's event loop is the limit in large events.** In the heal it decodes every advertisement again, since its cache holds one version per origin and the two sides differ.
+   Otherwise a third of its time estimates gains. Interim routings are still built in Python on that loop.
+3. **After the shift the network stays at 98.8 to 99.2% of the optimum,** so "within 1%" is met only at times, and the shift's own cycle carries 97.4%.
+4. **A cycle takes 2.4 s,** of which the read and the solve are about one and the two phases the rest.
+5. Ten routers exceeded 128 MiB, the largest at 156. The busiest used 28% of a core.
+6. False timeouts, from the hypervisor's pauses, still start replans. In the first run there were eight per second, and each held the scheduler's collection open.
+
+## For the run on 1,000 machines
+
+- Compiling takes a minute per machine. Copy the cluster directory first, and then set `epoch_s` in each copy of `run.json`.
+- Give each controller two cores, and each relay two. Keep the replayers outside the regions.
+- The logs are 2.6 GB, and `collect` took 19 s from 53 machines. Release the others before `report`, which needs 13 GiB with nine workers.
