@@ -43,7 +43,7 @@ Round trips were 50 to 200 ms. A power loss hit one machine, and so 42 or 21 rou
 | a reported step | each router's report filtered all 500,000 pairs, and estimated the gain | its own pairs; one estimate per pass | not timed alone |
 | a refit with classes | it routed twice whenever an interactive path was dead, and selected each class's paths every time | twice only for live detours; cached | 9 to 18 ms became 5 to 8, with equal totals |
 | reachability | a dozen callers each searched the graph at every change | one cached labelling of components | 3.7% of a router's time in a storm, before |
-| `report`: the baselines | every move of a router's traffic was five solves, and a row of 4 MB | solve the 16 longest states, and bound the others by link prices; build rows on demand | the worst cycle of the first run above: unfinished after 4 min, now 10 CPU min and 3.9 GiB |
+| `report`: the baselines | every move of a router's traffic was five solves, and a row of 4 MB | solve the 16 longest states, and bound the others by link prices; build rows on demand | the worst cycle of the run on one machine: unfinished after 6 min, now 10 CPU min and 3.9 GiB |
 | `report`: the replay | every flap rerouted all 1,000 routers | only those that load the link | not timed alone |
 | `report`: faults and floors | two passes over all links or faults per fault, and all shortest paths per event | indexes; a few searches | reading the history: 53 to 29 s |
 
