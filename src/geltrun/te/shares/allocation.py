@@ -135,6 +135,8 @@ class ShareAllocator:
         idle_gbps = (total - 1).clip(min=0) @ traffic.capacity_gbps
         idle = idle_gbps / (flows.carried_gbps[:-1].sum() + EPSILON_GBPS)
         flows = _limit_cost(flows, solve_stage, stages[-1], later, max(settings.budget - idle, 0.0))
+        if np.array_equal(stages[0], rate_gbps):  # Without margins, the first limit is tighter.
+            return flows
         return _limit_cost(flows, solve_stage, rate_gbps, later, settings.expected_budget, True)
 
     def compute_bids(self, flows: Flows, traffic: NetworkTraffic) -> FloatArray:
