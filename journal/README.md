@@ -8,6 +8,8 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Shares and provisioning
 
+- [A utilization ceiling across slices](utilization-ceiling.md)
+- [What margins may cost if the readings are exact](margins-at-exact-readings.md)
 - [One budget for a bid's protections, and publication by gain](one-budget-for-protections.md)
 - [Moving shares in rounds](share-rounds.md)
 - [Claims from one whole-network solve in each relay](independent-claims.md)

@@ -68,3 +68,16 @@ rate of the accurate solve, and takes the replayed splits as far as they fit its
 ## Test
 
 `test_the_busiest_link_and_its_utilization_are_those_of_a_simulation` has that network with a shorter history. Release 0.5.0 names the wrong link there, at 79.8% for 85.3%.
+
+## The systematic misses
+
+Seed 316 was traced later. The replay settled the shares anew for every matrix, but a relay publishes only for a gain. After a burst the simulated slice kept
+8.5% of moved capacity for the rest of the run, while the replayed one returned half of it and moved its traffic back. The replay now runs the relays' own bidders on one shared solve.
+The replayed splits are fitted to the links instead of the newly settled shares.
+
+| Networks of the table above, three simulations each | Mean error of the peak | Within 3, of 72 | Seed 316 | Seed 322, a failed bundle |
+| --- | --- | --- | --- | --- |
+| Shares settled for each matrix | 2.3 | 58 | +9.3 | -9.1 |
+| The relays' bidders | 1.3 | 65 | 0.0 | +0.4 |
+
+The worst error stays above 10 points, on a network whose three simulations peak at 88.9, 98.1 and 99.6%. Seed 322 without its failure is predicted at 70.4%, and four simulations have 61 to 66%. That was not traced.
