@@ -81,3 +81,6 @@ The replayed splits are fitted to the links instead of the newly settled shares.
 | The relays' bidders | 1.3 | 65 | 0.0 | +0.4 |
 
 The worst error stays above 10 points, on a network whose three simulations peak at 88.9, 98.1 and 99.6%. Seed 322 without its failure is predicted at 70.4%, and four simulations have 61 to 66%. That was not traced.
+
+On 24 new networks (seeds 401 to 428) the change gained nothing: 39 of 48 runs are within 3 points, with a mean of 1.5 and a worst error of 7.3. The earlier code, against its own simulations,
+has 42 of 48, 1.3 and 4.1. Those networks have no miss of the traced kind, and one network's two runs differ by up to 6 points. The change stays, because it removes a known difference from the relays.

@@ -41,3 +41,6 @@ A soft ceiling that the traffic cannot meet costs as many plans as an overload, 
 the plan that precedes a transfer in force for a cycle. On the 18-site network under a ceiling of 55%, the first cycle peaked at 74% and the later ones at 64%. It was not built.
 
 Without a policy, three simulated cycles of the 18-site network had byte-identical router logs before and after the change.
+
+One of three runs as processes under the soft ceiling reached 75.2% for an instant, in the cycle with the highest traffic; its routers' counters showed 73.6%.
+Planning 3% below a soft ceiling would leave room for such a rise. It needs a second solve wherever the ceiling is tight, and was not tried.
