@@ -38,3 +38,14 @@ Its paths stay those that it acknowledged, which the durability check requires.
   for as long as the failure lasted. The scheduler now omits that traffic, as it does for a site that is cut off.
 - Backup policies were per endpoint. They are now per endpoint and class, so that a class resumes when its only permitted link returns.
 - A safe plan keeps only 92% of two competing pairs within their bounds, where a controller keeps 100%. It reserves a part of the short link for the relaxed pair's backup.
+
+## The figures
+
+[The benchmark](../docs/benchmarks/exclusions.md) has the table: simulated, single runs, seed 101. Nothing was tuned.
+
+Our first policy excluded all three tags for all traffic, and reached only 97.8% of the optimum on seeds 1 and 2. We suspected the path search, but the
+report charged 0.03 points to paths, 1.1 to the estimates and 0.9 to the shares. Those tags had removed 10% of the optimum, so it was an overload.
+The control `removed` deletes the same bundles without a policy, and gets the same 97.65% as `heavy`. We then defined the lighter `all-traffic`, and report both.
+
+A warm step on the forecast of `backbone` with classes takes 38 ms without a policy and 92 ms under `by-class`, on a busy machine. Most of that is the
+tripled demands. About a quarter is the search per group and the check of each hop.
