@@ -82,3 +82,53 @@ GIL so often that the loop waits 0.13 ms on average, and at worst 1 ms (5 ms on 
 
 A child process would remove the rest. It would add the pickling of each estimate and plan (7 ms and 140 ms on the busy machine), a second copy of
 numba, and a protocol for the planner's forked state. So the controller sets the interval.
+
+## A second attempt
+
+**Both targets are still missed.** A warm step became 3 to 13% faster, and 30% on one seed by luck.
+
+Milliseconds on an idle machine, each the median of five steps, in three alternating runs. Both sides have a controller's settings of BLAS and
+malloc, which the benchmark lacked. The right column has only the first two changes below.
+
+| Workload, seed | Sweeps | 887d9316 | Then |
+| --- | --- | --- | --- |
+| `fleet`, 101 | 24 | 225, 232, 239 | 205, 213, 231 |
+| `fleet`, 102 | 20 | 256, 267, 274 | 231, 289, 241 |
+| `fleet`, 103 | 8 | 155, 157, 166 | 158, 160, 158 |
+| `peak-1.3`, 101 | 20 | 36, 36, 38 | 36, 37, 37 |
+| `peak-1.3`, 102 | 16 | 29, 29, 31 | 29, 29, 30 |
+| `peak-1.3`, 103 | 24 | 26, 27, 28 | 26, 25, 25 |
+
+So those two changes gained nothing measurable there except on the slow seeds of `fleet`. The idle machine was not free for the final code. The next table has
+the median ratio of 15 to 60 steps that alternate on one core of a busy machine, each against the row before it. Under 2% is noise.
+
+| Change | `fleet`, seed 2 | `peak-1.3`, seed 1 |
+| --- | --- | --- |
+| Add a round's paths to the blocks in place, and price the demands on the blocks | -2% | -6% |
+| Refresh single backups every 32 plans and keep surplus ones; kernels for the anchor, the check, the trend and the egress | -6% | -4% |
+| Skip the blocks that a step does not change; cache the latencies | -3% | -2% |
+| Start the solve for maximum throughput on the plan's paths | | 0; -25% on seed 101 |
+| All, against 887d9316 | -7%; -3% on seed 1 | -30% on seed 101, -7% on seed 102 |
+
+We had read the profile of seed 101 before the last change. Its gain there is luck: the new prices bound the next maximum a little more tightly, so
+that step skips the solve. Other steps now run it where they did not. The maxima are equal within 0.06 points.
+Against HiGHS `hipdlp` the step is 44, 29 and 63 times faster on seeds 101, 102 and 104. The last is due to the peer, which needs 2.3 s there.
+
+The blocks leave the plans' throughput equal in every digit. The backups' change moves it by -0.004 to +0.008 points in six successive plans, with real headends.
+
+### What failed
+
+A slow step has five to eight rounds, and the later ones add a few dozen paths for large pairs. `python -m experiments.path_rounds` has the first three
+designs. Its throughput is that of the cycle that was read, on seeds 1 and 2.
+
+| Attempt | Result |
+| --- | --- |
+| End the rounds by the gain that the churn penalty permits, at 0.01% of the traffic | 2 to 7% fewer searches, for 0.001 points. At 0.03%, up to 0.017 points less |
+| Four more last hops for each large pair, from the second round | Seven rounds become four, but each costs more: no faster. `fleet` carried 0.02 points more, with failures among its cases |
+| No full sweep after a round | 8 to 39% fewer visits, and up to 0.026 points less |
+| Two to four sweeps for the siblings' reserve | 1 to 8% less reserve, for about 3 to 7 ms |
+| 8 or 16 sources per search | no faster, and up to 1.6 times slower |
+| Scale the old prices for a tighter bound on the maximum | the best factor is 1 |
+
+A profile by line has only the sweeps (13%), the searches and the backups above 4%. Fusing passes cannot halve that. The targets need a step
+that keeps its path sets and entries between plans, so that a steady pair costs no merge, match or gather.
