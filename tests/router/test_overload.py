@@ -171,3 +171,18 @@ def test_grants_that_expire_together_share_a_refit_and_no_loan_ends_later(
         assert held.find_ungranted_owners(now_s)[end_s - TIMING.expiry_guard_s <= now_s].all()
         assert change_count > 1 or now_s == end_s[0] - TIMING.expiry_guard_s
     assert change_count == expected_count
+
+
+def test_the_data_plane_steps_sooner_only_during_a_drain():
+    def compute_delay(now_s):
+        pacer.request_step(now_s, is_urgent=False)
+        pacer.start_step(due_at_s := pacer.get_next_deadline())
+        return due_at_s - now_s
+
+    pacer = StepPacer(ClusterSettings(), max_segment_depth=12)
+    pacer.record_command(has_drain=False, now_s=10.0)
+    assert compute_delay(10.01) == pytest.approx(0.99)
+    pacer.record_command(has_drain=True, now_s=20.0)
+    pacer.record_command(has_drain=False, now_s=24.0)  # The command polls the router.
+    assert compute_delay(28.01) == pytest.approx(0.04)
+    assert compute_delay(30.01) == pytest.approx(0.99)

@@ -198,6 +198,10 @@ class Forwarder:
             if any(self._is_urgent(sent, now_s) for sent in self._sent):
                 self._pacer.request_step(now_s, is_urgent=True)
 
+    def record_command(self, has_drain: bool, now_s: float) -> None:
+        """An operator's command has called this router."""
+        self._pacer.record_command(has_drain, now_s)
+
     def get_vector_clock(self) -> IntArray:
         """Return ``min_generation[site]``, with the current generation of this headend."""
         vector_clock = self._min_generation.copy()

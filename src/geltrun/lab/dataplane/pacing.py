@@ -20,6 +20,10 @@ MAX_BACKOFF_STEPS = 8
 MAX_FIRST_LATENESS_S = 1.0
 # An urgent step, between two full ones, sends only the flows that cross a newly failed link.
 URGENT_STEP_INTERVAL_S = 0.02
+# An operator stops a router as soon as its drain is confirmed, when real traffic has long left it.
+# So the grid is this fine while a drain or an undrain moves traffic, if the CPU keeps up.
+DRAIN_STEP_INTERVAL_S = 0.05
+DRAIN_DURATION_S = 5.0  # from the command's last call
 
 
 class StepPacer:
@@ -30,12 +34,19 @@ class StepPacer:
         # Flows are renewed this long before they expire, so that none expires in transit.
         self.renewal_margin_s = (max_segment_depth + MAX_BACKOFF_STEPS) * self.interval_s
         self.backoff_s, self._was_late = 0.0, False
+        self._drained_at_s = -math.inf
         self._full_step_at_s = self._urgent_step_at_s = math.inf
 
+    def record_command(self, has_drain: bool, now_s: float) -> None:
+        if has_drain or self._is_draining(now_s):
+            self._drained_at_s = now_s
+
     def request_step(self, now_s: float, is_urgent: bool) -> None:
-        earliest_s = now_s + self.backoff_s
-        index = math.floor((earliest_s - self._epoch_s) / self.interval_s) + 1
-        self._full_step_at_s = min(self._full_step_at_s, self._epoch_s + index * self.interval_s)
+        interval_s = self.interval_s
+        if self._is_draining(now_s):
+            interval_s = min(interval_s, DRAIN_STEP_INTERVAL_S)
+        index = math.floor((now_s + self.backoff_s - self._epoch_s) / interval_s) + 1
+        self._full_step_at_s = min(self._full_step_at_s, self._epoch_s + index * interval_s)
         if is_urgent:
             self._urgent_step_at_s = min(self._urgent_step_at_s, now_s + URGENT_STEP_INTERVAL_S)
 
@@ -59,3 +70,6 @@ class StepPacer:
             self.backoff_s = step_count * self.interval_s
             self._full_step_at_s = math.inf
         return lateness_s >= 0
+
+    def _is_draining(self, now_s: float) -> bool:
+        return abs(now_s - self._drained_at_s) < DRAIN_DURATION_S

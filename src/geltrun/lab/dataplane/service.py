@@ -12,9 +12,11 @@ from typing import TypeVar
 
 import numpy as np
 
+from geltrun.clock import node_clock
 from geltrun.lab.dataplane.emulated import EmulatedDataPlane
 from geltrun.lab.emulator.share_faults import apply_share_faults
 from geltrun.model.arrays import BoolArray
+from geltrun.model.intent import IntentKind
 from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind
@@ -35,6 +37,8 @@ from geltrun.router.adjacency import Adjacency
 from geltrun.router.data_plane import DataPlaneListener
 from geltrun.router.service import RouterService
 from geltrun.storage.selection import DeploymentCatalog
+
+DRAIN_KINDS = IntentKind.LINK_DRAIN, IntentKind.SITE_DRAIN, IntentKind.ROUTER_DRAIN
 
 Reply = TypeVar("Reply")
 
@@ -68,6 +72,8 @@ class EmulatedRouterService(RouterService):
     ) -> operations_pb2.OperationalState:
         await self._context.authorize(call, [OPERATOR])
         self._merge_causal_context(call, is_trusted=True)
+        has_drain = any(record.kind in DRAIN_KINDS for record in message.records)
+        self._data_plane.forwarder.record_command(has_drain, node_clock.read_time())
         return self._attach_generation(await super().WriteIntent(message, call), call)
 
     async def ExchangeLinkState(  # noqa: N802 (gRPC dictates the name)
