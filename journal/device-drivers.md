@@ -48,6 +48,17 @@ The checker itself was wrong four times. It kept the allowance of a state that a
 whose agents were all down. It took a site's links for a router's. And it counted a router as connected, and as a time source, while that held its responses. The last is a real limit: a router with a wrong clock
 learns the time only from a neighbour whose device works.
 
+After those fixes, 300 mixed schedules with devices (seeds 4000 to 4299) had no violation of safety. Three violated `containment`, because a controller sent a running router a plan without any allowance.
+In the one that we read, the devices were current, and schedules without devices have the same violation.
+
+With the emulator, `benchmarks/cycle_latency.py` on `backbone`, 32 cores, before and after the gate, alternately. It was cut to two cycles, which was a mistake: the median then probably falls on either the first cycle or the second.
+
+| | Before | After |
+| --- | --- | --- |
+| CPU time of the nodes, s | 152, 134, 127 | 131, 129, 137 |
+| cycle p50, s | 0.279, 0.272, 0.249 | 0.405, 0.273, 0.403 |
+| cycle p99, s | 0.412, 0.431, 0.389 | 0.425, 0.379, 0.469 |
+
 ## A restart of the agent
 
 Simulated, `small`, dynamic shares, three routers, each down for 1 s. The figures are seconds of the router's own traffic that its device did not admit.
