@@ -152,7 +152,8 @@ async def test_new_drivers_and_new_weights_interrupt_no_traffic(testbed):
         await start_flow(testbed, 0, (1, 0), 40)
         async with repeat_changes(replace_driver):
             traffic = await testbed.measure_traffic()
-        assert traffic.min_delivered_gbps[3] == pytest.approx(40, rel=0.003)
+        tolerance = 0.003 if isinstance(testbed, OvsTestbed) else 1e-6  # It counts whole packets.
+        assert traffic.min_delivered_gbps[3] == pytest.approx(40, rel=tolerance)
 
 
 @run_in_event_loop
