@@ -36,3 +36,4 @@
 - [Testing first starts and gradual traffic](first-starts-and-gradual-traffic.md)
 - [Testing dated counters and filled gaps](dated-counters-and-filled-gaps.md)
 - [Testing changing series, imports and clients' records](changing-series-and-client-records.md)
+- [A second reading of the checks that policies and drivers changed](second-reading-of-policy-and-drivers.md)

@@ -28,6 +28,11 @@ def test_a_corrected_wall_clock_completes_a_vote_within_the_deadlines():
     MachineSchedule(41005048, None, ()).run()
 
 
+@pytest.mark.xfail(strict=True, raises=InvariantError, reason="its next plan admits nothing")
+def test_a_router_with_siblings_keeps_admitting_traffic_under_a_new_controller():
+    SiblingSchedule(63000069, None, ()).run()
+
+
 def test_a_late_plan_does_not_stop_a_router_whose_quarantine_has_ended():
     SiblingSchedule(41005565, None, ()).run()
 
