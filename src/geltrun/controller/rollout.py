@@ -122,7 +122,7 @@ class Rollout:
         plans = self._grant_plans(needs, quorum.time_s) or self._grant_plans(targets, quorum.time_s)
         # A plan that would stop its router waits until no other can release an allowance for it.
         other_plans = [plan for plan in plans if not self._is_denied(plan)]
-        return other_plans if other_plans or not is_phase_over else plans
+        return other_plans if other_plans or self._awaits_reply() else plans
 
     def build_event(self, now_s: float) -> RolloutFinished:
         result = self.result
@@ -261,6 +261,12 @@ class Rollout:
         """A lease without any allowance would postpone the safe plan of a router in quarantine."""
         status = self._election.sessions[plan.headend].status
         return bool(status and status.kind is ForwardingKind.EMPTY and self._is_denied(plan))
+
+    def _awaits_reply(self) -> bool:
+        """Return whether a router of this rollout may soon answer an open request."""
+        routers = self.result.routings.keys() - self._election.disconnected_sites
+        sessions = (self._election.sessions[router] for router in routers)
+        return any(session.request and not session.is_unresponsive for session in sessions)
 
     def _is_denied(self, plan: Plan) -> bool:
         """Return whether the target admits traffic, and ``plan`` admits none."""

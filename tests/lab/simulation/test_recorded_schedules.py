@@ -2,10 +2,11 @@
 
 import pytest
 
+from checking.devices import add_devices
 from checking.dynamic_shares import DynamicShareSchedule
 from checking.invariants import InvariantError
 from checking.machine_faults import MachineSchedule
-from checking.operator import OperatorSchedule
+from checking.operator import MigrationSchedule, OperatorSchedule
 from checking.siblings import SiblingSchedule
 
 SHARE_FAULTS = ["share_partition", "share_isolation", "share_owner_restart", "share_site_cut"]
@@ -58,3 +59,18 @@ def test_a_late_witness_repeats_no_quarantine():
 
 def test_votes_stay_valid_while_unconfirmed_clocks_slew():
     MachineSchedule(51000136, None, ()).run()
+
+
+def test_a_slow_release_of_an_allowance_stops_no_router():
+    MigrationSchedule(51022059, None, ()).run()
+
+
+def test_the_first_phase_of_a_rollout_stops_no_router():
+    schedule = OperatorSchedule(4093, None, ())
+    add_devices(schedule, 4093)
+    schedule.run()
+
+
+@pytest.mark.xfail(strict=True, raises=InvariantError, reason="a late witness exposes an image")
+def test_a_router_that_has_resumed_from_a_restored_image_keeps_admitting_traffic():
+    DynamicShareSchedule(51023024, None, ()).run()
