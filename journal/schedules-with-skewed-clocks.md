@@ -39,6 +39,12 @@ Two later schedules had a router that stopped under a running controller, while 
 | `--mixed` 51011021, on b8a3e6b5 | The first phase of a rollout could grant the router none of its target, and sent that | Such a plan waits until no other plan is due. Two routers that swap all of their arcs still get one each |
 | `--mixed --devices` 1019 | The solver left a router 6e-7 of a distant arc and none of its own, and then nothing | An allowance without an own arc counts as none |
 
+At first such a plan waited only for the phase. In `--mixed` 51022059 the router that held the allowance was slower than that, so it now waits for every open request of a responsive router.
 The second change alone broke `--siblings` 9400001, where partial grants had only distant arcs too. The rollout now uses the same definition.
 The first seed no longer fails on later commits, so `tests/controller/test_rollout.py` scripts it.
 A router still gets a plan without any allowance if its *target* has none, which a missing report can cause.
+
+## Open
+
+In `--mixed` 51023024 a router resumes its plan after the restore of a disk image, and enters quarantine 7 s later, when a neighbour starts.
+That looks like a late witness, which makes the quarantine right and the check too strict, but it was not traced.
