@@ -26,6 +26,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [The minimum share, and surges on a small network](minimum-share.md)
 - [Drawing the slices](slicing.md)
 - [The cost of provisioning](provisioning-cost.md)
+- [Retaining what static shares would carry, and no more](bounded-retention.md)
 
 ## Planner and headend
 
@@ -48,6 +49,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Estimating demand from counters](counter-estimator.md)
 - [Traffic classes](traffic-classes.md) (partly reversed)
 - [The scavenger class was a switch, and is now an experiment](scavenger-class.md) (reversed)
+- [Excluded links and latency bounds per pair](excluded-links.md)
 
 ## Solver
 
@@ -85,6 +87,9 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A first start after cycle 0 has begun](late-first-start.md)
 - [A cluster that is short of CPU time](scarce-cpu.md)
 - [Detecting a silent neighbour, and surviving the flood](failure-detection.md) (partly reversed)
+- [A driver interface that a device can meet](device-drivers.md)
+- [Eight fault schedules, and a vote that cannot be faster](schedules-with-skewed-clocks.md)
+- [Starting a machine's routers together](start-groups.md)
 
 ## Operations
 
@@ -104,6 +109,9 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Wrong rates from gNMI](gnmi-reader.md)
 - [Shadow mode](shadow-mode.md)
 - [Rates from faulty counters](counter-faults.md)
+- [The operator's policy: its file, its changes and its verification](operator-policy.md)
+- [Recording who ran a command and why](recording-commands.md)
+- [Several routers per site in the remaining interfaces](routers-in-every-interface.md)
 
 ## Importing and offline planning
 
@@ -116,6 +124,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Offline planning](offline-planning.md)
 - [Predicting a deployment](predicting-a-deployment.md)
 - [Predicting a drain](predicting-a-drain.md)
+- [Selecting the upgrades that survive a sweep](upgrade-selection.md)
 
 ## Emulation and evaluation
 
@@ -136,6 +145,8 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [How the central baseline is replayed](central-baseline.md)
 - [Measuring a failure from the event](failure-loss.md)
 - [The baseline](baseline.md)
+- [Real packets through Open vSwitch](open-vswitch.md)
+- [The emulator's counters during a drain](emulated-drains.md)
 
 ## Audits
 
@@ -159,6 +170,10 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Reading the code against its specifications](specification-audit.md)
 - [Design review](design-review.md)
 - [A second reading of the changed tests](review-of-changed-tests.md)
+- [A sweep of random networks](random-networks.md)
+- [The checks that were looser than in 0.4.0](restoring-looser-checks.md)
+- [A second reading of the checks that the fixes changed](review-of-changed-checks.md)
+- [Fault schedules after the routers' fixes](schedules-after-the-router-fixes.md)
 
 ## Tests and bugs
 

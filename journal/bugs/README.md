@@ -491,3 +491,4 @@
 - [A burst of one second kept a limit below its share](short-burst-keeps-planned-limit.md)
 - [A `start` whose nodes all failed slowly never exited](slow-second-start-never-exits.md)
 - [Routers with a wrong time stopped those with the right one](wrong-time-revokes-routers.md)
+- [A random network with classes and a shift carries 93% of central](random-network-12103.md)
