@@ -27,7 +27,7 @@ SAMPLE_COUNT = 1500
 
 
 def migrate_cluster(source: Deployment, target: Deployment) -> Command[None]:
-    ballot = Ballot(source.network.site_slice.tolist())
+    ballot = Ballot(source.network.router_slice.tolist())
     yield from ballot.read_states()
     yield from ballot.acquire(Version())
     slices = range(source.network.slice_count)

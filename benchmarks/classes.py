@@ -76,7 +76,7 @@ def compute_attainable_bound(
 
 
 def build_case(name: str, seed: int, fault_kind: str, deployment: Deployment) -> Scenario:
-    scenario = build_workload(name, seed, CYCLE_COUNT, deployment.network.site_slice)
+    scenario = build_workload(name, seed, CYCLE_COUNT, deployment.network.router_slice)
     scenario = replace(scenario, faults=tuple(list_faults(scenario, fault_kind)))
     if fault_kind == "unforecast":
         classed = add_unforecast_traffic(assign_classes(scenario), deployment)

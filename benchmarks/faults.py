@@ -83,7 +83,7 @@ class FaultBenchmark:
         all_slices = range(self._network.slice_count)
         for length, slices in [*((n, [n % len(all_slices)]) for n in range(1, 7)), (6, all_slices)]:
             return_cycle = 1 + length
-            site = self._network.find_slice_sites(slices[0])[0]
+            site = self._network.find_slice_routers(slices[0])[0]
             faults = [
                 *(Fault(FaultKind.CONTROLLER_KILL, index, 1, return_cycle) for index in slices),
                 Fault(FaultKind.ROUTER_RESTART, site, min(length, 3)),
@@ -102,7 +102,7 @@ class FaultBenchmark:
     def measure_controller_restarts(self) -> Iterator[Row]:
         """Every controller returns from an outage, and cannot reach one of its routers."""
         slices = range(self._network.slice_count)
-        sites = [self._network.find_slice_sites(index)[-1] for index in slices]
+        sites = [self._network.find_slice_routers(index)[-1] for index in slices]
         for length in 0, 1, LEASE_CYCLES + 1:
             faults = [Fault(FaultKind.CONTROLLER_KILL, index, 1, 1 + length) for index in slices]
             report = simulate_and_evaluate(
@@ -124,10 +124,10 @@ class FaultBenchmark:
         def build_faults(kind: FaultKind, targets: Iterable[int], *cycles: int) -> list[Fault]:
             return [Fault(kind, int(each), *cycles, offset_s=CUT_OFFSET_S) for each in targets]
 
-        topology, site_slice = self._network.topology, self._network.site_slice
+        topology, site_slice = self._network.topology, self._network.router_slice
         demands = split_demands(self._scenario.traffic.get_demands(0), topology)
         small, *others, large = np.argsort(np.bincount(demands.source, demands.rate_gbps))
-        peers = set(self._network.find_slice_sites(site_slice[small])) - {small}
+        peers = set(self._network.find_slice_routers(site_slice[small])) - {small}
         neighbour = topology.arc_head[topology.find_outgoing_arcs(large)[0]]
         machine = find_nearest_routers(
             topology, topology.router_site[large], max(topology.site_count // 30, 1)

@@ -170,7 +170,7 @@ def plan_two_cycles(scenario: Scenario, deployment: Path) -> list[dict[int, Rout
     from geltrun.te.planner import Planner
 
     config = read_controller_config(deployment, 0)
-    feed = TelemetryFeed(scenario, config.network.site_slice, 0)
+    feed = TelemetryFeed(scenario, config.network.router_slice, 0)
     estimator, planner = (
         Estimator(config, scenario.traffic.interval_s),
         Planner(config, Mode.BUDGETED),

@@ -140,7 +140,7 @@ def measure_restarts(cluster: ProcessCluster) -> Iterator[tuple[str, float]]:
         return max(map(compute_outage, logs))
 
     controllers = [node for node in cluster.nodes if node.role is Role.CONTROLLER]
-    routers = [cluster.routers[site] for site in cluster.network.find_slice_sites(0)]
+    routers = [cluster.routers[site] for site in cluster.network.find_slice_routers(0)]
     first, neighbour = routers[0], cluster.list_neighbours(routers[0])[0]
     cases = {
         "a slice reboots, and one of its routers stays down": (routers, [first]),
@@ -162,7 +162,7 @@ def measure_restarts(cluster: ProcessCluster) -> Iterator[tuple[str, float]]:
 
 
 def measure_clock_step(cluster: ProcessCluster) -> float:
-    nodes = [cluster.routers[site] for site in cluster.network.find_slice_sites(0)]
+    nodes = [cluster.routers[site] for site in cluster.network.find_slice_routers(0)]
     nodes += [NodeId(Role.CONTROLLER, 0), NodeId(Role.REPLAYER, 0)]
     logs = cluster.observe_fault(lambda: cluster.set_wall_clocks(nodes, 20.0))
     cluster.set_wall_clocks(nodes, 0.0)
@@ -237,7 +237,7 @@ def measure_restore(cluster: ProcessCluster) -> tuple[float, float]:
         is_transit[paths.path_offset[:-1]] = False
         return float(flow_gbps[paths.hop_path[is_transit]].sum())
 
-    nodes = [cluster.routers[site] for site in cluster.network.find_slice_sites(0)]
+    nodes = [cluster.routers[site] for site in cluster.network.find_slice_routers(0)]
     site = max(nodes, key=lambda node: len(cluster.list_neighbours(node))).index
     nodes.append(NodeId(Role.CONTROLLER, 0))
     shutil.copytree(cluster.directory.root / "nodes", cluster.root / "backup")

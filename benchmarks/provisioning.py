@@ -59,7 +59,7 @@ def measure_deployment(workload: str, seed: int, worker_count: int) -> Row:
 def count_connected_slices(network: Network) -> int:
     graph = nx.empty_graph(network.topology.router_count)
     graph.add_edges_from(np.c_[network.topology.arc_tail, network.topology.arc_head].tolist())
-    slices = map(network.find_slice_sites, range(network.slice_count))
+    slices = map(network.find_slice_routers, range(network.slice_count))
     return sum(nx.is_connected(graph.subgraph(sites)) for sites in slices)
 
 

@@ -67,10 +67,10 @@ def measure_variant(
     model = deployment.planning_model
     model = replace(model, is_regularized=model.is_regularized | (not is_pruned))
     deployment = replace(deployment, planning_model=model)
-    scenario = build_workload(workload, seed, cycle_count, deployment.network.site_slice)
+    scenario = build_workload(workload, seed, cycle_count, deployment.network.router_slice)
     cycles = list(plan_cycles(scenario, deployment, mode, settings))
     capacity_gbps = scenario.topology.compute_arc_capacity()
-    config, sites = deployment.build_controller_config(0), deployment.network.find_slice_sites(0)
+    config, sites = deployment.build_controller_config(0), deployment.network.find_slice_routers(0)
     planners = [Planner(config, mode, settings) for _ in range(2)]
 
     def solve_view(planner: Planner, estimate: DemandEstimate) -> FlowSolution:

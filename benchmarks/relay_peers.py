@@ -29,7 +29,7 @@ LEASE_S = 30.0
 
 def list_relays(network: Network) -> list[int]:
     sites = sort_relay_candidates(network)
-    return sites[np.unique(network.site_slice[sites], return_index=True)[1]].tolist()
+    return sites[np.unique(network.router_slice[sites], return_index=True)[1]].tolist()
 
 
 class RelayPeer:
@@ -38,7 +38,7 @@ class RelayPeer:
     def __init__(
         self, context: NodeContext, network: Network, relay_site: int, class_count: int
     ) -> None:
-        self._site, self._relay_site = context.node.index, relay_site
+        self._site, self._relay_router = context.node.index, relay_site
         self._network = network
         self._class_count = class_count
         self._generator = np.random.default_rng(self._site)
@@ -50,25 +50,27 @@ class RelayPeer:
         async with self.service.tasks:
             while True:
                 report = self._build_report(time.time())
-                self.service.send_message(self._relay_site, report)
+                self.service.send_message(self._relay_router, report)
                 await asyncio.sleep(REPORT_INTERVAL_S)
 
     def _receive_message(self, message: ShareMessage) -> None:
         if isinstance(message, SliceClaims):
             self.bid_count += bool(message.bid_root.size)
             class_count, _, site_count = message.rate_root.shape
-            member_count = len(self._network.find_slice_sites(self._network.site_slice[self._site]))
+            member_count = len(
+                self._network.find_slice_routers(self._network.router_slice[self._site])
+            )
             rate_root = self._generator.uniform(0, 2, (class_count, member_count, site_count))
             bid_root = np.roll(message.bid_root, self._site, axis=1)
             claims = SliceClaims(self._site, time.time(), np.float16(rate_root), bid_root, 0.0)
-            self.service.send_message(self._relay_site, claims)
+            self.service.send_message(self._relay_router, claims)
 
     def _build_report(self, now_s: float) -> MemberReport | RelayReport:
         network, site_count = self._network, self._network.topology.site_count
-        own_slice, relay_slice = network.site_slice[[self._site, self._relay_site]]
+        own_slice, relay_slice = network.router_slice[[self._site, self._relay_router]]
         if own_slice != relay_slice:
-            grants = self._draw_records(network.site_slice == own_slice, [relay_slice], now_s)
-            records = self._draw_records(network.site_slice == relay_slice, [own_slice], now_s)
+            grants = self._draw_records(network.router_slice == own_slice, [relay_slice], now_s)
+            records = self._draw_records(network.router_slice == relay_slice, [own_slice], now_s)
             return RelayReport(self._site, now_s, grants, records, is_urgent=True)
         is_owner = np.arange(network.topology.router_count) == self._site
         grants = self._draw_records(is_owner, range(network.slice_count), now_s)
@@ -77,7 +79,7 @@ class RelayPeer:
         return MemberReport(self._site, now_s, rate_gbps, grants, acknowledged_s, True)
 
     def _draw_records(self, is_owner: BoolArray, slices: Sequence[int], now_s: float) -> Records:
-        owners = OwnerSet.from_sites(self._network.topology, np.flatnonzero(is_owner))
+        owners = OwnerSet.from_routers(self._network.topology, np.flatnonzero(is_owner))
         share = self._generator.random((len(slices), len(owners.arcs))) / self._network.slice_count
         time_s = np.full((RECORD_TIME_COUNT, len(slices), len(owners.sites)), now_s)
         time_s[2] += LEASE_S

@@ -112,7 +112,7 @@ def build_context(options: NodeOptions, site: int) -> NodeContext:
 
 
 def list_peer_sites(network: Network, relay_site: int) -> set[int]:
-    members = network.find_slice_sites(network.site_slice[relay_site])
+    members = network.find_slice_routers(network.router_slice[relay_site])
     return {*members, *list_relays(network)} - {relay_site}
 
 
@@ -214,11 +214,11 @@ def main(argv: Sequence[str] | None = None) -> None:
     network, topology = deployment.network, deployment.network.topology
     site, peer_sites = int(np.bincount(topology.arc_tail).argmax()), set()
     if arguments.relay:
-        site = list_relays(network)[np.bincount(network.site_slice).argmax()]
+        site = list_relays(network)[np.bincount(network.router_slice).argmax()]
         peer_sites = list_peer_sites(network, site)
     neighbours = topology.arc_head[topology.find_outgoing_arcs(site)].tolist()
     nodes = [NodeId(Role.ROUTER, each) for each in (site, *peer_sites.union(neighbours))]
-    nodes.append(NodeId(Role.CONTROLLER, int(deployment.network.site_slice[site])))
+    nodes.append(NodeId(Role.CONTROLLER, int(deployment.network.router_slice[site])))
     raise_descriptor_limit()
     all_nodes = list_nodes(deployment.network)  # The router also calls its relays.
     with tempfile.TemporaryDirectory() as name, reserve_loopback_ports(all_nodes) as inventory:

@@ -49,7 +49,9 @@ def plan_cycles(
     configs = [deployment.build_controller_config(index) for index in range(network.slice_count)]
     planners = [Planner(config, mode, settings) for config in configs]
     estimators = [Estimator(config, scenario.traffic.interval_s) for config in configs]
-    feeds = [TelemetryFeed(scenario, network.site_slice, config.slice_index) for config in configs]
+    feeds = [
+        TelemetryFeed(scenario, network.router_slice, config.slice_index) for config in configs
+    ]
     for cycle in range(-WARM_UP_CYCLES, scenario.traffic.row_count):
         for estimator, feed in zip(estimators, feeds, strict=True):
             estimator.update(*feed.read(cycle, cycle))
@@ -58,7 +60,7 @@ def plan_cycles(
         estimates = [estimator.compute_estimate(cycle) for estimator in estimators]
         routings, planning_s = {}, []
         for config, planner, estimate in zip(configs, planners, estimates, strict=True):
-            sites = network.find_slice_sites(config.slice_index)
+            sites = network.find_slice_routers(config.slice_index)
             start_s = time.process_time()
             result = planner.compute_routings(estimate, capacity_gbps, config.share, sites)
             planning_s.append(time.process_time() - start_s)

@@ -133,7 +133,7 @@ def simulate_case(workload: str, seed: int, case: Case, design: Design, path: Pa
             envelopes = RELAY_BUGS[case.relay_bug](envelopes)
         send_intact(network, envelopes)
 
-    site_slice, send_intact = read_network(path).site_slice, ShareNetwork.send_messages
+    site_slice, send_intact = read_network(path).router_slice, ShareNetwork.send_messages
     scenario = build_workload(workload, seed, case.cycle_count, site_slice)
     scenario = case.change_scenario(scenario, site_slice)
     options = EvaluationOptions(breakdown_cycle_count=0, worker_count=1)

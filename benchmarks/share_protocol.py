@@ -34,7 +34,7 @@ class CountingEnvironment(Environment):
 
 
 def measure_messages(name: str, seed: int, deployment: Deployment) -> dict[str, str]:
-    scenario = build_workload(name, seed, CYCLE_COUNT, deployment.network.site_slice)
+    scenario = build_workload(name, seed, CYCLE_COUNT, deployment.network.router_slice)
     environment = CountingEnvironment(scenario.topology.router_count)
     settings = ClusterSettings(share_mode=ShareMode.DYNAMIC)
     cluster = SimulatedCluster(

@@ -50,7 +50,7 @@ def measure_failures(name: str, seed: int, deployment: Deployment, count: int) -
 
     run_job, receive_bid = ShareNetwork.run_bid_job, TransitShareSpeaker._receive_bid
     topology, settings = deployment.network.topology, ClusterSettings(share_mode=ShareMode.DYNAMIC)
-    scenario = build_workload(name, seed, 1, deployment.network.site_slice)
+    scenario = build_workload(name, seed, 1, deployment.network.router_slice)
     scenario = replace(scenario, topology=topology)
     cluster = SimulatedCluster(
         scenario, deployment, settings, [], lambda _: print, Environment(), has_share_agents=True

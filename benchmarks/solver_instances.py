@@ -31,13 +31,13 @@ class PlanningCycle:
         deployment = provision_scenario(scenario, worker_count)
         self.config = deployment.build_controller_config(0)
         self.capacity_gbps = scenario.topology.compute_arc_capacity()
-        feed = TelemetryFeed(scenario, deployment.network.site_slice, 0)
+        feed = TelemetryFeed(scenario, deployment.network.router_slice, 0)
         *past_reads, self._read = feed.read(-WARM_UP_CYCLES, 2)
         self._estimator = Estimator(self.config, scenario.traffic.interval_s)
         for read in past_reads:
             self._estimator.update(read)
         self.previous_estimate = self._estimator.compute_estimate(1)
-        self.sites = deployment.network.find_slice_sites(0)
+        self.sites = deployment.network.find_slice_routers(0)
 
     def build_planner(self, is_warm: bool) -> Planner:
         planner = Planner(self.config, Mode.BUDGETED)

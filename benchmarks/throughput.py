@@ -85,7 +85,9 @@ def list_windows(name: str, max_cycle_count: int | None = None) -> list[tuple[in
 def run_window(
     name: str, seed: int, window: tuple[int, int | None], design: Design, deployment_directory: Path
 ) -> Result:
-    scenario = build_workload(name, seed, site_slice=read_network(deployment_directory).site_slice)
+    scenario = build_workload(
+        name, seed, site_slice=read_network(deployment_directory).router_slice
+    )
     overlap_count = min(window[0], OVERLAP_CYCLES)
     scenario = select_cycles(scenario, window[0] - overlap_count, window[1])
     options = EvaluationOptions(breakdown_cycle_count=3, worker_count=design.worker_count)

@@ -108,9 +108,9 @@ class ClockFaults:
     def _choose_nodes(self) -> list[NodeId]:
         candidates = [node for node in self._cluster.machines if node not in self._faulty_nodes]
         self._generator.shuffle(candidates)
-        site_count, nodes = self._cluster.scenario.topology.router_count, []
+        router_count, nodes = self._cluster.scenario.topology.router_count, []
         for node in candidates[: self._generator.choice([1, 1, 2, 4])]:
-            if 2 * sum(n.role is Role.ROUTER for n in {node, *self._faulty_nodes}) < site_count:
+            if 2 * sum(n.role is Role.ROUTER for n in {node, *self._faulty_nodes}) < router_count:
                 self._faulty_nodes.add(node)
                 nodes.append(node)
         self._cluster.record_note(f"clock fault of {', '.join(map(str, nodes))}")

@@ -51,7 +51,7 @@ class ClockChecker:
         self._election_times_s: dict[object, float] = {}  # by set of connected right speakers
         latency_s = cluster.scenario.topology.arc_latency_ms.max() / 1000
         self._max_round_trip_s = 2 * (latency_s + HOP_PROCESSING_S)
-        self._deadlines_s: dict[int, float] = {}  # by site, for a right clock
+        self._deadlines_s: dict[int, float] = {}  # by router, for a right clock
 
     def record_change(self, node: NodeId, was_stopped: bool = False) -> None:
         """Call this before a change of the clocks of ``node``."""
@@ -82,44 +82,46 @@ class ClockChecker:
         link_layer, now_s = self._cluster.link_layer, self._cluster.scheduler.now_s
         neighbours = self._cluster.find_connected_neighbours(link_layer.failed_links)
         speakers = link_layer.speakers
-        faulty_sites = {node.index for node in self.faulty_nodes if node.role is Role.ROUTER}
+        faulty_routers = {node.index for node in self.faulty_nodes if node.role is Role.ROUTER}
         self._drift_rate = SLEW_RATE * any(
-            2 * len(each & faulty_sites) > len(each) for each in neighbours.values()
+            2 * len(each & faulty_routers) > len(each) for each in neighbours.values()
         )
         arrival_times_s, self._arrival_times_s = self._arrival_times_s, {}
         self._time_sources |= {each for each, at_s in arrival_times_s.items() if at_s < now_s}
         self._time_sources -= set(map(speakers.get, link_layer.paused_at_s))
         election_times_s, self._election_times_s = self._election_times_s, {}
-        for site in speakers:
-            sites = [site]
-            for each in sites:
-                sites.extend(neighbours.get(each, set()) - set(sites))
-            right_sites = set(sites) - faulty_sites - self._stopped_sites
-            voters = frozenset(map(speakers.get, right_sites))
+        for router in speakers:
+            routers = [router]
+            for each in routers:
+                routers.extend(neighbours.get(each, set()) - set(routers))
+            right_routers = set(routers) - faulty_routers - self._stopped_sites
+            voters = frozenset(map(speakers.get, right_routers))
             if voters not in self._election_times_s:
                 at_s = election_times_s.get(voters)
                 self._election_times_s[voters] = at_s or now_s + self._compute_vote_delay(voters)
             has_majority = now_s >= self._election_times_s[voters]
-            has_source = has_majority or not self._time_sources.isdisjoint(map(speakers.get, sites))
-            has_fault = len(right_sites) < len(sites)
-            has_fault |= math.inf in map(self._deadlines_s.get, sites)
-            if (has_fault and not has_source) or site in self._stopped_sites & faulty_sites:
-                self._deadlines_s[site] = math.inf
-                if len(sites) > 1:
+            has_source = has_majority or not self._time_sources.isdisjoint(
+                map(speakers.get, routers)
+            )
+            has_fault = len(right_routers) < len(routers)
+            has_fault |= math.inf in map(self._deadlines_s.get, routers)
+            if (has_fault and not has_source) or router in self._stopped_sites & faulty_routers:
+                self._deadlines_s[router] = math.inf
+                if len(routers) > 1:
                     radius_s = VOTE_RADIUS * self._cluster.settings.clock_error_s
                     self._election_error_s = radius_s + MIN_STEP_S
-            elif self._deadlines_s.setdefault(site, now_s) == math.inf:
-                self._deadlines_s[site] = now_s + CORRECTION_DEADLINE_S
-            elif has_source and now_s >= self._deadlines_s[site]:
-                speaker, synchronizer = speakers[site], speakers[site].synchronizer
+            elif self._deadlines_s.setdefault(router, now_s) == math.inf:
+                self._deadlines_s[router] = now_s + CORRECTION_DEADLINE_S
+            elif has_source and now_s >= self._deadlines_s[router]:
+                speaker, synchronizer = speakers[router], speakers[router].synchronizer
                 is_first_vote = synchronizer.clocks.is_provisional and now_s < CORRECTION_DEADLINE_S
                 is_unset = synchronizer.clocks.state is ClockState.UNSET
                 if synchronizer.is_starting or is_first_vote or is_unset:
-                    arrival_s = now_s + (len(sites) - 1) * self._max_round_trip_s
+                    arrival_s = now_s + (len(routers) - 1) * self._max_round_trip_s
                     self._arrival_times_s[speaker] = arrival_times_s.get(speaker, arrival_s)
                 else:
                     self._time_sources.add(speaker)
-                self._stopped_sites.discard(site)
+                self._stopped_sites.discard(router)
 
     def _compute_vote_delay(self, voters: Collection[RouterProcess]) -> float:
         router_count = self._cluster.scenario.topology.router_count
@@ -135,12 +137,16 @@ class ClockChecker:
         return 0.0 if has_median else VOTE_TIMEOUT_S
 
     def _check_router(self, router: RouterProcess) -> None:
-        cluster, site, now_s = self._cluster, router.node.index, self._cluster.scheduler.now_s
+        cluster, router_index, now_s = (
+            self._cluster,
+            router.node.index,
+            self._cluster.scheduler.now_s,
+        )
         tolerance_s = cluster.settings.clock_error_s + self.drift_s
         tolerance_s += self._measurement_error_s + self._election_error_s
-        if now_s < self._deadlines_s[site]:
+        if now_s < self._deadlines_s[router_index]:
             tolerance_s = math.inf
-        cluster.clock_tolerances_s[site] = tolerance_s
+        cluster.clock_tolerances_s[router_index] = tolerance_s
         error_s = router.read_clock() - now_s
         is_right = -tolerance_s - MIN_STEP_S <= error_s <= tolerance_s + TIMER_TOLERANCE_S
         if router.core.admits_traffic and not is_right:

@@ -23,13 +23,13 @@ class CommandRunner:
         cluster: SimulatedCluster,
         command: Command[None],
         report_error: Callable[[Exception | None], object],
-        unreachable_sites: Collection[int] = (),
+        unreachable_routers: Collection[int] = (),
     ) -> None:
         """Start ``command``. At its end, ``report_error`` gets None if it was confirmed."""
         self._cluster = cluster
         self._command = command
         self._report_error = report_error
-        self._unreachable_sites = unreachable_sites
+        self._unreachable_sites = unreachable_routers
         self._machine = Machine(NodeId(Role.REPLAYER, 0), cluster.supervisor_log, None)
         self._start_round(command.__next__)
 
@@ -46,27 +46,31 @@ class CommandRunner:
     def _send_calls(
         self, current: Round, states: dict[int, OperationalState], attempt: int
     ) -> None:
-        sites = current.find_pending_sites(states) if attempt else current.writes
-        if not sites or attempt == MAX_ATTEMPT_COUNT:
+        routers = current.find_pending_routers(states) if attempt else current.writes
+        if not routers or attempt == MAX_ATTEMPT_COUNT:
             self._start_round(partial(self._command.send, dict(states)))
             return
-        for site in sorted(set(sites).difference(self._unreachable_sites)):
-            self._send_message(site, partial(self._deliver_call, site, current, states))
+        for router in sorted(set(routers).difference(self._unreachable_sites)):
+            self._send_message(router, partial(self._deliver_call, router, current, states))
         retry = partial(self._send_calls, current, states, attempt + 1)
         self._cluster.scheduler.call_later(FIRST_RETRY_DELAY_S * 2**attempt, retry)
 
-    def _deliver_call(self, site: int, current: Round, states: dict[int, OperationalState]) -> None:
+    def _deliver_call(
+        self, router_index: int, current: Round, states: dict[int, OperationalState]
+    ) -> None:
         def process_call(now_s: float) -> None:
-            router.core.receive_intent(current.writes[site], now_s)
+            router.core.receive_intent(current.writes[router_index], now_s)
             state = router.core.get_operational_state()
-            send_reply = partial(self._send_message, site, lambda: states.update({site: state}))
+            send_reply = partial(
+                self._send_message, router_index, lambda: states.update({router_index: state})
+            )
             router.sequencer.call_when_applied(object(), send_reply)
 
-        if site in self._cluster.routers:
-            router = self._cluster.routers[site]
+        if router_index in self._cluster.routers:
+            router = self._cluster.routers[router_index]
             router.run_step(process_call)
 
-    def _send_message(self, site: int, deliver_message: Action) -> None:
-        machine = self._cluster.machines[NodeId(Role.ROUTER, site)]
+    def _send_message(self, router: int, deliver_message: Action) -> None:
+        machine = self._cluster.machines[NodeId(Role.ROUTER, router)]
         for delay_s in self._cluster.environment.draw_message_delays(self._machine, machine):
             self._cluster.scheduler.call_later(delay_s, deliver_message)

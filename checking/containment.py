@@ -22,8 +22,8 @@ class ContainmentChecker:
     def __init__(self, cluster: CheckedCluster) -> None:
         self._cluster = cluster
         self._checked_length = 0  # of the history
-        self._up_since_s: dict[tuple[int, int], float] = {}  # by site and connected neighbour
-        self._exempt_until_s: dict[int, float] = {}  # by site
+        self._up_since_s: dict[tuple[int, int], float] = {}  # by router and connected neighbour
+        self._exempt_until_s: dict[int, float] = {}  # by router
         self._protected_routers: set[RouterProcess] = set()
 
     def check_state(self) -> None:
@@ -36,31 +36,33 @@ class ContainmentChecker:
         )
         neighbours = cluster.find_connected_neighbours(down_links)
         self._up_since_s = {
-            (site, other): self._up_since_s.get((site, other), now_s)
-            for site, others in neighbours.items()
+            (router_index, other): self._up_since_s.get((router_index, other), now_s)
+            for router_index, others in neighbours.items()
             for other in others
         }
-        linked_sites = {site for site, _ in self._up_since_s}
-        stable_sites = {key[0] for key, at_s in self._up_since_s.items() if at_s + STABLE_S < now_s}
-        component = sorted(linked_sites)[:1]
-        for site in component:
-            component.extend(neighbours[site] - set(component))
-        returning_sites = {key[0] for key, at_s in self._up_since_s.items() if at_s == now_s}
+        linked_routers = {router_index for router_index, _ in self._up_since_s}
+        stable_routers = {
+            key[0] for key, at_s in self._up_since_s.items() if at_s + STABLE_S < now_s
+        }
+        component = sorted(linked_routers)[:1]
+        for router_index in component:
+            component.extend(neighbours[router_index] - set(component))
+        returning_routers = {key[0] for key, at_s in self._up_since_s.items() if at_s == now_s}
         # A resumed router reads its buffered generations without logging anything.
-        self._checked_length = 0 if returning_sites else len(cluster.history)
-        for site, router in cluster.routers.items():
-            peer_sites = returning_sites.intersection(cluster.slice_sites[router.slice_index])
+        self._checked_length = 0 if returning_routers else len(cluster.history)
+        for router_index, router in cluster.routers.items():
+            peer_routers = returning_routers.intersection(cluster.slice_routers[router.slice_index])
             is_unset = router.synchronizer.clocks.state is ClockState.UNSET
             is_unset &= not router.core.is_first_start
             if (
-                any(_holds_allowance(cluster.routers[each], router) for each in peer_sites)
-                or len(component) < len(linked_sites)
-                or cluster.clock_tolerances_s.get(site) == math.inf
+                any(_holds_allowance(cluster.routers[each], router) for each in peer_routers)
+                or len(component) < len(linked_routers)
+                or cluster.clock_tolerances_s.get(router_index) == math.inf
                 or (is_unset and router not in self._protected_routers)
             ):
-                self._exempt_until_s[site] = now_s + STABLE_S
-            is_exempt = now_s <= self._exempt_until_s.get(site, 0.0)
-            self._check_router(router, site in stable_sites and not is_exempt)
+                self._exempt_until_s[router_index] = now_s + STABLE_S
+            is_exempt = now_s <= self._exempt_until_s.get(router_index, 0.0)
+            self._check_router(router, router_index in stable_routers and not is_exempt)
 
     def _check_router(self, router: RouterProcess, is_stable: bool) -> None:
         if not is_stable:

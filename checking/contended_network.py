@@ -24,7 +24,7 @@ from geltrun.model.traffic import DemandEstimate, TrafficSeries
 from geltrun.te.planner import SliceRouting
 
 EDGE_SLICE, HUB_SLICE = 0, 1
-HUB_COUNT = 2  # sites 0 and 1; arc 0 leads from hub 0 to hub 1, and arc 1 back
+HUB_COUNT = 2  # routers 0 and 1; arc 0 leads from hub 0 to hub 1, and arc 1 back
 _SLICE_SHARES = (0.9, 0.1)
 _SATURATING_GBPS = 1000.0
 
@@ -45,13 +45,13 @@ def build_contended_network(
     traffic = TrafficSeries(source, target, rate_gbps, start_time_s=0.0, interval_s=300.0)
     telemetry = TelemetrySettings(TelemetryModel.OWN_HIGH)
 
-    site_slice = np.array([HUB_SLICE] * HUB_COUNT + [EDGE_SLICE] * edge_count, np.int32)
-    network = Network(topology, len(_SLICE_SHARES), site_slice, 4, site_count)
+    router_slice = np.array([HUB_SLICE] * HUB_COUNT + [EDGE_SLICE] * edge_count, np.int32)
+    network = Network(topology, len(_SLICE_SHARES), router_slice, 4, site_count)
     share = np.outer(_SLICE_SHARES, np.ones(arc_count))
-    safe_fraction = 0.999 * share / np.bincount(site_slice)[:, None]
+    safe_fraction = 0.999 * share / np.bincount(router_slice)[:, None]
     safe_routings = tuple(
         _build_routing(site, safe_fraction[index], topology.compute_arc_capacity())
-        for site, index in enumerate(site_slice)
+        for site, index in enumerate(router_slice)
     )
     paths = PathSet.from_lists([_list_paths(site, hub) for site, hub in pairs])
     model = PlanningModel(
@@ -74,16 +74,16 @@ class AdversarialPlanner:
         estimate: DemandEstimate,
         capacity_gbps: FloatArray,
         available_share: FloatArray,
-        sites: list[int],
+        routers: list[int],
         link_state: LinkState,
     ) -> SliceRouting:
         rotation = estimate.cycle + self._instance_nonce
         generator = random.Random(rotation)
-        weights = [generator.random() ** 3 for _ in sites]
+        weights = [generator.random() ** 3 for _ in routers]
         routings = {}
-        for index, site in enumerate(sites):
-            fraction = available_share / len(sites)
-            fraction[0] = available_share[0] * (index == rotation % len(sites))
+        for index, site in enumerate(routers):
+            fraction = available_share / len(routers)
+            fraction[0] = available_share[0] * (index == rotation % len(routers))
             fraction[1] = available_share[1] * weights[index] / sum(weights)
             routings[site] = _build_routing(site, fraction, capacity_gbps)
         return SliceRouting(routings, {})
@@ -133,7 +133,7 @@ def _build_site_paths(site: int) -> PathSet:
 
 
 def _build_routing(site: int, fraction: FloatArray, capacity_gbps: FloatArray) -> Routing:
-    """Return limits that use all of ``fraction[arc]``. A site's paths have no arc in common."""
+    """Return limits that use all of ``fraction[arc]``. A router's paths have no arc in common."""
     paths = _build_site_paths(site)
     endpoint = np.array([hub for hub in range(HUB_COUNT) if hub != site], np.int32)
     flow_gbps = 0.999 * paths.compute_path_minimum(fraction * capacity_gbps)

@@ -46,9 +46,9 @@ class SwingingReadings(RouterReadings):
         super().__init__(scenario)
         self._period = generator.choice([2, 8, 12])  # in readings
 
-    def read_site(self, site: int, index: int) -> FloatArray:
-        is_busy = (site < HUB_COUNT) == (index // self._period % 2 == 0)
-        return _BUSY_GBPS * is_busy * (np.arange(self._scenario.topology.site_count) != site)
+    def read_site(self, router: int, index: int) -> FloatArray:
+        is_busy = (router < HUB_COUNT) == (index // self._period % 2 == 0)
+        return _BUSY_GBPS * is_busy * (np.arange(self._scenario.topology.site_count) != router)
 
 
 class DynamicShareCluster(OperatedCluster):
@@ -73,10 +73,10 @@ class DynamicShareCluster(OperatedCluster):
         super()._check_state()
 
     def _check_share(self, slice_index: int) -> None:
-        for site, owner in self.routers.items():
-            arcs = self._topology.find_outgoing_arcs(site)
+        for router_index, owner in self.routers.items():
+            arcs = self._topology.find_outgoing_arcs(router_index)
             total, held = np.zeros(self._topology.arc_count), np.zeros(self.deployment.share.shape)
-            for router in map(self.routers.get, self._find_senders(site)):
+            for router in map(self.routers.get, self._find_senders(router_index)):
                 allowance, core = self.compute_usable_allowance(router), router.core
                 total += allowance
                 if allowance.any():
@@ -85,13 +85,13 @@ class DynamicShareCluster(OperatedCluster):
                         share = resize_with_zeros(compute_usable_share(core.config), len(total))
                     held[router.slice_index] = np.maximum(held[router.slice_index], share)
             for name, used in ("capacity", total[arcs]), ("division", held.sum(axis=0)[arcs]):
-                self._check_invariant(used.max() <= 1 + TOLERANCE, name, site, used)
+                self._check_invariant(used.max() <= 1 + TOLERANCE, name, router_index, used)
             policed = owner.core.shares.policer_share.sum(axis=0)
-            self._check_invariant(policed.max() <= 1 + TOLERANCE, "policer", site, policed)
+            self._check_invariant(policed.max() <= 1 + TOLERANCE, "policer", router_index, policed)
 
-    def _find_senders(self, site: int) -> list[int]:
-        """Return the routers with a path to ``site`` over links that both ends have up."""
-        senders = [site]
+    def _find_senders(self, router: int) -> list[int]:
+        """Return the routers with a path to ``router`` over links that both ends have up."""
+        senders = [router]
         for receiver in senders:
             synchronizer = self.routers[receiver].synchronizer
             senders.extend(
@@ -150,9 +150,9 @@ class DynamicShareSchedule(OperatorSchedule):
         pairs = product(range(self.cluster.scenario.topology.router_count), repeat=2)
         return self._block_share_channels({p for p in pairs if self._generator.random() < 0.3})
 
-    def _isolate_router(self, site: int) -> Action:
+    def _isolate_router(self, router: int) -> Action:
         senders = range(self.cluster.scenario.topology.router_count)
-        return self._block_share_channels({(sender, site) for sender in senders})
+        return self._block_share_channels({(sender, router) for sender in senders})
 
     def _plant_relay_bug(self) -> Action:
         def send_messages(envelopes: list[Envelope]) -> None:
@@ -168,19 +168,23 @@ class DynamicShareSchedule(OperatorSchedule):
         """A running router loses all links for a few seconds, and receives no share message."""
 
         def set_failures(is_failed: bool) -> None:
-            for link in select_own_links(topology, site, range(topology.link_count)):
+            for link in select_own_links(topology, router, range(topology.link_count)):
                 cluster.link_layer.set_link_failure(link, is_failed)
                 cluster.log_external_fault(FaultKind.LINK_DOWN, link, is_failed)
 
-        cluster, topology, site = self.cluster, self.cluster.scenario.topology, self._choose_site()
+        cluster, topology, router = (
+            self.cluster,
+            self.cluster.scenario.topology,
+            self._choose_site(),
+        )
         set_failures(True)
         cluster.scheduler.call_later(self._generator.uniform(1, 12), partial(set_failures, False))
-        return self._isolate_router(site)
+        return self._isolate_router(router)
 
-    def _restart_at_once(self, site: int) -> None:
-        if site in self.cluster.routers:
-            self.cluster.stop_router(site)
-            self.cluster.start_router(site)
+    def _restart_at_once(self, router: int) -> None:
+        if router in self.cluster.routers:
+            self.cluster.stop_router(router)
+            self.cluster.start_router(router)
 
     def _restart_owner(self) -> Action:
         """Another router keeps the grants of the owner's previous process."""
@@ -189,15 +193,17 @@ class DynamicShareSchedule(OperatorSchedule):
 
     def _replay_after_restart(self) -> Action:
         """A restarted router receives only copies of messages from some time before."""
-        site = self._choose_site()
+        router = self._choose_site()
         end_s = self.cluster.scheduler.now_s - self._generator.uniform(0, 0.7 * SETTINGS.cycle_s)
-        self._restart_at_once(site)
+        self._restart_at_once(router)
         for time_s, receiver, message in self.environment.share_messages[:]:
-            if receiver == site and end_s - 5 < time_s < end_s and site in self.cluster.routers:
+            if receiver == router and end_s - 5 < time_s < end_s and router in self.cluster.routers:
                 # It takes share messages only once its neighbours have confirmed its clock.
-                deliver_message = partial(self.cluster.routers[site].receive_share_message, message)
+                deliver_message = partial(
+                    self.cluster.routers[router].receive_share_message, message
+                )
                 self.cluster.scheduler.call_later(0.2, deliver_message)
-        return self._isolate_router(site)
+        return self._isolate_router(router)
 
     def _start_commands(self) -> None:
         if self._has_commands:

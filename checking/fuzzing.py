@@ -174,7 +174,7 @@ class FaultSchedule:
 
     def _list_router_machines(self, index: int) -> list[Machine]:
         return [
-            self.cluster.machines[NodeId(Role.ROUTER, s)] for s in self.cluster.slice_sites[index]
+            self.cluster.machines[NodeId(Role.ROUTER, s)] for s in self.cluster.slice_routers[index]
         ]
 
     def _list_controllers(self) -> list[ControllerProcess]:
@@ -232,7 +232,7 @@ class FaultSchedule:
             is_witnessed = speakers.items() <= link_layer.speakers.items() and not (
                 link_layer.failed_links or link_layer.paused_at_s
             )
-            if is_witnessed and (router := cluster.routers.get(site)):
+            if is_witnessed and (router := cluster.routers.get(router_index)):
                 self.environment.backups[machine] = image
                 self.environment.restored_machines.add(machine)
                 cluster.erase_memory(machine.node)
@@ -247,8 +247,14 @@ class FaultSchedule:
 
         cluster, link_layer = self.cluster, self.cluster.link_layer
         machine = self._generator.choice(self._list_router_machines(self._choose_slice()))
-        site, image, marked_record = machine.node.index, machine.record, machine.marked_record
-        speakers = {other: each for other, each in link_layer.speakers.items() if other != site}
+        router_index, image, marked_record = (
+            machine.node.index,
+            machine.record,
+            machine.marked_record,
+        )
+        speakers = {
+            other: each for other, each in link_layer.speakers.items() if other != router_index
+        }
         return (
             restore_router if len(speakers) == cluster.scenario.topology.router_count - 1 else None
         )

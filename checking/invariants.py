@@ -80,18 +80,18 @@ class CheckedCluster(SimulatedCluster):
         self._notes: list[tuple[float, str]] = []
         self.event_count = 0
         self.revoked_sites: set[int] = set()  # since their last plan
-        self.clock_tolerances_s: dict[int, float] = {}  # by site; see ``clock_invariant``
+        self.clock_tolerances_s: dict[int, float] = {}  # by router; see ``clock_invariant``
         self.first_checks: list[Action] = []  # called after every event, before the others
         self.extra_checks: list[Action] = []  # also called after every event
         self._facts: dict[int, _RouterFacts] = defaultdict(_RouterFacts)
-        self._sent_digests: set[tuple[int, str]] = set()  # (site, digest)
+        self._sent_digests: set[tuple[int, str]] = set()  # (router, digest)
         self._plan_facts: dict[tuple[int, int, int], _RouterFacts] = {}  # of the accepting disk
         self._checked_states: dict[int, tuple[object, ...]] = {}
-        self._plan_count: Counter[tuple[int, int]] = Counter()  # by (site, cycle)
-        self._accepted_plans: dict[int, list[events.PlanAccepted]] = defaultdict(list)  # by site
-        self._acknowledged_indexes: dict[int, int] = {}  # by site, into its accepted plans
+        self._plan_count: Counter[tuple[int, int]] = Counter()  # by (router, cycle)
+        self._accepted_plans: dict[int, list[events.PlanAccepted]] = defaultdict(list)  # by router
+        self._acknowledged_indexes: dict[int, int] = {}  # by router, into its accepted plans
         self._paused_until_s: dict[Process, float] = {}
-        # By site, each plan on disk at its writer's crash, after how many accepted plans.
+        # By router, each plan on disk at its writer's crash, after how many accepted plans.
         self._stored_plans: dict[int, list[tuple[Plan, int]]] = defaultdict(list)
         self._checked_steps: dict[RouterProcess, tuple[int, float]] = {}
         self.failed_at_s: dict[int, float] = {}  # by link
@@ -118,16 +118,18 @@ class CheckedCluster(SimulatedCluster):
             cycle = first_cycle + cycle_count
             self.run_until(self.settings.get_cycle_start(cycle + 1))
             safe_at_s = self.settings.get_cycle_start(cycle + LEASE_CYCLES)
-            stale_sites = [
-                site
-                for sites in self.slice_sites.values()
-                for site in sites
-                if site not in self.routers
-                or self.routers[site].status.bridge_at_s < safe_at_s - self.settings.cycle_s / 2
+            stale_routers = [
+                router
+                for routers in self.slice_routers.values()
+                for router in routers
+                if router not in self.routers
+                or self.routers[router].status.bridge_at_s < safe_at_s - self.settings.cycle_s / 2
             ]
-            if not stale_sites:
+            if not stale_routers:
                 return cycle_count
-        detail = f"routers {stale_sites} have no full lease {max_cycle_count} cycles after healing"
+        detail = (
+            f"routers {stale_routers} have no full lease {max_cycle_count} cycles after healing"
+        )
         raise InvariantError("liveness", self.scheduler.now_s, detail)
 
     def set_process_paused(
@@ -146,15 +148,18 @@ class CheckedCluster(SimulatedCluster):
     def crash_process(self, process: Process, delay_s: float | None = None) -> None:
         """A router can crash after a plan has reached its disk, and before it logs that plan."""
         if isinstance(process, RouterProcess) and process.machine.record:
-            site, plan = process.node.index, decode_value(process.machine.record, RouterRecord).plan
+            router, plan = (
+                process.node.index,
+                decode_value(process.machine.record, RouterRecord).plan,
+            )
             if plan and plan.boot_nonce == process.status.boot_nonce:
-                self._stored_plans[site].append((plan, len(self._accepted_plans[site])))
+                self._stored_plans[router].append((plan, len(self._accepted_plans[router])))
         super().crash_process(process, delay_s)
 
-    def stop_router(self, site: int) -> None:
-        if site in self.link_layer.paused_at_s:
-            self.log_external_fault(FaultKind.ROUTER_PAUSE, site, is_active=False)
-        super().stop_router(site)
+    def stop_router(self, router: int) -> None:
+        if router in self.link_layer.paused_at_s:
+            self.log_external_fault(FaultKind.ROUTER_PAUSE, router, is_active=False)
+        super().stop_router(router)
 
     def get_allowance(self, router: RouterProcess) -> Allowance:
         """Return what the router's data plane admits, whether or not its timers have run."""
@@ -180,10 +185,12 @@ class CheckedCluster(SimulatedCluster):
         Traffic needs links that both ends have up. A router also does not count on the arcs beyond
         a partition that has just healed, until it learns of that or sends traffic to them.
         """
-        topology, site, policies = self._topology, router.node.index, router.core.policies
-        is_usable = find_reachable_arcs(topology, site, self._find_down_links())
+        topology, router_index, policies = self._topology, router.node.index, router.core.policies
+        is_usable = find_reachable_arcs(topology, router_index, self._find_down_links())
         known_down_links = router.synchronizer.database.link_state.down_links
-        if (is_usable & ~(is_known := find_reachable_arcs(topology, site, known_down_links))).any():
+        if (
+            is_usable & ~(is_known := find_reachable_arcs(topology, router_index, known_down_links))
+        ).any():
             is_used = (
                 policies.paths.compute_arc_load(compute_flow(policies), topology.arc_count) > 0
             )
@@ -191,19 +198,19 @@ class CheckedCluster(SimulatedCluster):
         return self.get_allowance(router).to_dense(topology.arc_count) * is_usable
 
     def find_connected_neighbours(self, down_links: set[int]) -> dict[int, set[int]]:
-        """Return them by site, among the routers that run, and neither are paused nor lag."""
+        """Return them by index, for the routers that run, and neither are paused nor lag."""
         speakers = self.link_layer.speakers
-        sites = (
+        routers = (
             speakers.keys() - self.link_layer.paused_at_s.keys() - self.link_layer.withdrawn_sites
         )
-        sites -= {site for site, each in self.routers.items() if _has_lagging_device(each)}
+        routers -= {router for router, each in self.routers.items() if _has_lagging_device(each)}
         return {
-            site: {
+            router: {
                 neighbour
-                for neighbour, links in speakers[site].synchronizer.bundles.items()
-                if neighbour in sites and links - down_links
+                for neighbour, links in speakers[router].synchronizer.bundles.items()
+                if neighbour in routers and links - down_links
             }
-            for site in sites
+            for router in routers
         }
 
     def record_note(self, text: str) -> None:
@@ -224,8 +231,10 @@ class CheckedCluster(SimulatedCluster):
         """Return the links that either end has down, or that lead to a stopped router."""
         speakers, links = self.link_layer.speakers, set()
         for synchronizer in (each.synchronizer for each in speakers.values()):
-            stopped_sites = synchronizer.bundles.keys() - speakers.keys()
-            links.update(synchronizer.blocked_links, *map(synchronizer.bundles.get, stopped_sites))
+            stopped_routers = synchronizer.bundles.keys() - speakers.keys()
+            links.update(
+                synchronizer.blocked_links, *map(synchronizer.bundles.get, stopped_routers)
+            )
         return frozenset(links).intersection(range(self._topology.link_count))
 
     def _check_invariant(self, condition: bool, invariant: str, *details: object) -> None:
@@ -301,14 +310,14 @@ class CheckedCluster(SimulatedCluster):
         for check_state in self.first_checks:
             check_state()
         down_links = self._find_down_links()
-        for site, router in self.routers.items():
+        for router_index, router in self.routers.items():
             step_count, due_at_s = self._checked_steps.get(router, (-1, 0.0))
             if step_count != router.step_count or self.scheduler.now_s >= due_at_s:
                 self._checked_steps[router] = router.step_count, self._check_lease(router)
             core, link_state = router.core, router.synchronizer.database.link_state
             state = core.policies, core.allowance, core.shares, link_state, down_links
-            if self._checked_states.get(site) != state:
-                self._checked_states[site] = state
+            if self._checked_states.get(router_index) != state:
+                self._checked_states[router_index] = state
                 self._check_share(router.slice_index)
                 self._check_limits(router)
                 self._check_recovery(router)
@@ -322,15 +331,15 @@ class CheckedCluster(SimulatedCluster):
         return max(self.settings.clock_error_s, excused_s)
 
     def _check_recovery(self, router: RouterProcess) -> None:
-        site = router.node.index
-        if site in self._acknowledged_indexes and router.core.allowance.fraction.any():
-            status, index = router.status, self._acknowledged_indexes[site]
-            plans = self._accepted_plans[site][index:]
+        router_index = router.node.index
+        if router_index in self._acknowledged_indexes and router.core.allowance.fraction.any():
+            status, index = router.status, self._acknowledged_indexes[router_index]
+            plans = self._accepted_plans[router_index][index:]
             ends_at_s = plans[0].safe_at_s - self._compute_clock_tolerance(router)
             has_ended = self.scheduler.now_s >= ends_at_s - TOLERANCE
             is_current = status.version >= min(plan.version for plan in plans) or any(
                 status.version == plan.version and status.election_id >= plan.election_id
-                for plan, accepted_count in self._stored_plans[site]
+                for plan, accepted_count in self._stored_plans[router_index]
                 if accepted_count > index
             )
             self._check_invariant(has_ended or is_current, "recovery", status, plans[0])
@@ -356,8 +365,8 @@ class CheckedCluster(SimulatedCluster):
         return status.safe_at_s
 
     def _check_share(self, slice_index: int) -> None:
-        sites = self.routers.keys() & self.slice_sites[slice_index]
-        routers = [self.routers[site] for site in sites]
+        router_indexes = self.routers.keys() & self.slice_routers[slice_index]
+        routers = [self.routers[router_index] for router_index in router_indexes]
         total = np.sum([self.compute_usable_allowance(router) for router in routers], axis=0)
         share = self.deployment.share[slice_index]
         arc = int((total - share).argmax())
@@ -425,10 +434,10 @@ def compute_flow(policies: PolicyTable) -> FloatArray:
 
 
 @lru_cache(maxsize=4096)
-def find_reachable_arcs(topology: Topology, site: int, down_links: frozenset[int]) -> BoolArray:
-    """Return for each arc whether a path without ``down_links`` leads from ``site`` to its tail."""
+def find_reachable_arcs(topology: Topology, router: int, down_links: frozenset[int]) -> BoolArray:
+    """Return by arc whether a path without ``down_links`` leads from ``router`` to its tail."""
     links = [link for link in down_links if link < topology.link_count]  # a migration can add some
-    is_live, sites = topology.compute_arc_capacity(links) > 0, [site]
-    for each in sites:
-        sites.extend(set(topology.arc_head[is_live & (topology.arc_tail == each)]) - set(sites))
-    return np.isin(topology.arc_tail, sites)
+    is_live, routers = topology.compute_arc_capacity(links) > 0, [router]
+    for each in routers:
+        routers.extend(set(topology.arc_head[is_live & (topology.arc_tail == each)]) - set(routers))
+    return np.isin(topology.arc_tail, routers)

@@ -44,8 +44,8 @@ class KernelCounters(ExitStack):
                     for arc in topology.find_outgoing_arcs(router).tolist()
                 }
             self._routers.append((netlink, arcs))
-        for site in range(topology.site_count):
-            with enter_namespace(layout.get_host_namespace(site)):
+        for router_index in range(topology.site_count):
+            with enter_namespace(layout.get_host_namespace(router_index)):
                 file = self.enter_context(Path("/proc/thread-self/net/dev").open("rb", buffering=0))  # noqa: SIM115
             self._host_files.append(file)
 

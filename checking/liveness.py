@@ -39,10 +39,10 @@ class LivenessChecker:
         self._has_duplicate = False  # two controllers have run under one name
         self._states: dict[str, object] = {}
         self._router_deadline_s = self._controller_deadline_s = -math.inf
-        self._neighbours: dict[int, set[int]] = {}  # the connected ones, by site
+        self._neighbours: dict[int, set[int]] = {}  # the connected ones, by router
         self._admitting_sites: set[int] = set()
-        self._instance_nonces: dict[int, list[int]] = defaultdict(list)  # by site, in turn
-        self._resumable_records: dict[int, bytes | None] = {}  # by site
+        self._instance_nonces: dict[int, list[int]] = defaultdict(list)  # by router, in turn
+        self._resumable_records: dict[int, bytes | None] = {}  # by router
         self._checked_progress: tuple[float, ...] = ()
         self._checked_cases: set[tuple[str, int, float]] = set()
 
@@ -52,10 +52,10 @@ class LivenessChecker:
 
     def check_state(self) -> None:
         cluster, now_s = self._cluster, self._cluster.scheduler.now_s
-        for index, sites in cluster.slice_sites.items():
+        for index, router_indexes in cluster.slice_routers.items():
             if any(self._is_active(each) for each in cluster.controllers[index]):
-                for site in sites:
-                    self._resumable_records.pop(site, None)
+                for router_index in router_indexes:
+                    self._resumable_records.pop(router_index, None)
         if now_s < self._environment.disturbed_until_s + cluster.settings.cycle_s:
             self._states.clear()
             self._resumable_records.clear()
@@ -69,8 +69,12 @@ class LivenessChecker:
         )
         if now_s >= self._router_deadline_s and progress != self._checked_progress:
             self._checked_progress = progress
-            for index, sites in cluster.slice_sites.items():
-                routers = [cluster.routers[site] for site in sites if site in self._neighbours]
+            for index, router_indexes in cluster.slice_routers.items():
+                routers = [
+                    cluster.routers[router_index]
+                    for router_index in router_indexes
+                    if router_index in self._neighbours
+                ]
                 for router in routers:
                     self._check_admission(router)
                     self._check_floor(router)
@@ -96,14 +100,14 @@ class LivenessChecker:
             *(each.synchronizer.damper.suppressed_links for each in speakers)
         )
         intent = [each.synchronizer.database.intent for each in cluster.routers.values()]
-        sites_without_time = {
+        routers_without_time = {
             s for s, each in cluster.clock_tolerances_s.items() if each == math.inf
         }
         detected_at_s = max([cluster.scheduler.now_s, *link_layer.detected_at_s.values()])
         detection_delay_s = max(detected_at_s - cluster.scheduler.now_s, PAUSE_DETECTION_DELAY_S)
         router_states = {
             "routers": ((speakers, down_links, set(environment.full_disks)), PLAN_DEADLINE_S),
-            "clocks": (sites_without_time, PLAN_DEADLINE_S),
+            "clocks": (routers_without_time, PLAN_DEADLINE_S),
             "intent": (intent, PLAN_DEADLINE_S),
             "pauses": (set(link_layer.paused_at_s), PLAN_DEADLINE_S + detection_delay_s),
         }
@@ -124,29 +128,31 @@ class LivenessChecker:
         self._controller_deadline_s = max(self._controller_deadline_s, deadline_s)
 
     def _check_admission(self, router: RouterProcess) -> None:
-        site, is_admitting = router.node.index, self._cluster.is_admitting(router)
-        if site in self._cluster.revoked_sites:
-            self._resumable_records.pop(site, None)
-        if site in self._admitting_sites:
+        router_index, is_admitting = router.node.index, self._cluster.is_admitting(router)
+        if router_index in self._cluster.revoked_sites:
+            self._resumable_records.pop(router_index, None)
+        if router_index in self._admitting_sites:
             self._check_router(is_admitting, "continuity", router)
-        if self._resumable_records.get(site, b"") is router.machine.record and len(
-            self._neighbours[site]
+        if self._resumable_records.get(router_index, b"") is router.machine.record and len(
+            self._neighbours[router_index]
         ) >= max(len(router.synchronizer.bundles) - 1, 1):
             self._check_router(is_admitting, "resumption", router)
-        if is_admitting and self._neighbours[site]:
-            self._admitting_sites.add(site)
+        if is_admitting and self._neighbours[router_index]:
+            self._admitting_sites.add(router_index)
             if self._cluster.scheduler.now_s >= self._controller_deadline_s:
-                self._resumable_records[site] = router.machine.record
+                self._resumable_records[router_index] = router.machine.record
 
     def _check_floor(self, router: RouterProcess) -> None:
         """The arcs of a router that is down carry nothing, so they do not count."""
-        sites, topology = [router.node.index], self._cluster.scenario.topology
+        routers, topology = [router.node.index], self._cluster.scenario.topology
         if units := router.core.shares.granted_units:
-            for site in sites:
-                sites.extend(set(self._neighbours[site]) - set(sites))
-            if len(sites) == len(self._neighbours) > 1:
+            for router_index in routers:
+                routers.extend(set(self._neighbours[router_index]) - set(routers))
+            if len(routers) == len(self._neighbours) > 1:
                 share = decode_granted_share(units, topology.arc_count)
-                self._check_router(share[np.isin(topology.arc_tail, sites)].all(), "floor", router)
+                self._check_router(
+                    share[np.isin(topology.arc_tail, routers)].all(), "floor", router
+                )
 
     def _check_control(self, index: int, routers: list[RouterProcess]) -> None:
         """``routers`` are those of the slice that run."""
@@ -164,8 +170,8 @@ class LivenessChecker:
             len(routers)
         }
         # An instance takes its time from its routers.
-        linked_sites = [r.node.index for r in routers if self._neighbours[r.node.index]]
-        has_controller &= self._states["clocks"].isdisjoint(linked_sites)
+        linked_routers = [r.node.index for r in routers if self._neighbours[r.node.index]]
+        has_controller &= self._states["clocks"].isdisjoint(linked_routers)
         if not has_controller or any(r.node in self._environment.full_disks for r in routers):
             return
         for router in routers:
@@ -187,8 +193,10 @@ class LivenessChecker:
         channel = controller.machine, router.machine
         return self._states["channels"].isdisjoint([channel, channel[::-1]])
 
-    def _lacks_time_source(self, site: int) -> bool:
-        tolerances_s = map(self._cluster.clock_tolerances_s.get, [site, *self._neighbours[site]])
+    def _lacks_time_source(self, router: int) -> bool:
+        tolerances_s = map(
+            self._cluster.clock_tolerances_s.get, [router, *self._neighbours[router]]
+        )
         return math.inf in tolerances_s
 
     def _check_router(self, condition: bool, invariant: str, router: RouterProcess) -> None:

@@ -56,22 +56,22 @@ class SlowDetectionLinkLayer(LinkLayer):
         super().__init__(topology, scheduler)
         self._generator = generator
         self.slow_probability = np.full(topology.site_count, generator.choice([0.0, 0.3, 0.6]))
-        self._detected_at_s: dict[tuple[int, int], float] = {}  # by site and neighbour
+        self._detected_at_s: dict[tuple[int, int], float] = {}  # by router and neighbour
 
     @property
     def last_detected_at_s(self) -> float:
         return max(self._detected_at_s.values(), default=0.0)
 
-    def set_paused(self, site: int, is_paused: bool) -> None:
+    def set_paused(self, router: int, is_paused: bool) -> None:
         """A router detects the breaks that have happened during its pause when it resumes."""
         if not is_paused and not all(self.find_adjacent_arcs()):
-            self._detected_at_s[site, site] = self._scheduler.now_s
-        super().set_paused(site, is_paused)
+            self._detected_at_s[router, router] = self._scheduler.now_s
+        super().set_paused(router, is_paused)
 
-    def _update_adjacency(self, site: int, neighbour: int) -> None:
-        generator, was_up = self._generator, (site, neighbour) in self._adjacencies
-        super()._update_adjacency(site, neighbour)
-        now_s, directions = self._scheduler.now_s, [(site, neighbour), (neighbour, site)]
+    def _update_adjacency(self, router: int, neighbour: int) -> None:
+        generator, was_up = self._generator, (router, neighbour) in self._adjacencies
+        super()._update_adjacency(router, neighbour)
+        now_s, directions = self._scheduler.now_s, [(router, neighbour), (neighbour, router)]
         for ends in directions:
             if ends in self._adjacencies:
                 self._detected_at_s[ends] = min(self._detected_at_s.get(ends, 0.0), now_s)
@@ -82,15 +82,15 @@ class SlowDetectionLinkLayer(LinkLayer):
             elif was_up:
                 self._detected_at_s[ends] = now_s
 
-    def _report_down_links(self, site: int) -> None:
+    def _report_down_links(self, router: int) -> None:
         down_links = []
-        for other, links in self._links[site].items():
-            if other in self._unresponsive_sites:
+        for other, links in self._links[router].items():
+            if other in self._unresponsive_routers:
                 down_links += links
-            elif self._detected_at_s.get((site, other), 0.0) <= self._scheduler.now_s:
-                down_links += self._list_down_links(site, other)
-        if site in self.speakers:
-            self.speakers[site].set_down_links(down_links)
+            elif self._detected_at_s.get((router, other), 0.0) <= self._scheduler.now_s:
+                down_links += self._list_down_links(router, other)
+        if router in self.speakers:
+            self.speakers[router].set_down_links(down_links)
 
 
 class LoanCluster(SimulatedCluster):
@@ -120,7 +120,7 @@ class LoanCluster(SimulatedCluster):
         self.link_layer = SlowDetectionLinkLayer(self.topology, self.scheduler, generator)
         self.share_network.link_layer = self.link_layer
         self._outage_since_s = np.full(len(slices), math.inf)
-        self._inputs: dict[int, tuple[object, ...]] = {}  # by site
+        self._inputs: dict[int, tuple[object, ...]] = {}  # by router
         self._inputs_changed_at_s = np.zeros(self.topology.site_count)
         self._checked_state: list[object] = []
 
@@ -133,13 +133,13 @@ class LoanCluster(SimulatedCluster):
         """Raise ``InvariantError`` if an invariant other than ``grants`` is violated."""
         now_s = self.scheduler.now_s
         state: list[object] = [int(now_s), self.link_layer.adjacency_change_count]
-        for site, router in self.routers.items():
+        for router_index, router in self.routers.items():
             core, link_state = router.core, router.synchronizer.database.link_state
             mode_record = router.synchronizer.database.advertisements.get(SHARE_MODE_KEY)
             inputs = router, router.is_paused, core.admits_traffic, mode_record, link_state
-            if self._inputs.get(site) != inputs:
-                self._inputs[site], self._inputs_changed_at_s[site] = inputs, now_s
-            state += self._inputs[site], core.shares, core.config
+            if self._inputs.get(router_index) != inputs:
+                self._inputs[router_index], self._inputs_changed_at_s[router_index] = inputs, now_s
+            state += self._inputs[router_index], core.shares, core.config
         if state != self._checked_state:
             self._checked_state = state
             self._check_shares()
@@ -150,26 +150,30 @@ class LoanCluster(SimulatedCluster):
                 raise InvariantError("grants", self.scheduler.now_s, f"{router.node} lacks {count}")
 
     def _check_shares(self) -> None:
-        topology, site_slice = self.topology, self.deployment.network.site_slice
+        topology, router_slice = self.topology, self.deployment.network.router_slice
         is_up = np.array(self.link_layer.find_adjacent_arcs())
         for router in self.routers.values():
             is_up[topology.link_arcs[list(router.synchronizer.blocked_links)]] = False
         used, provisioned = np.zeros((2, topology.site_count, topology.arc_count))
-        for site, router in self.routers.items():
+        for router_index, router in self.routers.items():
             is_used = self._find_used_arcs(router, is_up)
-            used[site] = provisioned[site] = compute_usable_share(router.core.config) * is_used
+            used[router_index] = provisioned[router_index] = (
+                compute_usable_share(router.core.config) * is_used
+            )
             if units := router.core.shares.granted_units:
                 granted = decode_granted_share(units, topology.arc_count) * is_used
-                used[site] = np.maximum(granted, FLOOR_FRACTION * provisioned[site])
-        total = sum(used[sites].max(axis=0) for sites in self.slice_sites.values())
+                used[router_index] = np.maximum(granted, FLOOR_FRACTION * provisioned[router_index])
+        total = sum(used[routers].max(axis=0) for routers in self.slice_routers.values())
         self._check_limit("division", used, total[None], 1.0)
 
         is_paused = np.isin(range(topology.site_count), list(self.link_layer.paused_at_s))
         is_paused |= self._inputs_changed_at_s == self.scheduler.now_s
-        for site, owner in self.routers.items():
-            if owner.core.is_caught_up and not is_paused[site]:
+        for router_index, owner in self.routers.items():
+            if owner.core.is_caught_up and not is_paused[router_index]:
                 shares, limit = owner.core.shares, np.ones_like(used)
-                limit[:, topology.find_outgoing_arcs(site)] = shares.policer_share[site_slice]
+                limit[:, topology.find_outgoing_arcs(router_index)] = shares.policer_share[
+                    router_slice
+                ]
                 is_exempt = is_paused[:, None] | shares.has_unknown_grants
                 passed = np.where(is_exempt, np.minimum(used, provisioned), used)
                 self._check_limit("policer", used, passed, limit)
@@ -180,7 +184,7 @@ class LoanCluster(SimulatedCluster):
         is_settled &= (
             self.link_layer.last_detected_at_s + MAX_RELEASE_DELAY_S < self.scheduler.now_s
         )
-        is_due = has_expired[site_slice, None] | has_expired[site_slice[topology.arc_tail]]
+        is_due = has_expired[router_slice, None] | has_expired[router_slice[topology.arc_tail]]
         is_due[topology.arc_tail, np.arange(topology.arc_count)] = False
         expected = provisioned * is_due * is_settled[:, None]
         self._check_limit("provisioned", used, expected, used + 2 / SHARE_UNIT_COUNT)
@@ -199,11 +203,11 @@ class LoanCluster(SimulatedCluster):
     def _check_limit(
         self, invariant: str, used: FloatArray, value: FloatArray, limit: FloatArray | float
     ) -> None:
-        """The arrays are ``[site, arc]``."""
+        """The arrays are ``[router, arc]``."""
         if (excess := value - limit).max() > TOLERANCE:
-            site, arc = np.unravel_index(excess.argmax(), excess.shape)
+            router, arc = np.unravel_index(excess.argmax(), excess.shape)
             detail = (
-                f"by {excess.max():.4f} in row {site}, on arc {arc} of "
+                f"by {excess.max():.4f} in row {router}, on arc {arc} of "
                 f"router-{self.topology.arc_tail[arc]}; the routers use {used[:, arc].round(3)}"
             )
             raise InvariantError(invariant, self.scheduler.now_s, detail)

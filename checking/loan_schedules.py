@@ -45,27 +45,27 @@ MAX_RECOVERY_S = 30.0
 def draw_network(generator: random.Random) -> tuple[Scenario, MigratingDeployment]:
     site_count, shape = generator.randint(5, 12), generator.choice(["line", "ring", "sparse"])
     ends = {
-        (generator.randrange(site) if shape == "sparse" else site - 1, site)
-        for site in range(1, site_count)
+        (generator.randrange(router) if shape == "sparse" else router - 1, router)
+        for router in range(1, site_count)
     }
     if shape == "ring":
         ends.add((0, site_count - 1))
     elif shape == "sparse":
         ends |= {tuple(sorted(generator.sample(range(site_count), 2))) for _ in range(3)}
     topology = Topology(
-        tuple(f"site-{site}" for site in range(site_count)),
+        tuple(f"site-{router}" for router in range(site_count)),
         *np.full((2, site_count), np.nan),
         *np.array(sorted(ends), np.int32).T.copy(),
         link_capacity_gbps=np.full(len(ends), 100.0),
         link_latency_ms=np.array([generator.uniform(1, 30) for _ in ends]),
     )
-    site_slice = [*range(3), *generator.choices(range(3), k=site_count - 3)]
-    generator.choice([generator.shuffle, list.sort])(site_slice)
-    network = Network(topology, 3, np.array(site_slice, np.int32), 4, site_count)
+    router_slice = [*range(3), *generator.choices(range(3), k=site_count - 3)]
+    generator.choice([generator.shuffle, list.sort])(router_slice)
+    network = Network(topology, 3, np.array(router_slice, np.int32), 4, site_count)
     share = np.outer(SLICE_SHARES, np.ones(topology.arc_count))
     routings = tuple(
-        Routing(NO_POLICIES, Allowance.from_dense(share[index] / site_slice.count(index)))
-        for index in site_slice
+        Routing(NO_POLICIES, Allowance.from_dense(share[index] / router_slice.count(index)))
+        for index in router_slice
     )
     traffic = TrafficSeries(*np.array([[0], [1]], np.int32), np.zeros((64, 1)), 0.0, 300.0)
     is_usable = np.ones(topology.arc_count, bool)
@@ -172,42 +172,44 @@ class LoanSchedule:
         return duration_s
 
     def _draw_region(self) -> list[int]:
-        """Return up to half of the sites, which are connected."""
+        """Return up to half of the routers, which are connected."""
         generator, topology = self._generator, self.cluster.topology
-        sites = [generator.randrange(topology.site_count)]
+        routers = [generator.randrange(topology.site_count)]
         for _ in range(generator.randrange((topology.site_count + 1) // 2)):
-            heads = topology.arc_head[np.isin(topology.arc_tail, sites)]
-            sites.append(generator.choice(np.setdiff1d(heads, sites).tolist()))
-        return sites
+            heads = topology.arc_head[np.isin(topology.arc_tail, routers)]
+            routers.append(generator.choice(np.setdiff1d(heads, routers).tolist()))
+        return routers
 
     def _set_failures(self, links: list[int], is_active: bool) -> None:
         for link in links:
             self._failure_counts[link] += 1 if is_active else -1
             self.cluster.link_layer.set_link_failure(link, self._failure_counts[link] > 0)
 
-    def _block_receivers(self, sites: list[int], duration_s: float) -> None:
-        """In half of the calls, new grants cannot hide what ``sites`` hold after a fault."""
+    def _block_receivers(self, routers: list[int], duration_s: float) -> None:
+        """In half of the calls, new grants cannot hide what ``routers`` hold after a fault."""
 
         def set_blocked(is_active: bool) -> None:
-            self.environment.blocked_receivers.update(dict.fromkeys(sites, 1 if is_active else -1))
+            self.environment.blocked_receivers.update(
+                dict.fromkeys(routers, 1 if is_active else -1)
+            )
 
         if self._generator.random() < 0.5:
-            self._start_fault(f"no share message reaches {sites}", set_blocked, duration_s + 8)
+            self._start_fault(f"no share message reaches {routers}", set_blocked, duration_s + 8)
 
     def _cut_region_unnoticed(self) -> None:
         """Only the routers outside of the region detect the failures at once."""
-        link_layer, sites = self.cluster.link_layer, self._draw_region()
+        link_layer, routers = self.cluster.link_layer, self._draw_region()
         probability = link_layer.slow_probability
-        link_layer.slow_probability = np.isin(range(len(probability)), sites)
-        self._cut_region(sites, self._generator.uniform(2, 1.3 * MAX_HOLD_TIME_S))
+        link_layer.slow_probability = np.isin(range(len(probability)), routers)
+        self._cut_region(routers, self._generator.uniform(2, 1.3 * MAX_HOLD_TIME_S))
         link_layer.slow_probability = probability
 
-    def _cut_region(self, sites: list[int], duration_s: float = 0.0) -> None:
+    def _cut_region(self, routers: list[int], duration_s: float = 0.0) -> None:
         topology = self.cluster.topology
-        is_cut = np.isin(topology.link_source, sites) != np.isin(topology.link_target, sites)
+        is_cut = np.isin(topology.link_source, routers) != np.isin(topology.link_target, routers)
         set_failures = partial(self._set_failures, np.flatnonzero(is_cut).tolist())
-        duration_s = self._start_fault(f"{sites} are cut off", set_failures, duration_s)
-        self._block_receivers(sites, duration_s)
+        duration_s = self._start_fault(f"{routers} are cut off", set_failures, duration_s)
+        self._block_receivers(routers, duration_s)
 
     def _flap_link(self) -> None:
         generator, start_s = self._generator, 0.0
@@ -222,32 +224,34 @@ class LoanSchedule:
     def _fail_links_in_turn(self) -> None:
         """One router is never isolated, but a distant one can hear of the changes out of order."""
         generator, topology, start_s = self._generator, self.cluster.topology, 3.0
-        site = generator.randrange(topology.site_count)
-        for link in select_own_links(topology, site, range(topology.link_count)) * 2:
+        router = generator.randrange(topology.site_count)
+        for link in select_own_links(topology, router, range(topology.link_count)) * 2:
             fault = f"link {link} is down", partial(self._set_failures, [link]), 0.5
             self.cluster.scheduler.call_later(start_s, partial(self._start_fault, *fault))
             start_s += generator.uniform(0.5, 0.7)
-        self._block_receivers([site], start_s)
+        self._block_receivers([router], start_s)
         self._end_s = max(self._end_s, self.cluster.scheduler.now_s + start_s)
 
     def _pause_region(self) -> None:
         """The routers of one machine are suspended together."""
 
         def set_paused(is_active: bool) -> None:
-            for site in sorted(self.cluster.routers.keys() & sites):
-                self.cluster.link_layer.set_paused(site, is_active)
+            for router in sorted(self.cluster.routers.keys() & routers):
+                self.cluster.link_layer.set_paused(router, is_active)
 
-        sites = self._draw_region()[: self._generator.choice([1, 3])]
-        self._block_receivers(sites, self._start_fault(f"{sites} are paused", set_paused))
+        routers = self._draw_region()[: self._generator.choice([1, 3])]
+        self._block_receivers(routers, self._start_fault(f"{routers} are paused", set_paused))
 
     def _reboot_routers(self) -> None:
         """One router or most of them stop together, and each returns in its own time."""
         cluster, generator = self.cluster, self._generator
-        site_count, scale_s = cluster.topology.site_count, generator.choice(DURATION_SCALES_S)
-        for site in generator.sample(range(site_count), generator.choice([1, 2, site_count - 1])):
+        router_count, scale_s = cluster.topology.site_count, generator.choice(DURATION_SCALES_S)
+        for router_index in generator.sample(
+            range(router_count), generator.choice([1, 2, router_count - 1])
+        ):
             duration_s = generator.uniform(0, scale_s)
-            if router := cluster.routers.get(site):
-                self._start_fault(f"router-{site} is down", lambda _: None, duration_s)
+            if router := cluster.routers.get(router_index):
+                self._start_fault(f"router-{router_index} is down", lambda _: None, duration_s)
                 cluster.crash_process(router, duration_s)
 
     def _start_outage(self) -> None:
@@ -261,7 +265,7 @@ class LoanSchedule:
 
     def _plant_relay_bug(self) -> None:
         def send_messages(envelopes: list[Envelope]) -> None:
-            is_faulty = envelopes and envelopes[0][1].sender in sites
+            is_faulty = envelopes and envelopes[0][1].sender in routers
             ShareNetwork.send_messages(network, bug(envelopes) if is_faulty else envelopes)
 
         def set_planted(is_active: bool) -> None:
@@ -269,9 +273,9 @@ class LoanSchedule:
             network.send_messages = send_messages if is_active else send_intact
 
         network = self.cluster.share_network
-        sites = self.cluster.slice_sites[self._generator.randrange(3)]
+        routers = self.cluster.slice_routers[self._generator.randrange(3)]
         ((name, bug),) = self._generator.choices(list(RELAY_BUGS.items()))
-        self._start_fault(f"the relay of {sites} {name}", set_planted)
+        self._start_fault(f"the relay of {routers} {name}", set_planted)
 
     def _start_command(self, build_command: Callable[[Version], Command[None]]) -> None:
         def record_outcome(error: Exception | None) -> None:
@@ -284,8 +288,8 @@ class LoanSchedule:
     def _change_mode(self) -> None:
         def set_static(is_active: bool) -> None:
             mode = ShareMode.STATIC if is_active else ShareMode.DYNAMIC
-            sites = range(self.cluster.topology.site_count)
-            self._start_command(partial(change_share_mode, sites, mode))
+            routers = range(self.cluster.topology.site_count)
+            self._start_command(partial(change_share_mode, routers, mode))
 
         self._start_fault("shares are static", set_static)
 

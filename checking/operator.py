@@ -88,11 +88,11 @@ class OperatedCluster(CheckedCluster):
         super().start_nodes()
         self._follow_routers()
 
-    def load_router_config(self, site: int, selection: LoadedDeployments) -> RouterConfig:
+    def load_router_config(self, router: int, selection: LoadedDeployments) -> RouterConfig:
         other = self.deployment.deployments.get(selection.other_id)
         return replace(
-            self.deployment.deployments[selection.active_id].build_router_config(site),
-            other=other.build_router_config(site) if other else None,
+            self.deployment.deployments[selection.active_id].build_router_config(router),
+            other=other.build_router_config(router) if other else None,
             is_prepared=selection.is_prepared,
         )
 
@@ -103,7 +103,7 @@ class OperatedCluster(CheckedCluster):
         self,
         command: Command[None],
         values: dict[IntentKey, object],
-        unreachable_sites: Collection[int] = (),
+        unreachable_routers: Collection[int] = (),
     ) -> list[Exception | None]:
         """``values`` is what the command promises. Return a list that receives its outcome."""
 
@@ -118,7 +118,7 @@ class OperatedCluster(CheckedCluster):
         for key, operation in operations.items():
             self._operations.setdefault(key, []).append(operation)
         self.running_command_count += 1
-        CommandRunner(self, command, record_outcome, unreachable_sites)
+        CommandRunner(self, command, record_outcome, unreachable_routers)
         return outcomes
 
     def finish_commands(self) -> None:
@@ -182,12 +182,12 @@ class OperatedCluster(CheckedCluster):
         if is_last_copy:
             process.machine.record = content
 
-    def _has_last_copy(self, site: int) -> bool:
-        records = self._read_disk(site)
-        other_sites = set(range(self._topology.router_count)) - {site}
-        others = select_latest(record for each in other_sites for record in self._read_disk(each))
+    def _has_last_copy(self, router: int) -> bool:
+        records = self._read_disk(router)
+        other_routers = set(range(self._topology.router_count)) - {router}
+        others = select_latest(record for each in other_routers for record in self._read_disk(each))
         for record in records:
-            self._copy_holders[record].add(site)
+            self._copy_holders[record].add(router)
         return any(
             self._count_holders(record) >= PROMISED_COPY_COUNT
             for record in self._copy_holders
@@ -197,15 +197,18 @@ class OperatedCluster(CheckedCluster):
     def _count_holders(self, record: IntentRecord) -> int:
         """Return how many routers crashed with ``record``, or a later one of its key, on disk."""
         later = (each for each in self._copy_holders if each.key == record.key and each >= record)
-        return len({site for each in later for site in self._copy_holders[each]})
+        return len({router for each in later for router in self._copy_holders[each]})
 
-    def _read_disk(self, site: int) -> tuple[IntentRecord, ...]:
-        content = self.machines[NodeId(Role.ROUTER, site)].record
+    def _read_disk(self, router: int) -> tuple[IntentRecord, ...]:
+        content = self.machines[NodeId(Role.ROUTER, router)].record
         return decode_value(content, RouterRecord).intent if content else ()
 
     def _collect_values(self, key: IntentKey) -> set[object]:
         """Return what the nodes have in force."""
-        states = {site: each.core.get_operational_state() for site, each in self.routers.items()}
+        states = {
+            router_index: each.core.get_operational_state()
+            for router_index, each in self.routers.items()
+        }
         match key.kind:
             case IntentKind.LINK_DRAIN:
                 return {key.target in state.avoided_links for state in states.values()}
@@ -218,7 +221,10 @@ class OperatedCluster(CheckedCluster):
             case IntentKind.FREEZE:
                 return {process.core.is_frozen for process in self.controllers[key.target]}
             case IntentKind.DEPLOYMENT:
-                return {states[site].selection.active_id for site in self.slice_sites[key.target]}
+                return {
+                    states[router_index].selection.active_id
+                    for router_index in self.slice_routers[key.target]
+                }
         return {state.share_mode for state in states.values()}
 
     def _follow_routers(self) -> None:
@@ -234,9 +240,9 @@ class OperatedCluster(CheckedCluster):
         """Return the routers whose traffic some neighbour accepts."""
         return [
             router
-            for site, router in self.routers.items()
+            for router_index, router in self.routers.items()
             if any(
-                not other.synchronizer.bundles.get(site, frozenset())
+                not other.synchronizer.bundles.get(router_index, frozenset())
                 <= other.synchronizer.down_links
                 for other in self.routers.values()
             )
@@ -267,8 +273,8 @@ def select_trusted(routers: Iterable[RouterProcess]) -> list[RouterProcess]:
     return [router for router in routers if router.core.admits_traffic]
 
 
-def set_flag(site_count: int, key: IntentKey, is_set: bool, version: Version) -> Command[None]:
-    states = yield from commands.read_quorum(range(site_count))
+def set_flag(router_count: int, key: IntentKey, is_set: bool, version: Version) -> Command[None]:
+    states = yield from commands.read_quorum(range(router_count))
     yield from commands.write_flags(states, [key], is_set, version)
 
 
@@ -280,7 +286,7 @@ def migrate_slices(
     version: Version,
 ) -> Command[None]:
     (source_id,) = deployment.deployments.keys() - {target_id}
-    current = ballot.Ballot(deployment.network.site_slice.tolist())
+    current = ballot.Ballot(deployment.network.router_slice.tolist())
     yield from current.read_states()
     yield from current.acquire(version)
     for step in steps:
@@ -325,18 +331,18 @@ class OperatorSchedule(FaultSchedule):
 
     def _start_flag_command(self, version: Version) -> None:
         generator, network = self._generator, self.cluster.deployment.network
-        site_count = network.topology.router_count
+        router_count = network.topology.router_count
         kind, count = generator.choice(
             [
                 (IntentKind.LINK_DRAIN, DRAINED_LINK_COUNT),
-                (IntentKind.SITE_DRAIN, site_count),
+                (IntentKind.SITE_DRAIN, router_count),
                 (IntentKind.FREEZE, network.slice_count),
             ]
         )
         key, is_set = IntentKey(kind, generator.randrange(count)), generator.random() < 0.6
-        unreachable_sites = [site for site in range(site_count) if generator.random() < 0.2]
-        command = set_flag(site_count, key, is_set, version)
-        self.cluster.start_command(command, {key: is_set}, unreachable_sites)
+        unreachable_routers = [router for router in range(router_count) if generator.random() < 0.2]
+        command = set_flag(router_count, key, is_set, version)
+        self.cluster.start_command(command, {key: is_set}, unreachable_routers)
 
     def _start_migration(self, version: Version) -> None:
         generator, deployment = self._generator, self.cluster.deployment
@@ -349,8 +355,8 @@ class OperatorSchedule(FaultSchedule):
 
     def _start_mode_change(self, version: Version) -> None:
         mode = self._generator.choice([ShareMode.STATIC, ShareMode.DYNAMIC])
-        sites = range(self.cluster.scenario.topology.router_count)
-        command = commands.change_share_mode(sites, mode, version)
+        routers = range(self.cluster.scenario.topology.router_count)
+        command = commands.change_share_mode(routers, mode, version)
         self.cluster.start_command(command, {SHARE_MODE_KEY: mode})
 
 
@@ -378,9 +384,9 @@ def _reverse_shares(deployment: Deployment) -> Deployment:
     network, share = deployment.network, deployment.share[::-1]
     safe_routings = tuple(
         Routing(
-            deployment.safe_routings[site].policies,
-            Allowance.from_dense(share[index] * (site == network.find_slice_sites(index)[0])),
+            deployment.safe_routings[router].policies,
+            Allowance.from_dense(share[index] * (router == network.find_slice_routers(index)[0])),
         )
-        for site, index in enumerate(network.site_slice)
+        for router, index in enumerate(network.router_slice)
     )
     return replace(deployment, deployment_id="reversed", share=share, safe_routings=safe_routings)

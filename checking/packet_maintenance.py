@@ -60,8 +60,8 @@ def check_maintenance(
     async def operate(lab: RunningLab) -> np.ndarray:
         await lab.wait_for_cycle(Cycle.ROLLOUT - 0.7)
         duration_s = int((Cycle.END - Cycle.ROLLOUT) * cycle_s)
-        sites = topology.router_site[[source, topology.arc_head[arc]]].tolist()
-        transfer = asyncio.create_task(lab.run_transfer(*sites, transfer_gbps, duration_s))
+        routers = topology.router_site[[source, topology.arc_head[arc]]].tolist()
+        transfer = asyncio.create_task(lab.run_transfer(*routers, transfer_gbps, duration_s))
         for cycle, command, *arguments in (
             (Cycle.DRAIN, "drain", "--force", "--link", *links),
             (Cycle.UNDRAIN, "undrain", "--link", *links),

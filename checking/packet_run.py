@@ -58,7 +58,7 @@ class RunningLab:
     async def run_transfer(
         self, source: int, target: int, rate_gbps: float, duration_s: int
     ) -> np.ndarray:
-        """Return the Gbps that one TCP connection between two sites delivers, per 0.1 s."""
+        """Return the Gbps that one TCP connection between two routers delivers, per 0.1 s."""
         options = "--json", f"--interval={SAMPLE_INTERVAL_S}"
         with enter_namespace(self.layout.get_host_namespace(target)):
             server = subprocess.Popen(["iperf3", "-s", "-1", *options], stdout=subprocess.PIPE)

@@ -3,7 +3,7 @@
 A router is bound by the deployment of its plan while that is loaded, and otherwise by its active
 one. Besides the other invariants, these hold:
 
-exclusion  No path with a rate limit uses a link or site that the binding policy excludes for it.
+exclusion  No path with a rate limit uses a link or router that the binding policy excludes for it.
 ceiling    A router's rate limits fit its allowance of the capacity below the hard ceilings.
 """
 
@@ -66,13 +66,13 @@ def _draw_policy(
 ) -> OperatorPolicy:
     while True:
         classes = [each for each in TrafficClass if not has_classes or rng.random() < 0.6]
-        sites = rng.choice(topology.site_names, rng.integers(3), replace=False).tolist()
+        routers = rng.choice(topology.site_names, rng.integers(3), replace=False).tolist()
         policy = OperatorPolicy(
             (
                 CeilingRule(rng.uniform(0.5, 1), is_hard=rng.random() < 0.7),
                 CeilingRule(rng.uniform(0.2, 1), is_hard=True, tags=(TAGS[0],)),
             ),
-            (ExclusionRule((tag,), tuple(classes or TrafficClass), SitePairs(tuple(sites))),),
+            (ExclusionRule((tag,), tuple(classes or TrafficClass), SitePairs(tuple(routers))),),
         )
         with suppress(InputError):
             check_operator_policy(policy, topology, has_classes)

@@ -56,7 +56,7 @@ class RandomEnvironment(Environment):
         self.disturbed_until_s = -math.inf  # the end of the last fault that has no deadline
         self.fault_count: Counter[str] = Counter()
         self.blocked_channels: list[tuple[Machine, Machine]] = []  # (sender, receiver)
-        self.blocked_share_channels: set[tuple[int, int]] = set()  # likewise, by site
+        self.blocked_share_channels: set[tuple[int, int]] = set()  # likewise, by router
         self.share_messages: list[tuple[float, int, ShareMessage]] = []  # with time and receiver
         self.full_disks: list[NodeId] = []
         self.restored_machines: set[Machine] = set()  # at their next crash

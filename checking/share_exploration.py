@@ -38,7 +38,9 @@ from geltrun.router.shares.view import ShareConfig, build_view
 CLOCK_ERROR_S = 1.0
 TIMING = ShareTiming(reading_interval_s=10.0, lease_s=40.0, clock_margin_s=2.25 * CLOCK_ERROR_S)
 ISSUE_DURATION_S = 2.0**-10
-OWNER = -1  # the index of the owner's clock. It runs on site 0, but restarts apart from its headend
+OWNER = (
+    -1
+)  # the index of the owner's clock. It runs on router 0, but restarts apart from its headend
 SITE_SLICE = np.array([0, 1, 1])
 _ENDS = np.array([[0, 1], [1, 2]])
 _TOPOLOGY = Topology(("a", "b", "c"), *np.zeros((2, 3)), *_ENDS, *np.ones((2, 2)))
@@ -54,12 +56,12 @@ VIEW = build_view(CONFIGS[0], LinkState())
 class State:
     now_s: float
     owner: ShareOwner
-    headends: tuple[HeldGrants, ...]  # by site
-    acknowledged_s: tuple[np.ndarray, ...]  # by site, in its last report
-    clock_offsets_s: tuple[float, ...]  # by site, and last the owner's
+    headends: tuple[HeldGrants, ...]  # by router
+    acknowledged_s: tuple[np.ndarray, ...]  # by router, in its last report
+    clock_offsets_s: tuple[float, ...]  # by router, and last the owner's
     resets: tuple[ResetHistory, ...]  # likewise. A reset ends no loan
     grants: tuple[Records, ...] = ()
-    requests: tuple[GrantRequest | None, ...] = (None,) * 3  # by site, after its last restart
+    requests: tuple[GrantRequest | None, ...] = (None,) * 3  # by router, after its last restart
     revoked_until_s: float = -math.inf  # heard by all headends, as after the flooding bound
 
     def build_key(self) -> bytes:
@@ -109,8 +111,8 @@ def _build_initial_state(offsets: tuple[int, ...]) -> State:
     state = State(2.0, owner, headends, acknowledged_s, offsets_s, resets)
     for slice_index in 0, 1, 1:
         state = _issue_grant(state, slice_index, list)
-        for site in range(len(headends)):
-            state = _report_grant(_deliver_grant(state, state.grants[-1], site, list), site)
+        for router in range(len(headends)):
+            state = _report_grant(_deliver_grant(state, state.grants[-1], router, list), router)
     return replace(state, grants=state.grants[::2])
 
 
@@ -118,19 +120,19 @@ def _list_successors(state: State) -> Iterator[tuple[str, State]]:
     for index in 0, 1:
         yield f"issue for slice {index}", _issue_grant(state, index, list)
     yield "issue, forged", _issue_grant(state, 0, RELAY_BUGS["forges others' acknowledgments"])
-    for sites in (0,), (1,), (1, 2):
+    for routers in (0,), (1,), (1, 2):
         for number, grant in enumerate(state.grants):
             successor = state
-            for site in sites:
-                successor = _report_grant(_deliver_grant(successor, grant, site, list), site)
-            yield f"deliver {number} to {sites}, and report", successor
+            for router in routers:
+                successor = _report_grant(_deliver_grant(successor, grant, router, list), router)
+            yield f"deliver {number} to {routers}, and report", successor
     for name in "forwards another slice's grants", "raises grants":
         yield name, _deliver_grant(state, state.grants[-1], 1, RELAY_BUGS[name])
     for index in 0, 1, 2, OWNER:
         yield f"restart node {index}", _restart_node(state, index)
-    for site, source in (1, 2), (2, 1):
-        if state.headends[site].is_on_floor[0]:
-            yield f"copy from {source} to {site}", _copy_grants(state, source, site)
+    for router, source in (1, 2), (2, 1):
+        if state.headends[router].is_on_floor[0]:
+            yield f"copy from {source} to {router}", _copy_grants(state, source, router)
     until_s = max(headend._time_s[-1, 0] for headend in state.headends)
     if until_s > state.revoked_until_s:
         yield "revoke", replace(state, revoked_until_s=until_s)
@@ -138,9 +140,9 @@ def _list_successors(state: State) -> Iterator[tuple[str, State]]:
         yield f"wait {delay_s} s", replace(state, now_s=state.now_s + delay_s)
 
 
-def _relay_records(state: State, grants: Records, site: int, bug: RelayBug) -> RelayUpdate:
-    """Return the update to ``site``. New relays are the worst case, since they remember nothing."""
-    relays = {site: RelayTables(CONFIGS[site]) for site in VIEW.relays.values()}
+def _relay_records(state: State, grants: Records, router: int, bug: RelayBug) -> RelayUpdate:
+    """Return the update to ``router``. New relays are the worst case: they remember nothing."""
+    relays = {router: RelayTables(CONFIGS[router]) for router in VIEW.relays.values()}
     no_grants = structs.replace(grants, time_s=np.full_like(grants.time_s, -math.inf))
     for sender, acknowledged_s in enumerate(state.acknowledged_s):
         fields = no_grants if sender else grants, PackedArray.from_array(acknowledged_s), False
@@ -151,8 +153,8 @@ def _relay_records(state: State, grants: Records, site: int, bug: RelayBug) -> R
         reports = relay.build_reports(VIEW, 0 * _SHARE[0], state.now_s, challenge_s)
         for receiver, report in reports if sender else bug(reports):
             relays[receiver].merge_relay_report(SITE_SLICE[sender], report, math.inf)
-    relay = relays[VIEW.relays[SITE_SLICE[site]]]
-    return dict(bug(relay.build_updates(VIEW, None, state.now_s)))[site]
+    relay = relays[VIEW.relays[SITE_SLICE[router]]]
+    return dict(bug(relay.build_updates(VIEW, None, state.now_s)))[router]
 
 
 def _issue_grant(state: State, slice_index: int, bug: RelayBug) -> State:
@@ -169,32 +171,32 @@ def _issue_grant(state: State, slice_index: int, bug: RelayBug) -> State:
     return replace(state, now_s=now_s, owner=owner, grants=(*state.grants, grants))
 
 
-def _change_headend(state: State, site: int) -> tuple[State, HeldGrants, float]:
+def _change_headend(state: State, router: int) -> tuple[State, HeldGrants, float]:
     """Return a state with a copy of the headend, that copy, and its clock."""
-    headend = copy.copy(state.headends[site])
+    headend = copy.copy(state.headends[router])
     headend._time_s, headend.heard_at_s = headend._time_s.copy(), math.inf
-    state = replace(state, headends=_replace_item(state.headends, site, headend))
-    return state, headend, state.now_s + state.clock_offsets_s[site]
+    state = replace(state, headends=_replace_item(state.headends, router, headend))
+    return state, headend, state.now_s + state.clock_offsets_s[router]
 
 
-def _deliver_grant(state: State, grants: Records, site: int, bug: RelayBug) -> State:
-    state, headend, clock_s = _change_headend(state, site)
-    grants = _relay_records(state, grants, site, bug).grants
+def _deliver_grant(state: State, grants: Records, router: int, bug: RelayBug) -> State:
+    state, headend, clock_s = _change_headend(state, router)
+    grants = _relay_records(state, grants, router, bug).grants
     headend.merge_grants(grants, [0], VIEW.is_reachable, clock_s)
     return state
 
 
-def _copy_grants(state: State, source: int, site: int) -> State:
-    request, source_clock_s = state.requests[site], state.now_s + state.clock_offsets_s[source]
+def _copy_grants(state: State, source: int, router: int) -> State:
+    request, source_clock_s = state.requests[router], state.now_s + state.clock_offsets_s[source]
     grant_copy = state.headends[source].build_copy((request,), VIEW.is_reachable, source_clock_s)
-    state, headend, _ = _change_headend(state, site)
+    state, headend, _ = _change_headend(state, router)
     headend.merge_copy(grant_copy, request)
-    return _report_grant(state, site)
+    return _report_grant(state, router)
 
 
-def _report_grant(state: State, site: int) -> State:
-    state, headend, clock_s = _change_headend(state, site)
-    acknowledged_s = _replace_item(state.acknowledged_s, site, headend.renew_leases(clock_s))
+def _report_grant(state: State, router: int) -> State:
+    state, headend, clock_s = _change_headend(state, router)
+    acknowledged_s = _replace_item(state.acknowledged_s, router, headend.renew_leases(clock_s))
     return replace(state, acknowledged_s=acknowledged_s)
 
 

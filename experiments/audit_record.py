@@ -64,7 +64,7 @@ def main():
     max_utilization = 0.0
     for index in range(network.slice_count):
         controller_log = list(read_events(directory.get_event_log_path(f"controller-{index}")))
-        for site in network.find_slice_sites(index):
+        for site in network.find_slice_routers(index):
             log = list(read_events(directory.get_event_log_path(f"router-{site}")))
             audit_plans(site, log, controller_log, counts)
             audit_leases(site, log, epoch_s, fallbacks)
@@ -83,7 +83,7 @@ def main():
         print(f"{len(items)} refused as {refusal}; (time, site) {min(items)} to {max(items)}")
     for time_s, items in sorted(fallbacks.items()):
         sites, lateness_s = zip(*items, strict=True)
-        slices = dict(Counter(network.site_slice[list(sites)].tolist()))
+        slices = dict(Counter(network.router_slice[list(sites)].tolist()))
         lateness = f"{min(lateness_s):.3f} to {max(lateness_s):.3f} s late"
         print(f"fallbacks at {time_s:g} by slice: {slices}, {lateness}")
 

@@ -22,7 +22,7 @@ def measure_forecast(scenario: Scenario) -> str:
     unused = np.zeros(0)
     model = PlanningModel(traffic.get_demands(0), unused, PathSet.from_lists([]), unused)
     subject = estimator.Estimator(ControllerConfig("", network, 0, unused, model, {}), 300.0)
-    feed = TelemetryFeed(scenario, network.site_slice, 0)
+    feed = TelemetryFeed(scenario, network.router_slice, 0)
     error_gbps, coverage, cpu_s = 0.0, [], []
     for cycle in range(-estimator.WARM_UP_CYCLES, traffic.row_count):
         (reads,) = feed.read(cycle, cycle)

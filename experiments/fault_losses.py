@@ -101,7 +101,7 @@ class FaultLosses:
             budget_gbps = share * np.array(capacity_gbps)
             return maximize_throughput(network.topology, budget_gbps, own).upper_bound_gbps
 
-        pair_slice, shares = network.site_slice[demands.source], enumerate(self.context.share)
+        pair_slice, shares = network.router_slice[demands.source], enumerate(self.context.share)
         return solve_optimum(1, True), sum(solve_optimum(s, pair_slice == i) for i, s in shares)
 
 

@@ -74,7 +74,7 @@ def main():
     directory = RunDirectory(parser.parse_args().output_directory)
     scenario, inputs = read_scenario(directory.scenario_directory), list_inputs(directory)
     deployment, topology = read_deployment(directory.deployment_directory), scenario.topology
-    site_slice = deployment.network.site_slice.tolist()
+    site_slice = deployment.network.router_slice.tolist()
     cycle_s = directory.read_manifest().settings.cycle_s
     rows = []
     for max_delay_s in (0.001, 2.0):

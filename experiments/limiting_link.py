@@ -26,7 +26,7 @@ def count_correct_links(snapshot):
         source, target = map(topology.get_site_index, (row.source, row.target))
         bounded = describe_demand(replace(snapshot, routers=routers), source, target)
         arcs = np.array([arc_index[ends] for ends in pairwise(bounded.paths[0].sites)])
-        slice_load_gbps = snapshot.slice_load_gbps[network.site_slice[source]]
+        slice_load_gbps = snapshot.slice_load_gbps[network.router_slice[source]]
         share_use = slice_load_gbps / _compute_budget(snapshot, source)
         headroom_gbps = _compute_headroom(snapshot, source)
         for rule, arc in (

@@ -33,10 +33,10 @@ def compute_admitted_gbps(routing, capacity_gbps, offered_gbps):
 def measure_slice(scenario, deployment, has_requests):
     """Return the admitted fraction of one slice's traffic, and the replans per cycle."""
     config, traffic = deployment.build_controller_config(SLICE), scenario.traffic
-    sites, site_count = deployment.network.find_slice_sites(SLICE), scenario.topology.site_count
+    sites, site_count = deployment.network.find_slice_routers(SLICE), scenario.topology.site_count
     capacity_gbps = scenario.topology.compute_arc_capacity()
     planner, estimator = Planner(config, Mode.BUDGETED), Estimator(config, traffic.interval_s)
-    feed = TelemetryFeed(scenario, deployment.network.site_slice, SLICE)
+    feed = TelemetryFeed(scenario, deployment.network.router_slice, SLICE)
     rng = np.random.default_rng(SEED)
     total_gbps, replan_count = np.zeros(2), 0
     for read in feed.read(-WARM_UP_CYCLES, traffic.row_count - 1):

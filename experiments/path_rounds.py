@@ -124,7 +124,7 @@ def main():
     scenario = build_workload(arguments.workload, arguments.seed, CYCLE_COUNT)
     config = provision_scenario(scenario, arguments.workers).build_controller_config(0)
     topology, estimator = scenario.topology, Estimator(config, scenario.traffic.interval_s)
-    feed, estimates, matrices_gbps = TelemetryFeed(scenario, config.network.site_slice, 0), [], []
+    feed, estimates, matrices_gbps = TelemetryFeed(scenario, config.network.router_slice, 0), [], []
     for cycle in range(1, CYCLE_COUNT):
         for read in feed.read(cycle if estimates else -WARM_UP_CYCLES, cycle):
             estimator.update(read)

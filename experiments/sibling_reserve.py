@@ -57,7 +57,7 @@ def plan_network(scenario, deployment, share, settings):
             error = rng.lognormal(0, READING_ERROR, len(scenario.traffic.source))[pairs.site_pair]
             demands = demands.build_demands(demands.rate_gbps * error)
             estimate = DemandEstimate(0, demands, np.full(len(error), LOG_DEVIATION))
-            routers, start_s = config.network.find_slice_sites(index), time.process_time()
+            routers, start_s = config.network.find_slice_routers(index), time.process_time()
             result = planner.compute_routings(estimate, capacity_gbps, config.share, routers)
         times_s.append(time.process_time() - start_s)
         routings |= result.routings

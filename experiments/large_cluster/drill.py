@@ -82,7 +82,7 @@ def build_scenario(scenario: Scenario, network: Network, steps: list[Step]) -> S
     """Shorten the rows, and move traffic to every fourth slice from ``SHIFT_ROW`` on."""
     traffic, topology = scenario.traffic, scenario.topology
     source_slice = np.empty(topology.site_count, int)
-    source_slice[topology.router_site] = network.site_slice
+    source_slice[topology.router_site] = network.router_slice
     factor = np.where(source_slice[traffic.source] % 4 == 0, 1.6, 0.8)
     rate_gbps = traffic.rate_gbps.copy()
     rate_gbps[SHIFT_ROW:] *= factor / np.average(factor, weights=rate_gbps[0])

@@ -40,7 +40,7 @@ def write_inventory(network: Network, hosts_path: Path, data_root: str, path: Pa
         if node.role is Role.ROUTER:
             region = router_region[node.index]
         elif node.role is Role.CONTROLLER:
-            counts = np.bincount(router_region[network.site_slice == node.index])
+            counts = np.bincount(router_region[network.router_slice == node.index])
             region = (counts.argmax() + node.instance) % REGION_COUNT
         host = next(turns[node.role.value, str(region)])
         rows.append([node, host, next(ports[host]), f"{data_root}/{node}"])

@@ -35,7 +35,7 @@ class Audit:
         self.deployments = [self.deployment, *(read_deployment(path.parent) for path in later)]
         self.max_share = np.max([each.share for each in self.deployments], axis=0)
         self.topology = self.deployment.network.topology
-        self.site_slice = self.deployment.network.site_slice
+        self.site_slice = self.deployment.network.router_slice
         self.scheduled_faults = directory.read_faults()
         self.share_outages = [
             (fault.target, *self.get_period(fault))

@@ -150,7 +150,7 @@ class Drills:
 
     async def pause_leader(self):
         await self._sleep_until(LEADER_PAUSE_S)
-        slice_index = self._network.site_slice[0]
+        slice_index = self._network.router_slice[0]
         async with self._pause_node(self._list_leaders()[slice_index]):
             await asyncio.sleep(2 * OBSERVATION_S)
 
@@ -219,7 +219,7 @@ class Drills:
         await asyncio.sleep(self._epoch_s + offset_s - time.time())
 
     def _find_largest_slice(self):
-        return int(np.bincount(self._network.site_slice).argmax())
+        return int(np.bincount(self._network.router_slice).argmax())
 
     def _list_nodes(self, role, slice_index=None):
         nodes = (node for node in self._machines.nodes if node.role is role)

@@ -38,7 +38,7 @@ class FaultInjector:
         cycle_s, generator = self._directory.read_manifest().settings.cycle_s, self._generator
         while (start_s := time.time()) < end_s - cycle_s:
             role, name = next(faults)
-            site = generator.choice(self._network.find_slice_sites(slice_index))
+            site = generator.choice(self._network.find_slice_routers(slice_index))
             node = NodeId(role, site if role is Role.ROUTER else slice_index)
             duration_s = min(generator.choice(DURATION_CYCLES) * cycle_s, end_s - start_s)
             await self.inject_fault(name, node, duration_s)
@@ -54,7 +54,7 @@ class FaultInjector:
         """Wipe, one after the other, the routers in ``slices`` that store a drain of ``link``."""
         topology = self._network.topology
         for site in (topology.link_source[link], topology.link_target[link]):
-            if self._network.site_slice[site] in slices:
+            if self._network.router_slice[site] in slices:
                 await self.inject_fault("wipe_store", NodeId(Role.ROUTER, int(site)), 0)
 
     async def kill_process(self, node, _duration_s):
@@ -86,7 +86,7 @@ class FaultInjector:
         await self.kill_process(node, duration_s)
 
     async def restart_controller_during_pause(self, router, duration_s):
-        controller = NodeId(Role.CONTROLLER, int(self._network.site_slice[router.index]))
+        controller = NodeId(Role.CONTROLLER, int(self._network.router_slice[router.index]))
         duration_s = max(duration_s, MIN_ELECTION_PAUSE_S)
         await asyncio.gather(
             self.pause_process(router, duration_s), self.inject_fault("kill_process", controller, 0)

@@ -47,7 +47,7 @@ def write_workload(scenario, directory, program=GELTRUN, has_shifts=True):
         subprocess.run([*command, "--workers", "1"], check=True, stdout=subprocess.DEVNULL)
 
     provision_scenario(scenario, "deployment")
-    site_factor = SHIFT_FACTOR[read_network(directory / "deployment").site_slice]
+    site_factor = SHIFT_FACTOR[read_network(directory / "deployment").router_slice]
     history = scenario.history
     history = replace(history, rate_gbps=history.rate_gbps * site_factor[history.source])
     shifted = replace(scenario, history=history)

@@ -22,7 +22,7 @@ from geltrun.solver.throughput import maximize_throughput
 
 def compute_bound(workload, seed, variant):
     scenario = load_workload(workload, seed)
-    site_slice = provision_scenario(scenario, training_sample_count=0).network.site_slice
+    site_slice = provision_scenario(scenario, training_sample_count=0).network.router_slice
     cases = [case for case in generate_cases(scenario, site_slice) if case.group == variant]
     pair_slice = site_slice[scenario.traffic.source]
     rate_gbps = np.array([case.demands.rate_gbps for case in cases])

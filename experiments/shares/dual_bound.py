@@ -120,7 +120,7 @@ def compute_bound(workload, seed, variant):
     scenario = generate_scenario(preset, seed, CASE_COUNT, drift=Drift(0, 0), hold_peak=True)
     deployment = provision_scenario(scenario)
     network, (shift, load) = deployment.network, variant.split("-")
-    cases = list(draw_cases(scenario, network.site_slice, shift, float(load)))
+    cases = list(draw_cases(scenario, network.router_slice, shift, float(load)))
     optimum_gbps = sum(
         throughput.maximize_throughput(network.topology, capacity_gbps, demands).throughput_gbps
         for demands, capacity_gbps in cases

@@ -33,7 +33,7 @@ def follow_demand(floor_fraction, gain, max_ratio, scenario, deployment):
         factor = matrix[forecast.source, forecast.target] / (forecast.rate_gbps + 1e-30)
         flow_gbps = reference.flow_gbps * factor[reference.problem.paths.path_demand]
         routing = replace(reference, flow_gbps=flow_gbps)
-        return compute_group_load(routing, network.site_slice[forecast.source], len(floor)) + 1e-6
+        return compute_group_load(routing, network.router_slice[forecast.source], len(floor)) + 1e-6
 
     def compute_own_share(claim, slice_index):
         claim = claim * max_ratio**gain
@@ -55,7 +55,7 @@ def follow_demand(floor_fraction, gain, max_ratio, scenario, deployment):
 
 def follow_link_state(scenario, deployment):
     """Provision the same slices again for each set of failed bundles."""
-    topology, site_slice = scenario.topology, tuple(deployment.network.site_slice)
+    topology, site_slice = scenario.topology, tuple(deployment.network.router_slice)
 
     def compute_share(case):
         is_live = case.capacity_gbps[2 * topology.link_bundle] > 0
@@ -74,7 +74,7 @@ def follow_time_of_day(scenario, deployment):
     centre_s = traffic.start_time_s + traffic.interval_s * traffic.row_count / 2
     is_near = (time_s - centre_s + TIME_WINDOW_S / 2) % DAY_S < TIME_WINDOW_S
     scenario = replace(scenario, history=replace(history, rate_gbps=history.rate_gbps[is_near]))
-    share = provision_scenario(scenario, site_slice=tuple(deployment.network.site_slice)).share
+    share = provision_scenario(scenario, site_slice=tuple(deployment.network.router_slice)).share
     return lambda _: share
 
 

@@ -77,10 +77,10 @@ def measure_slices(arguments, rule, shift, fault) -> np.ndarray:
     deployment = read_deployment(arguments.deployment)
     network, share = deployment.network, deployment.share
     workload = SyntheticWorkload(arguments.preset, 1.3 if shift else 1.0, shift)
-    demands = workload.build_scenario(SEED, network.site_slice).traffic.get_demands(0)
+    demands = workload.build_scenario(SEED, network.router_slice).traffic.get_demands(0)
     capacity_gbps, pair_slice = (
         network.topology.compute_arc_capacity(),
-        network.site_slice[demands.source],
+        network.router_slice[demands.source],
     )
     is_counted = demands.target == fault if fault in FLOODED_SITES else pair_slice >= 0
     if rule == "optimum":

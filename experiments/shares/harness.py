@@ -99,14 +99,14 @@ def compute_baselines(workload, seed, case):
 
 
 def select_slice_demands(network, demands, slice_index):
-    is_own = network.site_slice[demands.source] == slice_index
+    is_own = network.router_slice[demands.source] == slice_index
     return Demands(demands.source[is_own], demands.target[is_own], demands.rate_gbps[is_own])
 
 
 def measure_shares(workload, seed, network, compute_share):
     """Return a cell per case group. ``compute_share(case)`` returns ``share[slice, arc]``."""
     percents, solutions = {}, {}
-    for case in generate_cases(load_workload(workload, seed), network.site_slice):
+    for case in generate_cases(load_workload(workload, seed), network.router_slice):
         for index, budget_gbps in enumerate(compute_share(case) * case.capacity_gbps):
             demands = select_slice_demands(network, case.demands, index)
             solutions[index] = maximize_throughput(

@@ -104,7 +104,7 @@ VARIANTS = {
 
 def measure_variant(variant: str, workload: str, arguments: argparse.Namespace) -> str:
     deployment = read_deployment(arguments.deployment)
-    site_slice = deployment.network.site_slice
+    site_slice = deployment.network.router_slice
     scenario = build_workload(workload, arguments.seed, arguments.cycles, site_slice)
     mode = ShareMode.STATIC if variant.startswith("static") else ShareMode.DYNAMIC
     options = EvaluationOptions(breakdown_cycle_count=0, worker_count=1)

@@ -17,7 +17,7 @@ STRESSES = [Stress(1.0, site_sigma=0.1, pair_sigma=0.25)] * 60
 def train_slice_routings(history, deployment, slice_index):
     network, model = deployment.network, deployment.planning_model
     topology, share = network.topology, deployment.share[slice_index]
-    sites = network.find_slice_sites(slice_index)
+    sites = network.find_slice_routers(slice_index)
     router_network = replace(network, site_slice=np.arange(topology.site_count))
     pricers = [SlicePricer(router_network, model, site) for site in sites]
     allowances = [deployment.safe_routings[site].allowance for site in sites]

@@ -48,7 +48,7 @@ def provision_with_affinity_factor(factor, scenario):
 
 def provision_with_even_idle_capacity(scenario):
     deployment = provision_scenario(scenario, training_sample_count=0)
-    pair_slice = deployment.network.site_slice[deployment.planning_model.forecast.source]
+    pair_slice = deployment.network.router_slice[deployment.planning_model.forecast.source]
     load_gbps = reference.compute_group_load(
         solve_reference(deployment), pair_slice, scenario.slice_count
     )

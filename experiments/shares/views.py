@@ -37,13 +37,13 @@ VARIANTS = {
 def measure_variant(variant: str, workload: str, pattern: str, arguments) -> str:
     deployment = read_deployment(arguments.deployment)
     network, topology = deployment.network, deployment.network.topology
-    traffic = build_workload(workload, arguments.seed, 2, network.site_slice).traffic
+    traffic = build_workload(workload, arguments.seed, 2, network.router_slice).traffic
     capacity_gbps, slices = topology.compute_arc_capacity(), range(network.slice_count)
     settings, factor = ShareRuleSettings(**VARIANTS[variant]), OWN_FACTORS[pattern]
     allocators = [ShareAllocator(network, deployment.share, settings=settings) for _ in slices]
 
     def compute_own_bid(index, rate_gbps):
-        view_gbps = rate_gbps * np.where(network.site_slice == index, factor, 1 / factor)[:, None]
+        view_gbps = rate_gbps * np.where(network.router_slice == index, factor, 1 / factor)[:, None]
         is_pooled = np.ones(len(slices), bool)
         view = NetworkTraffic(view_gbps, capacity_gbps, network.build_path_constraints(), is_pooled)
         return allocators[index].compute_bids(allocators[index].allocate_flows(view), view)[
@@ -65,7 +65,7 @@ def measure_variant(variant: str, workload: str, pattern: str, arguments) -> str
         maximize_throughput(
             topology,
             share * capacity_gbps,
-            demands.select_pairs(network.site_slice[demands.source] == index),
+            demands.select_pairs(network.router_slice[demands.source] == index),
             constraints=network.build_path_constraints(),
         ).throughput_gbps
         for index, share in enumerate(shares[1])

@@ -68,9 +68,9 @@ def test_a_drain_and_a_returning_router_do_not_wait_for_the_budget():
     exhaust_budget(scheduler)
     scheduler.set_link_state(LinkState(drained_links=frozenset([0])), 10)
     assert run_job(scheduler, 10.1) == "link_state"
-    scheduler.set_unresponsive_sites(frozenset([0]), 20)
+    scheduler.set_unresponsive_routers(frozenset([0]), 20)
     assert run_job(scheduler, 20) == "router_state"
-    scheduler.set_unresponsive_sites(frozenset(), 30)
+    scheduler.set_unresponsive_routers(frozenset(), 30)
     assert run_job(scheduler, 30) == "router_state"
 
 

@@ -46,7 +46,7 @@ def test_the_simulation_reads_every_10_s():
 
 def test_the_process_reads_every_half_second_of_a_short_cycle():
     settings = ClusterSettings(epoch_s=time.time() + 0.2, cycle_s=3, clock_error_s=0.1)
-    feed = TelemetryFeed(SCENARIO, DEPLOYMENT.network.site_slice, 0)
+    feed = TelemetryFeed(SCENARIO, DEPLOYMENT.network.router_slice, 0)
     config = DEPLOYMENT.build_controller_config(0)
     core = ReadingController(config, settings, [].append, time.time(), Instance(1))
     core.advance, core.get_next_deadline = lambda now_s: [], lambda: math.inf
@@ -67,7 +67,7 @@ def test_the_process_reads_every_half_second_of_a_short_cycle():
 def test_a_read_that_is_dated_later_in_its_cycle_changes_no_estimate(error_s):
     settings, logged = ClusterSettings(), []
     traffic = replace(SCENARIO.traffic, rate_gbps=np.full_like(SCENARIO.traffic.rate_gbps, 5.0))
-    feed = TelemetryFeed(replace(SCENARIO, traffic=traffic), DEPLOYMENT.network.site_slice, 0, 10)
+    feed = TelemetryFeed(replace(SCENARIO, traffic=traffic), DEPLOYMENT.network.router_slice, 0, 10)
     config = DEPLOYMENT.build_controller_config(0)
     core = Controller(config, settings, logged.append, settings.epoch_s, Instance(1))
     core.receive_telemetry(feed.read(-12, -1), settings.epoch_s)

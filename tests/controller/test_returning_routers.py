@@ -126,11 +126,11 @@ def test_slow_routers_finish_each_rollout_while_link_state_keeps_changing():
 
 def test_only_a_silent_router_that_returns_gets_a_new_channel():
     channels = RouterChannels([1, 2, 3], lambda _: Mock())
-    assert not channels.take_returned_sites({1, 2})
+    assert not channels.take_returned_routers({1, 2})
     channels.record_status(2)
-    assert not channels.take_returned_sites({1, 2})
-    assert channels.take_returned_sites(set()) == {1}
-    assert not channels.take_returned_sites(set())
+    assert not channels.take_returned_routers({1, 2})
+    assert channels.take_returned_routers(set()) == {1}
+    assert not channels.take_returned_routers(set())
 
 
 @pytest.mark.parametrize("is_stopped", [True, False])
@@ -155,4 +155,4 @@ def test_closed_connections_spare_adjacent_routers_the_timeout_of_a_poll():
         cluster.stop_router(site)
         cluster.find_controller(CONTROLLER).run_step(partial(core.record_disconnection, site))
     run_seconds(cluster, 0.2)
-    assert core.disconnected_sites == {3, 4}
+    assert core.disconnected_routers == {3, 4}

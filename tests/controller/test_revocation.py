@@ -136,7 +136,7 @@ def start_leader_on_each_side():
 
 def test_heal_whose_bundles_come_up_late_stops_only_one_side(monkeypatch):
     cluster, sides, links = start_leader_on_each_side()
-    monkeypatch.setattr(HealDelay, "_has_uninformed_site", lambda *_: True)
+    monkeypatch.setattr(HealDelay, "_has_uninformed_router", lambda *_: True)
     cluster.link_layer.speakers[0].originate_advertisements([LoanRevocation(0)])
     require_admission(
         cluster, max(sides, key=lambda sites: cluster.routers[sites[0]].status.find_generation(0))

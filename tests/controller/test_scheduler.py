@@ -153,7 +153,7 @@ def test_a_change_among_sites_that_no_planned_router_reaches_causes_no_plan():
     sites = frozenset(ends[:, inner_link].tolist())
     links = frozenset(np.flatnonzero(np.isin(ends, list(sites)).any(axis=0)).tolist())
     scheduler.set_link_state(LinkState(links - {inner_link}), 1)
-    scheduler.set_unresponsive_sites(sites, 1)
+    scheduler.set_unresponsive_routers(sites, 1)
     assert run_job(scheduler, 2) == "link_state"
     scheduler.set_link_state(LinkState(links), 20)
     assert scheduler.get_start_time(20) == math.inf

@@ -50,7 +50,7 @@ class SliceBidder:
         self._slice_index = slice_index
         self._slice_share = provisioned_share
         self._settings = settings
-        sites = network.find_slice_sites(slice_index)
+        sites = network.find_slice_routers(slice_index)
         self._model = ClaimModel(network.topology, sites, settings, network.max_segment_depth)
         step_count = _MAX_FIRST_STEP_WORK // max(network.topology.arc_count * len(sites), 1)
         self._fit_step_count = min(step_count, _MAX_FIRST_STEP_COUNT)

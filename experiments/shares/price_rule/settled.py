@@ -49,7 +49,7 @@ class SharePredictor:
         share = self._provisioned_share
         for bidder in self.bidders:
             bidder.set_capacity(capacity_gbps, drained_sites)
-        rates = [rate_gbps[:, self._network.site_slice == index] for index in range(len(share))]
+        rates = [rate_gbps[:, self._network.router_slice == index] for index in range(len(share))]
         for _ in range(round_count):
             bids = [
                 bidder.compute_bid(slice_gbps, self.prices.price)

@@ -34,9 +34,9 @@ def print_cycle_line(
     loads: dict[int, LinkLoadChanged] = {}
     latency_s: dict[int, float] = {}
     ingress = read_ingress_timeline(directory, scenario)
-    stopped_sites = _find_stopped_sites(directory, settings.compute_settled_time(cycle))
+    stopped_routers = _find_stopped_routers(directory, settings.compute_settled_time(cycle))
     for node in list_nodes(network, scenario.controllers_per_slice):
-        if node.role is Role.ROUTER and node.index in stopped_sites:
+        if node.role is Role.ROUTER and node.index in stopped_routers:
             continue
         event_types = ForwardingChanged, LinkLoadChanged, RolloutFinished
         for event in read_events(directory.get_event_log_path(node), event_types, start_s):
@@ -70,13 +70,15 @@ def print_cycle_line(
     )
 
 
-def _find_stopped_sites(directory: RunDirectory, time_s: float) -> set[int]:
+def _find_stopped_routers(directory: RunDirectory, time_s: float) -> set[int]:
     is_active = {
         (event.kind, event.target): event.is_active
         for event in read_events(directory.get_event_log_path(RUN_SUPERVISOR_NAME), [FaultChanged])
         if isinstance(event, FaultChanged) and event.time_s <= time_s
     }
-    return {site for kind, site in is_active if kind in ROUTER_FAULTS and is_active[kind, site]}
+    return {
+        router for kind, router in is_active if kind in ROUTER_FAULTS and is_active[kind, router]
+    }
 
 
 def _compute_drops(load: LinkLoadChanged) -> float:
@@ -93,8 +95,8 @@ def _compute_max_utilization(load: LinkLoadChanged) -> float:
 def _describe_faults(scenario: Scenario, cycle: int) -> list[str]:
     descriptions = []
     for fault in scenario.faults:
-        is_site = fault.kind.target_key == "site"
-        target = scenario.topology.router_names[fault.target] if is_site else fault.target
+        is_router = fault.kind.target_key == "site"
+        target = scenario.topology.router_names[fault.target] if is_router else fault.target
         if cycle in (fault.start_cycle, fault.end_cycle):
             suffix = "" if cycle == fault.start_cycle else " ends"
             descriptions.append(f"[{fault.kind} {target}{suffix}]")

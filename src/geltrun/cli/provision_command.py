@@ -133,7 +133,7 @@ def _format_slices(deployment: Deployment) -> str:
     rate_gbps = forecast.to_dense(network.topology.site_count, network.topology.router_count)
     rows = []
     for slice_index in range(network.slice_count):
-        sites = network.find_slice_sites(slice_index)
+        sites = network.find_slice_routers(slice_index)
         safe_gbps = sum(
             deployment.safe_routings[site].policies.compute_path_flow(rate_gbps[site]).sum()
             for site in sites

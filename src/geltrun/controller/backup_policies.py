@@ -1,6 +1,6 @@
 """Policies for the endpoints that failures have made unreachable, which the planner leaves out.
 
-Without them such a site would receive nothing from its return until the next plan, and a frozen
+Without them such a router would receive nothing from its return until the next plan, and a frozen
 slice or one without a controller gets none. Their rate limits are 0, and the headend raises them
 when the links return. They use the router's own allowance, and share that the plan leaves unused.
 """
@@ -96,7 +96,7 @@ def _find_paths(
     prefixes = ShortestPaths(topology, router, topology.arc_latency_ms, is_allowed, max_hop_count)
     latency_ms = prefixes.distance[topology.arc_tail] + topology.arc_latency_ms
     arcs = np.flatnonzero(is_allowed & is_missing[topology.arc_head_site] & np.isfinite(latency_ms))
-    # An arc inside the site is no candidate, since its prefix has entered the site already.
+    # An arc inside the router is no candidate, since its prefix has entered the router already.
     arcs = arcs[topology.is_long_haul[arcs]]
     arcs = arcs[np.lexsort((latency_ms[arcs], topology.arc_head_site[arcs]))]
     endpoint, prefix = topology.arc_head_site[arcs], prefixes.trace_paths(topology.arc_tail[arcs])

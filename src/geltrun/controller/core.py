@@ -87,12 +87,12 @@ class Controller:
         self._rollout: Rollout | None = None
         self._unlogged_rollout: Rollout | None = None
         self._has_result = self._has_new_link_state = self._has_new_steps = False
-        self._granted_units: dict[int, bytes] = {}  # by site, until the next ``advance``
+        self._granted_units: dict[int, bytes] = {}  # by router, until the next ``advance``
         self._result_expires_at_s = -math.inf
-        self._unwritable_sites: set[int] = set()
-        self._awaited_sites: set[int] = set()
-        self._excluded_sites: frozenset[int] = frozenset()  # from the next job
-        self._deployment_ids: dict[int, str] = {}  # by site
+        self._unwritable_routers: set[int] = set()
+        self._awaited_routers: set[int] = set()
+        self._excluded_routers: frozenset[int] = frozenset()  # from the next job
+        self._deployment_ids: dict[int, str] = {}  # by router
         self._batch_at_s, self._timer_at_s = now_s, math.inf
 
         log(events.ControllerStarted(now_s, instance.is_new_process))
@@ -118,8 +118,8 @@ class Controller:
         return not (self.is_standby or self._monitor.may_be_replaced)
 
     @property
-    def disconnected_sites(self) -> frozenset[int]:
-        return self._monitor.disconnected_sites
+    def disconnected_routers(self) -> frozenset[int]:
+        return self._monitor.disconnected_routers
 
     @property
     def has_router_status(self) -> bool:
@@ -127,17 +127,17 @@ class Controller:
         return bool(self._deployment_ids)
 
     def get_frozen_routings(self) -> Mapping[int, Routing]:
-        """Return by site those that this instance renews, or would renew in a freeze."""
-        return {} if self.is_standby else self._last_routings.by_site
+        """Return by router those that this instance renews, or would renew in a freeze."""
+        return {} if self.is_standby else self._last_routings.by_router
 
     def get_link_state_database(self) -> LinkStateDatabase:
         return self._link_state.database
 
     def find_next_deployment(self) -> str | None:
         """Return the deployment to which most answering routers have moved, to restart on it."""
-        sites = self._monitor.answering_sites
-        for deployment_id, site_count in Counter(map(self._deployment_ids.get, sites)).items():
-            if 2 * site_count > len(sites) and deployment_id != self.config.deployment_id:
+        routers = self._monitor.answering_routers
+        for deployment_id, router_count in Counter(map(self._deployment_ids.get, routers)).items():
+            if 2 * router_count > len(routers) and deployment_id != self.config.deployment_id:
                 return deployment_id
         return None
 
@@ -169,7 +169,7 @@ class Controller:
             self._scheduler.set_estimate(estimate, now_s)
 
     def receive_reply(self, reply: RouterReply, now_s: float) -> None:
-        status, session = reply.status, self._sessions[reply.status.site]
+        status, session = reply.status, self._sessions[reply.status.router]
         polled_at_s = self._monitor.record_reply(reply, now_s)
         if not reply.election_id:
             self.receive_status(status, now_s, polled_at_s)
@@ -177,19 +177,21 @@ class Controller:
             return
         allowances = reply.safe_allowance, reply.routing.allowance if reply.routing else None
         if not all(each.is_valid(len(self.config.share)) for each in allowances if each):
-            logger.error("ignored a reply of router-%d: an allowance is out of range", status.site)
+            logger.error(
+                "ignored a reply of router-%d: an allowance is out of range", status.router
+            )
             return
         self._merge_status(status, session.sent.time_s, now_s)
         round_trip_s = now_s - session.sent.time_s
-        self._awaited_sites.discard(status.site)
+        self._awaited_routers.discard(status.router)
         session.has_replied = True
         if reply.refusal is Refusal.FOREIGN or self._election.inspect_status(status, now_s):
             self._close_request(session, reply, now_s)
         else:
-            self._awaited_sites.clear()
+            self._awaited_routers.clear()
         batch_delay_s = min(max(round_trip_s, MIN_BATCH_DELAY_S), MAX_BATCH_DELAY_S)
         batch_delay_s = min(batch_delay_s, self._settings.cycle_s / 8)
-        self._batch_at_s = now_s + batch_delay_s if self._awaited_sites else now_s
+        self._batch_at_s = now_s + batch_delay_s if self._awaited_routers else now_s
 
     def receive_status(
         self, status: RouterStatus, now_s: float, polled_at_s: float = -math.inf
@@ -199,9 +201,9 @@ class Controller:
         if polled_at_s == -math.inf:
             self._monitor.record_push(status)
         if status.step_report:
-            self._apply_steps(status.site, status.step_report, now_s)
-        self._granted_units[status.site] = status.granted_units
-        session = self._sessions[status.site]
+            self._apply_steps(status.router, status.step_report, now_s)
+        self._granted_units[status.router] = status.granted_units
+        session = self._sessions[status.router]
         # A successor's generation would start a campaign, and an earlier start's may be forgotten.
         if session.status and session.status.boot_nonce == status.boot_nonce:
             self._election.record_generation(status)
@@ -210,9 +212,9 @@ class Controller:
         elif session.inspect_status(status, now_s):
             self._timer_at_s = now_s
 
-    def record_disconnection(self, site: int, now_s: float) -> None:
+    def record_disconnection(self, router: int, now_s: float) -> None:
         """The connection to the router has closed, so its polls need not time out first."""
-        self._monitor.record_disconnection(site, now_s)
+        self._monitor.record_disconnection(router, now_s)
 
     def start_planning(self, now_s: float) -> PlanningJob | None:
         """A standby plans too, so that it has a result when it takes over."""
@@ -248,9 +250,9 @@ class Controller:
         if now_s >= monitor.takeover_at_s:
             self._take_over(now_s)
         polls = monitor.advance(self._election.election_id, self._has_telemetry(now_s), now_s)
-        if self._link_state.set_answering_sites(monitor.answering_sites):
+        if self._link_state.set_answering_routers(monitor.answering_routers):
             self._apply_link_state(now_s)
-        cut = monitor.disconnected_sites, monitor.cut_at_s, monitor.revocable_at_s
+        cut = monitor.disconnected_routers, monitor.cut_at_s, monitor.revocable_at_s
         if self._election.set_cut(*cut):
             self._timer_at_s = now_s
         is_due = now_s >= min(self._batch_at_s, self._timer_at_s)
@@ -267,27 +269,29 @@ class Controller:
         """Return whether most routers have an open request, or are about to get a next phase."""
         if not (self._rollout and self._has_result):
             return False
-        busy_sites = set(self._awaited_sites)
+        busy_routers = set(self._awaited_routers)
         if self._batch_at_s < math.inf:
-            busy_sites.update(self._rollout.find_unfinished_sites())
-        return 2 * len(busy_sites) > len(self._sessions.keys() - self._monitor.disconnected_sites)
+            busy_routers.update(self._rollout.find_unfinished_routers())
+        return 2 * len(busy_routers) > len(
+            self._sessions.keys() - self._monitor.disconnected_routers
+        )
 
     def _has_telemetry(self, now_s: float) -> bool:
         return self._estimated_cycle >= self._settings.get_cycle(now_s) - 1
 
-    def _apply_steps(self, site: int, report: StepReport, now_s: float) -> None:
+    def _apply_steps(self, router: int, report: StepReport, now_s: float) -> None:
         """A report renews no lease, and one that is dated in the future would hide later reads."""
         settings, cycle = self._settings, self._estimated_cycle
         if cycle < 0 or not report.time_s <= now_s + 2 * settings.clock_error_s:
             return
         time_s = settings.to_scenario_seconds(report.time_s)
-        self._has_new_steps |= self._estimator.apply_steps(site, report, time_s)
+        self._has_new_steps |= self._estimator.apply_steps(router, report, time_s)
 
     def _advance_sessions(self, now_s: float) -> list[RouterRequest]:
         self._election.advance(now_s)
         self._reuse_last_routings(now_s)
         confirm_since_s, is_phase_over = -math.inf, not now_s < self._batch_at_s < math.inf
-        if self._rollout and self._rollout.find_unfinished_sites():
+        if self._rollout and self._rollout.find_unfinished_routers():
             self._open_plans(self._rollout, is_phase_over, now_s)
             confirm_since_s = min(self._rollout.cycle_start_s, now_s)
         else:
@@ -297,7 +301,7 @@ class Controller:
         if not self.is_standby:
             self._election.open_fences(confirm_since_s, is_phase_over, now_s)
         requests = [session.poll_request(now_s) for session in self._sessions.values()]
-        self._update_unresponsive_sites(now_s)
+        self._update_unresponsive_routers(now_s)
         next_cycle_s = self._settings.get_cycle_start(self._settings.get_cycle(now_s) + 1)
         deadlines_s = [math.inf, next_cycle_s, self._election.campaign_timeout_at_s]
         deadlines_s += self._election.revocable_at_s, self._election.revocation_due_at_s
@@ -305,7 +309,7 @@ class Controller:
         for session in self._sessions.values():
             deadlines_s += session.list_deadlines()
         self._timer_at_s = min(each for each in deadlines_s if each > now_s)
-        if now_s >= self._batch_at_s or not self._awaited_sites:
+        if now_s >= self._batch_at_s or not self._awaited_routers:
             self._batch_at_s = math.inf
         return [request for request in requests if request is not None]
 
@@ -318,7 +322,7 @@ class Controller:
             self._rollout = self._unlogged_rollout = self._build_rollout(result, now_s)
 
     def _build_rollout(self, result: PlanningResult, now_s: float) -> Rollout:
-        table, routings = self._reservation_table, self._last_routings.by_site
+        table, routings = self._reservation_table, self._last_routings.by_router
         return Rollout(
             self.config,
             self._settings,
@@ -330,17 +334,19 @@ class Controller:
             self._rollout,
         )
 
-    def _compute_available_share(self, excluded_sites: frozenset[int], now_s: float) -> FloatArray:
+    def _compute_available_share(
+        self, excluded_routers: frozenset[int], now_s: float
+    ) -> FloatArray:
         """Count on the revocation of disconnected routers, except on the arcs that they reach."""
-        if not self._election.find_revocable_sites():
-            return self._reservation_table.compute_available_share(excluded_sites, now_s)
+        if not self._election.find_revocable_routers():
+            return self._reservation_table.compute_available_share(excluded_routers, now_s)
         is_connected = self._monitor.is_connected[self.config.network.topology.arc_tail]
         return np.where(is_connected, self.config.share - ROUNDING_MARGIN, 0.0).clip(min=0.0)
 
     def _merge_status(self, status: RouterStatus, requested_at_s: float, now_s: float) -> None:
-        self._deployment_ids[status.site] = status.deployment_id
-        if status.has_failed_write != (status.site in self._unwritable_sites):
-            self._unwritable_sites ^= {status.site}
+        self._deployment_ids[status.router] = status.deployment_id
+        if status.has_failed_write != (status.router in self._unwritable_routers):
+            self._unwritable_routers ^= {status.router}
             self._timer_at_s = now_s
         self._has_new_link_state |= self._link_state.merge_status(status, requested_at_s, now_s)
 
@@ -352,8 +358,8 @@ class Controller:
             self._scheduler.revise_estimate(estimate, now_s)
         if self._has_new_link_state:
             self._apply_link_state(now_s)
-        for site, granted_units in self._granted_units.items():
-            self._scheduler.set_granted_units(site, granted_units, now_s)
+        for router, granted_units in self._granted_units.items():
+            self._scheduler.set_granted_units(router, granted_units, now_s)
         self._granted_units.clear()
 
     def _apply_link_state(self, now_s: float) -> None:
@@ -378,27 +384,27 @@ class Controller:
             self._scheduler.set_moved_estimate(self._estimator.compute_estimate(cycle))
 
     def _close_request(self, session: RouterSession, reply: RouterReply, now_s: float) -> None:
-        site, request = reply.status.site, session.request
+        router, request = reply.status.router, session.request
         if session.has_clock_fault(reply.status, now_s):
             logger.error(
-                "the clock of router-%d is %+.3f s off", site, reply.status.clock_s - now_s
+                "the clock of router-%d is %+.3f s off", router, reply.status.clock_s - now_s
             )
             self._reservation_table.record_clock_fault(reply)
             self._monitor.expedite_polls()
             session.close_clock_fault(now_s)
             return
         if reply.refusal:
-            logger.info("router-%d refused a request (%s): %s", site, reply.refusal, reply.detail)
+            logger.info("router-%d refused a request (%s): %s", router, reply.refusal, reply.detail)
             # The next fence names the election ID that this one failed to name.
             is_outdated = reply.refusal is Refusal.FENCED and not isinstance(request, Plan)
             session.close_refused(now_s, is_counted=not is_outdated)
             return
         if isinstance(request, Plan):
             self._reservation_table.record_acknowledged(request)
-            self._log(events.PlanAcknowledged(now_s, site, request.election_id, request.version))
+            self._log(events.PlanAcknowledged(now_s, router, request.election_id, request.version))
         else:
             is_resumable = reply.status.resumable_bridge_at_s is not None
-            if is_resumable and site not in self._reservation_table.resumptions:
+            if is_resumable and router not in self._reservation_table.resumptions:
                 self._scheduler.record_reservation_change(now_s)
             self._reservation_table.record_fenced(reply, session.has_plan_in_flight, now_s)
             self._last_routings.record_fenced(reply, self._election.term)
@@ -415,7 +421,7 @@ class Controller:
             last_routings.prepare_routings(link_state)
         if self.is_frozen and self._reservation_table.resumptions:
             last_routings.release_share(self._reservation_table.compute_resumed_shares(now_s))
-        routings = last_routings.by_site
+        routings = last_routings.by_router
         self._scheduler.set_frozen_routings(routings if self.is_frozen else None, now_s)
         if needs_interim:
             cycle, routings = self._select_interim_routings(now_s)
@@ -427,7 +433,7 @@ class Controller:
     def _select_interim_routings(self, now_s: float) -> tuple[int, dict[int, Routing]]:
         """Also return the cycle of their leases. Only a pending first solve justifies a renewal."""
         settings, table = self._settings, self._reservation_table
-        routings = dict(self._last_routings.by_site)
+        routings = dict(self._last_routings.by_router)
         # The routers' clocks are within clock_error_s, but this one may be ahead of them all.
         offset_s = max(each.min_clock_offset_s for each in self._sessions.values())
         lead_s = min(max(-offset_s, 0.0), 2 * settings.clock_error_s)
@@ -435,19 +441,19 @@ class Controller:
         if self._has_telemetry(now_s) and not self._has_result:
             return cycle, routings
         statuses = [each.status for each in self._sessions.values() if each.status]
-        empty_sites = {each.site for each in statuses if each.kind is ForwardingKind.EMPTY}
-        sites = set(empty_sites)
+        empty_routers = {each.site for each in statuses if each.kind is ForwardingKind.EMPTY}
+        routers = set(empty_routers)
         if table.bridge_at_s > now_s and not table.is_bridge_behind:
             cycle = round(settings.to_cycles(table.bridge_at_s)) - LEASE_CYCLES
-            sites |= {each.site for each in statuses if each.bridge_at_s > now_s}
-        if len(sites) < len(statuses) and not self.is_frozen:  # The others hold safe allowances.
-            routings |= {s: self._last_routings.get_interim_routing(s) for s in empty_sites}
-        return cycle, {site: routing for site, routing in routings.items() if site in sites}
+            routers |= {each.site for each in statuses if each.bridge_at_s > now_s}
+        if len(routers) < len(statuses) and not self.is_frozen:  # The others hold safe allowances.
+            routings |= {s: self._last_routings.get_interim_routing(s) for s in empty_routers}
+        return cycle, {router: routing for router, routing in routings.items() if router in routers}
 
     def _open_plans(self, rollout: Rollout, is_phase_over: bool, now_s: float) -> None:
         """Withhold a result that predates a drain or a freeze. Its successor is being planned."""
         routings, link_state = rollout.result.routings, self._link_state.database.routing_state
-        if self.is_frozen and not routings.items() <= self._last_routings.by_site.items():
+        if self.is_frozen and not routings.items() <= self._last_routings.by_router.items():
             return
         if rollout.avoids_drains(link_state) and (
             plans := rollout.build_plans(now_s, is_phase_over)
@@ -462,24 +468,28 @@ class Controller:
                     events.PlanSent(now_s, plan.headend, plan.election_id, plan.version, digest)
                 )
 
-    def _update_unresponsive_sites(self, now_s: float) -> None:
-        sessions, disconnected = self._sessions.items(), self._monitor.disconnected_sites
-        sites = disconnected | {site for site, each in sessions if each.is_unresponsive}
-        self._awaited_sites = {site for site, each in sessions if each.request} - sites
+    def _update_unresponsive_routers(self, now_s: float) -> None:
+        sessions, disconnected = self._sessions.items(), self._monitor.disconnected_routers
+        routers = disconnected | {router for router, each in sessions if each.is_unresponsive}
+        self._awaited_routers = {router for router, each in sessions if each.request} - routers
         # Without a quorum no plan is sent, so the useful one is for when the routers return.
-        has_quorum = self._monitor.is_quorum(self._sessions.keys() - sites)
+        has_quorum = self._monitor.is_quorum(self._sessions.keys() - routers)
         # These still vote, but each plan that they refuse would extend their reservations.
-        sites |= {site for site in self._unwritable_sites if self._sessions[site].is_refusing}
+        routers |= {
+            router for router in self._unwritable_routers if self._sessions[router].is_refusing
+        }
         if (
             self._settings.mode is not Mode.BUDGETED
             or not has_quorum
-            or len(sites) == len(sessions)
+            or len(routers) == len(sessions)
         ):
-            sites = frozenset()
-        is_leaving = sites > self._excluded_sites and sites - self._excluded_sites <= disconnected
+            routers = frozenset()
+        is_leaving = (
+            routers > self._excluded_routers and routers - self._excluded_routers <= disconnected
+        )
         delay_s = max(self._election.revocation_due_at_s - now_s, 0.0) if is_leaving else 0.0
-        self._excluded_sites = sites
-        self._scheduler.set_unresponsive_sites(sites, now_s, delay_s)
+        self._excluded_routers = routers
+        self._scheduler.set_unresponsive_routers(routers, now_s, delay_s)
 
     def _log_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
         if estimate is not self._logged_estimate:

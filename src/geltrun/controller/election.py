@@ -78,7 +78,9 @@ class Election:
         self._log = log
         self._nonce = instance_nonce % 2**NONCE_BITS
         self._sequences = itertools.count(1)
-        self.sessions = {site: RouterSession(settings) for site in sorted(config.safe_allowances)}
+        self.sessions = {
+            router: RouterSession(settings) for router in sorted(config.safe_allowances)
+        }
         self.state = ElectionState.STANDBY
         self.election_id = self._highest_id = self._campaign_cycle = 0
         self.campaign_timeout_at_s = -math.inf
@@ -87,17 +89,17 @@ class Election:
         self._generation = self._reported_generation = Generation(config.slice_index)
         self._forgotten_at_s = self._heal_timeout_at_s = -math.inf
         self._announced = Stamp()  # when this instance last announced one
-        self.disconnected_sites: frozenset[int] = frozenset()  # see ``controller.monitor``
+        self.disconnected_routers: frozenset[int] = frozenset()  # see ``controller.monitor``
         self.revocable_at_s = -math.inf  # likewise
         self.revocation_due_at_s = -math.inf
-        self._revoking_sites: set[int] = set()
-        self._revoked_sites: set[int] = set()  # in this election, and disconnected since
+        self._revoking_routers: set[int] = set()
+        self._revoked_routers: set[int] = set()  # in this election, and disconnected since
 
     def start_term(self, now_s: float) -> None:
         """Campaign and rebuild the table, because another instance may have sent plans."""
         # Its generation can cross a healing cut before the bundles are advertised as up.
         may_be_healing = (
-            self._revoked_sites and self._reported_generation.generation_id > self.election_id
+            self._revoked_routers and self._reported_generation.generation_id > self.election_id
         )
         self._start_campaign(now_s)
         if may_be_healing:
@@ -105,35 +107,35 @@ class Election:
         self.term, self._is_table_built = self.election_id, False
         self._reservation_table.start_rebuild()
 
-    def set_cut(self, sites: frozenset[int], cut_at_s: float, revocable_at_s: float) -> bool:
-        """Take the disconnected ``sites``. Return whether anything has changed."""
-        has_changed = (sites, revocable_at_s) != (self.disconnected_sites, self.revocable_at_s)
-        if has_changed and self.disconnected_sites & sites <= self._revoked_sites:
+    def set_cut(self, routers: frozenset[int], cut_at_s: float, revocable_at_s: float) -> bool:
+        """Take the disconnected ``routers``. Return whether anything has changed."""
+        has_changed = (routers, revocable_at_s) != (self.disconnected_routers, self.revocable_at_s)
+        if has_changed and self.disconnected_routers & routers <= self._revoked_routers:
             self.revocation_due_at_s = cut_at_s + REVOCATION_DELAY_S
-        self.disconnected_sites, self.revocable_at_s = sites, revocable_at_s
+        self.disconnected_routers, self.revocable_at_s = routers, revocable_at_s
         return has_changed
 
     def end_revocation_delay(self) -> bool:
         """Return whether a router is disconnected, and has yet to be revoked."""
         self.revocation_due_at_s = -math.inf
-        return not self.disconnected_sites <= self._revoked_sites
+        return not self.disconnected_routers <= self._revoked_routers
 
     def record_generation(self, status: RouterStatus) -> None:
         generation = status.find_generation(self._config.slice_index)
         self._reported_generation = max(self._reported_generation, generation)
         self._highest_id = max(self._highest_id, generation.generation_id)
 
-    def find_revocable_sites(self) -> set[int]:
-        """Return the disconnected sites, if all the others can join a generation."""
-        members = [each for s, each in self.sessions.items() if s not in self.disconnected_sites]
+    def find_revocable_routers(self) -> set[int]:
+        """Return the disconnected routers, if all the others can join a generation."""
+        members = [each for s, each in self.sessions.items() if s not in self.disconnected_routers]
         can_join = members and not any(each.is_unresponsive for each in members)
         if any(each.is_unwritable for each in members) and not self._needs_volatile_fences():
             return set()
-        return set(self.disconnected_sites if can_join else ())
+        return set(self.disconnected_routers if can_join else ())
 
     def inspect_status(self, status: RouterStatus, now_s: float) -> bool:
         """Check a reply for another instance. Return whether the election continues."""
-        session = self.sessions[status.site]
+        session = self.sessions[status.router]
         if session.status and session.status.boot_nonce != status.boot_nonce:
             session.record_restart()
         previous, session.status = session.status, status
@@ -143,10 +145,10 @@ class Election:
             return False
         if not self._contradicts_reservations(status, previous):
             return True
-        logger.info("router-%d reports election %d", status.site, status.election_id)
+        logger.info("router-%d reports election %d", status.router, status.election_id)
         if status.election_id > self.election_id and previous:
             self.state, self.election_id = ElectionState.STANDBY, 0
-            self.sessions |= {site: RouterSession(self._settings) for site in self.sessions}
+            self.sessions |= {router: RouterSession(self._settings) for router in self.sessions}
             self._reservation_table.start_rebuild()
             self._log(events.LeadershipChanged(now_s, is_standby=True))
         else:
@@ -159,13 +161,13 @@ class Election:
     def find_quorum_stamp(self) -> Stamp:
         """Return the latest stamp at or after which a quorum has acknowledged a request.
 
-        A quorum is all routers, or a majority that have their stores. The first site breaks a tie.
+        A quorum is all routers, or a majority that have their stores. The first one breaks a tie.
         One from before the barrier does not count: that router may have lost another instance's
         fence, and its report would release an allowance which that instance has given away.
         """
         sessions, announced = self.sessions.values(), self._announced
         stamps = [self._find_majority_stamp(revoked_vote=Stamp())]
-        if not self._is_majority(lambda site: self.sessions[site].is_volatile):
+        if not self._is_majority(lambda router: self.sessions[router].is_volatile):
             stamps.append(min(each.confirmed for each in sessions))
         members = (e for e in sessions if e.has_voted_since(announced))
         stamp = self._find_majority_stamp(max((e.confirmed for e in members), default=Stamp()))
@@ -178,14 +180,14 @@ class Election:
         if self.state is ElectionState.STANDBY:
             return
         self._follow_migration()
-        self._revoked_sites &= self.disconnected_sites
-        if not self._revoking_sites <= self.disconnected_sites:
-            self._revoking_sites = set()  # One of them may now be sent a plan of this election.
+        self._revoked_routers &= self.disconnected_routers
+        if not self._revoking_routers <= self.disconnected_routers:
+            self._revoking_routers = set()  # One of them may now be sent a plan of this election.
         if self._adopt_generation(now_s):
             self.start_term(now_s)
         elif self._is_revocation_due(now_s):
             self._start_campaign(now_s)
-        if self._revoking_sites:
+        if self._revoking_routers:
             self._advance_revocation(now_s)
         if self.state is ElectionState.CAMPAIGNING:
             self._finish_campaign(now_s)
@@ -202,27 +204,29 @@ class Election:
 
         is_leading = self.state is ElectionState.LEADING
         needs_votes = not is_leading or is_outdated(self.find_quorum_stamp())
-        for site, session in self.sessions.items():
-            is_fenced = self._has_stored_generation(site)
+        for router, session in self.sessions.items():
+            is_fenced = self._has_stored_generation(router)
             needs_vote = needs_votes and is_phase_over and is_outdated(session.confirmed)
             needs_fence = not is_fenced or needs_vote
             # A disconnected router could later spread a generation that all others have forgotten.
-            is_excluded = site in self._revoked_sites or (
-                site in self.disconnected_sites and self._lacks_generation(site)
+            is_excluded = router in self._revoked_routers or (
+                router in self.disconnected_routers and self._lacks_generation(router)
             )
             if is_excluded or not session.is_idle(now_s):
                 continue
-            is_resumption = is_fenced and not needs_votes and self._reserve_resumption(site)
+            is_resumption = is_fenced and not needs_votes and self._reserve_resumption(router)
             if needs_fence or is_resumption:
                 stamp = self.take_stamp(now_s)
-                session.open_request(self._build_fence(site, stamp.sequence, is_resumption), stamp)
+                session.open_request(
+                    self._build_fence(router, stamp.sequence, is_resumption), stamp
+                )
 
-    def _reserve_resumption(self, site: int) -> bool:
+    def _reserve_resumption(self, router: int) -> bool:
         """Return whether the router may resume its stored plan. That counts as sending the plan."""
         return (
-            self.sessions[site].needs_resumption
-            and site not in self.disconnected_sites
-            and self._reservation_table.reserve_resumption(site, self.find_quorum_stamp().time_s)
+            self.sessions[router].needs_resumption
+            and router not in self.disconnected_routers
+            and self._reservation_table.reserve_resumption(router, self.find_quorum_stamp().time_s)
         )
 
     def _start_campaign(self, now_s: float) -> None:
@@ -230,7 +234,7 @@ class Election:
         self.state = ElectionState.CAMPAIGNING
         self.election_id = self._highest_id = self._select_round(now_s) << NONCE_BITS | self._nonce
         self.campaign_timeout_at_s = now_s + min(CAMPAIGN_TIMEOUT_S, self._settings.cycle_s / 2)
-        self._revoking_sites, self._revoked_sites = self.find_revocable_sites(), set()
+        self._revoking_routers, self._revoked_routers = self.find_revocable_routers(), set()
         for session in self.sessions.values():
             session.reset_election()
 
@@ -255,15 +259,15 @@ class Election:
             for session in self.sessions.values():
                 session.generation_id = None
 
-    def _build_fence(self, site: int, request_id: int, is_resumption: bool) -> Fence:
-        session = self.sessions[site]
+    def _build_fence(self, router: int, request_id: int, is_resumption: bool) -> Fence:
+        session = self.sessions[router]
         status = session.status
-        is_member = self._revoking_sites and site not in self._revoking_sites
-        reported_at_s = status.clock_s if status and self._lacks_generation(site) else -math.inf
+        is_member = self._revoking_routers and router not in self._revoking_routers
+        reported_at_s = status.clock_s if status and self._lacks_generation(router) else -math.inf
         return Fence(
             deployment_id=self._config.deployment_id,
             slice_index=self._config.slice_index,
-            headend=site,
+            headend=router,
             election_id=self.election_id,
             previous_election_id=status.election_id if status else 0,
             request_id=request_id,
@@ -285,25 +289,25 @@ class Election:
         return sorted(votes)[len(votes) // 2]
 
     def _is_majority(self, is_counted: Callable[[int], bool]) -> bool:
-        """Return whether the sites for which ``is_counted`` holds have most of the votes."""
-        site_count = sum(map(is_counted, self.sessions))
-        return 2 * site_count + is_counted(min(self.sessions)) > len(self.sessions)
+        """Return whether the routers for which ``is_counted`` holds have most of the votes."""
+        router_count = sum(map(is_counted, self.sessions))
+        return 2 * router_count + is_counted(min(self.sessions)) > len(self.sessions)
 
     def _needs_volatile_fences(self) -> bool:
-        def can_vote(site: int) -> bool:
-            session = self.sessions[site]
+        def can_vote(router: int) -> bool:
+            session = self.sessions[router]
             has_vote = session.can_vote_in_campaign or (session.is_unwritable and session.is_voter)
-            return has_vote and site not in self.disconnected_sites
+            return has_vote and router not in self.disconnected_routers
 
         has_voters = self._is_majority(can_vote)
         return not (has_voters or self._is_majority(lambda s: self.sessions[s].is_unwritable))
 
-    def _has_stored_generation(self, site: int) -> bool:
-        return self.sessions[site].generation_id == self._generation.generation_id
+    def _has_stored_generation(self, router: int) -> bool:
+        return self.sessions[router].generation_id == self._generation.generation_id
 
-    def _lacks_generation(self, site: int) -> bool:
-        status = self.sessions[site].status
-        if self._has_stored_generation(site) or not self.sessions[site].has_replied:
+    def _lacks_generation(self, router: int) -> bool:
+        status = self.sessions[router].status
+        if self._has_stored_generation(router) or not self.sessions[router].has_replied:
             return False
         return bool(status and status.find_generation(self._config.slice_index) < self._generation)
 
@@ -313,10 +317,10 @@ class Election:
         If a connected router lacks this one, every router that knew it may be down or have lost its
         store. It is then forgotten, as at a restart, and announced only if it is reported again.
         """
-        is_revoking = self._revoking_sites and self._generation.generation_id == self.election_id
+        is_revoking = self._revoking_routers and self._generation.generation_id == self.election_id
         can_forget = not is_revoking and now_s > self._forgotten_at_s + MAX_REPORT_AGE_S
-        connected_sites = self.sessions.keys() - self.disconnected_sites
-        if can_forget and any(map(self._lacks_generation, connected_sites)):
+        connected_routers = self.sessions.keys() - self.disconnected_routers
+        if can_forget and any(map(self._lacks_generation, connected_routers)):
             self._reported_generation = Generation(self._config.slice_index)
             self._forgotten_at_s = now_s
         previous, self._generation = self._generation, self._reported_generation
@@ -324,56 +328,58 @@ class Election:
 
     def _is_revocation_due(self, now_s: float) -> bool:
         """Like an acknowledgment, a revocation is outdated by a new cycle or a later fence."""
-        sites = self.find_revocable_sites()
-        known_sites = self._revoking_sites | self._revoked_sites
-        if now_s < self.revocation_due_at_s and sites.isdisjoint(known_sites):
+        routers = self.find_revocable_routers()
+        known_routers = self._revoking_routers | self._revoked_routers
+        if now_s < self.revocation_due_at_s and routers.isdisjoint(known_routers):
             return False
-        return bool(sites) and (
-            (sites != known_sites and now_s >= self.revocation_due_at_s)
+        return bool(routers) and (
+            (routers != known_routers and now_s >= self.revocation_due_at_s)
             or self._campaign_cycle < self._settings.get_cycle(now_s)
-            or (not self._has_quorum() and self._find_missing_sites() <= self._revoked_sites)
-            or self._reservation_table.lacks_report(self._revoked_sites)
+            or (not self._has_quorum() and self._find_missing_routers() <= self._revoked_routers)
+            or self._reservation_table.lacks_report(self._revoked_routers)
         )
 
     def _advance_revocation(self, now_s: float) -> None:
         """Announce the generation once the members have joined; revoke once it surrounds them."""
-        sites, generation = self._revoking_sites, self._generation
-        members = {site: each for site, each in self.sessions.items() if site not in sites}
+        routers, generation = self._revoking_routers, self._generation
+        members = {router: each for router, each in self.sessions.items() if router not in routers}
         if generation.generation_id != self.election_id:
             is_settled = now_s >= max(self.revocable_at_s, self._heal_timeout_at_s)
             if is_settled and all(each.is_fenced for each in members.values()):
                 until_s = self._settings.compute_lease_bound(now_s)
                 generation = Generation(
-                    self._config.slice_index, self.election_id, until_s, tuple(sorted(sites))
+                    self._config.slice_index, self.election_id, until_s, tuple(sorted(routers))
                 )
                 self._generation = self._reported_generation = generation
                 self._announced = self.take_stamp(now_s)
             return
         is_stored = all(map(self._has_stored_generation, members))
-        if is_stored and not self._link_state.may_reach(members, sites, self.election_id):
-            for site in sites:
-                self.sessions[site].record_revocation(self._announced)
-                self._reservation_table.record_revoked(site, generation.until_s, now_s)
-            self._revoking_sites, self._revoked_sites = set(), sites
-            self._log(events.RoutersRevoked(now_s, tuple(sorted(sites)), generation.until_s))
+        if is_stored and not self._link_state.may_reach(members, routers, self.election_id):
+            for router in routers:
+                self.sessions[router].record_revocation(self._announced)
+                self._reservation_table.record_revoked(router, generation.until_s, now_s)
+            self._revoking_routers, self._revoked_routers = set(), routers
+            self._log(events.RoutersRevoked(now_s, tuple(sorted(routers)), generation.until_s))
 
     def _finish_campaign(self, now_s: float) -> None:
-        missing_sites = self._find_missing_sites()
-        if self._has_quorum() and (not missing_sites or now_s >= self.campaign_timeout_at_s):
+        missing_routers = self._find_missing_routers()
+        if self._has_quorum() and (not missing_routers or now_s >= self.campaign_timeout_at_s):
             self.state = ElectionState.LEADING
-            for site in missing_sites:
-                self.sessions[site].generation_id = None
-                self.sessions[site].is_unresponsive = True
+            for router in missing_routers:
+                self.sessions[router].generation_id = None
+                self.sessions[router].is_unresponsive = True
             if not self._is_table_built:
                 self._is_table_built = True
-                self._reservation_table.finish_rebuild(missing_sites, now_s)
+                self._reservation_table.finish_rebuild(missing_routers, now_s)
 
     def _has_quorum(self) -> bool:
         return self.find_quorum_stamp().sequence > 0
 
-    def _find_missing_sites(self) -> set[int]:
+    def _find_missing_routers(self) -> set[int]:
         barrier = self._find_barrier()
-        return {site for site, each in self.sessions.items() if each.confirmed.sequence <= barrier}
+        return {
+            router for router, each in self.sessions.items() if each.confirmed.sequence <= barrier
+        }
 
     def _find_barrier(self) -> int:
         """Return the sequence at which the latest router was fenced."""

@@ -34,78 +34,91 @@ class LastRoutings:
         network = config.network
         self._capacity_gbps = network.arc_ceilings.soft * network.topology.compute_arc_capacity()
         self._term = 0
-        self._leaseless_sites: set[int] = set()  # their routings are not in force
-        self._withheld_sites: set[int] = set()  # their paths are in force, but lack allowance
-        self._unfitted_sites: set[int] = set()  # their allowances may be reduced or given away
+        self._leaseless_routers: set[int] = set()  # their routings are not in force
+        self._withheld_routers: set[int] = set()  # their paths are in force, but lack allowance
+        self._unfitted_routers: set[int] = set()  # their allowances may be reduced or given away
         self._drains = LinkState()
-        self._interim_routings: dict[int, Routing] = {}  # by site, for these drains
-        self.by_site: Mapping[int, Routing] = {}  # replaced, never mutated
+        self._interim_routings: dict[int, Routing] = {}  # by router, for these drains
+        self.by_router: Mapping[int, Routing] = {}  # replaced, never mutated
 
-    def record_sent(self, routings: Mapping[int, Routing], sites: set[int]) -> None:
-        self._unfitted_sites -= {site for site, _ in routings.items() - self.by_site.items()}
-        self.by_site = {**self.by_site, **routings}
-        self._leaseless_sites -= sites
-        self._withheld_sites -= sites
+    def record_sent(self, routings: Mapping[int, Routing], routers: set[int]) -> None:
+        self._unfitted_routers -= {
+            router for router, _ in routings.items() - self.by_router.items()
+        }
+        self.by_router = {**self.by_router, **routings}
+        self._leaseless_routers -= routers
+        self._withheld_routers -= routers
 
     def record_fenced(self, reply: RouterReply, term: int) -> None:
-        status, site, routing = reply.status, reply.status.site, reply.routing
+        status, router, routing = reply.status, reply.status.router, reply.routing
         if term != self._term:  # Another instance may have installed other routings since.
-            self.by_site, self._term = {}, term
-            self._leaseless_sites, self._withheld_sites, self._unfitted_sites = set(), set(), set()
+            self.by_router, self._term = {}, term
+            self._leaseless_routers, self._withheld_routers, self._unfitted_routers = (
+                set(),
+                set(),
+                set(),
+            )
         if not (status.version or status.safe_at_s):  # It has never had a plan, nor lost one.
             return
         if status.kind in (ForwardingKind.EMPTY, ForwardingKind.SAFE):
-            self._leaseless_sites.add(site)
-        if site in self.by_site:
+            self._leaseless_routers.add(router)
+        if router in self.by_router:
             return
-        if not (routing := routing and fit_routing(self._config.network, routing, site)):
-            self._leaseless_sites.add(site)
+        if not (routing := routing and fit_routing(self._config.network, routing, router)):
+            self._leaseless_routers.add(router)
             return
         if self._is_budgeted and self._is_withheld(routing):
             # The plan of a deployment that is no longer loaded has no allowance at all.
             is_loaded = routing.allowance.fraction.any()
-            (self._withheld_sites if is_loaded else self._leaseless_sites).add(site)
+            (self._withheld_routers if is_loaded else self._leaseless_routers).add(router)
             allowance = Allowance.from_dense(self._compute_needed_share(routing))
-            allowance = allowance if len(allowance.arc) else self._config.safe_allowances[site]
+            allowance = allowance if len(allowance.arc) else self._config.safe_allowances[router]
             routing = Routing(routing.policies, allowance)
-        self._set_routing(site, routing)
+        self._set_routing(router, routing)
 
     def prepare_routings(self, link_state: LinkState) -> None:
-        """Call before ``by_site`` is sent."""
+        """Call before ``by_router`` is sent."""
         if (drains := replace(link_state, down_links=frozenset())) != self._drains:
             self._drains, self._interim_routings = drains, {}
-        for site in self._leaseless_sites:
-            routing, topology = self.by_site.get(site), self._config.network.topology
+        for router in self._leaseless_routers:
+            routing, topology = self.by_router.get(router), self._config.network.topology
             # An interim routing can end at a drained router. Resetting it would undo its fit.
-            interim = self._interim_routings.get(site)
+            interim = self._interim_routings.get(router)
             if routing and interim and routing.policies is interim.policies:
                 continue
-            if not (routing and can_renew_policies(routing.policies, topology, site, drains)):
-                self._set_routing(site, self.get_interim_routing(site))
+            if not (routing and can_renew_policies(routing.policies, topology, router, drains)):
+                self._set_routing(router, self.get_interim_routing(router))
         self._fit_share()
 
     def release_share(self, resumed_shares: Mapping[int, FloatArray]) -> None:
-        """Shrink the other routers until ``resumed_shares[site]`` fit beside them."""
-        share, others = self._config.share, self.by_site.keys() - resumed_shares.keys()
-        held = {site: self.by_site[site].allowance.to_dense(len(share)) for site in sorted(others)}
+        """Shrink the other routers until ``resumed_shares[router]`` fit beside them."""
+        share, others = self._config.share, self.by_router.keys() - resumed_shares.keys()
+        held = {
+            router: self.by_router[router].allowance.to_dense(len(share))
+            for router in sorted(others)
+        }
         total = sum(held.values(), np.zeros(len(share)))
         max_total = (share - sum(resumed_shares.values())).clip(min=0.0)
         is_exceeded = total > max_total + ROUNDING_MARGIN / 2
         factor = np.divide(max_total, total, out=np.ones(len(share)), where=is_exceeded)
-        self.by_site = {**self.by_site} | {
-            site: Routing(self.by_site[site].policies, Allowance.from_dense(fraction * factor))
-            for site, fraction in held.items()
+        self.by_router = {**self.by_router} | {
+            router: Routing(
+                self.by_router[router].policies, Allowance.from_dense(fraction * factor)
+            )
+            for router, fraction in held.items()
             if fraction[is_exceeded].any()
         }
 
-    def get_interim_routing(self, site: int) -> Routing:
-        if site not in self._interim_routings:
-            self._interim_routings[site] = build_interim_routing(self._config, site, self._drains)
-        return self._interim_routings[site]
+    def get_interim_routing(self, router: int) -> Routing:
+        if router not in self._interim_routings:
+            self._interim_routings[router] = build_interim_routing(
+                self._config, router, self._drains
+            )
+        return self._interim_routings[router]
 
-    def _set_routing(self, site: int, routing: Routing) -> None:
-        self.by_site = {**self.by_site, site: routing}
-        self._unfitted_sites.add(site)
+    def _set_routing(self, router: int, routing: Routing) -> None:
+        self.by_router = {**self.by_router, router: routing}
+        self._unfitted_routers.add(router)
 
     def _fit_share(self) -> None:
         """Where the share is exceeded, reduce the allowances that are above the safe ones.
@@ -113,30 +126,34 @@ class LastRoutings:
         Once every router has reported, unused share restores what an unfinished rollout withheld.
         """
         config, share, total = self._config, self._config.share, np.zeros(len(self._config.share))
-        for routing in self.by_site.values():
+        for routing in self.by_router.values():
             total[routing.allowance.arc] += routing.allowance.fraction
         is_exceeded = total > share + ROUNDING_MARGIN
-        can_restore = self._unfitted_sites and len(self.by_site) == len(config.safe_allowances)
+        can_restore = self._unfitted_routers and len(self.by_router) == len(config.safe_allowances)
         if not (self._is_budgeted and (is_exceeded.any() or can_restore)):
             return
-        previous = np.array([each.allowance.to_dense(len(share)) for each in self.by_site.values()])
-        safe = np.array([config.safe_allowances[s].to_dense(len(share)) for s in self.by_site])
-        ungranted_sites = self._leaseless_sites | self._withheld_sites
-        is_ungranted = np.array([[site in ungranted_sites] for site in self.by_site])
+        previous = np.array(
+            [each.allowance.to_dense(len(share)) for each in self.by_router.values()]
+        )
+        safe = np.array([config.safe_allowances[s].to_dense(len(share)) for s in self.by_router])
+        ungranted_routers = self._leaseless_routers | self._withheld_routers
+        is_ungranted = np.array([[router in ungranted_routers] for router in self.by_router])
         held = np.where(is_ungranted & is_exceeded, safe, previous)
         excess = np.where(is_exceeded, held.sum(axis=0) - share + ROUNDING_MARGIN, 0.0)
         held -= _limit_sum(held - safe, excess)
         if can_restore:
-            needed = np.array([self._compute_needed_share(each) for each in self.by_site.values()])
+            needed = np.array(
+                [self._compute_needed_share(each) for each in self.by_router.values()]
+            )
             unused = share - held.sum(axis=0) - MIN_ALLOWANCE_FRACTION
             held += _limit_sum(needed - held, unused)
-            self._unfitted_sites = set()
+            self._unfitted_routers = set()
         is_changed = (held != previous).any(axis=1)
-        self.by_site = {
-            site: Routing(each.policies, Allowance.from_dense(held[row]))
+        self.by_router = {
+            router: Routing(each.policies, Allowance.from_dense(held[row]))
             if is_changed[row]
             else each
-            for row, (site, each) in enumerate(self.by_site.items())
+            for row, (router, each) in enumerate(self.by_router.items())
         }
 
     def _is_withheld(self, routing: Routing) -> bool:
@@ -157,7 +174,7 @@ class LastRoutings:
         return np.where(needed < MIN_ALLOWANCE_FRACTION, 0.0, needed)
 
 
-def fit_routing(network: Network, routing: Routing, site: int) -> Routing | None:
+def fit_routing(network: Network, routing: Routing, router: int) -> Routing | None:
     """Drop the paths of another deployment's plan that the router would now refuse.
 
     Return None if a policy would lose all of its paths.
@@ -176,19 +193,19 @@ def fit_routing(network: Network, routing: Routing, site: int) -> Routing | None
             return None
         weight[(kept.sum_by_demand(1.0 * weight) == 0)[kept.path_demand]] = 1
         routing = Routing(replace(policies, paths=kept, weight=weight), routing.allowance)
-    is_valid = has_known_endpoints and routing.policies.has_valid_paths(network.topology, site)
+    is_valid = has_known_endpoints and routing.policies.has_valid_paths(network.topology, router)
     return routing if is_valid else None
 
 
 def can_renew_policies(
-    policies: PolicyTable, topology: Topology, site: int, drains: LinkState
+    policies: PolicyTable, topology: Topology, router: int, drains: LinkState
 ) -> bool:
     """A drain or a retirement does not wait for a routing that is not in force."""
     paths, constraints = policies.paths, NO_CONSTRAINTS.replace_drains(drains)
     capacity_gbps = topology.compute_arc_capacity(drains.drained_links)
     width_gbps = paths.sum_by_demand(paths.compute_path_minimum(capacity_gbps))
     is_reachable = topology.find_sites_with(
-        topology.find_reachable_routers([site], capacity_gbps > 0)
+        topology.find_reachable_routers([router], capacity_gbps > 0)
     )
     is_retired = ((width_gbps == 0) & is_reachable[policies.endpoint])[paths.path_demand]
     return not (is_retired | constraints.find_violating_paths(topology, paths)).any()

@@ -69,12 +69,12 @@ class RouterMonitor:
         self._has_standbys = self._is_standby = instance.count > 1
         self._interval_s = HEARTBEAT_INTERVAL_S if self._has_standbys else settings.cycle_s / 3
         self._takeover_delay_s = TAKEOVER_DELAYS_S[: instance.index + 1][-1]
-        self._contacts = {site: _Contact() for site in sorted(config.safe_allowances)}
-        self.answering_sites = set(self._contacts)
-        # Sites whose circuits are all retired. While such a router answers, it gets empty plans.
-        self._retired_sites = self._contacts.keys() - config.network.topology.linked_routers
+        self._contacts = {router: _Contact() for router in sorted(config.safe_allowances)}
+        self.answering_routers = set(self._contacts)
+        # Routers whose circuits are all retired. While such a router answers, it gets empty plans.
+        self._retired_routers = self._contacts.keys() - config.network.topology.linked_routers
         self.takeover_at_s = math.inf
-        self.cut_at_s = -math.inf  # when the links around the connected sites last changed
+        self.cut_at_s = -math.inf  # when the links around the connected routers last changed
         self._bundles_changed_at_s = -math.inf
         self.revocable_at_s = -math.inf  # when the disconnected routers may be revoked
         self._cycle_s, self._led_at_s = settings.cycle_s, -math.inf
@@ -82,39 +82,39 @@ class RouterMonitor:
         self.clocks = PeerClocks(settings.clock_error_s)
         self._is_live_arc = config.network.topology.find_connecting_arcs()
         self._has_new_clock_sample = False
-        self._last_site: int | None = None  # of the last status
+        self._last_router: int | None = None  # of the last status
         self._down_links: frozenset[int] | None = None
-        self._partitions = self._find_partitions(self._contacts.keys() - self._retired_sites)
+        self._partitions = self._find_partitions(self._contacts.keys() - self._retired_routers)
         self.set_down_links(frozenset())
 
-    def is_quorum(self, sites: Set[int]) -> bool:
-        """Return whether ``sites`` are a majority, or include all that are connected."""
-        is_majority = 2 * len(sites) + (min(self._contacts) in sites) > len(self._contacts)
-        missing_sites = self._contacts.keys() - sites - self._retired_sites
-        return is_majority or (bool(sites) and missing_sites <= self.disconnected_sites)
+    def is_quorum(self, routers: Set[int]) -> bool:
+        """Return whether ``routers`` are a majority, or include all that are connected."""
+        is_majority = 2 * len(routers) + (min(self._contacts) in routers) > len(self._contacts)
+        missing_routers = self._contacts.keys() - routers - self._retired_routers
+        return is_majority or (bool(routers) and missing_routers <= self.disconnected_routers)
 
     @property
     def may_be_replaced(self) -> bool:
         """Without a quorum a leader sends no heartbeats, and need not hear of its successor."""
-        return self._has_standbys and not self.is_quorum(self._reached_sites)
+        return self._has_standbys and not self.is_quorum(self._reached_routers)
 
     def set_down_links(
         self,
         down_links: frozenset[int],
         now_s: float = -math.inf,
-        silent_sites: Set[int] = frozenset(),
+        silent_routers: Set[int] = frozenset(),
     ) -> None:
-        """``silent_sites`` have a down link that only its other end reports."""
+        """``silent_routers`` have a down link that only its other end reports."""
         if down_links is self._down_links:
             return
         self._down_links = down_links
         topology, was_live_arc = self._config.network.topology, self._is_live_arc
         self._is_live_arc = topology.find_connecting_arcs(down_links)
-        self._linked_sites = self._contacts.keys() & topology.arc_tail[self._is_live_arc].tolist()
+        self._linked_routers = self._contacts.keys() & topology.arc_tail[self._is_live_arc].tolist()
         self._update_connectivity()
         if (was_live_arc != self._is_live_arc).any():
             self._bundles_changed_at_s = now_s
-            self._poll_affected_routers(was_live_arc, silent_sites)
+            self._poll_affected_routers(was_live_arc, silent_routers)
 
     def expedite_polls(self, delay_s: float = MIN_POLL_INTERVAL_S) -> None:
         for contact in self._contacts.values():
@@ -122,20 +122,20 @@ class RouterMonitor:
 
     def record_push(self, status: RouterStatus) -> None:
         """A restarted router needs a heartbeat soon. Without standbys, any status is an answer."""
-        contact, self._last_site = self._contacts[status.site], status.site
+        contact, self._last_router = self._contacts[status.router], status.router
         if not self._has_standbys:
             contact.timeout_at_s = math.inf
         if status.heartbeat_age_s == math.inf:
             contact.active_id = 0
 
-    def record_disconnection(self, site: int, now_s: float) -> None:
-        contact = self._contacts[site]
+    def record_disconnection(self, router: int, now_s: float) -> None:
+        contact = self._contacts[router]
         if now_s < contact.timeout_at_s:
             contact.timeout_at_s, contact.poll_delay_s = now_s, MIN_POLL_INTERVAL_S
 
     def record_reply(self, reply: RouterReply, now_s: float) -> float:
         """Return when the poll that ``reply`` answers was sent, or -inf if that is not known."""
-        contact, self._last_site = self._contacts[reply.status.site], reply.status.site
+        contact, self._last_router = self._contacts[reply.status.router], reply.status.router
         remaining_s = HEARTBEAT_TIMEOUT_INTERVALS * self._interval_s - reply.status.heartbeat_age_s
         contact.timeout_at_s, contact.has_heartbeats = math.inf, remaining_s > 0
         if not reply.election_id:
@@ -147,30 +147,34 @@ class RouterMonitor:
         if (reply.election_id, reply.request_id) != (0, contact.request_id):
             return -math.inf
         offset_s, round_trip_s = reply.status.clock_s - now_s, now_s - contact.polled_at_s
-        if reply.status.site in self._linked_sites:  # No neighbour confirms another clock.
-            self.clocks.record_response(reply.status.site, offset_s, round_trip_s)
+        if reply.status.router in self._linked_routers:  # No neighbour confirms another clock.
+            self.clocks.record_response(reply.status.router, offset_s, round_trip_s)
         contact.clock_offset_s, self._has_new_clock_sample = offset_s + round_trip_s, True
         if self._is_standby:  # It polls again when the heartbeat would time out.
             interval_count = math.ceil(max(remaining_s / MIN_POLL_INTERVAL_S, 1))
             contact.poll_delay_s = interval_count * MIN_POLL_INTERVAL_S
-        if not self.clocks.agrees_with(reply.status.site):  # The other samples may be outdated.
+        if not self.clocks.agrees_with(reply.status.router):  # The other samples may be outdated.
             self.expedite_polls(HEARTBEAT_INTERVAL_S)
         return contact.polled_at_s
 
     def advance(self, election_id: int, can_plan: bool, now_s: float) -> list[Fence]:
         """Return the polls that are due. ``election_id`` is 0 on a standby."""
         contacts, config = self._contacts.items(), self._config
-        answering_sites = {site for site, contact in contacts if now_s < contact.timeout_at_s}
-        if answering_sites != self.answering_sites:
-            self.answering_sites = answering_sites
+        answering_routers = {router for router, contact in contacts if now_s < contact.timeout_at_s}
+        if answering_routers != self.answering_routers:
+            self.answering_routers = answering_routers
             self._update_connectivity()
-        has_cut = not self.disconnected_sites.isdisjoint(self._linked_sites)
-        if (cut := (self.disconnected_sites, has_cut and self.is_connected.tobytes())) != self._cut:
+        has_cut = not self.disconnected_routers.isdisjoint(self._linked_routers)
+        if (
+            cut := (self.disconnected_routers, has_cut and self.is_connected.tobytes())
+        ) != self._cut:
             self._cut, self.cut_at_s = cut, self._bundles_changed_at_s
             self.revocable_at_s = self.cut_at_s + CUT_SETTLING_TIME_S * has_cut
-        can_lead = can_plan and self.is_quorum(self._reached_sites)
+        can_lead = can_plan and self.is_quorum(self._reached_routers)
         if can_lead and not election_id and self._reaches_more_than_leader():
-            has_leader = any(self._contacts[site].has_heartbeats for site in self._reached_sites)
+            has_leader = any(
+                self._contacts[router].has_heartbeats for router in self._reached_routers
+            )
             delay_s = self._takeover_delay_s + RECONNECTION_DELAY_S * has_leader
             self.takeover_at_s = min(self.takeover_at_s, now_s + delay_s)
         elif not election_id and self._needs_interim_leader(now_s):
@@ -181,31 +185,31 @@ class RouterMonitor:
         self._led_at_s = now_s if election_id else self._led_at_s
         is_new_role, self._is_standby = self._is_standby == bool(election_id), not election_id
         polls = []
-        for site, contact in contacts:
-            active_id = election_id if can_lead and site in answering_sites else 0
+        for router, contact in contacts:
+            active_id = election_id if can_lead and router in answering_routers else 0
             if contact.timeout_at_s == math.inf and active_id > contact.active_id:
                 contact.poll_delay_s = MIN_POLL_INTERVAL_S
             if is_new_role or now_s >= contact.polled_at_s + contact.poll_delay_s:
                 contact.polled_at_s, contact.poll_delay_s = now_s, self._interval_s
-                if site in self._retired_sites:  # No link state shows that it is switched off.
+                if router in self._retired_routers:  # No link state shows that it is switched off.
                     contact.poll_delay_s = min(self._interval_s, HEARTBEAT_INTERVAL_S)
                 timeout_s = min(POLL_TIMEOUT_S + 2 * contact.lateness_s, MAX_POLL_TIMEOUT_S)
                 contact.timeout_at_s = min(contact.timeout_at_s, now_s + timeout_s)
                 contact.request_id, contact.active_id = contact.request_id + 1, active_id
                 contact.poll_times_s.append(now_s)
-                poll = Fence(config.deployment_id, config.slice_index, site, election_id=0)
+                poll = Fence(config.deployment_id, config.slice_index, router, election_id=0)
                 poll = replace(poll, request_id=contact.request_id, active_election_id=active_id)
                 polls.append(replace(poll, heartbeat_at_s=now_s + contact.clock_offset_s))
         return polls
 
     def compute_clock_correction(self) -> float:
         """Return the step to the routers' median, if that is far off or a router disagrees."""
-        sites, clocks = self.answering_sites, self.clocks
-        is_polling = any(self._contacts[site].timeout_at_s < math.inf for site in sites)
+        routers, clocks = self.answering_routers, self.clocks
+        is_polling = any(self._contacts[router].timeout_at_s < math.inf for router in routers)
         if is_polling or not self._has_new_clock_sample:
             return 0.0
         self._has_new_clock_sample = False
-        is_tolerated = all(map(clocks.agrees_with, sites))
+        is_tolerated = all(map(clocks.agrees_with, routers))
         fraction = MAX_MEDIAN_OFFSET_FRACTION if is_tolerated else MIN_CORRECTION_FRACTION
         step_s = clocks.compute_correction()
         return step_s if abs(step_s) > fraction * clocks.tolerance_s else 0.0
@@ -214,10 +218,10 @@ class RouterMonitor:
         return min(
             self.takeover_at_s,
             *(each.polled_at_s + each.poll_delay_s for each in self._contacts.values()),
-            *(self._contacts[site].timeout_at_s for site in self.answering_sites),
+            *(self._contacts[router].timeout_at_s for router in self.answering_routers),
         )
 
-    def _poll_affected_routers(self, was_live_arc: BoolArray, silent_sites: Set[int]) -> None:
+    def _poll_affected_routers(self, was_live_arc: BoolArray, silent_routers: Set[int]) -> None:
         """Find out which routers answer, among those that may have stopped or returned.
 
         Those are the silent ends of the changed bundles. If the slice's partitions have changed,
@@ -225,50 +229,52 @@ class RouterMonitor:
         """
         topology = self._config.network.topology
         ends = topology.arc_tail[was_live_arc != self._is_live_arc].tolist()
-        for site in self._contacts.keys() & ends:
-            if site in silent_sites or site not in self.answering_sites:
-                self._contacts[site].poll_delay_s = MIN_POLL_INTERVAL_S
-        previous, self._partitions = self._partitions, self._find_partitions(self._linked_sites)
+        for router in self._contacts.keys() & ends:
+            if router in silent_routers or router not in self.answering_routers:
+                self._contacts[router].poll_delay_s = MIN_POLL_INTERVAL_S
+        previous, self._partitions = self._partitions, self._find_partitions(self._linked_routers)
         if previous != self._partitions and max(len(previous), len(self._partitions)) > 1:
-            running = next((each for each in self._partitions if self._last_site in each), set())
-            for site in self._contacts.keys() - (running & self.answering_sites):
-                self._contacts[site].poll_delay_s = MIN_POLL_INTERVAL_S
+            running = next((each for each in self._partitions if self._last_router in each), set())
+            for router in self._contacts.keys() - (running & self.answering_routers):
+                self._contacts[router].poll_delay_s = MIN_POLL_INTERVAL_S
 
-    def _find_partitions(self, sites: Set[int]) -> list[set[int]]:
-        topology, remaining, partitions = self._config.network.topology, set(sites), []
+    def _find_partitions(self, routers: Set[int]) -> list[set[int]]:
+        topology, remaining, partitions = self._config.network.topology, set(routers), []
         while remaining:
             is_reachable = topology.find_reachable_routers([min(remaining)], self._is_live_arc)
-            partitions.append({site for site in remaining if is_reachable[site]})
+            partitions.append({router for router in remaining if is_reachable[router]})
             remaining -= partitions[-1]
         return partitions
 
     def _update_connectivity(self) -> None:
         """A router is *disconnected* if no live links lead to it from one that answers."""
         topology = self._config.network.topology
-        self._reached_sites = self.answering_sites & self._linked_sites
+        self._reached_routers = self.answering_routers & self._linked_routers
         self._has_new_clock_sample = True
-        for site in self._contacts.keys() - self._reached_sites:
-            self.clocks.discard_peer(site)
-        sources = self._reached_sites or self._linked_sites
-        self.is_connected = topology.find_reachable_routers(sources, self._is_live_arc)  # [site]
-        running_sites = self.answering_sites & self._retired_sites
-        self.disconnected_sites = frozenset(
-            site for site in self._contacts.keys() - running_sites if not self.is_connected[site]
+        for router in self._contacts.keys() - self._reached_routers:
+            self.clocks.discard_peer(router)
+        sources = self._reached_routers or self._linked_routers
+        self.is_connected = topology.find_reachable_routers(sources, self._is_live_arc)  # [router]
+        running_routers = self.answering_routers & self._retired_routers
+        self.disconnected_routers = frozenset(
+            router
+            for router in self._contacts.keys() - running_routers
+            if not self.is_connected[router]
         )
-        if len(self._retired_sites) == len(self._contacts):
-            self._reached_sites = running_sites
+        if len(self._retired_routers) == len(self._contacts):
+            self._reached_routers = running_routers
 
     def _needs_interim_leader(self, now_s: float) -> bool:
-        contacts = [self._contacts[site] for site in self._reached_sites]
+        contacts = [self._contacts[router] for router in self._reached_routers]
         return (
             now_s >= self._led_at_s + self._cycle_s
             and any(each.needs_plan for each in contacts)
             and not any(each.has_heartbeats for each in contacts)
-            and self.is_quorum(self._reached_sites)
+            and self.is_quorum(self._reached_routers)
         )
 
     def _reaches_more_than_leader(self) -> bool:
-        contacts = [self._contacts[site] for site in self._reached_sites]
+        contacts = [self._contacts[router] for router in self._reached_routers]
         missed_count = sum(not each.may_have_heartbeats for each in contacts)
-        max_leader_count = len(self._linked_sites or self._retired_sites) - missed_count
+        max_leader_count = len(self._linked_routers or self._retired_routers) - missed_count
         return len(contacts) > max_leader_count or missed_count == len(contacts)

@@ -28,7 +28,7 @@ class OperationsService:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self.core: Controller | None = None
-        # Calls the router of a site, and returns whether it has replied.
+        # Calls a router, and returns whether it has replied.
         self.probe_router: Callable[[int], Awaitable[bool]] | None = None
         self._was_frozen: bool | None = None  # by the last core that had a router's status
         self._timeout_at_s = time.monotonic() + STATUS_TIMEOUT_S
@@ -65,17 +65,19 @@ class OperationsService:
     ) -> operations_pb2.FrozenPlans:
         await self._context.authorize(call, [OBSERVER, OPERATOR])
         routings = self.core.get_frozen_routings() if self.core else {}
-        selected = {site: routings[site] for site in routings.keys() & request.sites}
+        selected = {router: routings[router] for router in routings.keys() & request.sites}
         return operations_pb2.FrozenPlans(plans=encode_routings(selected))
 
     async def ProbeRouters(self, request: operations_pb2.Sites, call: Call) -> operations_pb2.Sites:
         await self._context.authorize(call, [OPERATOR])
         if not (self.core and self.probe_router):
             return operations_pb2.Sites()
-        sites = list(self.core.config.safe_allowances.keys() & request.sites)
-        probes = (asyncio.wait_for(self.probe_router(site), PROBE_TIMEOUT_S) for site in sites)
+        routers = list(self.core.config.safe_allowances.keys() & request.sites)
+        probes = (
+            asyncio.wait_for(self.probe_router(router), PROBE_TIMEOUT_S) for router in routers
+        )
         results = await asyncio.gather(*probes, return_exceptions=True)
-        return operations_pb2.Sites(sites=compress(sites, (each is True for each in results)))
+        return operations_pb2.Sites(sites=compress(routers, (each is True for each in results)))
 
     def _get_known_freeze(self) -> bool | None:
         return (

@@ -31,13 +31,13 @@ class PlanBudget:
     def __init__(self, settings: ClusterSettings) -> None:
         self._settings = settings
         self._cycle = -1
-        self._plan_counts: Counter[int] = Counter()  # by site
+        self._plan_counts: Counter[int] = Counter()  # by router
         self._loss_s = 0.0  # of this cycle's waits, in seconds of the slice's traffic
 
-    def record_sent(self, sites: Iterable[int], now_s: float) -> None:
+    def record_sent(self, routers: Iterable[int], now_s: float) -> None:
         if (cycle := self._settings.get_cycle(now_s)) != self._cycle:
             self._cycle, self._plan_counts, self._loss_s = cycle, Counter(), 0.0
-        self._plan_counts.update(sites)
+        self._plan_counts.update(routers)
 
     def record_wait(self, gained_fraction: float, duration_s: float) -> None:
         self._loss_s += gained_fraction * duration_s

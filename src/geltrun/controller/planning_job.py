@@ -38,7 +38,7 @@ class RoutingPlanner(Protocol):
         estimate: DemandEstimate,
         capacity_gbps: FloatArray,
         available_share: FloatArray,
-        sites: list[int],
+        routers: list[int],
         link_state: LinkState,
         /,
     ) -> SliceRouting: ...
@@ -48,8 +48,8 @@ class RoutingPlanner(Protocol):
 class PlanningInputs:
     cycle: int = -1
     link_state: LinkState = LinkState()  # noqa: RUF009 (immutable)
-    unresponsive_sites: frozenset[int] = frozenset()
-    frozen_routings: Mapping[int, Routing] | None = None  # by site; None unless frozen
+    unresponsive_routers: frozenset[int] = frozenset()
+    frozen_routings: Mapping[int, Routing] | None = None  # by router; None unless frozen
 
 
 @dataclass(frozen=True, eq=False)
@@ -57,7 +57,7 @@ class PlanningResult:
     inputs: PlanningInputs
     trigger: Trigger
     triggered_at_s: float
-    routings: dict[int, Routing]  # by site; empty if the planner failed
+    routings: dict[int, Routing]  # by router; empty if the planner failed
     diagnostics: dict[str, float]
     planner: RoutingPlanner  # after the solve
     # Those of the job; None for routings that were not solved for them.
@@ -68,7 +68,7 @@ class PlanningResult:
 class PartialReplan(NamedTuple):
     """Lets a job keep the routings of most routers, which then get no plan."""
 
-    routings: Mapping[int, Routing]  # the last ones, by site; the first are replaced first
+    routings: Mapping[int, Routing]  # the last ones, by router; the first are replaced first
     max_loss_fraction: float  # of the slice's traffic, that the result may still lose
 
 
@@ -107,7 +107,7 @@ class PlanningJob:
 
     def _compute_routings(self) -> tuple[RoutingPlanner, SliceRouting]:
         if (frozen := self.inputs.frozen_routings) is not None:
-            routings = {site: frozen[site] for site in self.sites if site in frozen}
+            routings = {router: frozen[router] for router in self.sites if router in frozen}
             return self.planner, SliceRouting(routings, {"is_frozen": 1.0})
         if (partial := self.partial) and len(self.sites) >= MIN_PARTIAL_SLICE_SIZE:
             for fraction in PARTIAL_FRACTIONS:
@@ -118,17 +118,19 @@ class PlanningJob:
         return self._plan_around({})
 
     def _plan_around(self, kept: dict[int, Routing]) -> tuple[RoutingPlanner, SliceRouting]:
-        """Plan the other sites inside the share that the ``kept`` routings leave."""
+        """Plan the other routers inside the share that the ``kept`` routings leave."""
         planner, share = copy.copy(self.planner), self.available_share.copy()
         for routing in kept.values():
             share[routing.allowance.arc] -= routing.allowance.fraction
         share[share < _SHARE_TOLERANCE * self.available_share] = 0.0
-        sites = [site for site in self.sites if site not in kept]
+        routers = [router for router in self.sites if router not in kept]
         link_state = self.inputs.link_state
         solution = planner.compute_routings(
-            self.estimate, self.capacity_gbps, share, sites, link_state
+            self.estimate, self.capacity_gbps, share, routers, link_state
         )
-        planned = {site: self._drop_residue(site, each) for site, each in solution.routings.items()}
+        planned = {
+            router: self._drop_residue(router, each) for router, each in solution.routings.items()
+        }
         routings = dict(sorted((kept | planned).items()))
         if self.budgeted_network and link_state.down_links:
             topology = self.budgeted_network.topology

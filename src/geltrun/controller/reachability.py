@@ -39,6 +39,6 @@ def find_permitted_demands(
         rows = np.flatnonzero((group == index).any(axis=(1, 2)))
         sources, is_excluded = [routers[row] for row in rows.tolist()], excluded.is_excluded[index]
         is_reachable = find_reachable_pairs(topology, sources, is_live, is_excluded)
-        is_site_reachable = np.array([topology.find_sites_with(row) for row in is_reachable])
-        is_permitted[rows] |= (group[rows] == index) & is_site_reachable[:, None]
+        is_router_reachable = np.array([topology.find_sites_with(row) for row in is_reachable])
+        is_permitted[rows] |= (group[rows] == index) & is_router_reachable[:, None]
     return is_permitted

@@ -105,12 +105,12 @@ def find_detoured_sites(
     is_failed = ~is_removed & (topology.compute_arc_capacity(link_state.down_links) == 0)
     is_drained_tail = np.isin(topology.arc_tail, list(link_state.drained_sites))
     detoured_gbps = dict.fromkeys(routings, 0.0)
-    for site, routing in routings.items():
+    for router, routing in routings.items():
         policies, paths = routing.policies, routing.policies.paths
         flow_gbps = policies.rate_limit_gbps[paths.path_demand] * policies.compute_splits()
         load_gbps = paths.compute_arc_load(flow_gbps, topology.arc_count)
         if not load_gbps[is_failed].any():
-            is_left = is_removed | (is_drained_tail & (topology.arc_tail != site))
-            detoured_gbps[site] = load_gbps[is_left].sum()
+            is_left = is_removed | (is_drained_tail & (topology.arc_tail != router))
+            detoured_gbps[router] = load_gbps[is_left].sum()
     total_gbps = sum(detoured_gbps.values())
-    return {site for site, gbps in detoured_gbps.items() if gbps * len(routings) > total_gbps}
+    return {router for router, gbps in detoured_gbps.items() if gbps * len(routings) > total_gbps}

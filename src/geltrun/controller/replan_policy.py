@@ -45,7 +45,7 @@ class ReplanPolicy:
         self.start_times_s = deque([-math.inf] * PACED_PLAN_COUNT, PACED_PLAN_COUNT)  # of jobs
         self.link_state_at_s = -math.inf  # of its last change
         self._job: PlanningJob | None = None  # the last one, once it has finished
-        self._planned: dict[int, PlannedRouting] = {}  # its result, by site
+        self._planned: dict[int, PlannedRouting] = {}  # its result, by router
         self._estimator: GainEstimator | None = None  # for that result, built on first use
         self._gain = ReplanGain()
         self._noise_meter = NoiseMeter()
@@ -71,9 +71,9 @@ class ReplanPolicy:
         last, capacity_gbps = self._planned.items(), self._ceiling * job.capacity_gbps
         self._job, self._estimator = job, None
         self._planned = {
-            site: PlannedRouting(routing, job.matrix_gbps[site].copy(), capacity_gbps)
-            for site, routing in routings.items()
-        } | {site: each for site, each in last if each.routing is routings.get(site)}
+            router: PlannedRouting(routing, job.matrix_gbps[router].copy(), capacity_gbps)
+            for router, routing in routings.items()
+        } | {router: each for router, each in last if each.routing is routings.get(router)}
 
     def update_gain(self, matrix_gbps: FloatArray, capacity_gbps: FloatArray) -> None:
         if (job := self._job) is None or job.inputs.frozen_routings is not None:
@@ -109,10 +109,10 @@ class ReplanPolicy:
         """Return None if all routers need new plans."""
         gain = self._gain
         is_overloaded = gain.planned_loss_fraction > MAX_RESIDUAL_LOSS
-        if is_overloaded or not gain.ranked_sites or self._has_new_link_state(now_s):
+        if is_overloaded or not gain.ranked_routers or self._has_new_link_state(now_s):
             return None
         return PartialReplan(
-            {site: self._planned[site].routing for site in gain.ranked_sites},
+            {router: self._planned[router].routing for router in gain.ranked_routers},
             np.clip(RESIDUAL_FRACTION * gain.gained_fraction, MIN_RESIDUAL_LOSS, MAX_RESIDUAL_LOSS),
         )
 

@@ -35,7 +35,7 @@ class _Entries(NamedTuple):
         own = {
             index: entries[index]
             for index in indexes
-            if entries[index].key == status.site or isinstance(entries[index], IntentRecord)
+            if entries[index].key == status.router or isinstance(entries[index], IntentRecord)
         }
         return _Entries(entries, own)
 
@@ -60,14 +60,16 @@ class _BootReport:
 class ReportedLinkState:
     def __init__(self, topology: Topology) -> None:
         self._topology = topology
-        self._reports: dict[int, dict[int, _BootReport]] = {}  # by site, then by boot nonce
-        self._usable_links: dict[int, set[int]] = {}  # by site
+        self._reports: dict[int, dict[int, _BootReport]] = {}  # by router, then by boot nonce
+        self._usable_links: dict[int, set[int]] = {}  # by router
         # By router and whether it pushed the status, since replies have another order:
         self._last_entries: dict[tuple[int, bool], _Entries] = {}
         self._merged_sources: set[tuple[int, bool]] = set()  # the database has all of those entries
         self._stored_intent: list[IntentRecord] = []
-        self._answering_sites: Set[int] = set()
-        self._received_at_s: dict[int, float] = {}  # by site, of its last status, while that counts
+        self._answering_routers: Set[int] = set()
+        self._received_at_s: dict[
+            int, float
+        ] = {}  # by router, of its last status, while that counts
         self._database: LinkStateDatabase | None = None  # None until it is rebuilt
 
     @property
@@ -87,19 +89,19 @@ class ReportedLinkState:
         self._stored_intent = records
         self.database.merge_advertisements(records)
 
-    def set_answering_sites(self, sites: Set[int]) -> bool:
+    def set_answering_routers(self, routers: Set[int]) -> bool:
         """Return whether the database may have changed."""
-        if has_changed := sites != self._answering_sites:
-            self._answering_sites = sites
+        if has_changed := routers != self._answering_routers:
+            self._answering_routers = routers
             self._database = None
         return has_changed
 
     def merge_status(self, status: RouterStatus, requested_at_s: float, now_s: float) -> bool:
         """Return whether the database changed. ``requested_at_s`` is -inf for a pushed status."""
-        reports = self._reports.setdefault(status.site, {})
+        reports = self._reports.setdefault(status.router, {})
         report = _BootReport(now_s, status.clock_s, _NO_ENTRIES)
         report = reports.setdefault(status.boot_nonce, report)
-        source = status.site, requested_at_s == -math.inf
+        source = status.router, requested_at_s == -math.inf
         previous = self._last_entries.get(source, _NO_ENTRIES)
         indexes = list_changed_indexes(status.advertisements, previous.complete)
         entries = self._last_entries[source] = previous.build_successor(status, indexes)
@@ -113,7 +115,7 @@ class ReportedLinkState:
         ]
         if earlier_nonces:
             self._discard_boots(status, earlier_nonces)
-        self._received_at_s[status.site] = now_s
+        self._received_at_s[status.router] = now_s
         has_discarded = self._discard_unconfirmed_intent(status, requested_at_s)
         return has_changed or bool(earlier_nonces) or has_discarded
 
@@ -146,16 +148,16 @@ class ReportedLinkState:
         """
         if not (links and self._received_at_s):
             return frozenset()
-        site = max(self._received_at_s, key=self._received_at_s.__getitem__)  # It is running.
+        router = max(self._received_at_s, key=self._received_at_s.__getitem__)  # It is running.
         topology, index = self._topology, np.fromiter(links, int)
-        is_reachable = self.database.find_reachable_routers(site)
+        is_reachable = self.database.find_reachable_routers(router)
         is_inner = is_reachable[topology.link_source[index]]
         return frozenset(index[is_inner & is_reachable[topology.link_target[index]]].tolist())
 
     def _discard_boots(self, status: RouterStatus, nonces: list[int]) -> None:
-        """A router that reaches at most half of the sites can lack a confirmed intent record."""
-        reports, is_live = self._reports[status.site], self._find_live_arcs(status.advertisements)
-        has_majority = self._topology.find_reachable_routers([status.site], is_live).mean() > 0.5
+        """A router that reaches at most half of the routers can lack a confirmed intent record."""
+        reports, is_live = self._reports[status.router], self._find_live_arcs(status.advertisements)
+        has_majority = self._topology.find_reachable_routers([status.router], is_live).mean() > 0.5
         for nonce in nonces:
             reports[nonce].entries = reports[nonce].entries.select_by_type(is_intent=True)
             if has_majority or not reports[nonce].entries.complete:
@@ -167,22 +169,22 @@ class ReportedLinkState:
 
         That holds once too few routers are out of its reach to have every copy of such a record.
         """
-        sites = [
-            site
-            for site in self._received_at_s.keys() - self._answering_sites
-            if self._received_at_s[site] + MAX_FLOODING_DELAY_S <= requested_at_s
+        routers = [
+            router
+            for router in self._received_at_s.keys() - self._answering_routers
+            if self._received_at_s[router] + MAX_FLOODING_DELAY_S <= requested_at_s
         ]
-        if not (sites and self.database.intent_records):
+        if not (routers and self.database.intent_records):
             return False
         is_live = self._find_live_arcs(status.advertisements)
-        is_reachable = self._topology.find_reachable_routers([status.site], is_live)
+        is_reachable = self._topology.find_reachable_routers([status.router], is_live)
         is_reachable = is_reachable[list(self._topology.linked_routers)]
         if (~is_reachable).sum() >= min(COPY_COUNT, is_reachable.sum()):
             return False
         previous_records = self.database.intent_records
-        for site in sites:
-            del self._received_at_s[site]
-            for report in self._reports[site].values():
+        for router in routers:
+            del self._received_at_s[router]
+            for report in self._reports[router].values():
                 report.entries = report.entries.select_by_type(is_intent=False)
         self._database = None
         return self.database.intent_records != previous_records
@@ -204,21 +206,21 @@ class ReportedLinkState:
             current = tuple(each for each in current if id(each) not in known_ids)
         return bool(database.merge_advertisements(current))
 
-    def _select_current(self, site: int, entries: _Entries) -> tuple[Advertisement, ...]:
+    def _select_current(self, router: int, entries: _Entries) -> tuple[Advertisement, ...]:
         own = entries.own.values()
         down_links = (each.down_links for each in own if isinstance(each, LinkAdvertisement))
-        is_linked = bool(self._find_usable_links(site).difference(*down_links))
-        is_answering = site in self._answering_sites or not self._answering_sites
+        is_linked = bool(self._find_usable_links(router).difference(*down_links))
+        is_answering = router in self._answering_routers or not self._answering_routers
         return entries.complete if is_linked and is_answering else tuple(own)
 
-    def _find_usable_links(self, site: int) -> set[int]:
-        """Return those of ``site`` that have capacity in either direction."""
-        if site not in self._usable_links:
+    def _find_usable_links(self, router: int) -> set[int]:
+        """Return those of ``router`` that have capacity in either direction."""
+        if router not in self._usable_links:
             topology = self._topology
-            is_own = (topology.link_source == site) | (topology.link_target == site)
+            is_own = (topology.link_source == router) | (topology.link_target == router)
             has_capacity = topology.compute_link_capacity().any(axis=1)
-            self._usable_links[site] = set(np.flatnonzero(is_own & has_capacity).tolist())
-        return self._usable_links[site]
+            self._usable_links[router] = set(np.flatnonzero(is_own & has_capacity).tolist())
+        return self._usable_links[router]
 
     def _find_live_arcs(self, advertisements: Iterable[Advertisement]) -> BoolArray:
         entries = [e for e in advertisements if isinstance(e, LinkAdvertisement) and e.down_links]

@@ -18,27 +18,27 @@ class ReportedShares:
 
     def __init__(self, config: ControllerConfig, settings: ClusterSettings) -> None:
         self._topology = config.network.topology
-        self._sites = config.network.find_slice_sites(config.slice_index)
+        self._routers = config.network.find_slice_routers(config.slice_index)
         self._follow_duration_s = settings.share_reading_interval_s / 4
         self.share = self._provisioned_share = config.share  # [arc]
         self.granted_units = b""  # the last ones taken; empty with static shares
-        self._followed_site, self.follow_until_s = -1, -math.inf
+        self._followed_router, self.follow_until_s = -1, -math.inf
 
     def merge_report(
-        self, site: int, granted_units: bytes, link_state: LinkState, now_s: float
+        self, router: int, granted_units: bytes, link_state: LinkState, now_s: float
     ) -> bool:
-        """Take the shares of the arcs whose owners ``site`` reaches. Return False if ignored."""
+        """Take the shares of the arcs whose owners ``router`` reaches. Return False if ignored."""
         if granted_units == self.granted_units:
             return False
         is_live = self._topology.compute_arc_capacity(link_state.down_links) > 0
-        is_reachable = self._topology.find_reachable_routers([site], is_live)
-        is_repeated = site != self._followed_site and is_reachable[self._followed_site]
-        if is_repeated and site < self._followed_site:  # It pushes its changes sooner.
-            sites = self._sites[: self._sites.index(self._followed_site)]
-            is_repeated = is_reachable[sites].sum() < REPORTER_COUNT
+        is_reachable = self._topology.find_reachable_routers([router], is_live)
+        is_repeated = router != self._followed_router and is_reachable[self._followed_router]
+        if is_repeated and router < self._followed_router:  # It pushes its changes sooner.
+            routers = self._routers[: self._routers.index(self._followed_router)]
+            is_repeated = is_reachable[routers].sum() < REPORTER_COUNT
         if is_repeated and now_s < self.follow_until_s:
             return False
-        self.granted_units, self._followed_site = granted_units, site
+        self.granted_units, self._followed_router = granted_units, router
         self.follow_until_s = now_s + self._follow_duration_s
         share = decode_granted_share(granted_units, len(self.share))
         if 2 * np.count_nonzero(share) > len(share):

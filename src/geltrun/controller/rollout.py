@@ -56,32 +56,32 @@ class Rollout:
         self._safe_at_s = settings.get_cycle_start(self._cycle + LEASE_CYCLES)
         self.bridge_at_s = reservation_table.compute_bridge_time(self._safe_at_s)
         self._drained_links = tuple(sorted(result.inputs.link_state.drained_links))
-        self._bridge_leads_s: dict[int, float] = {}  # by site; see ``_compute_bridge_time``
-        self._withheld_sites: set[int] = set()  # see ``_prolongs_outage``
+        self._bridge_leads_s: dict[int, float] = {}  # by router; see ``_compute_bridge_time``
+        self._withheld_routers: set[int] = set()  # see ``_prolongs_outage``
         topology, link_state = config.network.topology, result.inputs.link_state
         # The link state that the routers' plans may still be for.
         self._origin: LinkState = link_state
         if previous:
-            is_superseded = bool(previous.find_unfinished_sites())
+            is_superseded = bool(previous.find_unfinished_routers())
             self._origin = previous._origin if is_superseded else previous.result.inputs.link_state
         # These get no plan in the release phase. One that returns to service attracts its traffic
         # with its first plan, and one whose plan is not known to be installed cannot be trimmed.
         self._returning_sites = self._origin.withdrawn_routers - link_state.withdrawn_routers
-        detoured_sites = find_detoured_sites(topology, link_state, last_routings)
+        detoured_routers = find_detoured_sites(topology, link_state, last_routings)
         self._release_planner: ReleasePlanner | None = None
-        is_maintenance = bool(detoured_sites) or self._origin.has_other_drains(link_state)
+        is_maintenance = bool(detoured_routers) or self._origin.has_other_drains(link_state)
         if is_maintenance and settings.mode is Mode.BUDGETED and result.matrix_gbps is not None:
             self._release_planner = ReleasePlanner(
                 config.network, result, previous.result if previous else None
             )
-            detoured_sites = {s for s in detoured_sites if not election.sessions[s].installed}
-        self._deferred_sites = detoured_sites | self._returning_sites
+            detoured_routers = {s for s in detoured_routers if not election.sessions[s].installed}
+        self._deferred_sites = detoured_routers | self._returning_sites
         self._release_sites: dict[int, bool] = {}  # whether each got a plan in that phase
         duration_s = MAX_RELEASE_DURATION_S * settings.reaction_scale
         self.release_ends_at_s = now_s + duration_s if is_maintenance else -math.inf
 
-    def find_unfinished_sites(self) -> list[int]:
-        return [site for site in self.result.routings if not self._is_finished(site)]
+    def find_unfinished_routers(self) -> list[int]:
+        return [router for router in self.result.routings if not self._is_finished(router)]
 
     def avoids_drains(self, link_state: LinkState) -> bool:
         planned = self.result.inputs.link_state
@@ -105,12 +105,12 @@ class Rollout:
             return []
         self._extend_bridge(quorum.time_s >= self.cycle_start_s, now_s)
         targets = {}
-        for site in self.find_unfinished_sites():
-            session = self._election.sessions[site]
-            is_connected = site not in self._election.disconnected_sites
-            is_due = is_phase_over or not self._get_installed(site)
+        for router in self.find_unfinished_routers():
+            session = self._election.sessions[router]
+            is_connected = router not in self._election.disconnected_routers
+            is_due = is_phase_over or not self._get_installed(router)
             if session.is_fenced and is_connected and is_due and session.is_idle(now_s):
-                targets[site] = self.result.routings[site].allowance
+                targets[router] = self.result.routings[router].allowance
         if not targets or self._reservation_table.is_bridge_behind:
             return []
         if now_s < self.release_ends_at_s:
@@ -126,51 +126,57 @@ class Rollout:
 
     def build_event(self, now_s: float) -> RolloutFinished:
         result = self.result
-        sites = tuple(site for site in self._election.sessions if not self._is_finished(site))
+        routers = tuple(
+            router for router in self._election.sessions if not self._is_finished(router)
+        )
         return RolloutFinished(
             time_s=now_s,
             cycle=self._cycle,
             trigger=result.trigger,
             triggered_at_s=result.triggered_at_s,
             planned_at_s=self._planned_at_s,
-            unacknowledged_sites=sites,
+            unacknowledged_sites=routers,
             diagnostics=result.diagnostics,
         )
 
     def _grant_plans(self, targets: dict[int, Allowance], confirmed_at_s: float) -> list[Plan]:
         table = self._reservation_table
         grants = table.grant_allowances(targets, confirmed_at_s) if targets else ()
-        return self._select_plans([self._build_plan(site, allowance) for site, allowance in grants])
+        return self._select_plans(
+            [self._build_plan(router, allowance) for router, allowance in grants]
+        )
 
     def _select_plans(self, plans: list[Plan]) -> list[Plan]:
-        self._withheld_sites -= {plan.headend for plan in plans}
-        self._withheld_sites |= {
+        self._withheld_routers -= {plan.headend for plan in plans}
+        self._withheld_routers |= {
             plan.headend
             for plan in plans
             if self._prolongs_outage(plan) or self._attracts_too_soon(plan)
         }
-        return [p for p in plans if p.headend not in self._withheld_sites and self._is_needed(p)]
+        return [p for p in plans if p.headend not in self._withheld_routers and self._is_needed(p)]
 
     def _build_release_plans(
         self, targets: Mapping[int, Allowance], confirmed_at_s: float
     ) -> list[Plan]:
-        """Return the first plan of each site that has had no turn in the release phase."""
-        sites = [site for site in targets if site not in self._release_sites]
-        self._release_sites |= {site: site not in self._deferred_sites for site in sites}
-        first_targets = {site: targets[site] for site in sites if self._release_sites[site]}
+        """Return the first plan of each router that has had no turn in the release phase."""
+        routers = [router for router in targets if router not in self._release_sites]
+        self._release_sites |= {router: router not in self._deferred_sites for router in routers}
+        first_targets = {
+            router: targets[router] for router in routers if self._release_sites[router]
+        }
         if not first_targets:
             return []
         table, planner, old_plans = self._reservation_table, self._release_planner, {}
-        for site, granted in list(table.grant_allowances(first_targets, confirmed_at_s)):
-            installed = self._election.sessions[site].installed
+        for router, granted in list(table.grant_allowances(first_targets, confirmed_at_s)):
+            installed = self._election.sessions[router].installed
             if not (planner and installed):
                 continue
             if retained := planner.compute_retained_allowance(installed, granted):
-                first_targets[site], old_plans[site] = retained, installed
+                first_targets[router], old_plans[router] = retained, installed
         plans = []
-        for site, allowance in table.grant_allowances(first_targets, confirmed_at_s):
-            plan = self._build_plan(site, allowance)
-            if old := old_plans.get(site):
+        for router, allowance in table.grant_allowances(first_targets, confirmed_at_s):
+            plan = self._build_plan(router, allowance)
+            if old := old_plans.get(router):
                 routing = Routing(old.routing.policies, allowance)
                 plan = replace(plan, routing=routing, drained_links=old.drained_links)
             plans.append(plan)
@@ -179,11 +185,11 @@ class Rollout:
     def _select_needs(self, targets: Mapping[int, Allowance]) -> dict[int, Allowance]:
         """Return what the routers on their old paths need of the released allowance, if any are."""
         planner, sessions = self._release_planner, self._election.sessions
-        sites = [site for site in targets if not self._get_installed(site)]
-        if not (planner and any(sessions[site].installed for site in sites)):
+        routers = [router for router in targets if not self._get_installed(router)]
+        if not (planner and any(sessions[router].installed for router in routers)):
             return {}
-        sites.sort(key=lambda site: site not in self._deferred_sites)
-        return {s: planner.compute_needed_allowance(s, sessions[s].installed) for s in sites}
+        routers.sort(key=lambda router: router not in self._deferred_sites)
+        return {s: planner.compute_needed_allowance(s, sessions[s].installed) for s in routers}
 
     def _is_release_over(self, is_phase_over: bool) -> bool:
         """Until the first reply, ``is_phase_over`` is still that of the previous phase."""
@@ -195,8 +201,8 @@ class Rollout:
 
     def _extend_bridge(self, is_cycle_confirmed: bool, now_s: float) -> None:
         """Wait until every lease is renewed, or the routers' safe plans would be reserved."""
-        sites = self.result.routings.keys() - self._withheld_sites
-        statuses = (self._election.sessions[site].status for site in sites)
+        routers = self.result.routings.keys() - self._withheld_routers
+        statuses = (self._election.sessions[router].status for router in routers)
         is_renewed = all(each and each.safe_at_s >= self._safe_at_s for each in statuses)
         if (
             is_renewed
@@ -209,25 +215,25 @@ class Rollout:
                 self._reservation_table.compute_bridge_time(safe_at_s)
             )
 
-    def _build_plan(self, site: int, allowance: Allowance) -> Plan:
-        status = self._election.sessions[site].status
+    def _build_plan(self, router: int, allowance: Allowance) -> Plan:
+        status = self._election.sessions[router].status
         assert status is not None, "a fenced router has replied"
         is_budgeted = self._settings.mode is Mode.BUDGETED
         return Plan(
             deployment_id=self._config.deployment_id,
             slice_index=self._config.slice_index,
-            headend=site,
+            headend=router,
             election_id=self._election.election_id,
             version=self._reservation_table.version + 1,
             cycle=self._cycle,
-            bridge_at_s=self._compute_bridge_time(site) if is_budgeted else self._safe_at_s,
+            bridge_at_s=self._compute_bridge_time(router) if is_budgeted else self._safe_at_s,
             safe_at_s=self._safe_at_s,
             boot_nonce=status.boot_nonce,
-            routing=Routing(self.result.routings[site].policies, allowance),
+            routing=Routing(self.result.routings[router].policies, allowance),
             drained_links=self._drained_links,
         )
 
-    def _compute_bridge_time(self, site: int) -> float:
+    def _compute_bridge_time(self, router: int) -> float:
         """Return the slice's, or an earlier one if another router's lease would end before it.
 
         The controller tolerates routers on both sides of its own clock, but the bridge's margin
@@ -235,13 +241,13 @@ class Rollout:
         """
         sessions, tolerance_s = self._election.sessions, 2 * self._settings.clock_error_s
         leading_offset_s = max(each.min_clock_offset_s for each in sessions.values())
-        if leading_offset_s - sessions[site].max_clock_offset_s > tolerance_s + 1e-6:
-            self._bridge_leads_s[site] = tolerance_s
-        return self._reservation_table.bridge_at_s - self._bridge_leads_s.get(site, 0.0)
+        if leading_offset_s - sessions[router].max_clock_offset_s > tolerance_s + 1e-6:
+            self._bridge_leads_s[router] = tolerance_s
+        return self._reservation_table.bridge_at_s - self._bridge_leads_s.get(router, 0.0)
 
-    def _get_installed(self, site: int) -> Plan | None:
+    def _get_installed(self, router: int) -> Plan | None:
         """Return the router's acknowledged plan, if it is one of this rollout."""
-        plan, target = self._election.sessions[site].installed, self.result.routings.get(site)
+        plan, target = self._election.sessions[router].installed, self.result.routings.get(router)
         if plan and target and plan.routing.policies is target.policies:
             is_current = (plan.cycle, plan.drained_links) == (self._cycle, self._drained_links)
             return plan if is_current else None
@@ -264,7 +270,7 @@ class Rollout:
 
     def _awaits_reply(self) -> bool:
         """Return whether a router of this rollout may soon answer an open request."""
-        routers = self.result.routings.keys() - self._election.disconnected_sites
+        routers = self.result.routings.keys() - self._election.disconnected_routers
         sessions = (self._election.sessions[router] for router in routers)
         return any(session.request and not session.is_unresponsive for session in sessions)
 
@@ -290,6 +296,6 @@ class Rollout:
         bridge_at_s = self.bridge_at_s - self._bridge_leads_s.get(plan.headend, 0.0)
         return plan.bridge_at_s == bridge_at_s and plan.routing.allowance is target
 
-    def _is_finished(self, site: int) -> bool:
-        installed = self._get_installed(site)
+    def _is_finished(self, router: int) -> bool:
+        installed = self._get_installed(router)
         return installed is not None and self._is_final(installed)

@@ -11,29 +11,29 @@ from geltrun.protocols.rpc.clients import RouterClient
 
 
 class RouterChannels:
-    def __init__(self, sites: Iterable[int], open_channel: Callable[[int], Channel]) -> None:
+    def __init__(self, routers: Iterable[int], open_channel: Callable[[int], Channel]) -> None:
         """The channels of ``open_channel`` must share no connection, and so no backoff."""
         self._open_channel = open_channel
-        self._channels = {site: open_channel(site) for site in sites}
-        self.clients = {site: RouterClient(channel) for site, channel in self._channels.items()}
-        self._disconnected_sites: Set[int] = set()
-        self._silent_sites: set[int] = set()  # without a status since they were disconnected
+        self._channels = {router: open_channel(router) for router in routers}
+        self.clients = {router: RouterClient(channel) for router, channel in self._channels.items()}
+        self._disconnected_routers: Set[int] = set()
+        self._silent_routers: set[int] = set()  # without a status since they were disconnected
 
-    def record_status(self, site: int) -> None:
-        self._silent_sites.discard(site)
+    def record_status(self, router: int) -> None:
+        self._silent_routers.discard(router)
 
-    def take_returned_sites(self, disconnected_sites: Set[int]) -> set[int]:
-        """Return the sites that have live links again, but have not been heard from."""
-        returned_sites = self._silent_sites - disconnected_sites
-        self._silent_sites -= returned_sites
-        self._silent_sites |= disconnected_sites - self._disconnected_sites
-        self._disconnected_sites = disconnected_sites
-        return returned_sites
+    def take_returned_routers(self, disconnected_routers: Set[int]) -> set[int]:
+        """Return the routers that have live links again, but have not been heard from."""
+        returned_routers = self._silent_routers - disconnected_routers
+        self._silent_routers -= returned_routers
+        self._silent_routers |= disconnected_routers - self._disconnected_routers
+        self._disconnected_routers = disconnected_routers
+        return returned_routers
 
-    async def replace_channel(self, site: int) -> None:
+    async def replace_channel(self, router: int) -> None:
         """This cancels the calls on the previous channel."""
-        previous, self._channels[site] = self._channels[site], self._open_channel(site)
-        self.clients[site] = RouterClient(self._channels[site])
+        previous, self._channels[router] = self._channels[router], self._open_channel(router)
+        self.clients[router] = RouterClient(self._channels[router])
         await previous.close(None)
 
     async def aclose(self) -> None:

@@ -76,14 +76,14 @@ class PlanningScheduler:
         self._network = config.network
         self._settings = settings
         self._planner = planner
-        self._sites = config.network.find_slice_sites(config.slice_index)
+        self._routers = config.network.find_slice_routers(config.slice_index)
         self._capacity_gbps = config.network.topology.compute_arc_capacity()
         self._inputs = PlanningInputs()
         self._is_reachable = self._find_reachable_pairs(self._inputs.link_state)
         self._was_reachable = self._is_reachable  # at the last job
         self._is_planned = self._is_reachable  # those, and the pairs with a backup policy
         self._is_permitted: BoolArray | None = None  # [index in the slice, class, site]; None: all
-        self._healing_sites: set[int] = set()  # they have returned with only some of their links
+        self._healing_routers: set[int] = set()  # they have returned with only some of their links
         self._has_unconfirmed_failure = self._is_gain_outdated = self._is_gain_deferred = False
         self._estimate: DemandEstimate | None = None
         self._matrix: tuple[DemandEstimate, BoolArray, FloatArray] | None = None  # with its inputs
@@ -135,13 +135,13 @@ class PlanningScheduler:
         is_first_failure = was_stable and not link_state.down_links <= previous.down_links
         is_paced = not (is_first_failure or link_state.has_other_drains(previous))
         self._policy.link_state_at_s = self._shares.follow_until_s = now_s
-        if (link_state.withdrawn_routers - previous.withdrawn_routers).intersection(self._sites):
+        if (link_state.withdrawn_routers - previous.withdrawn_routers).intersection(self._routers):
             self._moved_at_s = now_s + MOVE_DELAY_S * scale
-        self._update_healing_sites(link_state.down_links)
+        self._update_healing_routers(link_state.down_links)
         self._is_reachable = self._find_reachable_pairs(link_state)
         if self._network.get_operator_policy().exclusions:
             self._is_permitted = find_permitted_demands(
-                self._network, self._sites, link_state.down_links
+                self._network, self._routers, link_state.down_links
             )
         self._inputs = replace(self._inputs, link_state=link_state)
         # A drained link still forwards, so the plan for a drain waits for the detour's loans.
@@ -163,11 +163,11 @@ class PlanningScheduler:
         """Take the down links whose other end has yet to report them, or to be cut off."""
         self._has_unconfirmed_failure = not links <= self._get_planned_links()
 
-    def set_granted_units(self, site: int, granted_units: bytes, now_s: float) -> None:
+    def set_granted_units(self, router: int, granted_units: bytes, now_s: float) -> None:
         inputs, scale = self._inputs, self._settings.reaction_scale
-        if site in inputs.unresponsive_sites:
+        if router in inputs.unresponsive_routers:
             return
-        if not self._shares.merge_report(site, granted_units, inputs.link_state, now_s):
+        if not self._shares.merge_report(router, granted_units, inputs.link_state, now_s):
             return
         self._record_change("shares", now_s)
         if now_s > self._transfer_ends_at_s:
@@ -181,11 +181,11 @@ class PlanningScheduler:
         if is_large and now_s < self._policy.link_state_at_s + REPAIR_DURATION_S * scale:
             self._request_job("shares", now_s, MIN_REPAIR_DELAY_S, is_paced=True)
 
-    def set_unresponsive_sites(
-        self, sites: frozenset[int], now_s: float, delay_s: float = 0.0
+    def set_unresponsive_routers(
+        self, routers: frozenset[int], now_s: float, delay_s: float = 0.0
     ) -> None:
         """Every job excludes them from now on, but they require one only after ``delay_s``."""
-        self._set_inputs(replace(self._inputs, unresponsive_sites=sites), now_s, delay_s)
+        self._set_inputs(replace(self._inputs, unresponsive_routers=routers), now_s, delay_s)
 
     def record_reservation_change(self, now_s: float) -> None:
         self._has_reservation_change = True
@@ -207,8 +207,8 @@ class PlanningScheduler:
         collected_at_s = self._get_collection_end()  # The gain is estimated only then.
         return min(start_s, collected_at_s) if now_s < collected_at_s else start_s
 
-    def record_sent(self, sites: Iterable[int], now_s: float) -> None:
-        self._budget.record_sent(sites, now_s)
+    def record_sent(self, routers: Iterable[int], now_s: float) -> None:
+        self._budget.record_sent(routers, now_s)
 
     def record_solve_end(self, now_s: float) -> None:
         self._add_busy_time(now_s - self._policy.start_times_s[-1], now_s)
@@ -246,7 +246,7 @@ class PlanningScheduler:
         trigger = next(each for each in get_args(Trigger) if each in requests)
         self._result = self._change = None
         self._was_reachable, self._is_planned = self._is_reachable, self._is_reachable.copy()
-        self._healing_sites = set()
+        self._healing_routers = set()
         self._has_reservation_change = self._has_unconfirmed_failure = False
         self._busy_s, self._is_gain_outdated = 0.0, False
         self._replan_at_s, self._planned_share = math.inf, self._shares.share
@@ -259,8 +259,8 @@ class PlanningScheduler:
             self._estimate,
             self._build_matrix(self._estimate),
             self._shares.compute_capacity(inputs.link_state),
-            compute_available_share(inputs.unresponsive_sites, now_s),
-            sorted(set(self._sites) - inputs.unresponsive_sites),
+            compute_available_share(inputs.unresponsive_routers, now_s),
+            sorted(set(self._routers) - inputs.unresponsive_routers),
             partial,
             self._network if self._settings.mode is Mode.BUDGETED else None,
         )
@@ -269,9 +269,11 @@ class PlanningScheduler:
     def finish_job(self, result: PlanningResult) -> bool:
         """Return whether to roll ``result`` out. A failure preempts it, but not twice in a row."""
         self._planner, self._result = result.planner, result
-        for row, site in enumerate(self._sites):
-            if site in result.routings and self._was_reachable[row].sum() > 1:  # not itself cut off
-                endpoint = result.routings[site].policies.endpoint
+        for row, router in enumerate(self._routers):
+            if (
+                router in result.routings and self._was_reachable[row].sum() > 1
+            ):  # not itself cut off
+                endpoint = result.routings[router].policies.endpoint
                 self._is_planned[row] |= np.isin(self._network.topology.router_site, endpoint)
         if self._job:
             self._policy.record_result(self._job, result.routings)
@@ -316,16 +318,16 @@ class PlanningScheduler:
 
     def _get_collection_end(self) -> float:
         scale, request = self._settings.reaction_scale, self._requests.get("link_state")
-        if not (request and (self._healing_sites or self._has_unconfirmed_failure)):
+        if not (request and (self._healing_routers or self._has_unconfirmed_failure)):
             return -math.inf
-        timeout_s = HEAL_REPORT_TIMEOUT_S if self._healing_sites else FAILURE_REPORT_TIMEOUT_S
+        timeout_s = HEAL_REPORT_TIMEOUT_S if self._healing_routers else FAILURE_REPORT_TIMEOUT_S
         end_s = self._policy.link_state_at_s + timeout_s * scale
         return min(end_s, request.triggered_at_s + MAX_COLLECTION_S * scale)
 
     def _is_equivalent(self, planned: LinkState) -> bool:
         """Return whether link state differs only in links that no planned router can use."""
-        link_state, excluded_sites = self._inputs.link_state, self._inputs.unresponsive_sites
-        rows = [row for row, site in enumerate(self._sites) if site not in excluded_sites]
+        link_state, excluded_routers = self._inputs.link_state, self._inputs.unresponsive_routers
+        rows = [row for row, router in enumerate(self._routers) if router not in excluded_routers]
         ends = self._find_ends(self._select_used_links(planned.down_links ^ link_state.down_links))
         is_relevant = self._is_reachable[rows][:, sorted(ends)].any()
         return not is_relevant and replace(planned, down_links=link_state.down_links) == link_state
@@ -335,23 +337,23 @@ class PlanningScheduler:
         topology, link_state = self._network.topology, self._inputs.link_state
         unusable_links = link_state.down_links | link_state.drained_links
         for router in link_state.withdrawn_routers & self._find_ends(links):
-            site = topology.router_site.item(router)
+            router_index = topology.router_site.item(router)
             routers = find_routers_with_exit(
-                topology, site, unusable_links, link_state.drained_sites
+                topology, router_index, unusable_links, link_state.drained_sites
             )
             if self._is_reachable[:, sorted(routers)].any():
                 links = links.difference(topology.find_router_links(router))
         return links
 
-    def _update_healing_sites(self, down_links: frozenset[int]) -> None:
+    def _update_healing_routers(self, down_links: frozenset[int]) -> None:
         """A router that starts among stopped ones first reports its links to those as down."""
         previous_links, topology = self._inputs.link_state.down_links, self._network.topology
         was_cut_off = ~max(self._is_reachable, key=np.count_nonzero)
         is_inner = was_cut_off[topology.link_source] & was_cut_off[topology.link_target]
         links = frozenset(link for link in down_links - previous_links if is_inner[link])
-        sites = self._find_ends(links | (previous_links - down_links))
-        self._healing_sites |= {site for site in sites if was_cut_off[site]}
-        self._healing_sites &= self._find_ends(down_links)
+        routers = self._find_ends(links | (previous_links - down_links))
+        self._healing_routers |= {router for router in routers if was_cut_off[router]}
+        self._healing_routers &= self._find_ends(down_links)
 
     def _find_ends(self, links: frozenset[int]) -> set[int]:
         topology, index = self._network.topology, list(links)
@@ -386,7 +388,7 @@ class PlanningScheduler:
         """Return ``is_reachable[index in the slice, router]``."""
         topology = self._network.topology
         is_live = topology.compute_arc_capacity(link_state.down_links) > 0
-        return find_reachable_pairs(topology, self._sites, is_live)
+        return find_reachable_pairs(topology, self._routers, is_live)
 
     def _build_matrix(self, estimate: DemandEstimate) -> FloatArray:
         """Omit the traffic that no plan could deliver, so that it counts as no loss."""
@@ -395,10 +397,10 @@ class PlanningScheduler:
         topology = self._network.topology
         matrix_gbps = estimate.demands.to_dense(topology.site_count, topology.router_count)
         for row in np.flatnonzero(~self._is_reachable.all(axis=1)).tolist():
-            matrix_gbps[self._sites[row]] *= topology.find_sites_with(self._is_reachable[row])
+            matrix_gbps[self._routers[row]] *= topology.find_sites_with(self._is_reachable[row])
         if (is_permitted := self._is_permitted) is not None:
             has_classes = estimate.demands.has_classes
-            matrix_gbps[self._sites] *= is_permitted[
+            matrix_gbps[self._routers] *= is_permitted[
                 :, slice(None) if has_classes else TrafficClass.DEFAULT
             ]
         self._matrix = estimate, self._is_reachable, matrix_gbps

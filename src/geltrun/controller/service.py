@@ -89,10 +89,10 @@ def _read_usable_config(context: NodeContext, deployment_id: str) -> ControllerC
     """Raise ``InputError`` if this machine lacks a file, or the address of a router to call."""
     directory = DeploymentCatalog(context.deployment_directory).get_directory(deployment_id)
     config = read_controller_config(directory, context.node.index)
-    sites = config.network.find_slice_sites(config.slice_index)
+    routers = config.network.find_slice_routers(config.slice_index)
     if context.settings.has_gnmi_reads:
-        sites = list(range(config.network.topology.router_count))
-    context.reload_inventory().connector.inventory.check_routers(sites)
+        routers = list(range(config.network.topology.router_count))
+    context.reload_inventory().connector.inventory.check_routers(routers)
     return config
 
 
@@ -121,16 +121,16 @@ async def _serve_deployment(
     operations.set_core(core)
     core.receive_stored_intent(read_stored_freeze(context.store_path, config), now_s)
     async with AsyncExitStack() as stack:
-        sites = config.network.find_slice_sites(config.slice_index)
+        router_indexes = config.network.find_slice_routers(config.slice_index)
         routers = RouterChannels(
-            sites, lambda site: context.open_channel(NodeId(Role.ROUTER, site))
+            router_indexes, lambda router: context.open_channel(NodeId(Role.ROUTER, router))
         )
         await stack.enter_async_context(aclosing(routers))
-        operations.probe_router = lambda site: _probe_router(routers.clients[site])
-        site_count = config.network.topology.router_count
+        operations.probe_router = lambda router: _probe_router(routers.clients[router])
+        router_count = config.network.topology.router_count
         feed: TelemetryClient | GnmiReader
         if context.settings.has_gnmi_reads:
-            nodes = [NodeId(Role.ROUTER, site) for site in range(site_count)]
+            nodes = [NodeId(Role.ROUTER, router) for router in range(router_count)]
             grpc_channels = map(context.connector.open_channel, nodes)
             channels = [await stack.enter_async_context(each) for each in grpc_channels]
             feed = GnmiReader(
@@ -138,10 +138,12 @@ async def _serve_deployment(
             )
         else:
             feed_channel = context.open_channel(NodeId(Role.REPLAYER, config.slice_index))
-            feed = TelemetryClient(await stack.enter_async_context(feed_channel), site_count)
-        identifiers = read_identifiers(context.cluster_directory, config.network.topology, sites)
+            feed = TelemetryClient(await stack.enter_async_context(feed_channel), router_count)
+        identifiers = read_identifiers(
+            context.cluster_directory, config.network.topology, router_indexes
+        )
         announcer = Announcer(
-            sites,
+            router_indexes,
             context.settings.compute_lease_bound(node_clock.read_time()),
             identifiers,
             config.network.topology,
@@ -208,10 +210,10 @@ class ControllerRuntime:
                     if request not in self._requests_in_flight:
                         self._requests_in_flight.add(request)
                         tasks.create_task(self._send_request(request))
-                for site in self._routers.take_returned_sites(self._core.disconnected_sites):
-                    watches[site].cancel()
-                    await self._routers.replace_channel(site)
-                    watches[site] = tasks.create_task(self._watch_router(site))
+                for router in self._routers.take_returned_routers(self._core.disconnected_routers):
+                    watches[router].cancel()
+                    await self._routers.replace_channel(router)
+                    watches[router] = tasks.create_task(self._watch_router(router))
                 if self._settings.gobgp_port:
                     database = self._core.get_link_state_database()
                     self._announcer.set_link_state(database.link_state, database.intent)
@@ -295,18 +297,18 @@ class ControllerRuntime:
                 has_reads = self._last_read_cycle >= cycle
                 self._log(ControllerIdle(node_clock.read_time(), cycle, has_reads, has_routers))
 
-    async def _watch_router(self, site: int) -> None:
+    async def _watch_router(self, router: int) -> None:
         while True:
             try:
-                async for status in self._routers.clients[site].watch_status():
-                    _check_sender(site, status.site)
-                    self._routers.record_status(site)
+                async for status in self._routers.clients[router].watch_status():
+                    _check_sender(router, status.router)
+                    self._routers.record_status(router)
                     self._core.receive_status(status, node_clock.read_time())
                     self._has_input.set()
             except _CALL_ERRORS as error:
-                _log_failure(f"status stream of router-{site}", error)
+                _log_failure(f"status stream of router-{router}", error)
                 if _is_connection_error(error):
-                    self._core.record_disconnection(site, node_clock.read_time())
+                    self._core.record_disconnection(router, node_clock.read_time())
                     self._has_input.set()
             await asyncio.sleep(RETRY_DELAY_S)
 
@@ -316,7 +318,7 @@ class ControllerRuntime:
         try:
             client = self._routers.clients[request.headend]
             reply = await client.send_request(request, REQUEST_TIMEOUT_S)
-            _check_sender(request.headend, reply.status.site)
+            _check_sender(request.headend, reply.status.router)
             self._core.receive_reply(reply, node_clock.read_time())
             self._has_input.set()
             if self._core.is_standby:
@@ -346,7 +348,7 @@ def load_kernels(config: ControllerConfig, settings: ClusterSettings) -> None:
             estimator.compute_estimate(0),
             network.topology.compute_arc_capacity(),
             config.share,
-            network.find_slice_sites(config.slice_index),
+            network.find_slice_routers(config.slice_index),
         )
         # Only later plans predict the headends' flows, and a first one may add no path.
         installed = InstalledRoutings(result.routings, len(config.share))
@@ -355,9 +357,9 @@ def load_kernels(config: ControllerConfig, settings: ClusterSettings) -> None:
         append_paths(installed.paths, installed.paths)
 
 
-def _check_sender(site: int, reported_site: int) -> None:
-    if reported_site != site:
-        raise InputError(f"the address of router-{site} responded as router-{reported_site}")
+def _check_sender(router: int, reported_router: int) -> None:
+    if reported_router != router:
+        raise InputError(f"the address of router-{router} responded as router-{reported_router}")
 
 
 async def _probe_router(router: RouterClient) -> bool:

@@ -217,14 +217,14 @@ class ClockVoting(PeerClocks):
     """
 
     def __init__(
-        self, clock_error_s: float, topology: Topology, site: int, is_first_start: bool
+        self, clock_error_s: float, topology: Topology, router: int, is_first_start: bool
     ) -> None:
         super().__init__(SLEW_MARGIN * clock_error_s)
         self.state = ClockState.UNSET
         self.correction_s = 0.0  # to apply to the clock; then call ``record_correction``
         self.table = VoteTable(VOTE_RADIUS * clock_error_s)
         self._is_first_start = is_first_start  # until a correction or a holdover
-        self._site = site
+        self._router = router
         self._provisional_peers: set[int] = set()  # by their last updates
         self._retried_peers: set[int] = set()  # their next response counts even if it is slow
         # By source of the last step: how far behind it this clock is if the response was read late.
@@ -253,10 +253,10 @@ class ClockVoting(PeerClocks):
         return self._wall_offset_s if is_usable else 0.0
 
     def set_topology(self, topology: Topology) -> None:
-        self._site_count = topology.router_count
+        self._router_count = topology.router_count
         self.latencies_s = {  # by neighbour
             int(topology.arc_head[arc]): float(topology.arc_latency_ms[arc]) / 1000
-            for arc in topology.find_outgoing_arcs(self._site)
+            for arc in topology.find_outgoing_arcs(self._router)
         }
 
     def get_votes(self, peer: int) -> Votes:
@@ -280,7 +280,7 @@ class ClockVoting(PeerClocks):
             self._has_vote_timed_out, self._announced_votes = True, None
         previous_count, self._voter_count = self._voter_count, self.table.voter_count
         is_open = self.is_provisional and not self._has_vote_timed_out
-        if not (is_open and self.table.has_quorum(self._site_count)):
+        if not (is_open and self.table.has_quorum(self._router_count)):
             self._vote_timeout_at_s = math.inf
         elif self._voter_count > previous_count or self._vote_timeout_at_s == math.inf:
             self._vote_timeout_at_s = now_s + VOTE_TIMEOUT_S
@@ -355,7 +355,7 @@ class ClockVoting(PeerClocks):
             for peer, sample in self._samples.items()
         }
         if self.is_provisional:
-            self.table.set_direct_votes(votes_s | {self._site: self.vote_s})
+            self.table.set_direct_votes(votes_s | {self._router: self.vote_s})
         voter_count = max(live_peer_count, 1) + 1  # A router's own vote is never a majority.
         median_s = _find_majority_offset([*votes_s.values(), self._wall_offset_s], voter_count)
         samples = [*self._samples.values(), _Sample(is_provisional=self.is_provisional)]
@@ -444,16 +444,16 @@ class ClockVoting(PeerClocks):
     def _keeps_first_time(self) -> bool:
         if not (self._is_first_start and self.is_provisional):
             return False
-        return self.table.has_majority(0.0, self.table.radius_s, self._site_count)
+        return self.table.has_majority(0.0, self.table.radius_s, self._router_count)
 
     def _find_elected_offset(self) -> float | None:
-        table, site_count = self.table, self._site_count
+        table, router_count = self.table, self._router_count
         is_holdover = self.state is ClockState.HOLDOVER
-        if is_holdover and table.has_majority(0.0, self.tolerance_s, site_count):
+        if is_holdover and table.has_majority(0.0, self.tolerance_s, router_count):
             return 0.0
-        offset_s = table.find_elected_offset(site_count)
+        offset_s = table.find_elected_offset(router_count)
         if offset_s is None and self._has_vote_timed_out:
-            offset_s = table.find_supported_offset(site_count)
+            offset_s = table.find_supported_offset(router_count)
         # The median moves with each measurement, and each step back would repeat a start.
         is_near = offset_s is not None and abs(offset_s) <= min(table.radius_s / 2, MIN_STEP_S)
         return 0.0 if is_near else offset_s

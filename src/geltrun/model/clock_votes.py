@@ -44,16 +44,18 @@ class VoteTable:
         if self._encoded_votes is None:
             offsets_s = self._offsets_s.items()
             self._encoded_votes = Votes(
-                frozenset(site for site, offset_s in offsets_s if abs(offset_s) <= self.radius_s),
-                {site: each for site, each in offsets_s if abs(each) > VOTE_RESOLUTION_S},
+                frozenset(
+                    router for router, offset_s in offsets_s if abs(offset_s) <= self.radius_s
+                ),
+                {router: each for router, each in offsets_s if abs(each) > VOTE_RESOLUTION_S},
             )
         return self._encoded_votes
 
     def set_direct_votes(self, offsets_s: Mapping[int, float]) -> None:
         """These replace whatever neighbours report of the same voters."""
         self._direct_offsets_s = offsets_s
-        for site, offset_s in offsets_s.items():
-            self._set_vote(site, offset_s)
+        for router, offset_s in offsets_s.items():
+            self._set_vote(router, offset_s)
 
     def merge_votes(self, peer: int, votes: Votes, peer_offset_s: float) -> None:
         if self._peer_votes.get(peer) != (votes, peer_offset_s):
@@ -71,57 +73,57 @@ class VoteTable:
         """The node clock has stepped by ``step_s``."""
         offsets_s, peer_votes = self._offsets_s, self._peer_votes
         self.clear_votes()
-        for site, offset_s in offsets_s.items():
-            self._set_vote(site, offset_s - step_s)
+        for router, offset_s in offsets_s.items():
+            self._set_vote(router, offset_s - step_s)
         for peer, (votes, peer_offset_s) in peer_votes.items():
             self.merge_votes(peer, votes, peer_offset_s - step_s)
 
-    def has_quorum(self, site_count: int) -> bool:
-        return 2 * self.voter_count > site_count
+    def has_quorum(self, router_count: int) -> bool:
+        return 2 * self.voter_count > router_count
 
-    def has_majority(self, time_offset_s: float, radius_s: float, site_count: int) -> bool:
-        """Return whether most of ``site_count`` votes are within ``radius_s`` of that time."""
+    def has_majority(self, time_offset_s: float, radius_s: float, router_count: int) -> bool:
+        """Return whether most of ``router_count`` votes are within ``radius_s`` of that time."""
         offsets_s = self._offsets_s.values()
-        return 2 * sum(abs(each - time_offset_s) <= radius_s for each in offsets_s) > site_count
+        return 2 * sum(abs(each - time_offset_s) <= radius_s for each in offsets_s) > router_count
 
-    def find_elected_offset(self, site_count: int) -> float | None:
+    def find_elected_offset(self, router_count: int) -> float | None:
         """Return the median vote, if a majority supports it.
 
         It does once all have voted, if all are within ``radius_s`` of true time. Until then, the
         middle between two equal groups is no candidate: one of them may be wrong.
         """
         offsets_s = self._offsets_s.values()
-        if not self.has_quorum(site_count):
+        if not self.has_quorum(router_count):
             return None
-        is_complete = len(offsets_s) >= site_count
+        is_complete = len(offsets_s) >= router_count
         median_s = (statistics.median if is_complete else statistics.median_low)(offsets_s)
-        return median_s if self.has_majority(median_s, self.radius_s, site_count) else None
+        return median_s if self.has_majority(median_s, self.radius_s, router_count) else None
 
-    def find_supported_offset(self, site_count: int) -> float | None:
+    def find_supported_offset(self, router_count: int) -> float | None:
         """Return the time nearest to the median vote that a majority supports, if there is one."""
         offsets_s, radius_s = sorted(self._offsets_s.values()), self.radius_s
         median_s = statistics.median(offsets_s or [0.0])
         candidates_s = (
             min(max(median_s, high_s - radius_s), low_s + radius_s)
-            for low_s, high_s in zip(offsets_s, offsets_s[site_count // 2 :], strict=False)
+            for low_s, high_s in zip(offsets_s, offsets_s[router_count // 2 :], strict=False)
             if high_s - low_s <= 2 * radius_s
         )
         return min(candidates_s, key=lambda each: abs(each - median_s), default=None)
 
     def _add_votes(self, votes: Votes, peer_offset_s: float) -> None:
         """Of two different votes of one router, the one that is nearer to this clock counts."""
-        for site in votes.voters.union(votes.offsets_s).difference(self._direct_offsets_s):
-            offset_s = peer_offset_s + votes.offsets_s.get(site, 0.0)
-            known_s = self._offsets_s.get(site)
+        for router in votes.voters.union(votes.offsets_s).difference(self._direct_offsets_s):
+            offset_s = peer_offset_s + votes.offsets_s.get(router, 0.0)
+            known_s = self._offsets_s.get(router)
             if known_s is None or abs(offset_s) + self.radius_s / 2 < abs(known_s):
-                self._set_vote(site, offset_s)
+                self._set_vote(router, offset_s)
 
-    def _set_vote(self, site: int, offset_s: float) -> None:
-        known_s = self._offsets_s.get(site)
+    def _set_vote(self, router: int, offset_s: float) -> None:
+        known_s = self._offsets_s.get(router)
         if abs(offset_s) <= MAX_DISTANCE_RADII * self.radius_s:
             if known_s is not None and abs(offset_s - known_s) <= VOTE_RESOLUTION_S:
                 return
-            self._offsets_s[site] = offset_s
-        elif self._offsets_s.pop(site, None) is None:
+            self._offsets_s[router] = offset_s
+        elif self._offsets_s.pop(router, None) is None:
             return
         self.version, self._encoded_votes = self.version + 1, None

@@ -66,8 +66,8 @@ class Network:
         fastest_ms = (1 + _LATENCY_ROUNDING) * lowest_latency_ms
         return np.where(np.isfinite(rule_ms), np.maximum(rule_ms, fastest_ms), bound_ms)
 
-    def find_slice_sites(self, slice_index: int) -> list[int]:
-        return [int(site) for site in np.flatnonzero(self.site_slice == slice_index)]
+    def find_slice_routers(self, slice_index: int) -> list[int]:
+        return [int(router) for router in np.flatnonzero(self.site_slice == slice_index)]
 
 
 @dataclass(frozen=True, eq=False)
@@ -114,13 +114,18 @@ class RouterConfig:
     is_prepared: bool = False
     polices_other: bool = False  # the shares of ``other`` bound every headend, and not its own
     first_deployment_id: str = ""  # of the cluster; empty if it is deployment_id
-    unloaded_id: str = ""  # instead of ``other``, if that deployment lacks this site
+    unloaded_id: str = ""  # instead of ``other``, if that deployment lacks this router
     # One that skipped steps have unloaded. Its plan stays in force, within the safe allowance.
     superseded: "RouterConfig | None" = None
 
     @property
+    def router(self) -> int:
+        """``site`` is its name in the stored format."""
+        return self.site
+
+    @property
     def slice_index(self) -> int:
-        return int(self.network.site_slice[self.site])
+        return int(self.network.router_slice[self.site])
 
     @cached_property
     def share(self) -> FloatArray:
@@ -138,22 +143,22 @@ class Deployment:
     safe_routings: tuple[Routing, ...]  # [router]
 
     def build_controller_config(self, slice_index: int) -> ControllerConfig:
-        sites = self.network.find_slice_sites(slice_index)
+        routers = self.network.find_slice_routers(slice_index)
         return ControllerConfig(
             self.deployment_id,
             self.network,
             slice_index,
             self.share[slice_index],
             self.planning_model,
-            {site: self.safe_routings[site].allowance for site in sites},
+            {router: self.safe_routings[router].allowance for router in routers},
         )
 
-    def build_router_config(self, site: int) -> RouterConfig:
+    def build_router_config(self, router: int) -> RouterConfig:
         return RouterConfig(
             self.deployment_id,
             self.network,
-            site,
+            router,
             self.share,
-            self.share[:, self.network.topology.find_outgoing_arcs(site)],
-            self.safe_routings[site],
+            self.share[:, self.network.topology.find_outgoing_arcs(router)],
+            self.safe_routings[router],
         )

@@ -136,7 +136,7 @@ class Intent:
     share_mode: ShareMode | None = None  # None for that of the cluster's settings
     # The drains that a router follows at once, even if its plan predates them.
     enforced_links: frozenset[int] = frozenset()
-    enforced_sites: frozenset[int] = frozenset()
+    enforced_routers: frozenset[int] = frozenset()
     policed_id: str = ""  # empty before the first migration
     withdrawn_routers: frozenset[int] = frozenset()  # those of kind ROUTER_DRAIN
 

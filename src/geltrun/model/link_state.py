@@ -103,9 +103,9 @@ class LinkStateDatabase:
             if state.withdrawn_routers and self.topology.has_routers:
                 links = state.down_links | state.drained_links
                 if routers := find_stranded_routers(self.topology, links, state.withdrawn_routers):
-                    drained_sites = state.drained_sites | routers
+                    drained_routers = state.drained_sites | routers
                     self._routing_state = replace(
-                        state, drained_sites=drained_sites, stranded_routers=frozenset(routers)
+                        state, drained_sites=drained_routers, stranded_routers=frozenset(routers)
                     )
         return self._routing_state
 
@@ -193,7 +193,7 @@ class LinkStateDatabase:
                 and math.isfinite(advertisement.until_s)
             )
         else:
-            # The origin may be a site of a migration that this router has yet to apply.
+            # The origin may be a router of a migration that this router has yet to apply.
             is_valid = (
                 0 <= advertisement.origin < MAX_SITE_COUNT
                 and 0 <= advertisement.sequence <= MAX_SEQUENCE
@@ -224,7 +224,7 @@ class LinkStateDatabase:
         link_state = LinkState(
             down_links,
             frozenset(link for link in intent.drained_links if link < topology.link_count),
-            frozenset(site for site in intent.drained_sites if site < topology.router_count),
+            frozenset(router for router in intent.drained_sites if router < topology.router_count),
             self._unverified_links.get_union(),
             frozenset(each for each in intent.withdrawn_routers if each < topology.router_count),
         )
@@ -254,12 +254,12 @@ def is_later_version(advertisement: Advertisement, current: Advertisement | None
     return current is None or [*vars(advertisement).values()] > [*vars(current).values()]
 
 
-def select_own_links(topology: Topology, site: int, links: Iterable[int]) -> list[int]:
-    """Drop links that do not end at ``site``, or that only a later deployment has."""
+def select_own_links(topology: Topology, router: int, links: Iterable[int]) -> list[int]:
+    """Drop links that do not end at ``router``, or that only a later deployment has."""
     get_source, get_target = topology.link_source.item, topology.link_target.item
     link_count = topology.link_count
     return [
         link
         for link in links
-        if 0 <= link < link_count and site in (get_source(link), get_target(link))
+        if 0 <= link < link_count and router in (get_source(link), get_target(link))
     ]

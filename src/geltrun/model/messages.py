@@ -138,10 +138,10 @@ class LinkStateUpdate:
     is_clock_provisional: bool = False  # see ``model.clock``
     is_overloaded: bool = False  # the sender sends, and asks for, fewer hellos
     clock_vote_s: float = 0.0  # how far the time that the sender votes for is ahead of clock_s
-    clock_voters: frozenset[int] = frozenset()  # the sites whose votes support clock_s
+    clock_voters: frozenset[int] = frozenset()  # the routers whose votes support clock_s
     is_signal_unknown: bool = False  # the sender's data plane has yet to report its links' signal
     settle_duration_s: float = 0.0  # how long the sender still waits after a skipped migration step
-    # By site, how far its vote is ahead of clock_s; see ``model.clock_votes``.
+    # By router, how far its vote is ahead of clock_s; see ``model.clock_votes``.
     clock_vote_offsets_s: Mapping[int, float] = field(default_factory=dict)
     lost_sequence: int = 0  # of a write that a restored image lacks; see ``router.recovery``
     # Of a synchronization (see ``router.adjacency``), or 0:
@@ -213,6 +213,11 @@ class RouterStatus:
     # Set if it is revoked and cannot write, but can resume its stored plan: that one's bridge time.
     resumable_bridge_at_s: float | None = None
     step_report: StepReport | None = None  # only in a pushed status
+
+    @property
+    def router(self) -> int:
+        """``site`` is its name in the protocol."""
+        return self.site
 
     def find_generation(self, slice_index: int) -> Generation:
         default = Generation(slice_index)

@@ -1,4 +1,4 @@
-"""The identity of a node. Its name is safe in file names and certificates, unlike a site's."""
+"""The identity of a node. Its name is safe in file names and certificates, unlike a router's."""
 
 import re
 from dataclasses import dataclass
@@ -17,7 +17,7 @@ class Role(StrEnum):
 @dataclass(frozen=True, order=True)
 class NodeId:
     role: Role
-    index: int  # the site of a router; the slice of a controller or replayer
+    index: int  # the index of a router; the slice of a controller or replayer
     instance: int = 0  # which of a slice's controllers
 
     @classmethod

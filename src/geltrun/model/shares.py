@@ -105,15 +105,15 @@ class SliceGrants(msgspec.Struct, frozen=True):
 
 
 class Cut(msgspec.Struct, frozen=True, order=True, array_like=True):
-    """The sites that one router has reached. See ``router.shares.cuts``."""
+    """The routers that one router has reached. See ``router.shares.cuts``."""
 
     cut_id: int  # positive; its origin is the remainder by ``MAX_SITE_COUNT``
-    inside: bytes  # one bit per site
+    inside: bytes  # one bit per router
     early_until_s: float  # until then, routers outside may not have heard of the last failure
     reset_sum_s: float  # of the reset times of the routers at its boundary, as its origin knew them
 
-    def find_inside(self, site_count: int) -> BoolArray:
-        return np.unpackbits(np.frombuffer(self.inside, np.uint8), count=site_count).view(bool)
+    def find_inside(self, router_count: int) -> BoolArray:
+        return np.unpackbits(np.frombuffer(self.inside, np.uint8), count=router_count).view(bool)
 
 
 class GrantRequest(msgspec.Struct, frozen=True, array_like=True):
@@ -140,7 +140,7 @@ class GrantCopy(msgspec.Struct, frozen=True):
 
 
 class Message(msgspec.Struct, frozen=True, tag=True):
-    sender: int  # site index
+    sender: int  # router index
     sent_at_s: float
 
 
@@ -149,7 +149,7 @@ class MemberReport(Message, frozen=True):
 
     rate_gbps: FloatArray | None  # [class, site], smoothed readings; None without a recent one
     grants: Records  # the sender's, to all slices
-    acknowledged_s: PackedArray  # [2, site], the sender's part of an acknowledgment's time_s[1:]
+    acknowledged_s: PackedArray  # [2, router], the sender's part of an acknowledgment's time_s[1:]
     is_urgent: bool  # it starts a round
     started_at_s: float = -math.inf  # the time of the sender's reset
     request: GrantRequest | None = None
@@ -195,4 +195,4 @@ class RelayUpdate(Message, frozen=True):
 
 
 ShareMessage = MemberReport | RelayReport | SliceClaims | RelayUpdate
-Envelope = tuple[int, ShareMessage]  # with the receiver's site
+Envelope = tuple[int, ShareMessage]  # with the receiver's router

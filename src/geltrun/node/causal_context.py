@@ -26,7 +26,7 @@ class ContextInterceptor(MetadataInterceptor):
     """Sends the entries of all routers' latest replies with each request."""
 
     def __init__(self) -> None:
-        self.entries: dict[int, bytes] = {}  # by site, oldest first
+        self.entries: dict[int, bytes] = {}  # by router, oldest first
 
     def build_metadata(self, method: str) -> BinaryMetadata:
         if not (self.entries and method.endswith(_WRITE_METHODS)):
@@ -35,9 +35,9 @@ class ContextInterceptor(MetadataInterceptor):
 
     def record_trailing_metadata(self, metadata: BinaryMetadata) -> None:
         if len(entry := get_causal_context(metadata)) == CONTEXT_ENTRY.itemsize:
-            site = int(np.frombuffer(entry, CONTEXT_ENTRY)["site"][0])
-            self.entries.pop(site, None)
-            self.entries[site] = entry
+            router = int(np.frombuffer(entry, CONTEXT_ENTRY)["site"][0])
+            self.entries.pop(router, None)
+            self.entries[router] = entry
 
 
 def add_context_interceptor(context: NodeContext) -> NodeContext:

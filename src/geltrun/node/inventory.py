@@ -38,10 +38,10 @@ class Inventory:
             raise InputError(f"node {node} is not in the inventory")
         return self.entries[str(node)]
 
-    def check_routers(self, sites: Iterable[int]) -> None:
+    def check_routers(self, routers: Iterable[int]) -> None:
         """Raise ``InputError`` unless the router of each site has an entry."""
-        for site in sites:
-            self.get_entry(NodeId(Role.ROUTER, site))
+        for router in routers:
+            self.get_entry(NodeId(Role.ROUTER, router))
 
     def check_loopback(self) -> None:
         """Raise ``InputError`` if tokens to some node would leave the machine in plain text."""
@@ -97,7 +97,7 @@ def list_nodes(network: Network, controllers_per_slice: int = 1) -> list[NodeId]
 
 
 def get_node_slice(network: Network, node: NodeId) -> int:
-    return int(network.site_slice[node.index]) if node.role is Role.ROUTER else node.index
+    return int(network.router_slice[node.index]) if node.role is Role.ROUTER else node.index
 
 
 def read_inventory(path: Path) -> Inventory:

@@ -1,1 +1,1 @@
-"""One site: plan state machine, headend and links without I/O, and their service."""
+"""One router: plan state machine, headend and links without I/O, and their service."""

@@ -62,10 +62,12 @@ class RoutingBudget:
             self._allowance = Allowance(arc[is_positive], self._fraction[is_positive])
         return self._allowance
 
-    def set_shares(self, shares: RouterShares, delayed_sites: frozenset[int], now_s: float) -> None:
-        """The share is 0 on the arcs of ``delayed_sites``."""
+    def set_shares(
+        self, shares: RouterShares, delayed_routers: frozenset[int], now_s: float
+    ) -> None:
+        """The share is 0 on the arcs of ``delayed_routers``."""
         config, planned, share = self.config, self._planned_allowance, self._provisioned_share
-        if not (shares.granted_units or delayed_sites or (config.other and config.is_prepared)):
+        if not (shares.granted_units or delayed_routers or (config.other and config.is_prepared)):
             self._fraction, self._allowance = planned.fraction, planned
             return
         if shares.granted_units:
@@ -73,8 +75,8 @@ class RoutingBudget:
             is_granted = (planned.arc < len(units)) & (now_s < shares.expires_at_s)
             granted_share = units.take(planned.arc, mode="clip") * is_granted / SHARE_UNIT_COUNT
             share = np.maximum(granted_share, MIN_SHARE_FRACTION * share)
-        if delayed_sites:
-            share = share * ~np.isin(self._topology.arc_tail[planned.arc], list(delayed_sites))
+        if delayed_routers:
+            share = share * ~np.isin(self._topology.arc_tail[planned.arc], list(delayed_routers))
         self._fraction, self._allowance = self._share_fraction * share, None
 
     def set_links(
@@ -82,19 +84,19 @@ class RoutingBudget:
         deployment_id: str,
         unusable_links: frozenset[int],
         unverified_links: frozenset[int],
-        avoided_sites: frozenset[int],
+        avoided_routers: frozenset[int],
     ) -> None:
         """``deployment_id`` is that of the routing."""
         links = self._select_own_links(unusable_links), self._select_own_links(unverified_links)
-        if (key := (deployment_id, links, avoided_sites)) == self._links_key:
+        if (key := (deployment_id, links, avoided_routers)) == self._links_key:
             return
         self._links_key, arcs = key, self.fitter.arcs
         capacity_gbps = _compute_capacity(self.config, deployment_id, *links)
         ceilings = migration.select_network(self.config, deployment_id).arc_ceilings
         hard_ceiling, self.soft_fraction = self.fitter.select_ceilings(ceilings)
         self.capacity_gbps = hard_ceiling * capacity_gbps.take(arcs)
-        if avoided_sites:
-            self.capacity_gbps[np.isin(self._topology.arc_tail[arcs], list(avoided_sites))] = 0.0
+        if avoided_routers:
+            self.capacity_gbps[np.isin(self._topology.arc_tail[arcs], list(avoided_routers))] = 0.0
         if (superseded := self.config.superseded) and superseded.deployment_id == deployment_id:
             self.capacity_gbps[self._find_excluded_arcs()] = 0.0
         self.latency_ms = self.fitter.compute_latency(links[0])

@@ -8,9 +8,9 @@ import numpy as np
 from geltrun.model.topology import Topology
 
 
-def find_bundles(topology: Topology, site: int) -> dict[int, frozenset[int]]:
+def find_bundles(topology: Topology, router: int) -> dict[int, frozenset[int]]:
     """Return the links to each neighbour, nearest first."""
-    arcs = sorted(topology.find_outgoing_arcs(site), key=topology.arc_latency_ms.__getitem__)
+    arcs = sorted(topology.find_outgoing_arcs(router), key=topology.arc_latency_ms.__getitem__)
     return {
         int(topology.arc_head[arc]): frozenset(
             np.flatnonzero(topology.link_bundle == arc // 2).tolist()

@@ -86,18 +86,18 @@ class ControlState:
         topology, stored = self.forwarding_config.network.topology, self._decode_record(record)
         # If the record holds a plan, then cycle 0 has passed and the clock is wrong.
         self.is_first_start = is_first_start and not (stored and stored.plan)
-        self.synchronizer = Synchronizer(topology, config.site, settings, self.is_first_start)
+        self.synchronizer = Synchronizer(topology, config.router, settings, self.is_first_start)
         if self.is_first_start or not self.synchronizer.bundles:
             marker = WriteMarker.CURRENT_BOOT
-        self._recovery = Recovery(config.site, settings, stored, marker, now_s)
+        self._recovery = Recovery(config.router, settings, stored, marker, now_s)
         if stored and stored.plan:
             self.synchronizer.written_at_s = stored.compute_min_write_time(settings)
         self._witnesses, self._database = self.synchronizer.witnesses, self.synchronizer.database
         self._witnesses.heard_sequences |= self._record.witnessed_sequences
         self._intent = IntentReplica(config, self._database, self._record, load_config, log)
-        self._reconnection = ReconnectionDelay(config.site, self._database)
+        self._reconnection = ReconnectionDelay(config.router, self._database)
         self._drains = DrainFilter(self._database)
-        self._ingress = IngressAnnouncement(config.site, self._database)
+        self._ingress = IngressAnnouncement(config.router, self._database)
         self.forwarding = Forwarding(settings, log, limits)
         self._recovery.follow_generation(self._record.generation)
         self.synchronizer.merge_advertisements(filter(None, [self._record.frozen_shares]))
@@ -192,9 +192,9 @@ class ControlState:
         self._update_state(now_s)
 
     def receive_advertisements(self, advertisements: Iterable[Advertisement], now_s: float) -> None:
-        frozen_shares = self._database.get_frozen_shares(self.config.site)
+        frozen_shares = self._database.get_frozen_shares(self.config.router)
         self.synchronizer.merge_advertisements(advertisements)
-        if frozen_shares != self._database.get_frozen_shares(self.config.site):
+        if frozen_shares != self._database.get_frozen_shares(self.config.router):
             self._recovery.schedule_save()
         self._update_state(now_s)
 
@@ -268,7 +268,7 @@ class ControlState:
         if self._recovery.is_quarantined(self._now_s):
             plan, kind, safe_at_s = None, ForwardingKind.EMPTY, record.admits_at_s
         return RouterStatus(
-            site=self.config.site,
+            site=self.config.router,
             deployment_id=self.config.deployment_id,
             boot_nonce=self._boot_nonce,
             election_id=record.election_id,
@@ -300,16 +300,16 @@ class ControlState:
         config, forwarding, synchronizer = self.config, self.forwarding, self.synchronizer
         plan, bundles = forwarding.get_leased_plan(), synchronizer.bundles.items()
         topology, paths = self._database.topology, self.policies.paths
-        used_routers = self._drains.list_used_routers(topology, config.site, paths)
+        used_routers = self._drains.list_used_routers(topology, config.router, paths)
         state = OperationalState(
             selection=self._intent.loaded,
             has_foreign_lease=plan is not None and plan.deployment_id != config.deployment_id,
             avoided_links=forwarding.get_avoided_links(),
-            transit_sites=used_routers - forwarding.get_avoided_sites(),
+            transit_sites=used_routers - forwarding.get_avoided_routers(),
             records=self._intent.saved_records,
             boot_nonce=self._boot_nonce,
             live_neighbours=frozenset(
-                site for site, links in bundles if links - synchronizer.down_links
+                router for router, links in bundles if links - synchronizer.down_links
             ),
             share_mode=self.share_mode,
             software_version=SOFTWARE_VERSION,
@@ -325,7 +325,7 @@ class ControlState:
 
     def _decode_record(self, content: bytes | None) -> RouterRecord | None:
         record = decode_value(content, RouterRecord) if content else None
-        if record and record.site == self.config.site:
+        if record and record.site == self.config.router:
             digest = compute_digest(record.plan) if record.plan else ""
             self._log(events.RouterStarted(self._now_s, True, record.version, digest))
             return record
@@ -400,10 +400,12 @@ class ControlState:
     def _update_forwarding(self) -> None:
         link_state, intent = self._database.routing_state, self._database.intent
         links = intent.enforced_links & link_state.drained_links
-        sites = intent.enforced_sites & link_state.drained_sites
+        routers = intent.enforced_routers & link_state.drained_sites
         state = self._record, link_state, self.shares, self.admits_traffic, self._now_s
-        delayed_sites = self._reconnection.delayed_sites
-        self.forwarding.update(ForwardingInputs(self.config, *state, delayed_sites, links, sites))
+        delayed_routers = self._reconnection.delayed_routers
+        self.forwarding.update(
+            ForwardingInputs(self.config, *state, delayed_routers, links, routers)
+        )
 
     def _log_change(self, event: events.Event, value: object) -> None:
         """Log ``event`` unless the last event of its type had the same ``value``."""

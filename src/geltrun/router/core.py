@@ -43,7 +43,7 @@ class PendingWrite:
 
 def build_initial_record(config: RouterConfig) -> bytes:
     """Return the record of a router that has never run, and so starts on its safe plan."""
-    return encode_value(RouterRecord(config.site))
+    return encode_value(RouterRecord(config.router))
 
 
 class Router(ControlState):
@@ -125,7 +125,7 @@ class Router(ControlState):
         """Every write holds all that a scheduled one would."""
         self._recovery.save_at_s, self._witnesses.has_unsaved_sequence = math.inf, False
         generations = filter(None, [self._generation, record.required_generation])
-        frozen_shares = self._database.get_frozen_shares(self.config.site)
+        frozen_shares = self._database.get_frozen_shares(self.config.router)
         record = replace(
             record,
             intent=self._database.intent_records,
@@ -150,7 +150,7 @@ class Router(ControlState):
             record.check_fence(request, self.settings, self._now_s)
             # A stopped clock makes an old announcement seem recent. But a router without circuits
             # may never have a neighbour, and it is a member while it runs.
-            is_linked = self.config.site in self.config.network.topology.linked_routers
+            is_linked = self.config.router in self.config.network.topology.linked_routers
             has_current_clock = self.synchronizer.has_adjacency or not is_linked
             is_recent = self._now_s < request.announce_until_s and has_current_clock
             if request.generation and is_recent:
@@ -184,7 +184,7 @@ class Router(ControlState):
 
     def _check_recipient(self, request: RouterRequest) -> None:
         recipient = request.deployment_id, request.slice_index, request.headend
-        expected = self.config.deployment_id, self.config.slice_index, self.config.site
+        expected = self.config.deployment_id, self.config.slice_index, self.config.router
         if recipient != expected:
             raise RefusalError(
                 Refusal.FOREIGN, f"(deployment, slice, headend) is {recipient}; expected {expected}"

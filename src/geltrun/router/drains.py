@@ -32,7 +32,7 @@ class DrainFilter:
     def accept_plan(
         self, plan: Plan, topology: Topology, get_state: Callable[[], OperationalState]
     ) -> None:
-        """Raise ``RefusalError`` if it undoes a drain. A frozen plan may cross a drained site."""
+        """Raise ``RefusalError`` if it undoes a drain. A frozen plan may cross a drained router."""
         if self._database.intent.drained_links or self._database.intent.drained_sites:
             self._check_drains(plan, topology, get_state())
         self._pending_plan = plan, topology
@@ -40,18 +40,18 @@ class DrainFilter:
     def _check_drains(self, plan: Plan, topology: Topology, state: OperationalState) -> None:
         next_state, intent = self._include_plan(state, plan, topology), self._database.intent
         links = (state.avoided_links - next_state.avoided_links) & intent.drained_links
-        sites = (next_state.transit_sites - state.transit_sites) & intent.drained_sites
+        routers = (next_state.transit_sites - state.transit_sites) & intent.drained_sites
         records = self._database.intent_records
         keys = {IntentKey(IntentKind.FREEZE, plan.slice_index)}
         keys |= {IntentKey(IntentKind.LINK_DRAIN, link) for link in links}
-        keys |= {IntentKey(IntentKind.SITE_DRAIN, site) for site in sites}
-        keys |= {IntentKey(IntentKind.ROUTER_DRAIN, router) for router in sites}
+        keys |= {IntentKey(IntentKind.SITE_DRAIN, router_index) for router_index in routers}
+        keys |= {IntentKey(IntentKind.ROUTER_DRAIN, router) for router in routers}
         is_unreported = any(e.key in keys and e not in self._reported_records for e in records)
-        if (links or (sites and plan.slice_index not in intent.frozen_slices)) and (
+        if (links or (routers and plan.slice_index not in intent.frozen_slices)) and (
             plan.version <= self._refused_version or is_unreported
         ):
             self._refused_version, self._refused_records = plan.version, records
-            target = f"link {min(links)}" if links else f"site {min(sites)}"
+            target = f"link {min(links)}" if links else f"site {min(routers)}"
             raise RefusalError(Refusal.STALE, f"the plan may predate the drain of {target}")
 
     def record_fence(self) -> None:

@@ -53,7 +53,7 @@ HOP_COST_MS = 10.0  # it keeps the flooding tree shallow
 
 class Priority(IntEnum):
     NONE = 0
-    # It changes nothing for the reachable sites, so it waits for another one or for a hello.
+    # It changes nothing for the reachable routers, so it waits for another one or for a hello.
     LATENT = 1
     # No safety argument bounds its delay: a heal, an echo or a copy of grants. It has the long
     # repair delay, and is merged once no other has arrived for QUIET_TIME_S, up to MAX_DEFERRAL_S.
@@ -99,13 +99,13 @@ class Backoff:
 
 
 class Flooder:
-    def __init__(self, site: int, database: LinkStateDatabase) -> None:
+    def __init__(self, router: int, database: LinkStateDatabase) -> None:
         self.overload_ratio = 1.0  # set by the adapter
         # A starting router first awaits their databases, which have most of what it would send.
         self.unheard_neighbours: set[int] = set()
         self.awaits_advertisements = False  # for a heal; each is then merged promptly
         self.has_partial_heal = False  # among those merged; the caller resets it
-        self._site = site
+        self._router = router
         self._database = database
         self._backlogs: dict[int, dict[Hashable, Advertisement]] = {}  # by neighbour, then by key
         self._unmerged: dict[Hashable, Advertisement] = {}  # by key; they are in the backlogs
@@ -201,7 +201,10 @@ class Flooder:
         for advertisement in advertisements:
             if advertisement is not self._batch.get(advertisement.key):
                 priority = self._queue_advertisement(advertisement)
-                if isinstance(advertisement, LinkAdvertisement) and advertisement.key == self._site:
+                if (
+                    isinstance(advertisement, LinkAdvertisement)
+                    and advertisement.key == self._router
+                ):
                     self._schedule_own_links(advertisement, priority)
             self.has_partial_heal |= self._starts_partial_heal(advertisement)
         self._batch = {}
@@ -256,7 +259,7 @@ class Flooder:
             delay_s = REPAIR_DELAY_S if priority > Priority.DEFERRED else DEFERRED_REPAIR_DELAY_S
             delay_s *= self._get_factor()
             for neighbour in self._select_receivers(self._backlogs.keys() - receivers):
-                at_s = now_s + delay_s * (1 + (neighbour < self._site))
+                at_s = now_s + delay_s * (1 + (neighbour < self._router))
                 self._send_at_s[neighbour] = min(self._send_at_s.get(neighbour, at_s), at_s)
         return self._select_receivers(receivers)
 
@@ -283,12 +286,12 @@ class Flooder:
         return receivers
 
     def _schedule_own_links(self, advertisement: LinkAdvertisement, priority: Priority) -> None:
-        topology, previous = self._database.topology, self._get_link_advertisement(self._site)
+        topology, previous = self._database.topology, self._get_link_advertisement(self._router)
         if priority is Priority.FAILURE or advertisement.healing_links != previous.healing_links:
             self._send_priority = Priority.URGENT
         links = set(advertisement.down_links).symmetric_difference(previous.down_links)
-        for link in select_own_links(topology, self._site, links):
-            self._send_at_s[_get_other_end(topology, link, self._site)] = -math.inf
+        for link in select_own_links(topology, self._router, links):
+            self._send_at_s[_get_other_end(topology, link, self._router)] = -math.inf
 
     def _schedule_merge(self, priority: Priority, now_s: float) -> None:
         self._merge_priority = max(self._merge_priority, priority)
@@ -343,12 +346,12 @@ class Flooder:
         for link in select_own_links(topology, origin, healed_links):
             other_end = _get_other_end(topology, link, origin)
             is_up = link not in self._get_link_advertisement(other_end).down_links
-            if other_end == self._site or (is_up and (is_reachable or self._reaches(other_end))):
+            if other_end == self._router or (is_up and (is_reachable or self._reaches(other_end))):
                 return Priority.DEFERRED
         return Priority.DEFERRED if echoed_ids and is_reachable else Priority.LATENT
 
-    def _is_revoked(self, site: int) -> bool:
-        return any(site in each.revoked_sites for each in self._database.generations.values())
+    def _is_revoked(self, router: int) -> bool:
+        return any(router in each.revoked_sites for each in self._database.generations.values())
 
     def _get_link_advertisement(self, origin: int) -> LinkAdvertisement:
         entry = self._unmerged.get(origin)
@@ -377,18 +380,18 @@ class Flooder:
     def _get_factor(self) -> float:
         return math.pow(self.overload_ratio, OVERLOAD_EXPONENT)
 
-    def _reaches(self, site: int) -> bool:
-        is_reachable = self._database.find_reachable_routers(self._site)
-        return site < len(is_reachable) and bool(is_reachable[site])
+    def _reaches(self, router: int) -> bool:
+        is_reachable = self._database.find_reachable_routers(self._router)
+        return router < len(is_reachable) and bool(is_reachable[router])
 
     def _find_tree_neighbours(self) -> TreeNeighbours:
         down_links = self._database.link_state.down_links
         if not (self._tree and self._tree[0] is down_links):
-            self._tree = down_links, find_tree_neighbours(self._database, self._site)
+            self._tree = down_links, find_tree_neighbours(self._database, self._router)
         return self._tree[1]
 
 
-def find_tree_neighbours(database: LinkStateDatabase, site: int) -> TreeNeighbours:
+def find_tree_neighbours(database: LinkStateDatabase, router: int) -> TreeNeighbours:
     """The tree has the shortest paths to the reachable router with the most bundles."""
     topology = database.topology
     is_live = topology.find_connecting_arcs(database.link_state.down_links)
@@ -396,15 +399,15 @@ def find_tree_neighbours(database: LinkStateDatabase, site: int) -> TreeNeighbou
     tail, head = (each[is_live].astype(np.intp) for each in (topology.arc_tail, topology.arc_head))
     cost_ms = topology.arc_latency_ms[is_live] + HOP_COST_MS
     distance_ms = np.full(topology.router_count, np.inf)  # to the root, by Bellman-Ford
-    distance_ms[np.argmax(database.find_reachable_routers(site) * (bundle_count + 1))] = 0.0
+    distance_ms[np.argmax(database.find_reachable_routers(router) * (bundle_count + 1))] = 0.0
     while len(arcs := np.flatnonzero((path_ms := distance_ms[head] + cost_ms) < distance_ms[tail])):
         np.minimum.at(distance_ms, tail[arcs], path_ms[arcs])
     is_shortest = (path_ms == distance_ms[tail]) & np.isfinite(path_ms)
     parent = np.full(topology.router_count, -1)
     np.maximum.at(parent, tail[is_shortest], head[is_shortest])
-    children = frozenset(np.flatnonzero(parent == site).tolist())
-    return TreeNeighbours(int(parent[site]) if parent[site] >= 0 else None, children)
+    children = frozenset(np.flatnonzero(parent == router).tolist())
+    return TreeNeighbours(int(parent[router]) if parent[router] >= 0 else None, children)
 
 
-def _get_other_end(topology: Topology, link: int, site: int) -> int:
-    return int(topology.link_source.item(link) + topology.link_target.item(link) - site)
+def _get_other_end(topology: Topology, link: int, router: int) -> int:
+    return int(topology.link_source.item(link) + topology.link_target.item(link) - router)

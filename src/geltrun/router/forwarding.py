@@ -60,9 +60,9 @@ class ForwardingInputs(NamedTuple):
     shares: RouterShares
     admits_traffic: bool
     now_s: float
-    delayed_sites: frozenset[int]  # the allowance is 0 on their arcs; see ``reconnection``
+    delayed_routers: frozenset[int]  # the allowance is 0 on their arcs; see ``reconnection``
     enforced_links: frozenset[int]  # their drains apply whatever the plan
-    enforced_sites: frozenset[int]  # likewise
+    enforced_routers: frozenset[int]  # likewise
 
 
 class Forwarding:
@@ -120,7 +120,7 @@ class Forwarding:
         self.expires_at_s = math.inf  # until the next ``update``
 
     def update(self, inputs: ForwardingInputs) -> None:
-        config, record, link_state, shares, admits_traffic, now_s, delayed_sites, *drains = inputs
+        config, record, link_state, shares, admits_traffic, now_s, delayed_routers, *drains = inputs
         self._inputs = inputs
         self.kind, lease_end_s = record.get_lease_state(now_s)
         lead_s = self._limits.expiry_lead_s * (self.kind is ForwardingKind.PLAN)
@@ -141,7 +141,7 @@ class Forwarding:
             link_state,
             shares.granted_units,
             has_grants,
-            delayed_sites,
+            delayed_routers,
             drains,
         )
         if not admits_traffic:  # The budget is then 0, whatever the link state and the shares.
@@ -185,17 +185,19 @@ class Forwarding:
             return self._inputs.enforced_links.union(plan.drained_links)
         return self._inputs.link_state.drained_links
 
-    def get_avoided_sites(self) -> frozenset[int]:
-        """A controller routes around drained sites. A safe plan only stops using their paths."""
+    def get_avoided_routers(self) -> frozenset[int]:
+        """A controller routes around drained routers. A safe plan only stops using their paths."""
         inputs = self._inputs
-        sites = inputs.enforced_sites if self.get_leased_plan() else inputs.link_state.drained_sites
-        if not sites:
-            return sites
+        routers = (
+            inputs.enforced_routers if self.get_leased_plan() else inputs.link_state.drained_sites
+        )
+        if not routers:
+            return routers
         topology = migration.build_forwarding_config(inputs.config).network.topology
         constraints = replace(
-            NO_CONSTRAINTS.replace_drains(inputs.link_state), drained_routers=sites
+            NO_CONSTRAINTS.replace_drains(inputs.link_state), drained_routers=routers
         )
-        return constraints.list_avoided_routers(topology, inputs.config.site)
+        return constraints.list_avoided_routers(topology, inputs.config.router)
 
     def expire_policies(self, now_s: float) -> None:
         """If a timer is late, log that the data plane has already expired the policies."""
@@ -211,7 +213,7 @@ class Forwarding:
         """Raise the measured rates by a leaving sibling's part, and meter them after the move."""
         topology, settings = inputs.config.network.topology, self._settings
         if not self._moves or self._moves.topology is not topology:
-            self._moves = SiblingMoves(topology, inputs.config.site)
+            self._moves = SiblingMoves(topology, inputs.config.router)
         if (factor := self._moves.record_link_state(inputs.link_state)) > 1:
             self._measured_gbps, self._fit = factor * self._measured_gbps, None
             delay_s = MOVE_DELAY_S + METERING_DELAY_SCENARIO_S
@@ -242,12 +244,12 @@ class Forwarding:
     def _fit_policies(self, budget: RoutingBudget, now_s: float) -> PolicyTable:
         """Return the policies in force if they need no refit yet."""
         inputs, fitter, fit = self._inputs, budget.fitter, self._fit
-        budget.set_shares(inputs.shares, inputs.delayed_sites, inputs.now_s)
+        budget.set_shares(inputs.shares, inputs.delayed_routers, inputs.now_s)
         budget.set_links(
             (self.get_leased_plan() or inputs.config).deployment_id,
             inputs.link_state.down_links | self.get_avoided_links(),
             inputs.link_state.unverified_links,
-            self.get_avoided_sites(),
+            self.get_avoided_routers(),
         )
         if self._settings.mode is not Mode.BUDGETED:
             policies = fitter.avoid_dead_arcs(budget.capacity_gbps * inputs.admits_traffic)

@@ -28,8 +28,8 @@ GROUP_RETURN_TIMEOUT_S = 5.0
 
 
 class HealChecks:
-    def __init__(self, site: int, database: LinkStateDatabase) -> None:
-        self._site = site
+    def __init__(self, router: int, database: LinkStateDatabase) -> None:
+        self._router = router
         self._database = database
         self.healing_links: frozenset[int] = frozenset()
         self.next_deadline_s = math.inf
@@ -130,18 +130,18 @@ class HealChecks:
         """Return those whose ``bundles`` would end a cut, with a router that has yet to echo."""
         database, topology = self._database, self._database.topology
         generations = (each for each in database.generations.values() if now_s < each.until_s)
-        sites = list_uninformed_sites(database, generations) if bundles else []
-        if not (sites := [site for site in sites if site != self._site]):
+        routers = list_uninformed_routers(database, generations) if bundles else []
+        if not (routers := [router for router in routers if router != self._router]):
             return ()
         down_links, links = (
             database.link_state.down_links,
             frozenset[int]().union(*bundles.values()),
         )
         is_reachable, was_reachable = (
-            topology.find_reachable_routers([self._site], topology.find_connecting_arcs(each))
+            topology.find_reachable_routers([self._router], topology.find_connecting_arcs(each))
             for each in (down_links - links, down_links | (links & self._down_links))
         )
-        return [n for n in bundles if not was_reachable[n]] if is_reachable[sites].any() else ()
+        return [n for n in bundles if not was_reachable[n]] if is_reachable[routers].any() else ()
 
 
 def select_echoes(
@@ -155,8 +155,8 @@ def select_echoes(
 
     def is_awaited(generation: Generation) -> bool:
         is_reachable = database.find_reachable_routers(entry.origin)
-        sites = [site for site in generation.revoked_sites if site < len(is_reachable)]
-        is_cut_off = not (sites and is_reachable[sites].all())  # Version 0.5.0 names none.
+        routers = [router for router in generation.revoked_sites if router < len(is_reachable)]
+        is_cut_off = not (routers and is_reachable[routers].all())  # Version 0.5.0 names none.
         return is_cut_off and not is_reachable[list(neighbours)].all()
 
     return {
@@ -168,14 +168,14 @@ def select_echoes(
     }
 
 
-def list_uninformed_sites(
+def list_uninformed_routers(
     database: LinkStateDatabase, generations: Iterable[Generation]
 ) -> list[int]:
-    """Return the sites that one of ``generations`` has revoked, and that have not echoed it."""
+    """Return the routers that one of ``generations`` has revoked, and that have not echoed it."""
     return [
-        site
+        router
         for generation in generations
-        for site in generation.revoked_sites
-        if site < database.topology.router_count
-        and generation.generation_id not in database.get_link_advertisement(site).generation_ids
+        for router in generation.revoked_sites
+        if router < database.topology.router_count
+        and generation.generation_id not in database.get_link_advertisement(router).generation_ids
     ]

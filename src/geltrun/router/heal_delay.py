@@ -16,11 +16,11 @@ from geltrun.router.shares.timing import FLOODING_BOUND_S
 
 
 class HealDelay:
-    def __init__(self, site: int, database: LinkStateDatabase) -> None:
-        self._site = site
+    def __init__(self, router: int, database: LinkStateDatabase) -> None:
+        self._router = router
         self._database = database
         self._end_times_s: dict[int, float] = {}  # by link
-        self._awaited_sites: set[int] = set()  # reachable at any time during the delays
+        self._awaited_routers: set[int] = set()  # reachable at any time during the delays
         self._entries = database.revocations  # at the last ``advance``
         self._release: tuple[tuple[int, ...], float] = (), -math.inf  # mode version and end
 
@@ -46,25 +46,27 @@ class HealDelay:
             for link, end_s in self._end_times_s.items()
             if end_s > now_s
         } | dict.fromkeys(healed_links, max_end_s)
-        if self._end_times_s and not (entries and self._has_uninformed_site(entries, now_s)):
+        if self._end_times_s and not (entries and self._has_uninformed_router(entries, now_s)):
             self._end_times_s = {}
         if not self._end_times_s:
-            self._awaited_sites.clear()
+            self._awaited_routers.clear()
         return is_new
 
-    def has_missed_release(self, site: int, now_s: float) -> bool:
-        """Return whether an owner has released a revocation that ``site`` has not advertised."""
-        entry = self._database.revocations.get(site, LoanRevocation(site))
+    def has_missed_release(self, router: int, now_s: float) -> bool:
+        """Return whether an owner has released a revocation that ``router`` has not advertised."""
+        entry = self._database.revocations.get(router, LoanRevocation(router))
         return self._release[1] > now_s and (entry.mode_version, entry.until_s) < self._release
 
-    def _has_uninformed_site(self, entries: Mapping[int, LoanRevocation], now_s: float) -> bool:
-        def get_progress(site: int) -> tuple[tuple[int, ...], float]:
-            entry = entries.get(site, LoanRevocation(site))
+    def _has_uninformed_router(self, entries: Mapping[int, LoanRevocation], now_s: float) -> bool:
+        def get_progress(router: int) -> tuple[tuple[int, ...], float]:
+            entry = entries.get(router, LoanRevocation(router))
             return entry.mode_version, max(entry.until_s, now_s)
 
         topology, latest = self._database.topology, max(map(get_progress, entries))
         down_links = self._database.link_state.down_links - self.delayed_links
         is_live = topology.find_connecting_arcs(down_links)
-        sites = np.flatnonzero(topology.find_reachable_routers([self._site], is_live)).tolist()
-        self._awaited_sites.update(sites)
-        return any(get_progress(site) < latest for site in self._awaited_sites - {self._site})
+        routers = np.flatnonzero(topology.find_reachable_routers([self._router], is_live)).tolist()
+        self._awaited_routers.update(routers)
+        return any(
+            get_progress(router) < latest for router in self._awaited_routers - {self._router}
+        )

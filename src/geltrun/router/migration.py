@@ -54,7 +54,9 @@ def build_forwarding_config(config: RouterConfig) -> RouterConfig:
     )
     topology = merge_topologies(small.network.topology, large.network.topology)
     network = copy_policy(config.network, replace(large.network, topology=topology))
-    policer_share = stack_deployment_shares(config)[0][:, topology.find_outgoing_arcs(config.site)]
+    policer_share = stack_deployment_shares(config)[0][
+        :, topology.find_outgoing_arcs(config.router)
+    ]
     return replace(config, network=network, policer_share=policer_share)
 
 

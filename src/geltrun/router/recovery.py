@@ -70,7 +70,7 @@ class Recovery:
 
     def __init__(
         self,
-        site: int,
+        router: int,
         settings: ClusterSettings,
         record: RouterRecord | None,
         marker: WriteMarker,
@@ -79,7 +79,7 @@ class Recovery:
         self._settings = settings
         if record and marker is WriteMarker.INVALID:
             record = replace(record, is_plan_copied=True)
-        self.record = self.saved_record = record or RouterRecord(site)
+        self.record = self.saved_record = record or RouterRecord(router)
         self.state = _INITIAL_STATES[marker]
         self.save_at_s = math.inf  # when to save a change that a restart must not undo
         self.has_failed_write = False  # the last one

@@ -89,7 +89,7 @@ class Sequencer:
         self._desired_state: DesiredState | None = None
         self.gate: DeviceGate | None = None
         if has_gate:
-            self.gate = DeviceGate(router.synchronizer, router.config.site, clock.read_time())
+            self.gate = DeviceGate(router.synchronizer, router.config.router, clock.read_time())
         self._unheld_actions: list[tuple[Hashable, Action]] = []  # until the next ``advance``
         self._released_statuses: list[tuple[RouterStatus, bool]] = []  # with whether to push it
         self._released_envelopes: list[Envelope] = []

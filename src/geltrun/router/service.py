@@ -129,8 +129,8 @@ class RouterService:
                 self._context = self._context.reload_inventory()
                 get_entry = self._context.connector.inventory.get_entry
                 expected = {
-                    (adjacency, get_entry(NodeId(Role.ROUTER, site)).address)
-                    for site, adjacency in runtime.adjacencies.items()
+                    (adjacency, get_entry(NodeId(Role.ROUTER, router)).address)
+                    for router, adjacency in runtime.adjacencies.items()
                     if not runtime.is_withdrawn
                 }
                 for key in running.keys() - expected:
@@ -176,7 +176,9 @@ class RouterService:
         return control_pb2.RouterTime(clock_s=node_clock.read_time())
 
     async def GetOperationalState(self, _: object, call: Call) -> operations_pb2.OperationalState:
-        routers = (NodeId(Role.ROUTER, site) for site in range(self._runtime.topology.router_count))
+        routers = (
+            NodeId(Role.ROUTER, router) for router in range(self._runtime.topology.router_count)
+        )
         await self._context.authorize(call, [OBSERVER, OPERATOR, *routers])
         return encode_operational_state(await self._runtime.confirm_operational_state())
 
@@ -232,7 +234,7 @@ class RouterService:
         return ShareTransport(self._context, lambda: self._runtime.config.network)
 
     def _list_neighbours(self) -> list[NodeId]:
-        return [NodeId(Role.ROUTER, site) for site in self._runtime.adjacencies]
+        return [NodeId(Role.ROUTER, router) for router in self._runtime.adjacencies]
 
     @contextmanager
     def _open_link_state(
@@ -287,7 +289,7 @@ class RouterService:
             with suppress(asyncio.QueueFull):  # The core retries, and so repeats the request.
                 self._incomplete_selections.put_nowait(selection)
             raise
-        # A site that going back has removed can be added again to another slice.
+        # A router that going back has removed can be added again to another slice.
         self._controller = NodeId(Role.CONTROLLER, config.slice_index)
         self._selection_changed.set()
         return config
@@ -350,7 +352,7 @@ def read_usable_config(context: NodeContext, selection: LoadedDeployments) -> Ro
     config = catalog.read_router_config(context.node.index, selection)
     inventory = context.reload_inventory().connector.inventory
     topology = build_forwarding_config(config).network.topology
-    inventory.check_routers(topology.arc_head[topology.find_outgoing_arcs(config.site)].tolist())
+    inventory.check_routers(topology.arc_head[topology.find_outgoing_arcs(config.router)].tolist())
     return config
 
 

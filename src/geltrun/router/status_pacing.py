@@ -49,9 +49,11 @@ class StatusPacer:
         return False
 
     def _is_reporter(self, config: RouterConfig) -> bool:
-        sites = [s for s in config.network.find_slice_sites(config.slice_index) if s < config.site]
-        is_reachable = self._database.find_reachable_routers(config.site)
-        return bool(is_reachable[sites].sum() < REPORTER_COUNT)
+        routers = [
+            s for s in config.network.find_slice_routers(config.slice_index) if s < config.router
+        ]
+        is_reachable = self._database.find_reachable_routers(config.router)
+        return bool(is_reachable[routers].sum() < REPORTER_COUNT)
 
 
 def _has_own_change(pushed: RouterStatus, status: RouterStatus) -> bool:
@@ -62,6 +64,6 @@ def _has_own_change(pushed: RouterStatus, status: RouterStatus) -> bool:
 
 
 def _select_own_state(status: RouterStatus, entries: Iterable[Advertisement]) -> object:
-    own = [e for e in entries if not isinstance(e, LinkAdvertisement) or e.origin == status.site]
+    own = [e for e in entries if not isinstance(e, LinkAdvertisement) or e.origin == status.router]
     fields = status.kind, status.deployment_id, status.has_failed_write, status.step_report
     return fields, own

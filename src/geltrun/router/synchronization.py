@@ -76,28 +76,28 @@ class Synchronizer:
     """
 
     def __init__(
-        self, topology: Topology, site: int, settings: ClusterSettings, is_first_start: bool
+        self, topology: Topology, router: int, settings: ClusterSettings, is_first_start: bool
     ) -> None:
         self.state = SynchronizationState.SYNCHRONIZED
         self.settle_at_s = -math.inf  # see ``router.intent``
         self.database = LinkStateDatabase(topology)
-        self.bundles = find_bundles(topology, site)
-        self.flooder = Flooder(site, self.database)
+        self.bundles = find_bundles(topology, router)
+        self.flooder = Flooder(router, self.database)
         self.flooder.set_neighbours(self.bundles)
-        self.clocks = ClockVoting(settings.clock_error_s, topology, site, is_first_start)
+        self.clocks = ClockVoting(settings.clock_error_s, topology, router, is_first_start)
         self.witnesses = Witnesses()
         self.filter_advertisements: AdvertisementFilter = tuple  # see ``device_gate``
         self.probes = Probes()
-        self._heal_delay = HealDelay(site, self.database)
-        self._heal_checks = HealChecks(site, self.database)
-        self._hold_down = HoldDown(site, self.database, settings.share_mode)
+        self._heal_delay = HealDelay(router, self.database)
+        self._heal_checks = HealChecks(router, self.database)
+        self._hold_down = HoldDown(router, self.database, settings.share_mode)
         self._known_down_links: frozenset[int] = frozenset()  # anywhere
         self.down_links: frozenset[int] = frozenset()  # this router's own, as advertised
         self.up_neighbours = list(self.bundles)  # those with a link that is up, or about to be
         self.written_at_s = -math.inf  # a lower bound of the time of the router's last write
         self.slice_index: int | None = None  # whose generation the router may need to echo
         self.is_member = True  # of that generation
-        self._site = site
+        self._router = router
         self._has_live_link = False  # up at both ends, at the last ``advance``
         self._discards_generations = False  # until the next response
         # By neighbour, then by slice: those ignored or discarded since its last response.
@@ -167,12 +167,12 @@ class Synchronizer:
         """A new bundle is down until its neighbour has responded, as after an interruption."""
         self.database.set_topology(topology)
         self.clocks.set_topology(topology)
-        self.bundles = find_bundles(topology, self._site)
+        self.bundles = find_bundles(topology, self._router)
         self.flooder.set_neighbours(self.bundles)
         self._adjacencies = {
             each: self._adjacencies.get(each, AdjacencyState.DOWN) for each in self.bundles
         }
-        self.set_failed_links(select_own_links(topology, self._site, self._failed_links))
+        self.set_failed_links(select_own_links(topology, self._router, self._failed_links))
 
     def set_failed_links(self, links: Collection[int]) -> None:
         """Record which of this router's links have no signal or lead to a dead neighbour."""
@@ -340,7 +340,7 @@ class Synchronizer:
             self.database.link_state.drained_links,
         )
         down_links = self._failed_links.union(
-            select_own_links(self.database.topology, self._site, delayed_links),
+            select_own_links(self.database.topology, self._router, delayed_links),
             self.damper.suppressed_links,
             self._collect_links(AdjacencyState.DOWN),
             withheld_links,
@@ -351,7 +351,7 @@ class Synchronizer:
             self.bundles, down_links, self._failed_links, has_starting_neighbour, now_s
         )
         if self.is_starting:  # Its previous process may have cut off a neighbour that is paused.
-            entry = self.database.get_link_advertisement(self._site)
+            entry = self.database.get_link_advertisement(self._router)
             self.down_links |= self.blocked_links.intersection(entry.down_links)
             down_links = self.down_links
         self.flooder.awaits_advertisements = self._heal_checks.next_deadline_s < math.inf
@@ -509,7 +509,7 @@ class Synchronizer:
         self, unverified_links: list[int], was_starting: bool, now_s: float
     ) -> None:
         down_links = self.down_links
-        entry = self.database.get_link_advertisement(self._site)
+        entry = self.database.get_link_advertisement(self._router)
         sequence, healing_links = entry.sequence + 1, self._heal_checks.healing_links
         if self.is_synchronized:
             # With the clock in it, the sequence usually exceeds those of unreachable copies too.
@@ -524,7 +524,7 @@ class Synchronizer:
         if not (down_links or entry.down_links) and generation_ids.issubset(entry.generation_ids):
             generation_ids = set(entry.generation_ids)  # An old echo is harmless.
         expected = LinkAdvertisement(
-            self._site,
+            self._router,
             entry.sequence,
             tuple(sorted(down_links)),
             tuple(sorted(generation_ids)),

@@ -113,7 +113,7 @@ def _validate_segment_lists(policies: PolicyTable, config: RouterConfig) -> None
     arc, offset = paths.arc.astype(np.intp), paths.path_offset.astype(np.intp)
     head, last_hop = topology.arc_head.take(arc), offset[1:] - 1
     expected_tail = np.concatenate([head[:1], head[:-1]])
-    expected_tail[offset[:-1]] = config.site
+    expected_tail[offset[:-1]] = config.router
     is_connected = topology.arc_tail.take(arc) == expected_tail
     _check_all("arc", paths.arc, is_connected, "an arc from the previous site of its path")
     head_site, path_endpoint = topology.router_site.take(head), policies.endpoint.repeat(count)
@@ -121,7 +121,7 @@ def _validate_segment_lists(policies: PolicyTable, config: RouterConfig) -> None
     _check_all("last site of path", last_site, last_site == path_endpoint, "its policy's endpoint")
 
     visit_key = (np.arange(len(depth)) * topology.router_count).repeat(depth) + head
-    is_first_visit = head != config.site
+    is_first_visit = head != config.router
     if not _find_ascending(np.sort(visit_key)).all():
         is_first_visit &= np.isin(range(len(head)), np.unique(visit_key, return_index=True)[1])
     _check_all("arc", paths.arc, is_first_visit, "a path without a loop")

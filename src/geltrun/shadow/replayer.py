@@ -44,7 +44,7 @@ async def serve_live_replayer(context: NodeContext, source_path: Path) -> None:
     """Run the replayer until the task is cancelled."""
     source = read_json(source_path, TrafficSource)
     network = read_emulated_network(context.cluster_directory)
-    sites = network.find_slice_sites(context.node.index)
+    sites = network.find_slice_routers(context.node.index)
     replayer = _LiveReplayer(context, source, sites, network.topology)
     context.sample_sources.append(replayer.collect_samples)
     service = TelemetryService(context, replayer.read_counters, replayer.get_error)

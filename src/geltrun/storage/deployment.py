@@ -110,14 +110,14 @@ def read_network(directory: Path) -> Network:
     return _PartReader(directory).read_part("network", Network)
 
 
-def read_router_config(directory: Path, site: int) -> RouterConfig:
+def read_router_config(directory: Path, router: int) -> RouterConfig:
     reader = _PartReader(directory)
-    router_part = reader.read_part(f"router-{site}", _RouterPart)
+    router_part = reader.read_part(f"router-{router}", _RouterPart)
     network = reader.read_part("network", Network)
     return RouterConfig(
         reader.manifest.deployment_id,
         network,
-        site,
+        router,
         np.array([reader.read_part(f"share-{i}", FloatArray) for i in range(network.slice_count)]),
         router_part.policer_share,
         router_part.safe_routing,
@@ -139,8 +139,10 @@ def read_controller_config(directory: Path, slice_index: int) -> ControllerConfi
 
 def read_deployment(directory: Path) -> Deployment:
     reader, inputs = _PartReader(directory), read_planning_inputs(directory)
-    sites = range(inputs[0].topology.router_count)
-    routings = tuple(reader.read_part(f"router-{site}", _RouterPart).safe_routing for site in sites)
+    routers = range(inputs[0].topology.router_count)
+    routings = tuple(
+        reader.read_part(f"router-{router}", _RouterPart).safe_routing for router in routers
+    )
     return Deployment(reader.manifest.deployment_id, *inputs, routings)
 
 
@@ -189,17 +191,17 @@ def _split_into_parts(deployment: Deployment) -> Iterator[tuple[str, object]]:
     for index, share in enumerate(deployment.share):
         yield f"share-{index}", share
         yield f"controller-{index}", deployment.build_controller_config(index).safe_allowances
-    for site in range(deployment.network.topology.router_count):
-        yield f"router-{site}", _build_router_part(deployment, site)
+    for router in range(deployment.network.topology.router_count):
+        yield f"router-{router}", _build_router_part(deployment, router)
 
 
-def _build_router_part(deployment: Deployment, site: int) -> _RouterPart:
-    config = deployment.build_router_config(site)
+def _build_router_part(deployment: Deployment, router: int) -> _RouterPart:
+    config = deployment.build_router_config(router)
     return _RouterPart(config.policer_share, config.safe_routing)
 
 
-def encode_router_file(deployment: Deployment, site: int) -> bytes:
-    return _encode_part(_build_router_part(deployment, site))
+def encode_router_file(deployment: Deployment, router: int) -> bytes:
+    return _encode_part(_build_router_part(deployment, router))
 
 
 def _encode_part(part: object) -> bytes:

@@ -19,7 +19,7 @@ from geltrun.storage.run_directory import RunDirectory
 
 @dataclass(frozen=True, eq=False)
 class IdentifierTables:
-    addresses: tuple[str, ...]  # [site]
+    addresses: tuple[str, ...]  # [router]
     colors: tuple[int, ...]  # [class]
     adjacency_sids: IntArray  # rows of (tail, head, label); the bundle may not exist yet
     binding_sids: IntArray  # rows of (headend, endpoint, class, label)

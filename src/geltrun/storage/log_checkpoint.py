@@ -73,7 +73,7 @@ class LoggedState:
         """A starting router logs no event for its deployments, nor for the links that are up."""
         other_id = config.other.deployment_id if config.other else ""
         self.record_event(MigrationStepApplied(0.0, config.deployment_id, other_id))
-        for link in config.network.topology.find_router_links(config.site):
+        for link in config.network.topology.find_router_links(config.router):
             self.record_event(LinkStatusChanged(0.0, link, is_up=True))
 
     def list_events(self, time_s: float) -> list[StateEvent]:

@@ -184,15 +184,15 @@ class DeploymentCatalog:
         manifest_paths = sorted(self._directory.glob(f"*/{MANIFEST_NAME}"))
         return [self._first_directory, *(path.parent for path in manifest_paths)]
 
-    def read_router_config(self, site: int, selection: LoadedDeployments) -> RouterConfig:
-        config = read_router_config(self.get_directory(selection.active_id), site)
+    def read_router_config(self, router: int, selection: LoadedDeployments) -> RouterConfig:
+        config = read_router_config(self.get_directory(selection.active_id), router)
         config = replace(config, first_deployment_id=self._first_id)
         if not selection.other_id:
             return config
         other_directory = self.get_directory(selection.other_id)
-        if site >= read_manifest(other_directory).get_router_count():
+        if router >= read_manifest(other_directory).get_router_count():
             return replace(config, unloaded_id=selection.other_id)
-        other = read_router_config(other_directory, site)
+        other = read_router_config(other_directory, router)
         check_compatible(config.network, other.network)
         return replace(config, other=other, is_prepared=selection.is_prepared)
 
@@ -200,8 +200,8 @@ class DeploymentCatalog:
 def list_mirrors(network: Network, first_slice: int = 0) -> list[NodeId]:
     """Return the mirrors of every slice, starting with those of ``first_slice``."""
     slices = sorted(range(network.slice_count), key=lambda index: index < first_slice)
-    sites = (network.find_slice_sites(index)[:MIRRORS_PER_SLICE] for index in slices)
-    return [NodeId(Role.ROUTER, site) for slice_sites in sites for site in slice_sites]
+    routers = (network.find_slice_routers(index)[:MIRRORS_PER_SLICE] for index in slices)
+    return [NodeId(Role.ROUTER, router) for slice_routers in routers for router in slice_routers]
 
 
 def _check_manifest(directory: Path, deployment_id: str) -> None:

@@ -39,7 +39,7 @@ class ReplanGain(NamedTuple):
 
     gained_fraction: float = 0.0
     planned_loss_fraction: float = 0.0  # what the installed plans lost when they were new
-    ranked_sites: tuple[int, ...] = ()  # those that would contribute the most come first
+    ranked_routers: tuple[int, ...] = ()  # those that would contribute the most come first
     loss_fraction: float = 0.0  # what the installed plans lose now; a bound on the real gain
 
 
@@ -103,8 +103,8 @@ class GainEstimator:
         # The headends that lose traffic need new plans, and the largest can give them the most.
         score = loss_gbps / (loss_gbps.sum() + EPSILON_GBPS) + rate_gbps / total_gbps
         score = sum_by_index(installed.policy_headend, score + is_underserved, len(matrix_gbps))
-        ranked_sites = tuple(sorted(self._routers, key=lambda s: -score[s]))
-        return ReplanGain(gain, planned_loss, ranked_sites, float(loss_gbps.sum() / total_gbps))
+        ranked_routers = tuple(sorted(self._routers, key=lambda s: -score[s]))
+        return ReplanGain(gain, planned_loss, ranked_routers, float(loss_gbps.sum() / total_gbps))
 
     def _estimate_release_gain(
         self, rate_gbps: FloatArray, budget_gbps: FloatArray, loss_gbps: FloatArray

@@ -177,7 +177,7 @@ class Cluster:
         ]
 
     def list_slice_sites(self, slice_index):
-        return list(self.network.find_slice_sites(slice_index))
+        return list(self.network.find_slice_routers(slice_index))
 
     def list_machines(self):
         return sorted(set(self.machine_by_node.values()))

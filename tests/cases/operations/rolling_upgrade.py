@@ -91,7 +91,7 @@ class Monitor(threading.Thread):
 
 
 def read_frozen_paths(cluster):
-    sites = cluster.read_active_network().find_slice_sites(FROZEN_SLICE)
+    sites = cluster.read_active_network().find_slice_routers(FROZEN_SLICE)
     states = cluster.read_router_states()
     return {site: compute_digest(states[site].policies.paths) for site in sites}
 

@@ -115,13 +115,13 @@ def omit_policy_expiry(monkeypatch):
 
 
 def omit_revocation(monkeypatch):
-    monkeypatch.setattr(Election, "find_revocable_sites", lambda _: set())
+    monkeypatch.setattr(Election, "find_revocable_routers", lambda _: set())
 
 
 def revoke_unreachable_routers(monkeypatch):
     def update_without_link_state(monitor):
         update_connectivity(monitor)
-        monitor.disconnected_sites |= monitor._contacts.keys() - monitor.answering_sites
+        monitor.disconnected_routers |= monitor._contacts.keys() - monitor.answering_routers
 
     update_connectivity = RouterMonitor._update_connectivity
     monkeypatch.setattr(RouterMonitor, "_update_connectivity", update_without_link_state)

@@ -74,7 +74,7 @@ def stop_controllers(demo, kind, time_s, end_cycle=None):
 
 def find_largest_slice(demo):
     network = demo[1].network
-    return max(map(network.find_slice_sites, range(network.slice_count)), key=len)
+    return max(map(network.find_slice_routers, range(network.slice_count)), key=len)
 
 
 def assert_plans_in_force(cluster, time_s):
@@ -108,7 +108,7 @@ def test_a_standby_takes_over_without_loss_and_keeps_the_slice(demo, kind):
     expected_gbps = sum(cluster.measure_admitted_gbps(60).values())
     for step in range(1, 201):
         assert sum(cluster.measure_admitted_gbps(60 + step / 20).values()) >= 0.9999 * expected_gbps
-    for index, sites in cluster.slice_sites.items():
+    for index, sites in cluster.slice_routers.items():
         plans = cluster.list_events(f"controller-{index}-1", PlanAcknowledged, 60)
         assert {plan.headend for plan in plans} == set(sites)
     cluster.run_until(620)

@@ -72,7 +72,7 @@ def send_fence(connector):
 
 
 def build_connector(cluster, name=None):
-    name = name or f"controller-{read_network(cluster / 'deployment').site_slice[ROUTER.index]}"
+    name = name or f"controller-{read_network(cluster / 'deployment').router_slice[ROUTER.index]}"
     return Connector.from_directory(RunDirectory(cluster), name)
 
 

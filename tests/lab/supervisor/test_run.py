@@ -65,7 +65,7 @@ def test_every_fault_kind_takes_effect_and_breaks_no_safety_promise(write_ring_s
 
     network = read_network(output / "deployment")
     for slice_index, outage_cycles in ((0, {2, 3, 4, 5, 6}), (1, {2, 6})):
-        router = f"router-{network.find_slice_sites(slice_index)[0]}"
+        router = f"router-{network.find_slice_routers(slice_index)[0]}"
         planned_cycles = {event.cycle for event in list_events(output, router, PlanAccepted)}
         assert not planned_cycles & outage_cycles
         assert max(planned_cycles) > 7
@@ -120,7 +120,7 @@ def test_standby_repairs_a_cut_while_the_first_controller_is_out(write_ring_scen
         standby = f"controller-{index}-1"
         assert not list_events(output, standby, LeadershipChanged)[-1].is_standby
         sites = {event.headend for event in list_events(output, standby, PlanAcknowledged)}
-        assert sites == set(read_network(output / "deployment").find_slice_sites(index))
+        assert sites == set(read_network(output / "deployment").find_slice_routers(index))
     assert list_events(output, "controller-1", LeadershipChanged)[-1].is_standby
     assert report["cycles"][-1]["delivered_gbps"] == pytest.approx(300, rel=0.01)
 

@@ -157,7 +157,9 @@ def test_an_added_router_is_down_only_from_its_commit(run, commit_times_s):
     network, topology = run.deployment.network, run.deployment.network.topology
     links = [*zip(topology.link_source, topology.link_target, strict=True), (0, 4)]
     topology = build_topology([(*ends, 100, 1) for ends in links])
-    next_network = replace(network, topology=topology, site_slice=np.append(network.site_slice, 0))
+    next_network = replace(
+        network, topology=topology, site_slice=np.append(network.router_slice, 0)
+    )
     run.log_router(0, events.MigrationStepApplied(50, "test", "next"))
     run.log_router(0, events.LinkStatusChanged(50, len(links) - 1, is_up=False))
     run.log_router(0, events.NeighbourLost(80, 4, 50))

@@ -24,7 +24,7 @@ def build_deployment(run, name, added_links, added_slice=None):
     network, routings = replace(run.deployment.network, topology=topology), []
     if added_slice is not None:
         topology = replace(topology, site_names=(*topology.site_names[:-1], name))
-        site_slice = np.append(network.site_slice, added_slice)
+        site_slice = np.append(network.router_slice, added_slice)
         network = replace(network, topology=topology, site_slice=site_slice)
         routings = [Routing(NO_POLICIES, NO_ALLOWANCE)]
     return replace(

@@ -125,7 +125,7 @@ def cluster(tmp_path, monkeypatch, cluster_options, largest_pair_gbps):
 
 
 def check_frozen_slice_does_not_block_going_back(cluster):
-    frozen_slice = read_network(cluster.root / "new").site_slice[-1]
+    frozen_slice = read_network(cluster.root / "new").router_slice[-1]
     assert run_command("freeze", "cluster", "--slice", frozen_slice) == 0
     assert run_step("commit", "new", "--slice", 1 - frozen_slice) == 0
     assert [run_step(step, "old") for step in ("prepare", "commit")] == [0, 0]
@@ -189,7 +189,7 @@ def test_the_slice_of_an_added_site_lends_before_and_after_the_finish(cluster):
         is_granted = not any(e.ungranted_arc_count for e in cluster.list_last_events(GrantsChanged))
         return is_granted and cluster.sum_delivered() > 600
 
-    site_slice = read_network(cluster.root / "new").site_slice
+    site_slice = read_network(cluster.root / "new").router_slice
     assert site_slice[4] != site_slice[1]
     commit_added_site(cluster)
     cluster.restart_nodes()  # to end the loans from before the added router's start
@@ -229,7 +229,7 @@ def test_every_machine_restarts_after_each_step_with_a_site_far_from_its_relay(c
 
     network = read_network(cluster.root / "new")
     candidates = sort_relay_candidates(network)
-    relay = candidates[network.site_slice[candidates] == network.site_slice[4]][0]
+    relay = candidates[network.router_slice[candidates] == network.router_slice[4]][0]
     assert relay not in (3, 4)
     assert run_step("prepare", "new", "--inventory", "new.csv") == 0
     restart_and_check()
@@ -262,7 +262,7 @@ def test_running_router_follows_its_site_to_another_slice(cluster):
         read_network(cluster.root / "new"),
         read_scenario(cluster.root / "new-scenario"),
     )
-    neighbour = network.find_slice_sites(1 - network.site_slice[4])[0]
+    neighbour = network.find_slice_routers(1 - network.router_slice[4])[0]
     topology = build_topology([*RING_LINKS, (neighbour, 4, 400, 1)])
     write_scenario(replace(scenario, topology=topology), cluster.root / "moved-scenario")
     assert run_command("provision", "moved-scenario", "moved", "--from", "old") == 0

@@ -201,7 +201,7 @@ def check_frozen_slice_renews_one_plan_across_a_controller_restart(cluster):
         assert len({change.version for change in settled}) > 1
         return {change.policies.rate_limit_gbps.tobytes() for change in settled}
 
-    site = read_network(cluster.root / "old").find_slice_sites(0)[0]
+    site = read_network(cluster.root / "old").find_slice_routers(0)[0]
     run_command("freeze", cluster.directory, "--slice", 0)
     frozen_limits = list_recent_limits()
     cluster.send_signal("controller-0", signal.SIGKILL)
@@ -269,6 +269,6 @@ def test_a_circuit_change_restarts_one_controller_at_a_time(cluster):
     first_s, second_s = (
         cluster.list_events(f"controller-{index}", ControllerStarted)[-1].time_s for index in (0, 1)
     )
-    sites = read_network(cluster.root / "old").find_slice_sites(0)
+    sites = read_network(cluster.root / "old").find_slice_routers(0)
     plans = [plan for site in sites for plan in cluster.list_events(f"router-{site}", PlanAccepted)]
     assert any(first_s < plan.time_s < second_s for plan in plans)

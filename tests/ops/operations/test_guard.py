@@ -92,10 +92,10 @@ class Cluster(ScriptedRouters):
     def build_snapshot(self, migration=()):
         routers = {site: self.build_router_state(site) for site in self.states}
         deployments = self.deployments | {each.deployment_id: each for each in migration}
-        site_slice = max((each.network.site_slice for each in deployments.values()), key=len)
-        served_sites = np.flatnonzero(np.isin(site_slice, self.controlled_slices)).tolist()
+        site_slice = max((each.network.router_slice for each in deployments.values()), key=len)
+        served_routers = np.flatnonzero(np.isin(site_slice, self.controlled_slices)).tolist()
         plans = {site: ControllerPlan("old", e) for site, e in self.controller_plans.items()}
-        return Snapshot(deployments, self.settings, routers, served_sites, plans)
+        return Snapshot(deployments, self.settings, routers, served_routers, plans)
 
     def check_change(self, change, start_states=None):
         snapshot = self.build_snapshot(change.migration or ())
@@ -363,9 +363,9 @@ def test_migration_that_only_lowers_shares_includes_a_concurrent_drain(cluster, 
 
 def test_going_back_counts_only_the_loss_of_routers_that_have_committed(cluster):
     migration = cluster.build_migration(circuits.set_capacity(TOPOLOGY.fail_links([3]), "4", 10))
-    cluster.check_change(replace(migration, migrated_sites=frozenset([3])))
+    cluster.check_change(replace(migration, migrated_routers=frozenset([3])))
     with pytest.raises(InputError, match="of all traffic"):
-        cluster.check_change(replace(migration, migrated_sites=frozenset([4])))
+        cluster.check_change(replace(migration, migrated_routers=frozenset([4])))
 
 
 def test_earlier_drain_of_an_added_circuit_is_not_concurrent(cluster):

@@ -91,7 +91,7 @@ def migrate_cluster(cluster, target_id="reversed"):
 
 
 def switch_shares(cluster, mode):
-    site_slice = cluster.deployment.network.site_slice.tolist()
+    site_slice = cluster.deployment.network.router_slice.tolist()
     return run_command(
         cluster, change_share_mode(range(len(site_slice)), mode, create_version(cluster))
     )
@@ -167,7 +167,7 @@ def test_router_without_the_later_deployment_admits_nothing_until_it_loads(clust
 
 def test_commit_stops_at_the_first_controller_that_sends_no_plans(cluster):
     def commit_slices():
-        ballot = Ballot(cluster.deployment.network.site_slice.tolist())
+        ballot = Ballot(cluster.deployment.network.router_slice.tolist())
         yield from ballot.read_states()
         yield from ballot.acquire(create_version(cluster))
         yield from apply_migration_step(ballot, Step.COMMIT, "contended", "reversed", (), [0, 1])
@@ -189,7 +189,7 @@ def test_commit_stops_at_the_first_controller_that_sends_no_plans(cluster):
 def race_commit_with_finish(cluster):
     """Both commands pass their checks, and then write at the same instant."""
     assert not run_steps(cluster, [Step.PREPARE])
-    site_slice, steps = cluster.deployment.network.site_slice.tolist(), []
+    site_slice, steps = cluster.deployment.network.router_slice.tolist(), []
     for step, source_id, target_id, slices in (
         (Step.COMMIT, "contended", "reversed", [1]),
         (Step.FINISH, "reversed", "contended", [0, 1]),
@@ -202,8 +202,8 @@ def race_commit_with_finish(cluster):
         for index in slices:
             selections[index] = selections[index].apply_step(step, target_id)
         steps.append(ballot.write_step(tuple(selections)))
-    outcomes = cluster.start_command(steps[0], {}, unreachable_sites=EDGE_SITES)
-    cluster.start_command(steps[1], {}, unreachable_sites=[0, 1])
+    outcomes = cluster.start_command(steps[0], {}, unreachable_routers=EDGE_SITES)
+    cluster.start_command(steps[1], {}, unreachable_routers=[0, 1])
     cluster.finish_commands()
     return str(outcomes[0])
 

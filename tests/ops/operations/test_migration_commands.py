@@ -83,7 +83,7 @@ class FakeClient:
         required_files = NodeId(Role.ROUTER, site), write.required_deployment_id
         if write.required_deployment_id and required_files not in self.supplied_files:
             raise InputError(f"router-{site} refused: no valid manifest.json")
-        state, slice_index = self.states[site], OLD.network.site_slice[site]
+        state, slice_index = self.states[site], OLD.network.router_slice[site]
         records = tuple(select_latest(state.records + write.records).values())
         selections = Intent.from_records(records).selections
         selection = selections[slice_index] if selections else state.selection
@@ -141,7 +141,7 @@ def test_going_back_needs_the_links_of_an_unresponsive_added_router_down(client)
     ]
     topology = build_topology([(*ends, 100, 1) for ends in links])
     topology = replace(topology, site_names=(*network.topology.site_names, "added"))
-    network = replace(network, topology=topology, site_slice=np.append(network.site_slice, 0))
+    network = replace(network, topology=topology, site_slice=np.append(network.router_slice, 0))
     selection = LoadedDeployments(NEW_ID, OLD_ID, is_prepared=True)
     client.start_states = client.states = {
         each: replace(state, selection=selection) for each, state in client.states.items()

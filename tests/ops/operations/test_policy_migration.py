@@ -79,7 +79,7 @@ def test_a_policy_is_applied_to_one_slice_then_to_all_and_rolled_back(cluster, c
     assert f"from none to {policy}" in capsys.readouterr().out
     assert count_routers() is None
     assert run_step("commit", "new", "--slice", fra_slice) == 0
-    canary_count = len(network.find_slice_sites(fra_slice))
+    canary_count = len(network.find_slice_routers(fra_slice))
     assert count_routers() == {policy: canary_count, "none": 4 - canary_count}
     wait_until(lambda: read_subsea_load(cluster, "fra", "nyc")[fra_slice] == 0, 60)
     wait_for_delivery()

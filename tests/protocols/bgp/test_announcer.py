@@ -95,9 +95,9 @@ def test_only_changes_reach_the_receiver(daemons):
 
 
 def test_a_restart_withdraws_its_old_colors_and_no_foreign_policy(daemons, monkeypatch):
-    def start_announcer(color, planned_sites, is_connecting=True):
+    def start_announcer(color, planned_routers, is_connecting=True):
         announcer = Announcer([0, 5], 20.0, Identifiers(colors=(color + 1, color, color + 2)))
-        for site in planned_sites:
+        for site in planned_routers:
             announcer.record_acknowledged(build_plan(site, 1, TABLE))
         send_changes(announcer, speaker, is_connecting=is_connecting)
         return announcer
@@ -267,7 +267,7 @@ def test_enforced_drain_applies_to_a_router_without_a_new_plan(
     send_changes(announcer, daemons[0])
     wait_for_policies(daemons[1], {0: SPLIT_TABLE})
     announcer.set_link_state(
-        link_state, Intent(links, sites, enforced_links=links, enforced_sites=sites)
+        link_state, Intent(links, sites, enforced_links=links, enforced_routers=sites)
     )
     assert send_changes(announcer, daemons[0]) == 1
     wait_for_policies(daemons[1], {0: replace(SPLIT_TABLE, weight=np.uint32(expected_weights))})

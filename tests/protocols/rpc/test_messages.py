@@ -39,7 +39,7 @@ FLOWS = Flows(
 REQUEST_CODEC = control_messages.encode_request, control_messages.decode_request
 TELEMETRY_CODEC = (
     telemetry_messages.encode_telemetry,
-    partial(telemetry_messages.decode_telemetry, site_count=3),
+    partial(telemetry_messages.decode_telemetry, router_count=3),
 )
 CASES = {
     "plan": (PLAN, *REQUEST_CODEC),
@@ -58,7 +58,7 @@ CASES = {
     "conditions": (
         SiteConditions(3.0, np.ones(3), (0,)),
         forwarding_messages.encode_conditions,
-        partial(forwarding_messages.decode_conditions, topology=TOPOLOGY, site=0),
+        partial(forwarding_messages.decode_conditions, topology=TOPOLOGY, router=0),
     ),
 }
 

@@ -14,7 +14,7 @@ from tests.router.test_overload import set_overloaded
 
 
 @pytest.mark.parametrize(
-    ("restarted_sites", "stopped_sites"),
+    ("restarted_sites", "stopped_routers"),
     [
         pytest.param([4], [], id="a borrower's router"),
         pytest.param([5], [], id="a lender's router"),
@@ -24,11 +24,11 @@ from tests.router.test_overload import set_overloaded
     ],
 )
 def test_grants_that_are_4_seconds_late_end_no_loan_of_another_owner(
-    restarted_sites, stopped_sites
+    restarted_sites, stopped_routers
 ):
     restart_at_s = LOAN_AT_S + 23
     ring = start_loan(lambda _, each: 0 <= each.sent_at_s - restart_at_s < 4)
-    for site in stopped_sites:
+    for site in stopped_routers:
         ring.cluster.stop_router(site)
     ring.run_until(restart_at_s)
     for site in restarted_sites:

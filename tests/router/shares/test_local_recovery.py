@@ -259,5 +259,5 @@ def test_a_relay_that_returns_leaves_the_floor_without_a_message_from_another_sl
     ring.cluster.link_layer.set_paused(1, False)
     ring.cluster.scheduler.run_until(LOAN_AT_S + 21)
     agent = ring.cluster.routers[1].sequencer.share_agent
-    assert agent._relay_site == 1 and agent._cuts.known_ids
+    assert agent._relay_router == 1 and agent._cuts.known_ids
     assert ring.get_granted_share(1)[TOPOLOGY.arc_tail != 1].all()

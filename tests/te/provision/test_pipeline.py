@@ -37,19 +37,19 @@ def build_history(topology, row_count=3, mean_gbps=1.0):
 def assert_valid_deployment(deployment):
     network, topology = deployment.network, deployment.network.topology
     capacity_gbps = topology.compute_arc_capacity()
-    assert set(network.site_slice) == set(range(network.slice_count))
+    assert set(network.router_slice) == set(range(network.slice_count))
     assert np.all(deployment.share > 0)
     assert np.all(deployment.share.sum(axis=0) <= 1)
     assert deployment.share.sum(axis=0) == pytest.approx(1)
     for index, share in enumerate(deployment.share):
-        sites = network.find_slice_sites(index)
+        sites = network.find_slice_routers(index)
         routings = {site: deployment.safe_routings[site] for site in sites}
         verify_routings(network, routings, capacity_gbps, share)
     graph = nx.empty_graph(topology.site_count)
     graph.add_edges_from(np.c_[topology.arc_tail, topology.arc_head][capacity_gbps > 0].tolist())
     for site, routing in enumerate(deployment.safe_routings):
-        served_sites = routing.policies.endpoint[routing.policies.rate_limit_gbps > 0]
-        assert set(served_sites) == nx.descendants(graph, site)
+        served_routers = routing.policies.endpoint[routing.policies.rate_limit_gbps > 0]
+        assert set(served_routers) == nx.descendants(graph, site)
 
 
 @pytest.mark.parametrize("name", TOPOLOGIES)
@@ -106,7 +106,7 @@ def test_impossible_settings_are_refused(settings, expected_message):
 def test_given_slices_and_path_count_are_respected():
     settings = ProvisionSettings(2, paths_per_demand=1, site_slice=(0, 1) * 3)
     deployment = provision_deployment(RING, build_history(RING), settings)
-    assert tuple(deployment.network.site_slice) == settings.site_slice
+    assert tuple(deployment.network.router_slice) == settings.site_slice
     assert set(np.diff(deployment.planning_model.paths.demand_offset)) == {1}
 
 

@@ -55,7 +55,7 @@ def test_training_for_failures_puts_several_slices_at_each_trunk(mix, expected_s
     rate_gbps = np.array([[21.0, 20.0, 21.0, 20.0]])
     history = TrafficSeries(np.int32([0, 1, 2, 3]), np.int32([4] * 4), rate_gbps, 0.0, 300.0)
     settings = ProvisionSettings(2, stress_mix=STRESS_MIXES[mix])
-    site_slice = provision_deployment(topology, history, settings).network.site_slice
+    site_slice = provision_deployment(topology, history, settings).network.router_slice
     assert len(set(site_slice[:2])) == len(set(site_slice[2:4])) == expected_slice_count
 
 
@@ -66,7 +66,7 @@ def compute_loss_to_shares(scenario, settings):
     capacity_gbps = topology.compute_arc_capacity()
     loss_gbps = maximize_throughput(topology, capacity_gbps, demands).throughput_gbps
     for index, share in enumerate(deployment.share):
-        is_own = deployment.network.site_slice[demands.source] == index
+        is_own = deployment.network.router_slice[demands.source] == index
         own_demands = replace(demands, rate_gbps=demands.rate_gbps * is_own)
         loss_gbps -= maximize_throughput(
             topology, share * capacity_gbps, own_demands

@@ -56,11 +56,11 @@ class EmulatedDataPlane(DataPlane):
         self._timer = DeadlineTimer()
         self._ingress_report = IngressReport(IngressState.UNREADY)
         self._ingress_changed = asyncio.Event()
-        self._sibling_links = self._topology.find_sibling_links(config.site)
+        self._sibling_links = self._topology.find_sibling_links(config.router)
         self.flow_receiver = StreamReceiver(
             context,
             forwarding_pb2.FlowUpdate,
-            lambda: [NodeId(Role.ROUTER, site) for site in self.forwarder.neighbours],
+            lambda: [NodeId(Role.ROUTER, router) for router in self.forwarder.neighbours],
             self._open_flow_handler,
         )
         self.condition_receiver = StreamReceiver(
@@ -123,7 +123,7 @@ class EmulatedDataPlane(DataPlane):
             return replace(
                 conditions,
                 offered_gbps=resize_with_zeros(conditions.offered_gbps, topology.site_count),
-                down_links=tuple(select_own_links(topology, config.site, conditions.down_links)),
+                down_links=tuple(select_own_links(topology, config.router, conditions.down_links)),
             )
 
         self.config, topology = config, config.network.topology
@@ -216,7 +216,7 @@ class EmulatedDataPlane(DataPlane):
             self._ingress_report, self._ingress_changed = report, asyncio.Event()
 
     def _handle_conditions(self, message: forwarding_pb2.SiteConditions) -> None:
-        self.schedule_conditions(decode_conditions(message, self._topology, self.config.site))
+        self.schedule_conditions(decode_conditions(message, self._topology, self.config.router))
 
     def _reschedule_conditions(self) -> None:
         """The clock has stepped back, so the conditions took effect too early."""

@@ -68,7 +68,7 @@ class Forwarder:
 
     _config: RouterConfig
     _capacity_gbps: FloatArray  # [port], of the live members
-    _cut_sites: list[int]  # the neighbours that have no capacity towards this router
+    _cut_routers: list[int]  # the neighbours that have no capacity towards this router
 
     def __init__(
         self, config: RouterConfig, settings: ClusterSettings, log: EventSink, now_s: float
@@ -76,17 +76,17 @@ class Forwarder:
         self._settings = settings
         self._log = log
         self._down_links: Collection[int] = ()
-        self._upstream = UpstreamRouters(config.site)
+        self._upstream = UpstreamRouters(config.router)
         self._load_ports(config)
         topology, port_count = self._topology, self._port_count
 
         self._min_generation = np.zeros(topology.router_count, np.int64)
-        self._received = {config.site: NO_FLOWS}  # by sending site
+        self._received = {config.router: NO_FLOWS}  # by sending router
         self._sent = [NO_FLOWS] * port_count
 
         self._pacer = StepPacer(settings, config.network.max_segment_depth)
-        self._renewals = RenewalTree(topology, config.site)
-        self._ingress = HeadendFlows(config.site, self._pacer, self._renewals, now_s)
+        self._renewals = RenewalTree(topology, config.router)
+        self._ingress = HeadendFlows(config.router, self._pacer, self._renewals, now_s)
         self._urgent_until_s = np.full(topology.arc_count, -math.inf)
         self._max_urgent_until_s = -math.inf
         # Of the flows at the last step:
@@ -145,8 +145,8 @@ class Forwarder:
             is_valid &= np.all(flows.header["headend"] < topology.router_count)
             return flows if is_valid else NO_FLOWS
 
-        senders = self._received.keys() & {config.site, *self.neighbours}
-        self._received = {site: discard_if_invalid(self._received[site]) for site in senders}
+        senders = self._received.keys() & {config.router, *self.neighbours}
+        self._received = {router: discard_if_invalid(self._received[router]) for router in senders}
         self._sent = [*map(discard_if_invalid, self._sent), *[NO_FLOWS] * port_count][:port_count]
         for counters in self.offered, self.admitted:
             counters.set_length(topology.site_count)
@@ -168,9 +168,12 @@ class Forwarder:
 
     def set_down_links(self, own_down_links: Collection[int], now_s: float) -> None:
         self._down_links = own_down_links
-        capacity_gbps, cut_sites = self._compute_port_state(own_down_links)
-        if not np.array_equal(capacity_gbps, self._capacity_gbps) or cut_sites != self._cut_sites:
-            self._capacity_gbps, self._cut_sites = capacity_gbps, cut_sites
+        capacity_gbps, cut_routers = self._compute_port_state(own_down_links)
+        if (
+            not np.array_equal(capacity_gbps, self._capacity_gbps)
+            or cut_routers != self._cut_routers
+        ):
+            self._capacity_gbps, self._cut_routers = capacity_gbps, cut_routers
             self._pacer.request_step(now_s, is_urgent=True)
 
     def set_link_state(self, down_links: Collection[int], now_s: float) -> None:
@@ -179,9 +182,9 @@ class Forwarder:
         If such a headend returns with the same generation, its neighbour's vector clock renews it.
         """
         self._renewals.set_down_links(down_links)
-        if new_sites := list(self._upstream.find_new_cuts(self._topology, down_links)):
+        if new_routers := list(self._upstream.find_new_cuts(self._topology, down_links)):
             header = Flows.from_parts([*self._received.values(), *self._sent]).header
-            header = header[np.isin(header["headend"], new_sites)]
+            header = header[np.isin(header["headend"], new_routers)]
             next_generation = np.zeros_like(self._min_generation)
             np.maximum.at(next_generation, header["headend"], header["generation"] + 1)
             self.merge_vector_clock(next_generation)
@@ -203,13 +206,13 @@ class Forwarder:
         self._pacer.record_command(has_drain, now_s)
 
     def get_vector_clock(self) -> IntArray:
-        """Return ``min_generation[site]``, with the current generation of this headend."""
+        """Return ``min_generation[router]``, with the current generation of this headend."""
         vector_clock = self._min_generation.copy()
-        vector_clock[self._config.site] = self.generation
+        vector_clock[self._config.router] = self.generation
         return vector_clock
 
     def merge_vector_clock(self, generation: IntArray) -> None:
-        """Merge another router's ``generation[site]``. Entries out of range are ignored."""
+        """Merge another router's ``generation[router]``. Entries out of range are ignored."""
         if len(generation) != len(self._min_generation):
             generation = resize_with_zeros(generation, len(self._min_generation))
         if generation.item(generation.argmax()) >= MAX_GENERATION:
@@ -255,7 +258,7 @@ class Forwarder:
     def _run_step(self, now_s: float) -> dict[int, FlowUpdate]:
         is_full_step = self._pacer.start_step(now_s)
         if (flows := self._ingress.take_flows()) is not None:
-            self._received[self._config.site] = flows
+            self._received[self._config.router] = flows
         updates = {}
         for port, flows in enumerate(self._forward_flows(now_s)):
             sent = self._sent[port]
@@ -269,18 +272,18 @@ class Forwarder:
         topology = config.network.topology
         self._config = config
         self._topology: Topology = topology
-        self.outgoing_arc: IntArray = topology.find_outgoing_arcs(config.site)
+        self.outgoing_arc: IntArray = topology.find_outgoing_arcs(config.router)
         self.neighbours: list[int] = topology.arc_head[self.outgoing_arc].tolist()
         self._port_count: int = len(self.outgoing_arc)
         self._arc_port = np.full(topology.arc_count, -1, np.int16)
         self._arc_port[self.outgoing_arc] = np.arange(self._port_count)
         down_links = [link for link in self._down_links if link < topology.link_count]
-        self._capacity_gbps, self._cut_sites = self._compute_port_state(down_links)
+        self._capacity_gbps, self._cut_routers = self._compute_port_state(down_links)
 
     def _compute_port_state(self, down_links: Collection[int]) -> tuple[FloatArray, list[int]]:
         capacity_gbps, arcs = self._topology.compute_arc_capacity(down_links), self.outgoing_arc
-        cut_sites = self._topology.arc_head[arcs[capacity_gbps[arcs ^ 1] == 0]]
-        return capacity_gbps[arcs], cut_sites.tolist()
+        cut_routers = self._topology.arc_head[arcs[capacity_gbps[arcs ^ 1] == 0]]
+        return capacity_gbps[arcs], cut_routers.tolist()
 
     def _request_step(self, sender: int, now_s: float) -> None:
         """Call this before the flows from ``sender`` are replaced."""
@@ -309,7 +312,7 @@ class Forwarder:
         header, port = flows.header.take(transit), port.take(transit)
         rate_gbps, is_current = flows.rate_gbps.take(transit), is_current.take(transit)
         shape = (1, *self._config.policer_share.shape)
-        queue = self._config.network.site_slice.take(header["headend"]) * self._port_count + port
+        queue = self._config.network.router_slice.take(header["headend"]) * self._port_count + port
         if np.count_nonzero(header["class_offset"]):
             shape = (CLASS_COUNT, *shape[1:])
             flow_class = header["class_offset"].astype(np.int32) + TrafficClass.DEFAULT
@@ -338,7 +341,11 @@ class Forwarder:
         Those of an adjacent headend stop when they expire.
         """
         # A cut-off neighbour's stream, and so its last update, outlives its links.
-        parts = {site: part for site, part in self._received.items() if site not in self._cut_sites}
+        parts = {
+            router: part
+            for router, part in self._received.items()
+            if router not in self._cut_routers
+        }
         flows = Flows.from_parts(list(parts.values()))
         self._header = flows.header
         self._sender = np.array(list(parts), np.int32).repeat(
@@ -374,7 +381,7 @@ class Forwarder:
         is_expiring = expires_at_s - REQUEST_MARGIN_S <= now_s
         if now_s >= self._request_at_s and is_expiring.any():
             self._request_at_s = now_s + REQUEST_INTERVAL_S
-            senders = set(self._sender[is_expiring].tolist()) - {self._config.site}
+            senders = set(self._sender[is_expiring].tolist()) - {self._config.router}
         if (self._compute_stop_times(expires_at_s) <= now_s).any():
             self._pacer.request_step(now_s, is_urgent=False)
         self._schedule_lease_check(expires_at_s, float(expires_at_s.min(initial=math.inf)), now_s)

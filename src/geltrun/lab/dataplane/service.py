@@ -59,7 +59,7 @@ class EmulatedRouterService(RouterService):
         await self._context.authorize(call, [self._controller])
         config = self._data_plane.config
         # A rogue controller must not hide the flows of other slices.
-        self._merge_causal_context(call, config.network.site_slice == config.slice_index)
+        self._merge_causal_context(call, config.network.router_slice == config.slice_index)
         return self._attach_generation(await super().SendRequest(message, call), call)
 
     async def GetOperationalState(  # noqa: N802 (gRPC dictates the name)
@@ -91,7 +91,7 @@ class EmulatedRouterService(RouterService):
             )
 
     def _merge_causal_context(self, call: Call, is_trusted: BoolArray | bool) -> None:
-        """Merge the entries of the sites with ``is_trusted[site]``."""
+        """Merge the entries of the routers with ``is_trusted[router]``."""
         content = get_causal_context(call.invocation_metadata())
         entries = np.frombuffer(content, CONTEXT_ENTRY, len(content) // CONTEXT_ENTRY.itemsize)
         vector_clock = np.zeros(self._data_plane.config.network.topology.router_count, np.int64)
@@ -101,7 +101,7 @@ class EmulatedRouterService(RouterService):
 
     def _attach_generation(self, reply: Reply, call: Call) -> Reply:
         data_plane = self._data_plane
-        entry = np.array((data_plane.config.site, data_plane.forwarder.generation), CONTEXT_ENTRY)
+        entry = np.array((data_plane.config.router, data_plane.forwarder.generation), CONTEXT_ENTRY)
         call.set_trailing_metadata(((CONTEXT_METADATA_KEY, entry.tobytes()),))
         return reply
 
@@ -155,7 +155,7 @@ def _can_move_capacity(message: forwarding_pb2.LinkStateUpdate) -> bool:
 
 
 class _AddedSiteDataPlane(EmulatedDataPlane):
-    """No replayer serves a site that a migration has added, so it has no traffic and no faults."""
+    """No replayer serves a router that a migration has added, so it has no traffic or faults."""
 
     async def run(self, listener: DataPlaneListener) -> None:
         listener.set_conditions(self.conditions.offered_gbps, self.conditions.down_links)

@@ -17,27 +17,27 @@ CACHED_CYCLE_COUNT = 3
 
 
 class ConditionSchedule:
-    """Builds one cycle at a time for all of ``sites``, because they share each reading's draws."""
+    """Builds one cycle at a time for all of ``routers``, since they share each reading's draws."""
 
     def __init__(
         self,
         scenario: Scenario,
         settings: ClusterSettings,
-        sites: list[int],
+        routers: list[int],
         slice_index: int,
         timeline: IngressTimeline | None = None,
     ) -> None:
         self._scenario = scenario
         self._settings = settings
-        self._sites, self._slice_index = sites, slice_index
+        self._routers, self._slice_index = routers, slice_index
         self._timeline = timeline or IngressTimeline(scenario.topology)
         self._readings = RouterReadings(scenario, self._timeline)
         # A stream that starts needs the current cycle while the others are at the next ones.
         self._list_changes = lru_cache(CACHED_CYCLE_COUNT)(self._build_changes)
 
-    def list_conditions(self, site: int, cycle: int) -> list[SiteConditions]:
+    def list_conditions(self, router: int, cycle: int) -> list[SiteConditions]:
         """Return the conditions from each row, move, and start or end of a fault in ``cycle``."""
-        whole = [by_router[site] for by_router in self._list_changes(cycle)]
+        whole = [by_router[router] for by_router in self._list_changes(cycle)]
         if not self._scenario.has_ingress_moves:
             return whole
         ends_s = [
@@ -47,7 +47,7 @@ class ConditionSchedule:
         return [
             part
             for conditions, end_s in zip(whole, ends_s, strict=True)
-            for part in self._apply_moves(site, conditions, end_s)
+            for part in self._apply_moves(router, conditions, end_s)
         ]
 
     def _build_changes(self, cycle: int) -> list[dict[int, SiteConditions]]:
@@ -97,18 +97,20 @@ class ConditionSchedule:
     ) -> dict[int, SiteConditions]:
         source, cycle_start_s = self._readings, cycle * self._scenario.cycle_s
         first, last = (source.get_index(cycle_start_s + each) for each in (start_s, end_s))
-        readings: dict[int, list[TrafficReading]] = {site: [] for site in self._sites}
-        for index, site in itertools.product(range(first, last + 1), self._sites):
+        readings: dict[int, list[TrafficReading]] = {router: [] for router in self._routers}
+        for index, router in itertools.product(range(first, last + 1), self._routers):
             arrives_at_s = self._settings.get_time(0, source.get_arrival_time(index))
-            site_gbps = source.select_pairs(site, source.read_pairs(index))
-            readings[site].append(TrafficReading(arrives_at_s, site_gbps))
-        short_readings: dict[int, list[TrafficReading]] = {site: [] for site in self._sites}
+            site_gbps = source.select_pairs(router, source.read_pairs(index))
+            readings[router].append(TrafficReading(arrives_at_s, site_gbps))
+        short_readings: dict[int, list[TrafficReading]] = {router: [] for router in self._routers}
         for time_s, rate_gbps in source.list_short_readings(
             cycle_start_s + start_s, cycle_start_s + end_s
         ):
-            for site, site_readings in short_readings.items():
-                site_gbps = source.select_pairs(site, rate_gbps)
-                site_readings.append(TrafficReading(self._settings.get_time(0, time_s), site_gbps))
+            for router, router_readings in short_readings.items():
+                site_gbps = source.select_pairs(router, rate_gbps)
+                router_readings.append(
+                    TrafficReading(self._settings.get_time(0, time_s), site_gbps)
+                )
         share_faults = tuple(
             fault.kind
             for fault in self._scenario.faults
@@ -118,25 +120,25 @@ class ConditionSchedule:
         )
         router_site = self._scenario.topology.router_site
         return {
-            site: SiteConditions(
+            router: SiteConditions(
                 self._settings.get_time(cycle, start_s),
-                self._scenario.get_offered_rates(router_site[site], cycle, start_s),
-                self._find_down_links(site, cycle, start_s),
-                tuple(readings[site]),
+                self._scenario.get_offered_rates(router_site[router], cycle, start_s),
+                self._find_down_links(router, cycle, start_s),
+                tuple(readings[router]),
                 share_faults,
-                tuple(short_readings[site]),
+                tuple(short_readings[router]),
             )
-            for site in self._sites
+            for router in self._routers
         }
 
-    def _find_down_links(self, site: int, cycle: int, offset_s: float) -> tuple[int, ...]:
+    def _find_down_links(self, router: int, cycle: int, offset_s: float) -> tuple[int, ...]:
         """A link has no signal while it is down, or while the router at its other end is."""
         scenario = self._scenario
         source, target = scenario.topology.link_source, scenario.topology.link_target
         is_down = np.zeros(len(source), np.bool_)
         is_down[scenario.find_failed_links(cycle, offset_s)] = True
         for fault in scenario.faults:
-            is_other_router = fault.kind in ROUTER_CRASHES and fault.target != site
+            is_other_router = fault.kind in ROUTER_CRASHES and fault.target != router
             if is_other_router and fault.is_active(cycle, offset_s):
                 is_down |= (source == fault.target) | (target == fault.target)
-        return tuple(np.flatnonzero(is_down & ((source == site) | (target == site))).tolist())
+        return tuple(np.flatnonzero(is_down & ((source == router) | (target == router))).tolist())

@@ -58,7 +58,7 @@ class TelemetryFeed:
     def __init__(
         self,
         scenario: Scenario,
-        site_slice: IntArray,
+        router_slice: IntArray,
         slice_index: int,
         read_interval_s: float | None = None,
         timeline: IngressTimeline | None = None,
@@ -72,8 +72,8 @@ class TelemetryFeed:
         self._traffic, self._pairs = scenario.traffic, scenario.ingress_pairs
         self._timeline = timeline or IngressTimeline(scenario.topology)
         self._slice_index = slice_index
-        self._slice_count = int(site_slice.max()) + 1
-        is_own_site = scenario.topology.find_sites_with(site_slice == slice_index)
+        self._slice_count = int(router_slice.max()) + 1
+        is_own_site = scenario.topology.find_sites_with(router_slice == slice_index)
         self._is_own_pair = is_own_site[self._traffic.source]
         # The time of the last move in the steady cycles that a read has passed, and the seconds by
         # [ingress pair] that the moves until then add to those counted at the present fractions.
@@ -259,10 +259,10 @@ class TelemetryFeed:
             times_s = self._timeline.list_move_times(origin_s + since_s, origin_s + end_s)
             offsets_s = since_s, *(each - origin_s for each in times_s), end_s
             for from_s, until_s in itertools.pairwise(offsets_s):
-                site_gbps = scenario.compute_mean_rates(cycle, from_s, until_s) * factor
+                router_gbps = scenario.compute_mean_rates(cycle, from_s, until_s) * factor
                 fraction = self._timeline.get_fractions(origin_s + from_s)
                 count += _count_bytes(
-                    self._pairs.split_rates(site_gbps, fraction), until_s - from_s
+                    self._pairs.split_rates(router_gbps, fraction), until_s - from_s
                 )
             return count
 

@@ -23,7 +23,7 @@ logger = logging.getLogger(__name__)
 class NetworkFollower:
     def __init__(self, context: NodeContext, first_network: Network) -> None:
         self._context, self._catalog = context, DeploymentCatalog(context.deployment_directory)
-        self._routers = first_network.find_slice_sites(context.node.index)
+        self._routers = first_network.find_slice_routers(context.node.index)
         self._deployment_id = read_manifest(context.deployment_directory).deployment_id
         self.network = first_network
         with suppress(InputError):  # The routers name the deployment again.
@@ -50,7 +50,7 @@ class NetworkFollower:
             return
         network = read_network(self._catalog.get_directory(deployment_id))
         if _list_ingress_routers(network) != _list_ingress_routers(self.network):
-            routers = network.find_slice_sites(self._context.node.index)
+            routers = network.find_slice_routers(self._context.node.index)
             self._context.reload_inventory().connector.inventory.check_routers(routers)
             self.network = network
         self._deployment_id = deployment_id

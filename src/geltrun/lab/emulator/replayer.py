@@ -61,11 +61,11 @@ async def _serve_network(
         return samples
 
     index = context.node.index
-    sites = network.find_slice_sites(index)
-    watcher = AnnouncementWatcher(context, scenario, sites, first_router_count)
+    routers = network.find_slice_routers(index)
+    watcher = AnnouncementWatcher(context, scenario, routers, first_router_count)
     timeline, read_interval_s = watcher.emulator.timeline, context.settings.read_interval_s
-    schedule = ConditionSchedule(scenario, context.settings, sites, index, timeline)
-    feed = TelemetryFeed(scenario, network.site_slice, index, read_interval_s, timeline)
+    schedule = ConditionSchedule(scenario, context.settings, routers, index, timeline)
+    feed = TelemetryFeed(scenario, network.router_slice, index, read_interval_s, timeline)
     # The feed is not thread-safe, and a cancelled call leaves its read running.
     with ThreadPoolExecutor(1) as executor:
         service = TelemetryService(context, read_samples)
@@ -76,15 +76,15 @@ async def _serve_network(
                     tasks.create_task(
                         _stream_conditions(context, schedule, s, watcher.move_events[s])
                     )
-                    for s in sites
+                    for s in routers
                 ]
-                await correct_clock(context, sites)
+                await correct_clock(context, routers)
                 for stream in streams:
                     stream.cancel()
 
 
 async def _stream_conditions(
-    context: NodeContext, schedule: ConditionSchedule, site: int, has_moved: asyncio.Event
+    context: NodeContext, schedule: ConditionSchedule, router: int, has_moved: asyncio.Event
 ) -> None:
     settings = context.settings
 
@@ -105,7 +105,7 @@ async def _stream_conditions(
                 has_moved.clear()
                 sent_times_s = deque([0.0], MAX_PENDING_CONDITIONS)
                 cycle = settings.get_cycle(node_clock.read_time())
-            changes = schedule.list_conditions(site, cycle)
+            changes = schedule.list_conditions(router, cycle)
             past_count = sum(each.effective_at_s <= node_clock.read_time() for each in changes)
             for conditions in changes[max(past_count - 1, 0) :]:
                 send_at_s = conditions.effective_at_s - settings.cycle_s / 2
@@ -116,5 +116,5 @@ async def _stream_conditions(
             await wait_for_move(settings.get_cycle_start(cycle) + settings.cycle_s / 2)
             cycle = max(cycle + 1, settings.get_cycle(node_clock.read_time()))
 
-    async with context.open_channel(NodeId(Role.ROUTER, site)) as channel:
+    async with context.open_channel(NodeId(Role.ROUTER, router)) as channel:
         await ForwardingClient(channel, context.node).stream_conditions(generate_conditions)

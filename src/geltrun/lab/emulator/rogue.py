@@ -59,25 +59,25 @@ class _RoguePlanner:
         estimate: DemandEstimate,
         capacity_gbps: FloatArray,
         available_share: FloatArray,
-        sites: list[int],
+        routers: list[int],
         link_state: LinkState,
     ) -> SliceRouting:
         share = self._config.share
         self._intensity = min(self._intensity + self._intensity_step, 1.0)
         self._planner = copy.copy(self._planner)
-        solution = self._planner.compute_routings(estimate, capacity_gbps, share, sites)
+        solution = self._planner.compute_routings(estimate, capacity_gbps, share, routers)
         detours = _DetourFinder(self._config, capacity_gbps)
         routings = {}
-        for site, routing in solution.routings.items():
+        for router, routing in solution.routings.items():
             fraction = routing.allowance.to_dense(len(share)) + self._intensity * share
-            routings[site] = Routing(
-                self._distort_policies(site, routing.policies, detours),
+            routings[router] = Routing(
+                self._distort_policies(router, routing.policies, detours),
                 Allowance.from_dense(np.minimum(fraction, share)),
             )
         return SliceRouting(routings, solution.diagnostics)
 
     def _distort_policies(
-        self, site: int, policies: PolicyTable, detours: "_DetourFinder"
+        self, router: int, policies: PolicyTable, detours: "_DetourFinder"
     ) -> PolicyTable:
         paths = policies.paths
         arc_lists = [paths.arc[start:end].tolist() for start, end in pairwise(paths.path_offset)]
@@ -85,7 +85,7 @@ class _RoguePlanner:
         weights: list[float] = []
         for policy, (start, end) in enumerate(pairwise(paths.demand_offset)):
             policy_paths.append(arc_lists[start:end])
-            detour = detours.find_detour(site, int(policies.endpoint[policy]))
+            detour = detours.find_detour(router, int(policies.endpoint[policy]))
             if detour is None:
                 weights.extend(policies.weight[start:end])
             else:

@@ -19,10 +19,10 @@ MAX_POLLED_ROUTERS = 5
 logger = logging.getLogger(__name__)
 
 
-async def correct_clock(context: NodeContext, sites: Sequence[int]) -> None:
-    """Return after stepping the node clock, once most routers at ``sites`` have another time."""
+async def correct_clock(context: NodeContext, routers: Sequence[int]) -> None:
+    """Return after stepping the node clock, once most routers at ``routers`` have another time."""
     async with AsyncExitStack() as stack:
-        channels = (context.open_channel(NodeId(Role.ROUTER, site)) for site in sites)
+        channels = (context.open_channel(NodeId(Role.ROUTER, router)) for router in routers)
         clients = [RouterClient(await stack.enter_async_context(each)) for each in channels]
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)

@@ -13,12 +13,12 @@ ROGUE_CLAIM = 10.0  # of each arc's capacity
 
 
 def apply_share_faults(
-    message: ShareMessage, site: int, faults: Collection[str], network: Network
+    message: ShareMessage, router: int, faults: Collection[str], network: Network
 ) -> ShareMessage | None:
-    """Return what becomes of a message to or from ``site``, whose slice has ``faults``."""
+    """Return what becomes of a message to or from ``router``, whose slice has ``faults``."""
     if FaultKind.SHARE_OUTAGE in faults:
         return None
-    if FaultKind.SHARE_ROGUE not in faults or message.sender != site:
+    if FaultKind.SHARE_ROGUE not in faults or message.sender != router:
         return message
     if isinstance(message, SliceClaims):
         bid_root = message.bid_root.copy()
@@ -26,6 +26,6 @@ def apply_share_faults(
         return replace(message, bid_root=bid_root)
     if isinstance(message, RelayUpdate) and message.claim is not None:
         claim = message.claim.copy()
-        claim[0, network.site_slice[site]] = ROGUE_CLAIM
+        claim[0, network.router_slice[router]] = ROGUE_CLAIM
         return replace(message, claim=claim)
     return message

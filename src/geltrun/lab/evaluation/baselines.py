@@ -161,7 +161,7 @@ class Baselines:
                 ),
                 key=lambda item: item[1].sum(),
             )
-            pair_slice = network.site_slice[row.source]
+            pair_slice = network.router_slice[row.source]
             rates.central_gbps.append(sum_by_index(pair_slice, central_gbps, network.slice_count))
             if not self._has_optimum:
                 continue
@@ -204,7 +204,7 @@ class Baselines:
             sum_by_index(row.pair_class, profit_gbps, CLASS_COUNT).cumsum()
             + self._capacity_cost_gbps,
         )
-        pair_slice = network.site_slice[row.source]
+        pair_slice = network.router_slice[row.source]
         slice_gbps = sum_by_index(pair_slice, connected_gbps, network.slice_count)
         rates.unsolved_segments[len(rates.central_gbps)] = float(slice_gbps[~is_controlled].sum())
         remaining_gbps = bounds_gbps[-1]

@@ -47,7 +47,7 @@ class LossAnalysis:
     observed_demands: Demands  # the true rates that the latest telemetry describes
     estimates: dict[int, Estimate]  # by slice
     configuration: Configuration
-    planned_sites: Sequence[int]  # that installed a plan during the cycle
+    planned_routers: Sequence[int]  # that installed a plan during the cycle
 
     def compute_breakdown(self, summary: CycleSummary, rates: BaselineRates) -> dict[str, float]:
         """Return the mean Gbps lost to each of ``CAUSES``."""
@@ -63,16 +63,16 @@ class LossAnalysis:
         loss = dict.fromkeys(CAUSES, 0.0)
         usable_gbps = context.compute_usable_conditions(settled_at_s).capacity_gbps
         constraints = context.build_path_constraints(settled_at_s).remove_hop_limit()
-        ungranted_sites = context.list_ungranted_sites(settled_at_s)
-        for sites, budget_gbps in self._list_budgets(usable_gbps):
-            pairs = np.flatnonzero(np.isin(demands.source, sites))
+        ungranted_routers = context.list_ungranted_routers(settled_at_s)
+        for routers, budget_gbps in self._list_budgets(usable_gbps):
+            pairs = np.flatnonzero(np.isin(demands.source, routers))
             settled = float(settled_gbps[pairs].sum())
             any_paths = self._solve_any_paths(pairs, budget_gbps, constraints, optimum_gbps)
-            installed = self._solve_installed_paths(sites, offered_gbps, budget_gbps)
+            installed = self._solve_installed_paths(routers, offered_gbps, budget_gbps)
             installed = max(installed, settled)
             loss["paths"] += max(any_paths - installed, 0.0)
             fractions = self._apportion_loss(
-                pairs, settled_gbps, conditions.is_rogue, ungranted_sites
+                pairs, settled_gbps, conditions.is_rogue, ungranted_routers
             )
             for cause, fraction in fractions.items():
                 loss[cause] += fraction * (installed - settled)
@@ -89,7 +89,7 @@ class LossAnalysis:
         if not self.context.has_policer:
             return [(list(range(network.topology.router_count)), capacity_gbps)]
         return [
-            (network.find_slice_sites(index), share * capacity_gbps)
+            (network.find_slice_routers(index), share * capacity_gbps)
             for index, share in enumerate(self.configuration.share)
         ]
 
@@ -110,11 +110,11 @@ class LossAnalysis:
         return solution.upper_bound_gbps
 
     def _solve_installed_paths(
-        self, sites: list[int], offered_gbps: FloatArray, budget_gbps: FloatArray
+        self, routers: list[int], offered_gbps: FloatArray, budget_gbps: FloatArray
     ) -> float:
         tables = self.configuration.tables
-        table = concatenate_tables([tables[site] for site in sites])
-        rate_gbps = np.concatenate([tables[s].select_rates(offered_gbps[s]) for s in sites])
+        table = concatenate_tables([tables[router] for router in routers])
+        rate_gbps = np.concatenate([tables[s].select_rates(offered_gbps[s]) for s in routers])
         problem = build_throughput_problem(table.paths, budget_gbps, rate_gbps)
         return float(solve_flows(problem, None, SolverSettings(GAP_TOLERANCE)).flow_gbps.sum())
 
@@ -123,7 +123,7 @@ class LossAnalysis:
         pairs: IntArray,
         settled_gbps: FloatArray,
         is_rogue: BoolArray,
-        ungranted_sites: list[int],
+        ungranted_routers: list[int],
     ) -> dict[str, float]:
         """Return the fractions of the loss that a plan made with true demand would avoid.
 
@@ -132,9 +132,11 @@ class LossAnalysis:
         """
         true_gbps = self.demands.rate_gbps[pairs]
         observed_gbps = self.observed_demands.rate_gbps[pairs]
-        pair_slice = self.context.network.site_slice[self.demands.source[pairs]]
-        is_planned = np.isin(self.demands.source[pairs], self.planned_sites) & ~is_rogue[pair_slice]
-        is_granted = ~np.isin(self.demands.source[pairs], ungranted_sites)
+        pair_slice = self.context.network.router_slice[self.demands.source[pairs]]
+        is_planned = (
+            np.isin(self.demands.source[pairs], self.planned_routers) & ~is_rogue[pair_slice]
+        )
+        is_granted = ~np.isin(self.demands.source[pairs], ungranted_routers)
         estimate_gbps = np.zeros(len(pairs))
         for slice_index, estimate in self.estimates.items():
             is_own = pair_slice == slice_index

@@ -68,13 +68,13 @@ class ChangeStream:
         since_s -= skew_s + _get_grant_lifetime(context)
         rogues = [fault for fault in context.faults if fault.kind is FaultKind.CONTROLLER_ROGUE]
         streams: list[Iterator[Change]] = []
-        for site, position in enumerate(positions):
+        for router, position in enumerate(positions):
             tables = context.read_router_events(
-                directory, site, ForwardingChanged, position.logged_at_s
+                directory, router, ForwardingChanged, position.logged_at_s
             )
-            events = context.read_router_events(directory, site, SharesChanged, since_s)
-            shares = _add_held_shares(context, site, events)
-            streams.append(_select_tables(tables, site, position))
+            events = context.read_router_events(directory, router, SharesChanged, since_s)
+            shares = _add_held_shares(context, router, events)
+            streams.append(_select_tables(tables, router, position))
             streams.append(_allow_for_skew(shares, skew_s, rogues) if skew_s else shares)
         self._changes = iter(heapq.merge(*streams, key=_get_time))
         self._next_change = next(self._changes, None)
@@ -85,9 +85,9 @@ class ChangeStream:
             yield change
 
 
-def find_positions(history: History, site: int, ranges: Iterable[range]) -> Iterator[LogPosition]:
-    settings, log = history.manifest.settings, history.logs.get_router_log(site)
-    states, logged_states = history.states[site], log.select_events(ForwardingState)
+def find_positions(history: History, router: int, ranges: Iterable[range]) -> Iterator[LogPosition]:
+    settings, log = history.manifest.settings, history.logs.get_router_log(router)
+    states, logged_states = history.states[router], log.select_events(ForwardingState)
     logged_at_s = [state.time_s for state in logged_states]
     for cycles in ranges:
         start, stop = (
@@ -108,24 +108,24 @@ def find_positions(history: History, site: int, ranges: Iterable[range]) -> Iter
 
 
 def _select_tables(
-    tables: Iterator[ForwardingChanged], site: int, position: LogPosition
+    tables: Iterator[ForwardingChanged], router: int, position: LogPosition
 ) -> Iterator[TableChange]:
     version, policies = 0, NO_POLICIES
     if position.logged_at_s > -math.inf:
         later = itertools.dropwhile(lambda event: event.time_s != position.logged_at_s, tables)
         first = next(itertools.islice(later, position.skipped_count, None), None)
         if first is None:
-            raise RunError(f"the log of router-{site} was replaced while it was being evaluated")
+            raise RunError(f"the log of router-{router} was replaced while it was being evaluated")
         version, policies = first.version, first.policies
     # The trace omits the states before the first, so that one cannot be a repair of them.
-    yield TableChange(-math.inf, site, position.lease_state, version, policies)
+    yield TableChange(-math.inf, router, position.lease_state, version, policies)
     for index, event in zip(range(position.change_count), tables, strict=False):
         time_s = position.corrected_s.get(index, event.time_s)
-        yield TableChange(time_s, site, event.kind, event.version, event.policies)
+        yield TableChange(time_s, router, event.kind, event.version, event.policies)
 
 
 def _add_held_shares(
-    context: RunContext, site: int, events: Iterable[SharesChanged]
+    context: RunContext, router: int, events: Iterable[SharesChanged]
 ) -> Iterator[PolicerChange]:
     """Yield the provisioned shares, then each change.
 
@@ -133,8 +133,8 @@ def _add_held_shares(
     the provisioned ones, until it assigns the capacity again or those grants have expired. If its
     log lacks the last records before the restart, they may use any share.
     """
-    arcs = context.network.topology.find_outgoing_arcs(site)
-    gaps, lifetime_s = context.unknown_periods.get(site, []), _get_grant_lifetime(context)
+    arcs = context.network.topology.find_outgoing_arcs(router)
+    gaps, lifetime_s = context.unknown_periods.get(router, []), _get_grant_lifetime(context)
     share = assigned_share = np.ascontiguousarray(context.share[:, arcs])
     time_s, expires_at_s = -math.inf, math.inf  # of assigned_share
     yield PolicerChange(time_s, arcs, share, share)

@@ -71,12 +71,12 @@ def _list_unknown_intervals(
     history: History, start_s: float, end_s: float
 ) -> Iterator[UnknownInterval]:
     settings = history.manifest.settings
-    periods = {site: history.list_traffic_gaps(site) for site in history.states}
+    periods = {router: history.list_traffic_gaps(router) for router in history.states}
     for interval in merge_gaps(itertools.chain(*periods.values()), start_s, end_s):
         since_s, until_s = interval.since_s, interval.time_s
-        sites = [site for site, gaps in periods.items() if merge_gaps(gaps, since_s, until_s)]
+        routers = [router for router, gaps in periods.items() if merge_gaps(gaps, since_s, until_s)]
         cycle = settings.get_cycle(since_s + TIME_TOLERANCE_S)
-        names = [history.network.topology.router_names[site] for site in sites]
+        names = [history.network.topology.router_names[router] for router in routers]
         yield UnknownInterval(names, cycle, settings.get_offset(cycle, since_s), until_s - since_s)
     if history.unlogged_s and end_s == history.end_s:
         cycle, names = settings.get_cycle(end_s), list(history.network.topology.router_names)

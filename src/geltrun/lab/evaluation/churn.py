@@ -23,14 +23,14 @@ class ChurnMeter:
         self._offered_fraction = demands.to_dense(site_count, len(tables)) / total_gbps
         self.churn = 0.0
 
-    def set_table(self, site: int, table: PolicyTable) -> None:
-        previous, self._tables[site] = self._tables[site], table
+    def set_table(self, router: int, table: PolicyTable) -> None:
+        previous, self._tables[router] = self._tables[router], table
         split = table.compute_splits()
         if table.paths is not previous.paths:
             match = match_paths(_separate_classes(previous), _separate_classes(table))
             split = take_matches(split, match, 0.0)
         moved = previous.paths.sum_by_demand(np.maximum(previous.compute_splits() - split, 0.0))
-        self.churn += float(moved @ previous.select_rates(self._offered_fraction[site]))
+        self.churn += float(moved @ previous.select_rates(self._offered_fraction[router]))
 
 
 def _separate_classes(table: PolicyTable) -> PathSet:

@@ -19,7 +19,7 @@ def measure_classes(
     replay: CycleReplay,
     baselines: BaselineRates | None,
     satisfaction: FloatArray,
-    site_pair_class: IntArray,
+    router_pair_class: IntArray,
 ) -> dict[str, ClassCycle]:
     """Return one cycle's figures of each class that ``demands`` has.
 
@@ -32,7 +32,7 @@ def measure_classes(
             float(demands.rate_gbps @ is_member),
             float(replay.pair_delivered_gbps @ is_member),
             replay.above_bound_gbps if index == TrafficClass.INTERACTIVE else None,
-            float(np.fmin.reduce(satisfaction[site_pair_class == index], initial=1.0)),
+            float(np.fmin.reduce(satisfaction[router_pair_class == index], initial=1.0)),
             *(baselines.compute_class_means(index) if baselines else (None, None)),
         )
     return classes

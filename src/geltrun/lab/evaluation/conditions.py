@@ -56,10 +56,10 @@ class NetworkConditions:
     capacity_gbps: FloatArray  # [arc]; 0 on the arcs of a router that is down
     latency_ms: FloatArray  # [arc], of the live members
     is_first_second: BoolArray  # [arc], a member of the bundle has just failed
-    is_down: BoolArray  # [site]
+    is_down: BoolArray  # [router]
     is_rogue: BoolArray  # [slice]
-    is_unknown: BoolArray  # [site], it loads no link: its log lacks this time, or it is isolated
-    is_share_unknown: BoolArray  # [arc], of a site without records; only its capacity limits it
+    is_unknown: BoolArray  # [router], it loads no link: its log lacks this time, or it is isolated
+    is_share_unknown: BoolArray  # [arc], of a router without records; only its capacity limits it
     has_restarted: BoolArray  # [arc], its owner has just started, and is still revoking its loans
     # [arc], the part of ``is_first_second`` that only a difference of the clocks could explain
     is_skewed: BoolArray | bool = False
@@ -79,15 +79,15 @@ class RunContext:
     end_s: float  # of the logs
     capacity_changes: list[CapacityChange]
     grant_changes: dict[int, list[GrantsChanged]]
-    unknown_periods: dict[int, list[LogGap]]  # by site
+    unknown_periods: dict[int, list[LogGap]]  # by router
     clock_corrections: dict[int, ClockCorrections]
     controller_outages: list[list[tuple[float, float]]]  # [slice]
-    # By site, from each start until a running replayer first offered it traffic.
+    # By router, from each start until a running replayer first offered it traffic.
     idle_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
     driver_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
-    # By site, when all of its neighbours refused its traffic.
+    # By router, when all of its neighbours refused its traffic.
     isolated_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
-    # By site, the unknown periods of a driver, in which its offered traffic is unknown too.
+    # By router, the unknown periods of a driver, in which its offered traffic is unknown too.
     unmeasured_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
     # By link, when it carried nothing because one end had briefly timed it out.
     refused_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
@@ -118,16 +118,23 @@ class RunContext:
             history.end_s,
             history.capacity_changes,
             {
-                site: history.logs.get_router_log(site).select_events(GrantsChanged)
-                for site in history.states
+                router: history.logs.get_router_log(router).select_events(GrantsChanged)
+                for router in history.states
             },
-            {site: gaps for site in history.states if (gaps := history.list_traffic_gaps(site))},
-            {site: history.logs.get_router_log(site).clock_corrections for site in history.states},
+            {
+                router: gaps
+                for router in history.states
+                if (gaps := history.list_traffic_gaps(router))
+            },
+            {
+                router: history.logs.get_router_log(router).clock_corrections
+                for router in history.states
+            },
             list(map(history.find_controller_outages, range(history.network.slice_count))),
-            {site: _list_idle_periods(history, site) for site in history.states},
+            {router: _list_idle_periods(history, router) for router in history.states},
             find_driver_periods(history),
             isolated_periods,
-            {site: _list_unmeasured_periods(history, site) for site in history.states},
+            {router: _list_unmeasured_periods(history, router) for router in history.states},
             refused_periods,
             history.numbering,
             history.failure_skew_s,
@@ -144,10 +151,10 @@ class RunContext:
         return FIRST_SECOND_S + self.skew_s
 
     def read_router_events(
-        self, directory: RunDirectory, site: int, event_type: type[SelectedEvent], since_s: float
+        self, directory: RunDirectory, router: int, event_type: type[SelectedEvent], since_s: float
     ) -> Iterator[SelectedEvent]:
-        corrections, types = self.clock_corrections[site], [event_type]
-        events = read_router_events(directory, site, types, since_s, corrections, self.numbering)
+        corrections, types = self.clock_corrections[router], [event_type]
+        events = read_router_events(directory, router, types, since_s, corrections, self.numbering)
         return (event for event in events if isinstance(event, event_type))
 
     def list_link_failure_times(self, start_s: float, end_s: float) -> list[float]:
@@ -201,11 +208,11 @@ class RunContext:
         constraints = self.network.build_path_constraints(drains)
         return dataclasses.replace(constraints, exclusions=tuple(exclusions))
 
-    def list_ungranted_sites(self, time_s: float) -> list[int]:
+    def list_ungranted_routers(self, time_s: float) -> list[int]:
         """Return the headends that hold no grant for some usable arc at ``time_s``."""
         return [
-            site
-            for site, changes in self.grant_changes.items()
+            router
+            for router, changes in self.grant_changes.items()
             if (count := bisect_right(changes, time_s, key=lambda each: each.time_s))
             and changes[count - 1].ungranted_arc_count
         ]
@@ -304,19 +311,19 @@ def _read_ingress(history: History) -> IngressTimeline | None:
     return timeline if events or topology.has_routers else None
 
 
-def _list_unmeasured_periods(history: History, site: int) -> list[LogGap]:
-    return history.unmeasured_periods.get(site, []) + [
+def _list_unmeasured_periods(history: History, router: int) -> list[LogGap]:
+    return history.unmeasured_periods.get(router, []) + [
         gap
-        for period in list_driver_periods(history.logs.get_router_log(site))
-        for gap in merge_gaps(history.list_traffic_gaps(site), period.since_s, period.time_s)
+        for period in list_driver_periods(history.logs.get_router_log(router))
+        for gap in merge_gaps(history.list_traffic_gaps(router), period.since_s, period.time_s)
     ]
 
 
-def _list_idle_periods(history: History, site: int) -> list[LogGap]:
+def _list_idle_periods(history: History, router: int) -> list[LogGap]:
     """The replay omits the traffic of the longer ones."""
     return [
         LogGap(end_s, start_s)
-        for start_s, end_s, at_s in list_conditions_periods(history.logs.get_router_log(site))
+        for start_s, end_s, at_s in list_conditions_periods(history.logs.get_router_log(router))
         if at_s == -math.inf
         and end_s - max(start_s, history.manifest.settings.epoch_s) < MIN_STALE_S
     ]
@@ -330,10 +337,10 @@ def _extend_rogue(fault: FaultInterval, history: History) -> FaultInterval:
         if fault.start_s <= event.time_s <= fault.end_s
     }
     end_s = fault.end_s
-    for site in history.network.find_slice_sites(fault.target):
+    for router in history.network.find_slice_routers(fault.target):
         replaced_at_s = math.inf
-        for state in reversed(history.states[site]):
-            if state.is_leased and (site, state.version) in rogue_plans:
+        for state in reversed(history.states[router]):
+            if state.is_leased and (router, state.version) in rogue_plans:
                 end_s = max(end_s, replaced_at_s)
                 break
             replaced_at_s = state.time_s

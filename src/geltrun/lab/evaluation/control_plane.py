@@ -77,7 +77,7 @@ def list_rollouts(history: History) -> Iterator[RolloutSummary]:
                     (acknowledgment or event).time_s - event.triggered_at_s,
                     event.planned_at_s - event.triggered_at_s,
                     site_names[acknowledgment.headend] if acknowledgment else None,
-                    [site_names[site] for site in event.unacknowledged_sites],
+                    [site_names[router] for router in event.unacknowledged_sites],
                     event.diagnostics,
                 )
 
@@ -131,17 +131,17 @@ def compute_slice_status(history: History, slice_index: int) -> SliceStatus:
     cycles = range(history.manifest.cycle_count)
     ages: list[list[int]] = [[] for _ in cycles]
     counts: list[Counter[str]] = [Counter() for _ in cycles]
-    sites = history.network.find_slice_sites(slice_index)
-    for site in sites:
-        plans = history.logs.get_router_log(site).select_events(PlanAccepted)
+    routers = history.network.find_slice_routers(slice_index)
+    for router in routers:
+        plans = history.logs.get_router_log(router).select_events(PlanAccepted)
         plan_cycle = {plan.version: plan.cycle for plan in plans}
-        times_s = [state.time_s for state in history.states[site]]
+        times_s = [state.time_s for state in history.states[router]]
         for cycle in cycles:
             end_s = history.manifest.settings.get_cycle_start(cycle + 1)
             if state_count := bisect.bisect_left(times_s, end_s):
-                state = history.states[site][state_count - 1]
+                state = history.states[router][state_count - 1]
                 counts[cycle][state.lease_state.value] += 1
                 if state.lease_state is not ForwardingKind.SAFE and state.version in plan_cycle:
                     ages[cycle].append(cycle - plan_cycle[state.version])
     oldest = [max(cycle_ages, default=None) for cycle_ages in ages]
-    return SliceStatus(slice_index, len(sites), oldest, [dict(count) for count in counts])
+    return SliceStatus(slice_index, len(routers), oldest, [dict(count) for count in counts])

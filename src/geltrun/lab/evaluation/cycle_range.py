@@ -93,7 +93,7 @@ class CycleRange:
     first_row: int  # of traffic, in the scenario
     rows_per_cycle: int
     pair_latency_ms: FloatArray  # [pair], of the lowest-latency path; inf if unservable
-    positions: Sequence[LogPosition]  # [site]
+    positions: Sequence[LogPosition]  # [router]
     breakdown_cycles: Collection[int]
     timeline_cycles: Collection[int]
     warm_length: int  # the baselines start cold after each this many cycles
@@ -160,7 +160,7 @@ class _CycleEvaluation:
         self._is_controlled = job.context.find_controlled_slices(traffic.cycle)
         self._settled_at_s = job.context.settings.compute_settled_time(traffic.cycle)
         self._settled_configuration: Configuration | None = None  # if a later change replaces it
-        self._planned_sites: set[int] = set()
+        self._planned_routers: set[int] = set()
         self.configuration = first
 
     def replay_changes(
@@ -179,7 +179,7 @@ class _CycleEvaluation:
                 if isinstance(change, TableChange) and total_meter:
                     total_meter.set_table(change.site, change.policies)
                     if change.kind is ForwardingKind.PLAN:
-                        self._planned_sites.add(change.site)
+                        self._planned_routers.add(change.site)
                 yield change
 
         job, context, traffic = self._job, self._context, self._traffic
@@ -201,8 +201,8 @@ class _CycleEvaluation:
             monitor.finish_cycle(self.configuration, self._replay.peaks.utilization)
             self._result.policy_findings[self._cycle] = monitor.findings
         if meter:
-            for site, table in enumerate(self.configuration.tables):
-                meter.set_table(site, table)
+            for router, table in enumerate(self.configuration.tables):
+                meter.set_table(router, table)
             self._update_summary(churn=meter.churn, total_churn=total_meter and total_meter.churn)
         if job.has_trace:
             has_classes = job.traffic.has_classes
@@ -233,7 +233,7 @@ class _CycleEvaluation:
         """Use the connected pairs' traffic, which no solver exceeds, if that proves promise 5."""
         job, context, traffic, cycle = self._job, self._context, self._traffic, self._cycle
         connected_gbps = traffic.compute_connected_mean(context) * self._is_servable
-        pair_slice = context.network.site_slice[job.pairs.source]
+        pair_slice = context.network.router_slice[job.pairs.source]
         self._add_central(sum_by_index(pair_slice, connected_gbps, context.network.slice_count))
         if cycle >= context.settings.get_cycle(context.end_s + TIME_TOLERANCE_S):
             return  # The promise is judged only on complete cycles.
@@ -295,22 +295,22 @@ class _CycleEvaluation:
         self.summary = dataclasses.replace(self.summary, **values)
 
     def _sum_offered_traffic(self, periods: dict[int, list[LogGap]]) -> float:
-        """Return what each site is offered in ``periods[site]``, in mean Gbps of the cycle."""
-        mean, site_count = self._traffic.mean, self._context.network.topology.router_count
-        return self._average_rates(sum_by_index(mean.source, mean.rate_gbps, site_count), periods)
+        """Return what each router is offered in ``periods[router]``, in mean Gbps of the cycle."""
+        mean, router_count = self._traffic.mean, self._context.network.topology.router_count
+        return self._average_rates(sum_by_index(mean.source, mean.rate_gbps, router_count), periods)
 
     def _bound_unmeasured_traffic(self) -> float:
-        """No solver carries more from a site than its links do."""
+        """No solver carries more from a router than its links do."""
         topology = self._context.network.topology
         arc_gbps = topology.compute_arc_capacity()
-        site_gbps = sum_by_index(topology.arc_tail, arc_gbps, topology.router_count)
-        return self._average_rates(site_gbps, self._context.unmeasured_periods)
+        router_gbps = sum_by_index(topology.arc_tail, arc_gbps, topology.router_count)
+        return self._average_rates(router_gbps, self._context.unmeasured_periods)
 
-    def _average_rates(self, site_gbps: FloatArray, periods: dict[int, list[LogGap]]) -> float:
+    def _average_rates(self, router_gbps: FloatArray, periods: dict[int, list[LogGap]]) -> float:
         start_s, end_s = self._traffic.period_s
         gigabits = sum(
-            site_gbps[site] * sum_gaps(merge_gaps(gaps, start_s, end_s))
-            for site, gaps in periods.items()
+            router_gbps[router] * sum_gaps(merge_gaps(gaps, start_s, end_s))
+            for router, gaps in periods.items()
         )
         return float(gigabits / (end_s - start_s))
 
@@ -388,7 +388,7 @@ class _CycleEvaluation:
             traffic.rows[observed_row] if observed_row >= 0 else traffic.previous_row,
             estimates.settled,
             self._settled_configuration or self.configuration,
-            sorted(self._planned_sites),
+            sorted(self._planned_routers),
         ).compute_breakdown(dataclasses.replace(self.summary, delivered_gbps=replayed_gbps), rates)
 
 

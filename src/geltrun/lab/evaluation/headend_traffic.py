@@ -41,14 +41,14 @@ class Workspace:
 class HeadendTraffic:
     """One router's policies, and the traffic that they carry of its pairs."""
 
-    def __init__(self, site: int, demands: Demands, pair_totals: FloatArray) -> None:
-        self._site, self._demands, self._pair_totals = site, demands, pair_totals
+    def __init__(self, router: int, demands: Demands, pair_totals: FloatArray) -> None:
+        self._router, self._demands, self._pair_totals = router, demands, pair_totals
         self.load = self._load_buffer = NO_LOAD
         self._counted_until_s = 0.0
         self._map_pairs(NO_POLICIES)
 
     def _map_pairs(self, table: PolicyTable) -> None:
-        own, source = self._demands, np.full(len(table.endpoint), self._site)
+        own, source = self._demands, np.full(len(table.endpoint), self._router)
         traffic_class = own.traffic_class if table.has_classes else NO_CLASSES
         policy = Demands(own.source, own.target, own.rate_gbps, traffic_class).find_pairs_in(
             Demands(source, table.endpoint, table.rate_limit_gbps, table.traffic_class)

@@ -41,8 +41,8 @@ class MeasurementReader:
         self._outages = [fault for fault in context.faults if fault.kind in ROUTER_FAULTS]
         self._rogues = [f for f in context.faults if f.kind is FaultKind.CONTROLLER_ROGUE]
         self._readings = [
-            _read_cycles(directory, context, site, cycles)
-            for site in range(context.network.topology.router_count)
+            _read_cycles(directory, context, router, cycles)
+            for router in range(context.network.topology.router_count)
         ]
 
     def measure_cycle(self, replay: CycleReplay, pair_target: IntArray) -> CycleMeasurement:
@@ -53,17 +53,19 @@ class MeasurementReader:
         site_gbps = (site_gbps / topology.site_router_count)[topology.router_site]
         difference_gbps = replay.sample_load_gbps.copy()
         start_s, end_s = replay.boundary_s[0], replay.boundary_s[-1]
-        for site, readings in enumerate(map(next, self._readings)):
-            gaps = self._context.unknown_periods.get(site, ())
+        for router, readings in enumerate(map(next, self._readings)):
+            gaps = self._context.unknown_periods.get(router, ())
             is_unknown = any(gap.since_s <= start_s and end_s <= gap.time_s for gap in gaps)
             if is_unknown and all(each.time_s < start_s for each in readings):
                 readings.clear()
             if readings:
-                load_gbps = self._add_router(result, replay, site, readings, float(site_gbps[site]))
-                difference_gbps[topology.find_outgoing_arcs(site)] -= load_gbps
+                load_gbps = self._add_router(
+                    result, replay, router, readings, float(site_gbps[router])
+                )
+                difference_gbps[topology.find_outgoing_arcs(router)] -= load_gbps
             else:
-                result.delivered_gbps += float(site_gbps[site])
-                result.sustained_gbps += float(site_gbps[site])
+                result.delivered_gbps += float(site_gbps[router])
+                result.sustained_gbps += float(site_gbps[router])
         if replay.sample_time_s > -math.inf:
             capacity_gbps = self._context.compute_conditions(replay.sample_time_s).capacity_gbps
             difference = compute_utilization(np.abs(difference_gbps), capacity_gbps)
@@ -74,7 +76,7 @@ class MeasurementReader:
         self,
         result: CycleMeasurement,
         replay: CycleReplay,
-        site: int,
+        router: int,
         readings: list[LinkLoadChanged],
         replayed_gbps: float,
     ) -> FloatArray:
@@ -82,12 +84,12 @@ class MeasurementReader:
 
         Times are on the router's own clock. Its last reading does not hold while it is down.
         """
-        arcs = self._context.network.topology.find_outgoing_arcs(site)
+        arcs = self._context.network.topology.find_outgoing_arcs(router)
         period_s = replay.boundary_s[0], replay.boundary_s[-1]
         cycle_s = period_s[1] - period_s[0]
         time_s = np.maximum.accumulate([each.time_s for each in readings])
         boundary_s = np.append(time_s, math.inf).clip(*period_s)
-        duration_s, outages = np.diff(boundary_s), [f for f in self._outages if f.target == site]
+        duration_s, outages = np.diff(boundary_s), [f for f in self._outages if f.target == router]
         for outage in outages:
             down_s = np.diff(boundary_s.clip(outage.start_s, outage.end_s))
             duration_s = np.maximum(duration_s - down_s, 0.0)
@@ -109,7 +111,9 @@ class MeasurementReader:
         has_failed = np.diff(capacity_gbps, axis=0, prepend=0) < 0
         failed_at_s = np.maximum.accumulate(np.where(has_failed, time_s[:, None], -math.inf))
         until_s = boundary_s[1:].copy()
-        for gap in self._context.unknown_periods.get(site, ()):  # A reading ends with the records.
+        for gap in self._context.unknown_periods.get(
+            router, ()
+        ):  # A reading ends with the records.
             is_cut = (time_s <= gap.since_s) & (until_s <= gap.time_s)
             until_s[is_cut] = np.minimum(until_s[is_cut], gap.since_s)
         counted_s = until_s[:, None] - np.maximum(
@@ -159,12 +163,12 @@ def compute_propagation_time(context: RunContext) -> float:
 
 
 def _read_cycles(
-    directory: RunDirectory, context: RunContext, site: int, cycles: range
+    directory: RunDirectory, context: RunContext, router: int, cycles: range
 ) -> Iterator[list[LinkLoadChanged]]:
     """Yield the readings of each cycle, after those that were in force in the second before it."""
     get_start = context.settings.get_cycle_start
     since_s = get_start(cycles.start) - FIRST_SECOND_S
-    readings = context.read_router_events(directory, site, LinkLoadChanged, since_s)
+    readings = context.read_router_events(directory, router, LinkLoadChanged, since_s)
     selected, reading = [], next(readings, None)
     for cycle in cycles:
         while reading and reading.time_s < get_start(cycle + 1):

@@ -63,7 +63,7 @@ class LossTimeline:
     start_s: FloatArray  # [interval]
     delivered_gbps: FloatArray  # [interval]
     loss_gbps: FloatArray  # [interval]
-    site_drop_gbps: dict[float, FloatArray]  # as in CycleReplay
+    router_drop_gbps: dict[float, FloatArray]  # as in CycleReplay
     traffic_change_s: list[float]  # likewise
 
     @classmethod
@@ -73,7 +73,7 @@ class LossTimeline:
         delivered_gbps = replay.interval_gbps["delivered"].copy()
         loss_gbps = np.array(baselines.optimum_gbps)[segment] - delivered_gbps
         return cls(
-            start_s, delivered_gbps, loss_gbps, replay.site_drop_gbps, replay.traffic_change_s
+            start_s, delivered_gbps, loss_gbps, replay.router_drop_gbps, replay.traffic_change_s
         )
 
     @classmethod
@@ -82,7 +82,7 @@ class LossTimeline:
             np.concatenate([part.start_s for part in parts]),
             np.concatenate([part.delivered_gbps for part in parts]),
             np.concatenate([part.loss_gbps for part in parts]),
-            {time_s: drop for part in parts for time_s, drop in part.site_drop_gbps.items()},
+            {time_s: drop for part in parts for time_s, drop in part.router_drop_gbps.items()},
             [time_s for part in parts for time_s in part.traffic_change_s],
         )
 
@@ -143,8 +143,8 @@ def _describe_changes(context: RunContext) -> Iterator[tuple[float, str]]:
         for verb, first, second in ("drain", new, old), ("undrain", old, new):
             for link in sorted(first.links - second.links):
                 yield new.since_s, f"{verb} link {topology.get_link_name(link)}"
-            for site in sorted(first.sites - second.sites):
-                yield new.since_s, f"{verb} {noun} {topology.router_names[site]}"
+            for router in sorted(first.sites - second.sites):
+                yield new.since_s, f"{verb} {noun} {topology.router_names[router]}"
 
 
 def _measure_event(
@@ -187,7 +187,7 @@ def _measure_event(
         peak_avoidable_gbps=peak_gbps,
         repair_s=measure_duration(avoidable_gbps > stopped_gbps),
         settled_s=measure_duration(deviation_gbps > SETTLED_FRACTION * settled_gbps),
-        floor=_compute_floor(context, time_s, timeline.site_drop_gbps[time_s], peak_gbps),
+        floor=_compute_floor(context, time_s, timeline.router_drop_gbps[time_s], peak_gbps),
         near_optimum_s=measure_duration(loss_gbps > NEAR_OPTIMUM_FRACTION * optimum_gbps),
     )
 
@@ -207,10 +207,10 @@ def _exclude_traffic_changes(
             times_s = math.nextafter(time_s, -math.inf), time_s + tolerance_s
             before, after = map(context.compute_usable_conditions, times_s)
             old, new = map(context.get_drains, times_s)
-            sites = list(old.sites ^ new.sites)
+            routers = list(old.sites ^ new.sites)
             changed_gbps = np.abs(before.capacity_gbps - after.capacity_gbps).sum()
             changed_gbps += after.capacity_gbps[
-                np.isin(context.network.topology.arc_tail, sites)
+                np.isin(context.network.topology.arc_tail, routers)
             ].sum()
             loss_gbps[index:] = np.minimum(loss_gbps[index:], level_gbps + changed_gbps)
         elif time_s < change_s < end_s:
@@ -227,7 +227,7 @@ def _compute_quantile(value: FloatArray, weight: FloatArray, fraction: float = 0
 
 
 def _compute_floor(
-    context: RunContext, time_s: float, site_drop_gbps: FloatArray, peak_gbps: float
+    context: RunContext, time_s: float, router_drop_gbps: FloatArray, peak_gbps: float
 ) -> Floor:
     network, topology = context.network, context.network.topology
     before, after = (
@@ -241,11 +241,11 @@ def _compute_floor(
     known_at_s = np.nan_to_num(dijkstra(graph, indices=witnesses, min_only=True), posinf=0.0)
     known_at_s += MIN_DETECTION_S
     graphs, replan_s = (graph, graph.T.tocsr()), 0.0
-    for routers in map(network.find_slice_sites, range(network.slice_count)):
+    for routers in map(network.find_slice_routers, range(network.slice_count)):
         start_s = np.where(after.is_down, np.inf, known_at_s + 2 * MIN_FSYNC_S)[routers]
         if np.isfinite(start_s).any():
             replan_s = max(replan_s, _find_fastest_replan(graphs, routers, start_s))
-    drop_gbps = np.where(site_drop_gbps > 1e-6, site_drop_gbps, 0.0)
+    drop_gbps = np.where(router_drop_gbps > 1e-6, router_drop_gbps, 0.0)
     drop_gbps *= min(peak_gbps / (drop_gbps.sum() or 1.0), 1.0)
     repair_s = _compute_quantile(known_at_s, drop_gbps, STOPPED_FRACTION)
     return Floor(float(drop_gbps @ known_at_s), repair_s, replan_s)

@@ -47,7 +47,7 @@ class Rates(NamedTuple):
 class Configuration(NamedTuple):
     """What all routers have programmed."""
 
-    tables: list[PolicyTable]  # [site]
+    tables: list[PolicyTable]  # [router]
     share: FloatArray  # [slice, arc], of the policers
     held_share: FloatArray  # [slice, arc], what headends may use
 
@@ -81,7 +81,7 @@ class NetworkState:
         self._tables = tables  # updated in place, so that the caller holds no replaced table
         self._context = context
         self._has_classes, self._rate_gbps = demands.has_classes, demands.rate_gbps
-        self._site_slice = context.network.site_slice.tolist()
+        self._router_slice = context.network.router_slice.tolist()
         self._workspace = Workspace(context.network.topology)
         self._load_conditions(conditions)
         shape = len(share), CLASS_COUNT if demands.has_classes else 1, share.shape[1]
@@ -93,17 +93,17 @@ class NetworkState:
         # By its policers, by those of restarted routers, and by all other live links.
         self._slice_drop_gbps = np.zeros((3, len(share)))
         self._site_gbps = np.zeros((2, len(tables)))
-        self._site_admitted_gbps, self.site_drop_gbps = self._site_gbps  # by source
+        self._router_admitted_gbps, self.router_drop_gbps = self._site_gbps  # by source
         self._elapsed_s = 0.0
         self._pair_totals = np.zeros((3 if demands.has_classes else 2, len(demands.source)))
         offsets = np.searchsorted(demands.source, np.arange(len(tables) + 1)).tolist()
         self._site_pairs = list(map(slice, offsets, offsets[1:]))
         self._headends = [
-            HeadendTraffic(site, demands.select_pairs(pairs), self._pair_totals[:, pairs])
-            for site, pairs in enumerate(self._site_pairs)
+            HeadendTraffic(router, demands.select_pairs(pairs), self._pair_totals[:, pairs])
+            for router, pairs in enumerate(self._site_pairs)
         ]
-        for site, table in enumerate(tables):
-            self.set_table(site, table)
+        for router, table in enumerate(tables):
+            self.set_table(router, table)
 
     def copy_configuration(self) -> Configuration:
         loads = self.loads
@@ -118,12 +118,12 @@ class NetworkState:
     def set_demands(self, demands: Demands) -> None:
         """The pairs must stay the same."""
         is_changed, self._rate_gbps = demands.rate_gbps != self._rate_gbps, demands.rate_gbps
-        for site in np.unique(demands.source[is_changed]).tolist():
-            headend = self._headends[site]
+        for router in np.unique(demands.source[is_changed]).tolist():
+            headend = self._headends[router]
             headend.count_deliveries(self._elapsed_s)
             headend.add_pair_totals()
-            headend.set_rates(demands.rate_gbps[self._site_pairs[site]])
-            self.set_table(site, self._tables[site])
+            headend.set_rates(demands.rate_gbps[self._site_pairs[router]])
+            self.set_table(router, self._tables[router])
 
     def set_conditions(self, conditions: NetworkConditions) -> None:
         old, old_latency_ms = self.conditions, self._workspace.arcs["latency_ms"].copy()
@@ -137,25 +137,25 @@ class NetworkState:
             is_changed |= [is_arc_changed.take(each.load["arc"]).any() for each in self._headends]
             if (old_bound_ms := vars(self).pop("_max_latency_ms", None)) is not None:
                 is_changed |= (old_bound_ms != self._max_latency_ms).any(axis=1)
-        for site in np.flatnonzero(is_changed).tolist():
-            self.set_table(site, self._tables[site])
+        for router in np.flatnonzero(is_changed).tolist():
+            self.set_table(router, self._tables[router])
 
-    def set_table(self, site: int, table: PolicyTable) -> None:
-        self._tables[site] = table
-        table = NO_POLICIES if self.conditions.is_down[site] else table
-        headend, slice_index = self._headends[site], self._site_slice[site]
+    def set_table(self, router: int, table: PolicyTable) -> None:
+        self._tables[router] = table
+        table = NO_POLICIES if self.conditions.is_down[router] else table
+        headend, slice_index = self._headends[router], self._router_slice[router]
         headend.count_deliveries(self._elapsed_s)
         if is_congested := slice_index in self._congested_slices:
-            self._forward_site(site, -1.0)
+            self._forward_router(router, -1.0)
         self.loads.add_load(slice_index, headend.load, -1.0)
-        self._site_admitted_gbps[site], self.site_drop_gbps[site] = headend.route_traffic(
-            table, self._classify_flows(site, table), self._workspace
+        self._router_admitted_gbps[router], self.router_drop_gbps[router] = headend.route_traffic(
+            table, self._classify_flows(router, table), self._workspace
         )
-        if self.conditions.is_unknown[site]:
+        if self.conditions.is_unknown[router]:
             headend.load = NO_LOAD  # Its last policies estimate deliveries, but prove no overload.
         self.loads.add_load(slice_index, headend.load, 1.0)
         if is_congested:
-            self._forward_site(site)
+            self._forward_router(router)
 
     def advance_time(self, duration_s: float, tolerance: float) -> Rates:
         """Hold the state for ``duration_s``. Drops are exact to ``tolerance`` of a slice's Gbps."""
@@ -195,20 +195,20 @@ class NetworkState:
         self.conditions: NetworkConditions = conditions
         self._is_live: BoolArray = conditions.capacity_gbps > 0
         self._workspace.arcs["latency_ms"] = np.where(self._is_live, conditions.latency_ms, np.inf)
-        is_healthy = ~conditions.is_rogue[self._site_slice]
-        self._site_weight = np.column_stack([np.ones(len(is_healthy)), is_healthy])
+        is_healthy = ~conditions.is_rogue[self._router_slice]
+        self._router_weight = np.column_stack([np.ones(len(is_healthy)), is_healthy])
 
-    def _classify_flows(self, site: int, table: PolicyTable) -> FlowClasses:
+    def _classify_flows(self, router: int, table: PolicyTable) -> FlowClasses:
         if not self._has_classes:
             return NO_FLOW_CLASSES
         if not self._has_latency_bound:
             return FlowClasses(table.policy_class, np.full(len(table.endpoint), np.inf))
         is_bounded = table.policy_class == TrafficClass.INTERACTIVE
-        bound_ms = np.where(is_bounded, self._max_latency_ms[site, table.endpoint], np.inf)
+        bound_ms = np.where(is_bounded, self._max_latency_ms[router, table.endpoint], np.inf)
         return FlowClasses(table.policy_class, bound_ms)
 
-    def _forward_site(self, site: int, sign: float = 1.0) -> None:
-        headend, slice_index = self._headends[site], self._site_slice[site]
+    def _forward_router(self, router: int, sign: float = 1.0) -> None:
+        headend, slice_index = self._headends[router], self._router_slice[router]
         headend.count_deliveries(self._elapsed_s)
         is_known = headend.load is not NO_LOAD
         delivered_gbps = headend.flows.forward_traffic(
@@ -217,13 +217,13 @@ class NetworkState:
             self._arriving_gbps[slice_index],
             sign * is_known,
         )
-        self.site_drop_gbps[site] = self._site_admitted_gbps[site] - delivered_gbps
+        self.router_drop_gbps[router] = self._router_admitted_gbps[router] - delivered_gbps
 
     def _forward_slices(self, slice_indexes: Iterable[int]) -> None:
         for slice_index in slice_indexes:
             self._arriving_gbps[slice_index] = 0.0
-            for site in self._context.network.find_slice_sites(slice_index):
-                self._forward_site(site)
+            for router in self._context.network.find_slice_routers(slice_index):
+                self._forward_router(router)
 
     def _settle_drops(self, tolerance: float) -> None:
         """Iterate the congested arcs' pass fractions, for the slices whose drops are inexact."""
@@ -235,7 +235,7 @@ class NetworkState:
         self._was_congested |= loads.find_congested_arcs()
         arcs = np.flatnonzero(self._was_congested & self._is_live)
         slice_gbps = sum_by_index(
-            self._context.network.site_slice, self._site_admitted_gbps, len(is_congested)
+            self._context.network.router_slice, self._router_admitted_gbps, len(is_congested)
         )
         for sweep in range(MAX_SWEEP_COUNT):
             arriving_gbps = self._arriving_gbps[..., arcs].clip(0)  # differences leave residues
@@ -272,7 +272,7 @@ class NetworkState:
         return policed_gbps, compute_pass_fraction(arriving_gbps, passed_gbps.swapaxes(0, 1))
 
     def _compute_rates(self) -> Rates:
-        totals = self._site_gbps.dot(self._site_weight).tolist()
+        totals = self._site_gbps.dot(self._router_weight).tolist()
         (admitted_gbps, _), (drop_gbps, healthy_drop_gbps) = totals
         excess_gbps = self.loads.excess_gbps
         rates = Rates(admitted_gbps, admitted_gbps - drop_gbps, excess_gbps, healthy_drop_gbps)

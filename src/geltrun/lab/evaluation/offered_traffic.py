@@ -44,8 +44,10 @@ class OfferedTrafficReader:
         )
         self._stale_traffic = stale_traffic
         self._drivers = {
-            site: _Driver(context.read_router_events(directory, site, OfferedRatesChanged, since_s))
-            for site in context.driver_periods
+            router: _Driver(
+                context.read_router_events(directory, router, OfferedRatesChanged, since_s)
+            )
+            for router in context.driver_periods
         }
         self._driver_periods = context.driver_periods
         self._previous_row: Demands | None = None
@@ -106,10 +108,10 @@ class OfferedTrafficReader:
     def _read_drivers(self, time_s: float) -> dict[int, FloatArray]:
         sampled_at_s = (time_s // SAMPLE_INTERVAL_S + 0.5) * SAMPLE_INTERVAL_S
         return {
-            site: offered_gbps
-            for site, driver in self._drivers.items()
+            router: offered_gbps
+            for router, driver in self._drivers.items()
             if (offered_gbps := driver.read_rates(sampled_at_s)) is not None
-            and is_in_gaps(time_s, self._driver_periods[site])
+            and is_in_gaps(time_s, self._driver_periods[router])
         }
 
     def _build_row(
@@ -126,8 +128,8 @@ class OfferedTrafficReader:
                 own = _find_site_pairs(row, each.site)
                 fraction = self._ingress.get_fractions(time_s)[each.site] if self._ingress else 1.0
                 rate_gbps[own] = each.rate_gbps[self._pairs.site_pair[own]] * fraction
-        for site, offered_gbps in readings.items():
-            own = _find_site_pairs(row, site)
+        for router, offered_gbps in readings.items():
+            own = _find_site_pairs(row, router)
             rate_gbps[own] = select_rates(offered_gbps, row.select_pairs(own), self._site_count)
         return row.build_demands(rate_gbps)
 
@@ -158,5 +160,5 @@ class _Driver:
         return self._offered_gbps
 
 
-def _find_site_pairs(pairs: Pairs, site: int) -> slice:
-    return slice(*pairs.source.searchsorted(np.array([site, site + 1], pairs.source.dtype)))
+def _find_site_pairs(pairs: Pairs, router: int) -> slice:
+    return slice(*pairs.source.searchsorted(np.array([router, router + 1], pairs.source.dtype)))

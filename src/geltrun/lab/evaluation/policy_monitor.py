@@ -82,7 +82,7 @@ class PolicyMonitor:
     def _build_slice(self, index: int, configuration: Configuration) -> SettledSlice:
         context, traffic = self._context, self._traffic
         time_s, last_row = traffic.period_s[0], traffic.rows[-1]
-        drains, routers = context.get_drains(time_s), context.network.find_slice_sites(index)
+        drains, routers = context.get_drains(time_s), context.network.find_slice_routers(index)
         conditions = context.compute_conditions(time_s, drains.links)
         lowest_gbps = np.min([row.rate_gbps for row in (traffic.previous_row, *traffic.rows)], 0)
         return SettledSlice(

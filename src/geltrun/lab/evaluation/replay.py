@@ -92,8 +92,8 @@ class CycleReplay:
         # [arc], after upstream drops, late in the longest interval, when the data plane has settled
         self.sample_load_gbps = np.zeros(context.share.shape[1])
         self.sample_time_s = -math.inf  # unless an interval is long enough
-        # By the time of each change of conditions: [site], what links drop of each source.
-        self.site_drop_gbps: dict[float, FloatArray] = {}
+        # By the time of each change of conditions: [router], what links drop of each source.
+        self.router_drop_gbps: dict[float, FloatArray] = {}
         self._change_times_s = set(context.list_change_times(start_s, end_s))
         change_times_s = {*self._change_times_s, *context.list_unknown_boundaries(start_s, end_s)}
         rows = {time_s: index for index, time_s in enumerate(traffic.boundary_s[:-1])}
@@ -135,7 +135,7 @@ class CycleReplay:
         self._rates.extend(state.advance_time(duration_s, tolerance))
         self.boundary_s.append(end_s)
         if start_s in self._change_times_s:
-            self.site_drop_gbps[start_s] = state.site_drop_gbps.copy()
+            self.router_drop_gbps[start_s] = state.router_drop_gbps.copy()
         # Routers measure the traffic of a headend that the replay omits.
         if duration_s >= self._min_sample_s and not state.conditions.is_unknown.any():
             self._min_sample_s = math.nextafter(duration_s, math.inf)

@@ -229,7 +229,7 @@ class _Deployments(NamedTuple):
     first_network: Network
     networks: dict[str, Network]  # by ID
     share: FloatArray  # [slice, arc], the largest
-    safe_digests: dict[int, set[str]]  # by site, of its safe plans' paths
+    safe_digests: dict[int, set[str]]  # by router, of its safe plans' paths
     numbering: Numbering  # of ``share``; ``networks`` have their own indexes
 
     @classmethod
@@ -238,8 +238,8 @@ class _Deployments(NamedTuple):
         for each in map(read_deployment, list_used_deployments(directory)):
             networks[each.deployment_id] = each.network
             shares[each.deployment_id] = each.share
-            for site, routing in enumerate(each.safe_routings):
-                safe_digests[site].add(compute_digest(routing.policies.paths))
+            for router, routing in enumerate(each.safe_routings):
+                safe_digests[router].add(compute_digest(routing.policies.paths))
         _, numbering = renumber_networks(networks)
         run_shares = [numbering.renumber_arcs(name, share) for name, share in shares.items()]
         arc_count = max(share.shape[1] for share in run_shares)
@@ -270,14 +270,16 @@ class _Evaluation:
         manifest, read_at_s = directory.read_manifest(), read_at_s or get_read_time(directory)
         topology = find_largest_network(self.deployments.networks).topology
         paths = list_log_paths(directory, self.deployments.first_network)
-        sites = {str(NodeId(Role.ROUTER, site)): site for site in range(topology.router_count)}
+        routers = {
+            str(NodeId(Role.ROUTER, router)): router for router in range(topology.router_count)
+        }
         spill_directory, jobs = Path(tempfile.mkdtemp(dir=self.spill_directory)), []
         for path in paths:
             job = functools.partial(_read_log, path, spill_directory)
-            if (site := sites.get(path.stem)) is not None:
-                safe_digests = self.deployments.safe_digests[site]
+            if (router := routers.get(path.stem)) is not None:
+                safe_digests = self.deployments.safe_digests[router]
                 has_digests = self.options.reference is not None
-                arguments = topology, site, safe_digests, has_digests, self.deployments.numbering
+                arguments = topology, router, safe_digests, has_digests, self.deployments.numbering
                 job = functools.partial(_read_router_log, path, spill_directory, *arguments)
             jobs.append(job)
         logs = self._run_jobs(jobs, "Reading logs")
@@ -351,12 +353,12 @@ class _Evaluation:
         # Each range scans the logs from their start, so fewer ranges cost less.
         length = math.ceil(cycle_count / (self.worker_count * warm_length)) * warm_length
         ranges = _split_into_ranges(selected_cycles, length)
-        positions = [list(find_positions(history, site, ranges)) for site in history.states]
+        positions = [list(find_positions(history, router, ranges)) for router in history.states]
         timeline_cycles = list_timeline_cycles(context, history.end_s)
         stale_traffic = [
             each
-            for site in history.states
-            for each in list_stale_traffic(self.scenario, history, site)
+            for router in history.states
+            for each in list_stale_traffic(self.scenario, history, router)
         ]
         jobs = []
         for index, cycles in enumerate(ranges):
@@ -371,7 +373,7 @@ class _Evaluation:
                 first_row,
                 row_count,
                 self.pair_latency_ms,
-                [site_positions[index] for site_positions in positions],
+                [router_positions[index] for router_positions in positions],
                 breakdown_cycles,
                 timeline_cycles,
                 warm_length,
@@ -409,14 +411,14 @@ def _read_router_log(
     path: Path,
     spill_directory: Path,
     topology: Topology,
-    site: int,
+    router: int,
     safe_digests: set[str],
     has_digests: bool,
     numbering: Numbering,
 ) -> NodeLog:
     def summarize_log(has_refit_arrays: bool) -> NodeLog:
         events = read_history_events(path, has_refit_arrays=has_refit_arrays)
-        return summarize_router_log(events, topology, site, safe_digests, has_digests, numbering)
+        return summarize_router_log(events, topology, router, safe_digests, has_digests, numbering)
 
     try:
         log = summarize_log(has_refit_arrays=has_digests)

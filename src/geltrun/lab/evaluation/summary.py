@@ -144,7 +144,7 @@ class RunSummary:
 
     def _count_activity(self, rollout_count: int) -> schema.Activity:
         states, cycle_count = self.history.states, len(self.result.cycles)
-        kinds = Counter(state.kind for site_states in states.values() for state in site_states)
+        kinds = Counter(state.kind for router_states in states.values() for state in router_states)
         return schema.Activity(
             rollout_count / (cycle_count * self.history.network.slice_count),
             kinds[ForwardingKind.PLAN] / (cycle_count * len(states)),

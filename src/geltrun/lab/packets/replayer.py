@@ -23,7 +23,7 @@ INGRESS_INTERVAL_S = 0.05
 async def serve_packet_replayer(context: NodeContext, scenario: Scenario, layout: Layout) -> None:
     """Run until the task is cancelled. Before cycle 0 it sends the first row's traffic."""
     schedule_packet_process(os.getpid())
-    routers = read_network(context.deployment_directory).find_slice_sites(context.node.index)
+    routers = read_network(context.deployment_directory).find_slice_routers(context.node.index)
     ingress = IngressEmulator(scenario, context.settings, routers, context.event_log.append)
     with ExitStack() as stack:
         senders = {

@@ -1,7 +1,7 @@
 """The controllers and routers of some slices, and the network between them.
 
 Only link state and shares pass between slices, and neither depends on a plan. So one slice can be
-simulated alone: if the other sites only speak those two protocols, it behaves as in the whole.
+simulated alone: if the other routers only speak those two protocols, it behaves as in the whole.
 It can also replay its shares from a ``share_timeline``.
 """
 
@@ -67,7 +67,7 @@ class SimulatedCluster:
         network = deployment.network
         self.link_layer = LinkLayer(network.topology, self.scheduler)
         self.supervisor_log = open_log(f"supervisor-{min(slices, default=0)}")
-        own_routers = [each for index in slices for each in network.find_slice_sites(index)]
+        own_routers = [each for index in slices for each in network.find_slice_routers(index)]
         self.ingress = IngressEmulator(scenario, settings, own_routers, self.supervisor_log)
         self.share_network = None
         if has_share_agents:
@@ -76,25 +76,29 @@ class SimulatedCluster:
                 network, settings, self.environment, self.link_layer, self.scheduler, readings
             )
         self._replays_shares = False
-        self.slice_sites = {index: network.find_slice_sites(index) for index in slices}
+        self.slice_routers = {index: network.find_slice_routers(index) for index in slices}
         self.feeds = {
             index: TelemetryFeed(
-                scenario, network.site_slice, index, settings.read_interval_s, self.ingress.timeline
+                scenario,
+                network.router_slice,
+                index,
+                settings.read_interval_s,
+                self.ingress.timeline,
             )
             for index in slices
         }
-        self.routers: dict[int, RouterProcess] = {}  # the running ones, by site
+        self.routers: dict[int, RouterProcess] = {}  # the running ones, by router
         self.controllers: dict[int, list[ControllerProcess]] = {index: [] for index in slices}
         self.partitioned_controllers: set[NodeId] = set()
         self.machines: dict[NodeId, Machine] = {}
         self._build_controller = build_controller
-        self._control_delay_s: dict[tuple[int, int], float] = {}  # by instance and site
+        self._control_delay_s: dict[tuple[int, int], float] = {}  # by instance and router
         self._start_count: Counter[tuple[Role, int]] = Counter()
-        for index, sites in self.slice_sites.items():
-            self._control_delay_s |= compute_control_delays(network.topology, sites)
+        for index, routers in self.slice_routers.items():
+            self._control_delay_s |= compute_control_delays(network.topology, routers)
             for node in (
                 *self.list_controller_nodes(index),
-                *(NodeId(Role.ROUTER, s) for s in sites),
+                *(NodeId(Role.ROUTER, s) for s in routers),
             ):
                 record = self.build_initial_record(node)
                 self.machines[node] = Machine(node, open_log(str(node)), record, record)
@@ -125,9 +129,9 @@ class SimulatedCluster:
         return self.routers.get(node.index) if is_router else self.find_controller(node)
 
     def start_nodes(self) -> None:
-        sites = range(self.deployment.network.topology.router_count)
+        routers = range(self.deployment.network.topology.router_count)
         self.link_layer.attach_speakers(
-            {site: self._create_speaker(site, is_first_start=True) for site in sites}
+            {router: self._create_speaker(router, is_first_start=True) for router in routers}
         )
         for index in self.controllers:
             for node in self.list_controller_nodes(index):
@@ -137,19 +141,19 @@ class SimulatedCluster:
         for time_s in self.ingress.list_change_times():
             self.scheduler.call_at(time_s, self._update_ingress)
 
-    def start_router(self, site: int) -> None:
-        self.link_layer.attach_speakers({site: self._create_speaker(site)})
+    def start_router(self, router: int) -> None:
+        self.link_layer.attach_speakers({router: self._create_speaker(router)})
 
-    def stop_router(self, site: int) -> None:
-        machine = self.machines.get(NodeId(Role.ROUTER, site))
+    def stop_router(self, router: int) -> None:
+        machine = self.machines.get(NodeId(Role.ROUTER, router))
         self.link_layer.detach_speaker(
-            site, bool(machine and machine.device and machine.device.is_running())
+            router, bool(machine and machine.device and machine.device.is_running())
         )
         if self.share_network:
-            del self.share_network.speakers[site]
-        if site in self.routers:
-            self.routers.pop(site).is_alive = False
-            self.report_ingress_state(site, None)
+            del self.share_network.speakers[router]
+        if router in self.routers:
+            self.routers.pop(router).is_alive = False
+            self.report_ingress_state(router, None)
 
     def report_ingress_state(self, router: int, state: IngressState | None) -> None:
         self.ingress.report_state(router, state)
@@ -170,10 +174,10 @@ class SimulatedCluster:
 
     def schedule_short_readings(self, readings: RouterReadings, cycle: int) -> None:
         def deliver_readings(arrives_at_s: float, rate_gbps: FloatArray) -> None:
-            for site, router in list(self.routers.items()):
+            for router_index, router in list(self.routers.items()):
                 arrival_s = self.settings.get_offset(0, arrives_at_s)
-                site_gbps = readings.select_short_reading(site, arrival_s, rate_gbps)
-                router.receive_short_reading(TrafficReading(arrives_at_s, site_gbps))
+                router_gbps = readings.select_short_reading(router_index, arrival_s, rate_gbps)
+                router.receive_short_reading(TrafficReading(arrives_at_s, router_gbps))
 
         cycle_s = self.scenario.cycle_s
         for time_s, rate_gbps in readings.list_short_readings(
@@ -199,8 +203,8 @@ class SimulatedCluster:
         process.schedule_step(
             self.environment.draw_read_delay(process.node), process.read_telemetry
         )
-        for site in self.slice_sites[process.node.index]:
-            if router := self.routers.get(site):
+        for router_index in self.slice_routers[process.node.index]:
+            if router := self.routers.get(router_index):
                 router.schedule_step(0.0, router.push_status)
 
     def erase_memory(self, node: NodeId) -> None:
@@ -261,7 +265,7 @@ class SimulatedCluster:
             return router_core.build_initial_record(deployment.build_router_config(node.index))
         return b""  # a controller has no store
 
-    def load_router_config(self, site: int, selection: LoadedDeployments) -> RouterConfig:
+    def load_router_config(self, router: int, selection: LoadedDeployments) -> RouterConfig:
         """A cluster with several deployments overrides this."""
         return refuse_migration(selection)
 
@@ -269,19 +273,19 @@ class SimulatedCluster:
         self._start_count[node.role, node.index] += 1
         return self._start_count[node.role, node.index]
 
-    def _create_speaker(self, site: int, is_first_start: bool = False) -> LinkStateSpeaker:
-        machine = self.machines.get(NodeId(Role.ROUTER, site))
+    def _create_speaker(self, router_index: int, is_first_start: bool = False) -> LinkStateSpeaker:
+        machine = self.machines.get(NodeId(Role.ROUTER, router_index))
         if machine is None:
             synchronizer = Synchronizer(
-                self.deployment.network.topology, site, self.settings, is_first_start
+                self.deployment.network.topology, router_index, self.settings, is_first_start
             )
             if self.share_network:
-                config = self.deployment.build_router_config(site)
+                config = self.deployment.build_router_config(router_index)
                 return TransitShareSpeaker(config, synchronizer, self.share_network, is_first_start)
-            return TransitSpeaker(site, synchronizer, self.link_layer, self.scheduler)
-        router = self.routers[site] = RouterProcess(self, machine, is_first_start)
+            return TransitSpeaker(router_index, synchronizer, self.link_layer, self.scheduler)
+        router = self.routers[router_index] = RouterProcess(self, machine, is_first_start)
         if self.share_network:
-            self.share_network.attach_speaker(site, router)
+            self.share_network.attach_speaker(router_index, router)
         elif self._replays_shares:
             router.core.clear_shares()
         router.schedule_step(0.0, partial(self._offer_traffic, router))
@@ -320,19 +324,19 @@ class SimulatedCluster:
         self.scheduler.call_at(self.settings.get_cycle_start(cycle), start_cycle)
 
 
-def compute_control_delays(topology: Topology, sites: list[int]) -> dict[tuple[int, int], float]:
-    """Return the one-way delay between each controller instance and each of ``sites``.
+def compute_control_delays(topology: Topology, routers: list[int]) -> dict[tuple[int, int], float]:
+    """Return the one-way delay between each controller instance and each of ``routers``.
 
-    Instance 0 is at the most central site, and each other one is farthest from those before it.
+    Instance 0 is at the most central router, and each other one is farthest from those before it.
     """
     graph = csr_array(
         (topology.arc_latency_ms / 1000, (topology.arc_tail, topology.arc_head)),
         shape=(topology.router_count, topology.router_count),
     )
-    delay_s = dijkstra(graph, indices=sites)[:, sites]
+    delay_s = dijkstra(graph, indices=routers)[:, routers]
     delay_s = np.clip(delay_s, MIN_CONTROL_DELAY_S, MAX_CONTROL_DELAY_S)
     rows = [delay_s.max(axis=1).argmin()]
     while len(rows) < MAX_CONTROLLERS_PER_SLICE:
         rows.append(delay_s[rows].min(axis=0).argmax())
-    keys = product(range(MAX_CONTROLLERS_PER_SLICE), sites)
+    keys = product(range(MAX_CONTROLLERS_PER_SLICE), routers)
     return dict(zip(keys, delay_s[rows].ravel().tolist(), strict=True))

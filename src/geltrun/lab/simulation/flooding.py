@@ -56,7 +56,7 @@ class LinkLayer:
         self._link_ends = list(
             zip(topology.link_source.tolist(), topology.link_target.tolist(), strict=True)
         )
-        # By site, then by neighbour.
+        # By router, then by neighbour.
         self._links: list[dict[int, list[int]]] = [{} for _ in range(topology.router_count)]
         for link, (source, target) in enumerate(self._link_ends):
             if source != target:
@@ -73,42 +73,42 @@ class LinkLayer:
             tuple[int, int], object
         ] = {}  # the token of each one's adjacency
         self.failed_links: set[int] = set()
-        self.paused_at_s: dict[int, float] = {}  # by site
-        self.detected_at_s: dict[int, float] = {}  # by paused site, until its hold time expires
-        self._unresponsive_sites: set[int] = set()
+        self.paused_at_s: dict[int, float] = {}  # by router
+        self.detected_at_s: dict[int, float] = {}  # by paused router, until its hold time expires
+        self._unresponsive_routers: set[int] = set()
         self.withdrawn_sites: set[int] = set()  # they run, but have closed their streams
-        # By site with a device that forwards without streams: the end of the neighbours' hold time.
+        # By router with a device that forwards without streams: when the hold time ends.
         self.held_until_s: dict[int, float] = {}
         self.adjacency_change_count = 0
 
     def attach_speakers(self, speakers: dict[int, LinkStateSpeaker]) -> None:
-        """Start routers, by site. A starting router reads its interfaces without delay."""
+        """Start routers, by index. A starting router reads its interfaces without delay."""
         self.speakers |= speakers
-        for site in speakers:
-            self.held_until_s.pop(site, None)
-            self._report_down_links(site)
-        for site in speakers:
-            self._update_neighbours(site)
+        for router in speakers:
+            self.held_until_s.pop(router, None)
+            self._report_down_links(router)
+        for router in speakers:
+            self._update_neighbours(router)
 
-    def detach_speaker(self, site: int, keeps_signal: bool = False) -> None:
+    def detach_speaker(self, router: int, keeps_signal: bool = False) -> None:
         if not keeps_signal:
-            self.held_until_s.pop(site, None)
-        elif site not in self.withdrawn_sites | self._unresponsive_sites:
-            self._start_hold_time(site)
-        del self.speakers[site]
-        self.withdrawn_sites.discard(site)
-        self.paused_at_s.pop(site, None)
-        self.detected_at_s.pop(site, None)
-        self._unresponsive_sites.discard(site)
-        self._update_neighbours(site)
+            self.held_until_s.pop(router, None)
+        elif router not in self.withdrawn_sites | self._unresponsive_routers:
+            self._start_hold_time(router)
+        del self.speakers[router]
+        self.withdrawn_sites.discard(router)
+        self.paused_at_s.pop(router, None)
+        self.detected_at_s.pop(router, None)
+        self._unresponsive_routers.discard(router)
+        self._update_neighbours(router)
 
-    def set_withdrawn(self, site: int, is_withdrawn: bool) -> None:
-        if is_withdrawn != (site in self.withdrawn_sites):
-            self.withdrawn_sites ^= {site}
-            self.held_until_s.pop(site, None)
+    def set_withdrawn(self, router: int, is_withdrawn: bool) -> None:
+        if is_withdrawn != (router in self.withdrawn_sites):
+            self.withdrawn_sites ^= {router}
+            self.held_until_s.pop(router, None)
             if is_withdrawn:
-                self._start_hold_time(site)
-            self._scheduler.call_later(0.0, partial(self._update_neighbours, site))
+                self._start_hold_time(router)
+            self._scheduler.call_later(0.0, partial(self._update_neighbours, router))
 
     def set_link_failure(self, link: int, is_failed: bool) -> None:
         (self.failed_links.add if is_failed else self.failed_links.discard)(link)
@@ -116,7 +116,7 @@ class LinkLayer:
         if source != target:
             self._update_adjacency(source, target)
 
-    def set_paused(self, site: int, is_paused: bool, extra_hold_time_s: float = 0.0) -> None:
+    def set_paused(self, router: int, is_paused: bool, extra_hold_time_s: float = 0.0) -> None:
         """Pause or resume a running router. Its neighbours notice after their hold time.
 
         That is longer only while it is the one paused router.
@@ -128,53 +128,53 @@ class LinkLayer:
                     del self.detected_at_s[each]
                     self.set_unresponsive(each, True)
 
-        if is_paused == (site in self.paused_at_s):
+        if is_paused == (router in self.paused_at_s):
             return
-        speaker, now_s = self.speakers[site], self._scheduler.now_s
+        speaker, now_s = self.speakers[router], self._scheduler.now_s
         if is_paused:
             at_s = now_s + PAUSE_DETECTION_DELAY_S + extra_hold_time_s * (not self.paused_at_s)
-            self.paused_at_s[site] = now_s
+            self.paused_at_s[router] = now_s
             self.detected_at_s = {s: min(each, at_s) for s, each in self.detected_at_s.items()}
-            self.detected_at_s[site] = at_s
+            self.detected_at_s[router] = at_s
             self._scheduler.call_at(at_s, expire_hold_times)
         else:
-            self.detected_at_s.pop(site, None)
-            del self.paused_at_s[site]
-            self._scheduler.call_later(0.0, partial(self.set_unresponsive, site, False))
+            self.detected_at_s.pop(router, None)
+            del self.paused_at_s[router]
+            self._scheduler.call_later(0.0, partial(self.set_unresponsive, router, False))
         speaker.set_paused(is_paused)
 
-    def set_unresponsive(self, site: int, is_unresponsive: bool) -> None:
+    def set_unresponsive(self, router: int, is_unresponsive: bool) -> None:
         """The neighbours' hold time for a paused router expires, while its streams stay open."""
-        sites = self._unresponsive_sites
-        (sites.add if is_unresponsive else sites.discard)(site)
-        for neighbour in self._links[site]:
+        routers = self._unresponsive_routers
+        (routers.add if is_unresponsive else routers.discard)(router)
+        for neighbour in self._links[router]:
             self._scheduler.call_later(0.0, partial(self._report_down_links, neighbour))
 
     def find_adjacent_arcs(self) -> list[bool]:
         """Return for each arc whether it has a live link between two running routers."""
         return [arc in self._adjacencies for arc in self._arc_ends]
 
-    def send_updates(self, site: int, speaker: LinkStateSpeaker) -> None:
+    def send_updates(self, router: int, speaker: LinkStateSpeaker) -> None:
         """Send the output of ``speaker``'s synchronizer, unless the router has stopped."""
-        if self.speakers.get(site) is speaker:
+        if self.speakers.get(router) is speaker:
             updates = speaker.synchronizer.take_updates(speaker.read_clock())
             for neighbour, advertisements in updates.items():
-                self._send_update(site, neighbour, advertisements)
+                self._send_update(router, neighbour, advertisements)
             for neighbour in speaker.synchronizer.list_awaited_neighbours():
-                self._start_synchronization(site, neighbour)
+                self._start_synchronization(router, neighbour)
 
-    def _start_hold_time(self, site: int) -> None:
-        self.held_until_s[site] = self._scheduler.now_s + HOLD_TIME_S
-        self._scheduler.call_later(HOLD_TIME_S, partial(self._update_neighbours, site))
+    def _start_hold_time(self, router: int) -> None:
+        self.held_until_s[router] = self._scheduler.now_s + HOLD_TIME_S
+        self._scheduler.call_later(HOLD_TIME_S, partial(self._update_neighbours, router))
 
-    def _update_neighbours(self, site: int) -> None:
-        for neighbour in self._links[site]:
-            self._update_adjacency(site, neighbour)
+    def _update_neighbours(self, router: int) -> None:
+        for neighbour in self._links[router]:
+            self._update_adjacency(router, neighbour)
 
-    def _update_adjacency(self, site: int, neighbour: int) -> None:
+    def _update_adjacency(self, router: int, neighbour: int) -> None:
         self.adjacency_change_count += 1
-        is_up = len(self._list_down_links(site, neighbour)) < len(self._links[site][neighbour])
-        for sender, receiver in (site, neighbour), (neighbour, site):
+        is_up = len(self._list_down_links(router, neighbour)) < len(self._links[router][neighbour])
+        for sender, receiver in (router, neighbour), (neighbour, router):
             self._scheduler.call_later(DETECTION_DELAY_S, partial(self._report_down_links, sender))
             if not is_up:
                 self._adjacencies.pop((sender, receiver), None)
@@ -195,24 +195,26 @@ class LinkLayer:
             self._send_update(sender, receiver, flooder.take_backlog(receiver))
             self.send_updates(sender, speaker)
 
-    def _list_down_links(self, site: int, neighbour: int, is_held: bool = False) -> list[int]:
+    def _list_down_links(self, router: int, neighbour: int, is_held: bool = False) -> list[int]:
         """With ``is_held``, closed streams count only after the hold time."""
-        links, now_s = self._links[site][neighbour], self._scheduler.now_s
+        links, now_s = self._links[router][neighbour], self._scheduler.now_s
         if all(
             (each in self.speakers and each not in self.withdrawn_sites)
             or (is_held and now_s < self.held_until_s.get(each, -math.inf))
-            for each in (site, neighbour)
+            for each in (router, neighbour)
         ):
             return [link for link in links if link in self.failed_links]
         return links
 
-    def _report_down_links(self, site: int) -> None:
-        if site in self.speakers:
+    def _report_down_links(self, router: int) -> None:
+        if router in self.speakers:
             down_links = []
-            for other, links in self._links[site].items():
-                is_unresponsive = other in self._unresponsive_sites
-                down_links += links if is_unresponsive else self._list_down_links(site, other, True)
-            self.speakers[site].set_down_links(down_links)
+            for other, links in self._links[router].items():
+                is_unresponsive = other in self._unresponsive_routers
+                down_links += (
+                    links if is_unresponsive else self._list_down_links(router, other, True)
+                )
+            self.speakers[router].set_down_links(down_links)
 
     def _send_update(
         self,
@@ -229,29 +231,29 @@ class LinkLayer:
             deliver_update = partial(receive_update, sender, update, is_throttled)
             self._transmit_message(sender, receiver, deliver_update)
 
-    def _start_synchronization(self, site: int, neighbour: int) -> None:
+    def _start_synchronization(self, router: int, neighbour: int) -> None:
         def deliver_request() -> None:
-            self.speakers[neighbour].release_response(site, send_response)
+            self.speakers[neighbour].release_response(router, send_response)
 
         def send_response() -> None:
-            if self._adjacencies.get((site, neighbour)) is adjacency:
+            if self._adjacencies.get((router, neighbour)) is adjacency:
                 speaker = self.speakers[neighbour]
                 synchronizer, now_s = speaker.synchronizer, speaker.read_clock()
                 response = synchronizer.build_update(
-                    site, now_s, synchronizer.flooder.take_backlog(site, True)
+                    router, now_s, synchronizer.flooder.take_backlog(router, True)
                 )
-                self._transmit_message(neighbour, site, partial(deliver_response, response))
+                self._transmit_message(neighbour, router, partial(deliver_response, response))
 
         def deliver_response(response: LinkStateUpdate) -> None:
-            del self._open_synchronizations[site, neighbour]
-            self.speakers[site].receive_response(neighbour, response, sent_at_s)
+            del self._open_synchronizations[router, neighbour]
+            self.speakers[router].receive_response(neighbour, response, sent_at_s)
 
-        adjacency, sent_at_s = self._adjacencies.get((site, neighbour)), self._scheduler.now_s
-        if adjacency and self._open_synchronizations.get((site, neighbour)) is not adjacency:
-            self._open_synchronizations[site, neighbour] = adjacency
-            backlog = self.speakers[site].synchronizer.flooder.take_backlog(neighbour, True)
-            self._send_update(site, neighbour, backlog, is_throttled=False)
-            self._transmit_message(site, neighbour, deliver_request)
+        adjacency, sent_at_s = self._adjacencies.get((router, neighbour)), self._scheduler.now_s
+        if adjacency and self._open_synchronizations.get((router, neighbour)) is not adjacency:
+            self._open_synchronizations[router, neighbour] = adjacency
+            backlog = self.speakers[router].synchronizer.flooder.take_backlog(neighbour, True)
+            self._send_update(router, neighbour, backlog, is_throttled=False)
+            self._transmit_message(router, neighbour, deliver_request)
 
     def _transmit_message(self, sender: int, receiver: int, deliver_message: Action) -> None:
         def deliver_unless_broken() -> None:
@@ -266,10 +268,10 @@ class TransitSpeaker:
     """One run of a router whose slice is simulated elsewhere. Here it is only a neighbour."""
 
     def __init__(
-        self, site: int, synchronizer: Synchronizer, link_layer: LinkLayer, scheduler: Scheduler
+        self, router: int, synchronizer: Synchronizer, link_layer: LinkLayer, scheduler: Scheduler
     ) -> None:
         self.synchronizer = synchronizer
-        self._site = site
+        self._router = router
         self._flooder = synchronizer.flooder
         self._timer_s = math.inf
         self._paused_steps: list[Step] | None = None
@@ -351,8 +353,8 @@ class TransitSpeaker:
         self._flush_updates()
 
     def _flush_updates(self) -> None:
-        if self._link_layer.speakers.get(self._site) is self:
-            self._link_layer.send_updates(self._site, self)
+        if self._link_layer.speakers.get(self._router) is self:
+            self._link_layer.send_updates(self._router, self)
             self._set_timer(
                 min(self.synchronizer.get_next_deadline(), self._flooder.get_next_deadline())
             )

@@ -143,7 +143,7 @@ class RouterProcess(Process):
             now_s,
             boot_nonce,
             is_first_start,
-            partial(cluster.load_router_config, config.site),
+            partial(cluster.load_router_config, config.router),
             machine.marker,
             cluster.environment.device_limits,
         )

@@ -56,24 +56,24 @@ class ShareNetwork:
         self.readings = readings
         self._delay_s: dict[int, FloatArray] = {}  # by sender, then [receiver]
         self._adjacency_change_count = -1
-        self.speakers: dict[int, ShareSpeaker] = {}  # the running routers, by site
+        self.speakers: dict[int, ShareSpeaker] = {}  # the running routers, by index
         self._solvers: dict[int, BidSolver] = {}
         self.slice_faults: list[set[str]] = [set() for _ in range(network.slice_count)]
         self.changes: list[ShareChange] = []  # of the transit speakers
         self._reading_index: int | None = None
         self._schedule_reading(0)
 
-    def attach_speaker(self, site: int, speaker: ShareSpeaker) -> None:
+    def attach_speaker(self, router: int, speaker: ShareSpeaker) -> None:
         """A router that starts gets the latest reading from its data plane."""
-        self.speakers[site] = speaker
-        self._solvers[site] = BidSolver(self.settings.class_priority)
+        self.speakers[router] = speaker
+        self._solvers[router] = BidSolver(self.settings.class_priority)
         if self._reading_index is not None:
-            reading_gbps = self.readings.read_site(site, self._reading_index)
+            reading_gbps = self.readings.read_site(router, self._reading_index)
             self.scheduler.call_later(0.0, partial(speaker.receive_reading, reading_gbps))
 
-    def run_bid_job(self, site: int, job: BidJob) -> BidResult | None:
+    def run_bid_job(self, router: int, job: BidJob) -> BidResult | None:
         """A solve takes no simulated time."""
-        return self._solvers[site].run_job(job)
+        return self._solvers[router].run_job(job)
 
     def send_messages(self, envelopes: list[Envelope]) -> None:
         for receiver, sent in envelopes:
@@ -87,9 +87,9 @@ class ShareNetwork:
         if (speaker := self.speakers.get(receiver)) and self._apply_faults(message, receiver):
             speaker.receive_share_message(message)
 
-    def _apply_faults(self, message: ShareMessage, site: int) -> ShareMessage | None:
-        faults = self.slice_faults[self._network.site_slice[site]]
-        return apply_share_faults(message, site, faults, self._network)
+    def _apply_faults(self, message: ShareMessage, router: int) -> ShareMessage | None:
+        faults = self.slice_faults[self._network.router_slice[router]]
+        return apply_share_faults(message, router, faults, self._network)
 
     def _compute_delays(self, sender: int) -> FloatArray:
         if self._adjacency_change_count != self.link_layer.adjacency_change_count:
@@ -110,8 +110,8 @@ class ShareNetwork:
         def deliver_readings() -> None:
             self._reading_index = index
             self._schedule_reading(index + 1)
-            for site, speaker in list(self.speakers.items()):
-                speaker.receive_reading(self.readings.read_site(site, index))
+            for router, speaker in list(self.speakers.items()):
+                speaker.receive_reading(self.readings.read_site(router, index))
 
         arrival_s = self.settings.get_time(0, self.readings.get_arrival_time(index))
         self.scheduler.call_at(arrival_s, deliver_readings)
@@ -124,8 +124,8 @@ class ShareNetwork:
     def _deliver_short_readings(self, reading: TrafficReading) -> None:
         """``reading`` has the rates of all pairs."""
         arrival_s = self.settings.get_offset(0, reading.arrives_at_s)
-        for site, speaker in list(self.speakers.items()):
-            rate_gbps = self.readings.select_short_reading(site, arrival_s, reading.rate_gbps)
+        for router, speaker in list(self.speakers.items()):
+            rate_gbps = self.readings.select_short_reading(router, arrival_s, reading.rate_gbps)
             speaker.receive_short_reading(TrafficReading(reading.arrives_at_s, rate_gbps))
 
 
@@ -145,7 +145,7 @@ class TransitShareSpeaker(TransitSpeaker):
         network: ShareNetwork,
         is_first_start: bool,
     ) -> None:
-        super().__init__(config.site, synchronizer, network.link_layer, network.scheduler)
+        super().__init__(config.router, synchronizer, network.link_layer, network.scheduler)
         self._config = config
         self._network = network
         self._is_first_start = is_first_start
@@ -154,7 +154,7 @@ class TransitShareSpeaker(TransitSpeaker):
         self._recorded_shares = RouterShares(b"", np.zeros(0))
         self._timer_at_s = np.inf
         self._inputs: tuple[object, ShareInputs] | None = None  # with what they depend on
-        network.attach_speaker(config.site, self)
+        network.attach_speaker(config.router, self)
 
     def run_step(self, step: Step) -> None:
         """As in ``Sequencer``, the agent's timers run before each input, and again after it.
@@ -201,7 +201,7 @@ class TransitShareSpeaker(TransitSpeaker):
     def _update_agent(self, now_s: float) -> ShareAgent | None:
         """Return None if the router has stopped or is starting."""
         network, synchronizer = self._network, self.synchronizer
-        if network.speakers.get(self._site) is not self or synchronizer.is_starting:
+        if network.speakers.get(self._router) is not self or synchronizer.is_starting:
             return None
         self.agent = self.agent or ShareAgent(
             self._build_inputs(), network.settings, now_s, self._is_first_start
@@ -219,7 +219,7 @@ class TransitShareSpeaker(TransitSpeaker):
     ) -> None:
         units = _intern_units(shares.granted_units)
         self._recorded_shares = shares = replace(shares, granted_units=units, expires_at_s=np.inf)
-        self._network.changes.append(ShareChange(now_s, self._site, shares, advertisements))
+        self._network.changes.append(ShareChange(now_s, self._router, shares, advertisements))
 
     def _advance_agent(self, now_s: float, message: ShareMessage | None = None) -> None:
         if not (agent := self._update_agent(now_s)):
@@ -231,7 +231,7 @@ class TransitShareSpeaker(TransitSpeaker):
             agent.receive_message(message, now_s)
         self._network.send_messages(agent.run_protocol(now_s))
         if job := agent.take_bid_job():
-            result = self._network.run_bid_job(self._site, job)
+            result = self._network.run_bid_job(self._router, job)
             self._scheduler.call_later(0.0, partial(self._receive_bid, agent, result))
         if _have_shares_changed(self._recorded_shares, agent.shares):
             self._record_change(agent.shares, [], now_s)

@@ -1,6 +1,6 @@
 """Every router's shares over a run, computed once and replayed in the simulation of each slice.
 
-No controller affects a share, so one simulation of all sites without controllers determines them.
+No controller affects a share, so one simulation of all routers without controllers determines them.
 It writes a file per cycle, and the slices' simulations, in other processes, read each in turn.
 """
 

@@ -344,8 +344,10 @@ class Supervisor:
     async def _start_proxy(self, child: _Child) -> None:
         options, proxy = child.options, PartitionProxy()
         read_first_network = partial(read_network, self._directory.deployment_directory)
-        sites = (await self._run_in_thread(read_first_network)).find_slice_sites(options.node.index)
-        peers = [NodeId(Role.ROUTER, site) for site in sites]
+        routers = (await self._run_in_thread(read_first_network)).find_slice_routers(
+            options.node.index
+        )
+        peers = [NodeId(Role.ROUTER, router) for router in routers]
         peers.append(NodeId(Role.REPLAYER, options.node.index))
         child.options = replace(options, inventory=await proxy.start(options.inventory, peers))
         child.proxy = proxy

@@ -28,6 +28,6 @@ def compute_router_niceness(network: Network) -> IntArray:
     niceness: IntArray = (ROUTER_NICENESS - steps).clip(START_NICENESS, ROUTER_NICENESS).astype(int)
     candidates = sort_relay_candidates(network)
     for slice_index in range(network.slice_count):
-        members = candidates[network.site_slice[candidates] == slice_index]
+        members = candidates[network.router_slice[candidates] == slice_index]
         niceness[members[: len(START_DELAYS_S)]] = RELAY_NICENESS  # the relay and its standby
     return niceness

@@ -44,23 +44,23 @@ class _StoreFault(StrEnum):
 def check_durability(history: History) -> Verdict:
     violations: list[str] = []
     acknowledged_count = restart_count = 0
-    for site, controller_log in _split_controller_logs(history):
-        log = history.logs.get_router_log(site)
+    for router, controller_log in _split_controller_logs(history):
+        log = history.logs.get_router_log(router)
         acknowledgments = controller_log.select_events(PlanAcknowledged)
         acknowledged_count += len(acknowledgments)
         restart_count += len(log.select_events(RouterStarted)[1:])
         findings = [
-            *_check_plan_order(history, site),
+            *_check_plan_order(history, router),
             *_check_writes(log),
             *_check_installed_paths(log),
             *_check_selected_policies(log),
-            *_check_plan_content(log, controller_log, int(history.network.site_slice[site])),
+            *_check_plan_content(log, controller_log, int(history.network.router_slice[router])),
             *_check_acknowledgments(log, acknowledgments),
-            *_check_recoveries(history, site, acknowledgments),
+            *_check_recoveries(history, router, acknowledgments),
         ]
-        replaced_periods = history.replaced_periods.get(site, [])
+        replaced_periods = history.replaced_periods.get(router, [])
         violations += [
-            f"{history.describe_router(site, time_s)} {text}"
+            f"{history.describe_router(router, time_s)} {text}"
             for time_s, text in sorted(findings)
             if not any(gap.since_s <= time_s <= gap.time_s for gap in replaced_periods)
         ]
@@ -73,26 +73,26 @@ def check_durability(history: History) -> Verdict:
 
 
 def _split_controller_logs(history: History) -> Iterator[tuple[int, NodeLog]]:
-    """Yield each site, with what its controllers logged about its plans."""
+    """Yield each router, with what its controllers logged about its plans."""
     for slice_index in range(history.network.slice_count):
         by_headend = defaultdict(list)
         for event in history.logs.get_controller_log(slice_index).events:
             if isinstance(event, PlanSent | PlanAcknowledged):
                 by_headend[event.headend].append(event)
-        for site in history.network.find_slice_sites(slice_index):
-            yield site, NodeLog(by_headend[site])
+        for router in history.network.find_slice_routers(slice_index):
+            yield router, NodeLog(by_headend[router])
 
 
-def _check_plan_order(history: History, site: int) -> Iterator[tuple[float, str]]:
+def _check_plan_order(history: History, router: int) -> Iterator[tuple[float, str]]:
     """Versions and election IDs never decrease, and forwarding follows the last version."""
     version: int | None = None  # unknown
     election_id = 0
-    for event in history.logs.get_router_log(site).events:
+    for event in history.logs.get_router_log(router).events:
         if isinstance(event, LogGap):
             version = None
         elif isinstance(event, RouterStarted):
             is_same_record = event.has_store and event.version == version
-            if not is_same_record or history.has_lost_disk(site, event):
+            if not is_same_record or history.has_lost_disk(router, event):
                 election_id = 0
             version = event.version
         elif isinstance(event, ForwardingState):
@@ -196,14 +196,14 @@ def _check_acknowledgments(
 
 
 def _check_recoveries(
-    history: History, site: int, acknowledgments: list[PlanAcknowledged]
+    history: History, router: int, acknowledgments: list[PlanAcknowledged]
 ) -> Iterator[tuple[float, str]]:
     """A restart with the same disk recovers at least the last version acknowledged before it."""
     skew_s = 2 * history.manifest.settings.clock_error_s
     acknowledged_versions = {event.version for event in acknowledgments}
     expected_version, started_at_s = 0, math.inf
-    log = history.logs.get_router_log(site)
-    findings = _find_store_faults(history, site)
+    log = history.logs.get_router_log(router)
+    findings = _find_store_faults(history, router)
     for event in log.events:
         if isinstance(event, PlanAccepted) and event.version in acknowledged_versions:
             expected_version = max(expected_version, event.version)
@@ -212,7 +212,7 @@ def _check_recoveries(
             for acknowledged in acknowledgments:
                 if started_at_s + skew_s < acknowledged.time_s < event.time_s - skew_s:
                     expected_version = max(expected_version, acknowledged.version)
-            has_lost_disk = history.has_lost_disk(site, event)
+            has_lost_disk = history.has_lost_disk(router, event)
             if finding := findings.get(event):
                 has_lost_disk = finding is _StoreFault.RESTORED
             if event.version < expected_version and not has_lost_disk:
@@ -224,13 +224,13 @@ def _check_recoveries(
             started_at_s = event.time_s
 
 
-def _find_store_faults(history: History, site: int) -> dict[Event, _StoreFault]:
+def _find_store_faults(history: History, router: int) -> dict[Event, _StoreFault]:
     """Return, by start or erasure, what the log proves about the store."""
     faults: dict[Event, _StoreFault] = {}
-    log = history.logs.get_router_log(site)
+    log = history.logs.get_router_log(router)
     last_records = dict(zip(log.select_events(RouterStarted), log.last_records, strict=False))
     power_losses = [
-        f for f in history.find_router_faults(site) if f.kind is FaultKind.ROUTER_POWER_LOSS
+        f for f in history.find_router_faults(router) if f.kind is FaultKind.ROUTER_POWER_LOSS
     ]
     start, store = NO_RESTART, None
     for event in log.select_events(RouterStarted, StoreOpened):

@@ -30,28 +30,28 @@ ROUNDING_TOLERANCE_S = 1e-3
 def check_fallback(history: History, cycles: Sequence[CycleSummary] = ()) -> Verdict:
     """With ``cycles``, also check that no link was overloaded while a router was in fallback."""
     violations: list[str] = []
-    fallback_sites: set[int] = set()
+    fallback_routers: set[int] = set()
     fallback_cycles: set[int] = set()
-    for site, states in history.states.items():
-        for time_s, text in (*_check_states(history, site), *_check_lease_ends(history, site)):
-            violations.append(f"{history.describe_router(site, time_s)} {text}")
+    for router, states in history.states.items():
+        for time_s, text in (*_check_states(history, router), *_check_lease_ends(history, router)):
+            violations.append(f"{history.describe_router(router, time_s)} {text}")
         for state, following in zip(states, [*states[1:], Event(history.end_s)], strict=False):
             if is_fallback(state) and state.admits_traffic and state.time_s < history.end_s:
                 times_s = state.time_s, following.time_s
                 first_cycle, last_cycle = map(history.manifest.settings.get_cycle, times_s)
                 fallback_cycles.update(range(first_cycle, last_cycle + 1))
-                fallback_sites.add(site)
+                fallback_routers.add(router)
     violations += [
         f"a link reached {cycle.max_utilization:.1%} during fallback in cycle {cycle.cycle}"
         for cycle in cycles
         if cycle.is_overloaded and cycle.cycle in fallback_cycles
     ]
     evidence = "no lease expired"
-    if fallback_sites:
+    if fallback_routers:
         evidence = (
-            f"{len(fallback_sites)} routers moved to their safe plans when their leases ended"
+            f"{len(fallback_routers)} routers moved to their safe plans when their leases ended"
         )
-    return build_verdict(violations, evidence, bool(fallback_sites))
+    return build_verdict(violations, evidence, bool(fallback_routers))
 
 
 def is_fallback(event: Event) -> bool:
@@ -63,13 +63,13 @@ def is_fallback(event: Event) -> bool:
     )
 
 
-def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]]:
+def _check_lease_ends(history: History, router: int) -> Iterator[tuple[float, str]]:
     """The safe plan is in force after three missed cycles, whatever lease the last plan had.
 
     The whole allowance ends at the bridge time, which keeps clock errors from causing an overload.
     """
     settings = history.manifest.settings
-    log = history.logs.get_router_log(site)
+    log = history.logs.get_router_log(router)
     expires_at_s: dict[int, float] = {}
     bridge_at_s: dict[int, float] = {}
     state: ForwardingState | None = None
@@ -80,7 +80,7 @@ def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]
             cycle = min(event.cycle, settings.get_cycle(event.time_s + 2 * settings.clock_error_s))
             expires_at_s[event.version] = settings.get_cycle_start(cycle + LEASE_CYCLES)
         elif isinstance(event, RouterStarted) and (
-            not event.has_store or history.has_lost_disk(site, event)
+            not event.has_store or history.has_lost_disk(router, event)
         ):
             expires_at_s[0] = settings.compute_lease_bound(event.time_s)
         if not isinstance(event, ForwardingState | LogGap):
@@ -94,7 +94,9 @@ def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]
                 lag_s = sum(max(each.step_s, 0.0) for each in steps)
                 start_s = max(start_s, min(deadline_s + lag_s, steps[-1].time_s))
             end_s = min(event.since_s if isinstance(event, LogGap) else event.time_s, history.end_s)
-            overdue_s = _compute_known_time(history, site, start_s, end_s) if start_s < end_s else 0
+            overdue_s = (
+                _compute_known_time(history, router, start_s, end_s) if start_s < end_s else 0
+            )
             tolerance_s = settings.clock_error_s + ROUNDING_TOLERANCE_S
             if overdue_s > tolerance_s and not _is_timer_delay(log, start_s, end_s - tolerance_s):
                 held = f"version {state.version}" if state.version else "no policies"
@@ -125,11 +127,11 @@ def _find_pending_steps(log: NodeLog) -> dict[Event, list[ClockStepped]]:
     return steps
 
 
-def _compute_known_time(history: History, site: int, start_s: float, end_s: float) -> float:
+def _compute_known_time(history: History, router: int, start_s: float, end_s: float) -> float:
     """Return for how long between the two times the log shows that the router was running."""
-    outages = history.find_router_faults(site)
+    outages = history.find_router_faults(router)
     down_s = sum(outage.compute_possible_overlap(start_s, end_s) for outage in outages)
-    unknown_s = sum_gaps(merge_gaps(history.unknown_periods[site], start_s, end_s))
+    unknown_s = sum_gaps(merge_gaps(history.unknown_periods[router], start_s, end_s))
     return end_s - start_s - down_s - unknown_s
 
 
@@ -141,17 +143,17 @@ def _is_timer_delay(log: NodeLog, start_s: float, end_s: float) -> bool:
     )
 
 
-def _check_states(history: History, site: int) -> Iterator[tuple[float, str]]:
+def _check_states(history: History, router: int) -> Iterator[tuple[float, str]]:
     """The precomputed paths take effect only after a whole lease, of a plan or of a lost store."""
     settings = history.manifest.settings
     safe_at_s: dict[int, float] = {}
     empty_until_s: float | None = None  # set from a lost store until the next plan
-    log = history.logs.get_router_log(site)
+    log = history.logs.get_router_log(router)
     pending_steps = _find_pending_steps(log)
     is_restored = False  # The backup can date from a quarantine after a lost store.
     for event in log.events:
         if isinstance(event, RouterStarted):
-            is_restored |= history.has_lost_disk(site, event)
+            is_restored |= history.has_lost_disk(router, event)
         if isinstance(event, PlanAccepted):
             safe_at_s[event.version] = settings.get_cycle_start(event.cycle + LEASE_CYCLES)
         elif isinstance(event, RouterStarted) and not event.has_store:

@@ -41,8 +41,8 @@ class Deliveries(NamedTuple):
 
     slice_gbps: FloatArray  # [slice]
     flooded_gbps: dict[tuple[int, int], float]  # by slice and by each site that another one floods
-    source_gbps: FloatArray  # [site]
-    source_offered_gbps: FloatArray  # [site]
+    source_gbps: FloatArray  # [router]
+    source_offered_gbps: FloatArray  # [router]
 
     @classmethod
     def from_pairs(cls, network: Network, demands: Demands, pair_gbps: FloatArray) -> "Deliveries":
@@ -85,8 +85,8 @@ def check_isolation(
 
 
 def needs_static_reference(scenario: Scenario, deployment: Deployment) -> bool:
-    site_rows = map(scenario.traffic.get_demands, range(scenario.traffic.row_count))
-    rows = (split_demands(row, scenario.topology) for row in site_rows)
+    router_rows = map(scenario.traffic.get_demands, range(scenario.traffic.row_count))
+    rows = (split_demands(row, scenario.topology) for row in router_rows)
     has_share_fault = any(fault.kind in SHARE_FAULTS for fault in scenario.faults)
     return has_share_fault or any(_list_flooded_pairs(deployment.network, row) for row in rows)
 
@@ -103,7 +103,7 @@ def _list_flooded_pairs(network: Network, demands: Demands) -> list[tuple[int, i
 
 def _sum_by_slice_and_target(network: Network, demands: Demands) -> FloatArray:
     gbps = np.zeros((network.slice_count, network.topology.site_count))
-    index = network.site_slice[demands.source], demands.target
+    index = network.router_slice[demands.source], demands.target
     np.add.at(gbps, index, demands.rate_gbps * ~find_local_pairs(demands, network.topology))
     return gbps
 
@@ -181,17 +181,17 @@ def _check_loan_expiry(history: History) -> Iterator[str]:
     max_duration_s = MAX_UNGRANTED_LEASES * settings.share_lease_s + 2 * settings.clock_error_s
     faults = [fault for fault in history.faults if fault.kind not in CONTROLLER_FAULTS]
     fault_times_s = [time_s for fault in faults for time_s in (fault.start_s, fault.end_s)]
-    for site in history.states:
-        events = history.logs.get_router_log(site).select_events(GrantsChanged)
+    for router in history.states:
+        events = history.logs.get_router_log(router).select_events(GrantsChanged)
         changes = [next(g) for _, g in itertools.groupby(events, lambda e: e.is_below_provisioned)]
         ends_s = [*(change.time_s for change in changes[1:]), history.end_s]
         for change, end_s in zip(changes, ends_s, strict=False):
             times_s = sorted(each for each in fault_times_s if change.time_s < each < end_s)
             for since_s, until_s in itertools.pairwise([change.time_s, *times_s, end_s]):
                 is_late = change.is_below_provisioned and until_s > since_s + max_duration_s
-                if is_late and history.is_state_known(site, since_s + max_duration_s):
+                if is_late and history.is_state_known(router, since_s + max_duration_s):
                     yield (
-                        f"{history.describe_router(site, since_s)} stayed below its provisioned "
+                        f"{history.describe_router(router, since_s)} stayed below its provisioned "
                         f"share for {until_s - since_s:.0f} s without a current grant"
                     )
 
@@ -217,11 +217,11 @@ def _check_controller_faults(
         outages_s = [start_s for start_s, _ in history.find_telemetry_outages(slice_index)]
         until_s = min([history.end_s, *outages_s, *(fault.start_s for fault in own_faults)])
         if faults[0].start_s < until_s:
-            sites = history.network.find_slice_sites(slice_index)
-            router_count += len(sites)
-            differences += _compare_policies(history, reference, sites, until_s)
+            routers = history.network.find_slice_routers(slice_index)
+            router_count += len(routers)
+            differences += _compare_policies(history, reference, routers, until_s)
             period_s = faults[0].start_s, until_s
-            traffic_differences += _compare_deliveries(history, references, sites, *period_s)
+            traffic_differences += _compare_deliveries(history, references, routers, *period_s)
     if differences and not _is_repeatable(history, reference, faults[0].start_s):
         reason = "their deliveries match the fault-free run; their policies vary with timing"
         verdict = _check_leases(history, faults, violations + traffic_differences, reason)
@@ -245,19 +245,19 @@ def _is_repeatable(history: History, reference: History, failed_at_s: float) -> 
 
 
 def _compare_deliveries(
-    history: History, references: References, sites: list[int], since_s: float, until_s: float
+    history: History, references: References, routers: list[int], since_s: float, until_s: float
 ) -> Iterator[str]:
     """Compare each router's traffic in the cycles that end between ``since_s`` and ``until_s``."""
     get_start = history.manifest.settings.get_cycle_start
     cycles = [c for c in references.fault_free_deliveries if since_s < get_start(c + 1) <= until_s]
-    for site in sites if cycles else ():
+    for router in routers if cycles else ():
         expected = [references.fault_free_deliveries[cycle] for cycle in cycles]
-        expected_gbps = np.mean([each.source_gbps[site] for each in expected])
-        loss_gbps = np.mean([each.source_offered_gbps[site] for each in expected]) - expected_gbps
-        gbps = np.mean([references.deliveries[cycle].source_gbps[site] for cycle in cycles])
+        expected_gbps = np.mean([each.source_gbps[router] for each in expected])
+        loss_gbps = np.mean([each.source_offered_gbps[router] for each in expected]) - expected_gbps
+        gbps = np.mean([references.deliveries[cycle].source_gbps[router] for cycle in cycles])
         if abs(gbps - expected_gbps) > DELIVERY_TOLERANCE * expected_gbps + loss_gbps:
             yield (
-                f"{history.describe_router(site, since_s)} and later delivered {gbps:.4g} Gbps, "
+                f"{history.describe_router(router, since_s)} and later delivered {gbps:.4g} Gbps, "
                 f"against {expected_gbps:.4g} in the fault-free run"
             )
 
@@ -276,20 +276,20 @@ def _check_leases(
             if fault.target != slice_index
             and not any(start_s <= fault.start_s < end_s for start_s, end_s in outages_s)
         ]
-        for site in history.network.find_slice_sites(slice_index) if starts_s else ():
+        for router in history.network.find_slice_routers(slice_index) if starts_s else ():
             times_s = [
                 state.time_s
-                for previous, state in itertools.pairwise(history.states[site])
+                for previous, state in itertools.pairwise(history.states[router])
                 if is_fallback(state) and not is_fallback(previous)
                 if starts_s[0] <= state.time_s < history.end_s
             ]
             violations += [
-                f"{history.describe_router(site, time_s)} fell back although only another slice's"
+                f"{history.describe_router(router, time_s)} fell back although only another slice's"
                 " controller failed"
                 for time_s in times_s
-                if not _has_cause_in_slice(history, site, time_s, outages_s)
+                if not _has_cause_in_slice(history, router, time_s, outages_s)
             ][:1]
-            kept_count += not times_s and history.is_state_known(site, starts_s[0])
+            kept_count += not times_s and history.is_state_known(router, starts_s[0])
             excused_count += bool(times_s)
     evidence = f"{kept_count} routers of other slices kept their leases ({reason})"
     if excused_count:
@@ -298,34 +298,34 @@ def _check_leases(
 
 
 def _has_cause_in_slice(
-    history: History, site: int, fell_back_at_s: float, outages_s: list[tuple[float, float]]
+    history: History, router: int, fell_back_at_s: float, outages_s: list[tuple[float, float]]
 ) -> bool:
     """Return whether, during the lease, its controller was out or lacked the router or a quorum."""
     since_s = fell_back_at_s - LEASE_CYCLES * history.manifest.settings.cycle_s
-    slice_index = int(history.network.site_slice[site])
-    sites = history.network.find_slice_sites(slice_index)
-    unreachable_sites = {
+    slice_index = int(history.network.router_slice[router])
+    routers = history.network.find_slice_routers(slice_index)
+    unreachable_routers = {
         each
-        for each in sites
+        for each in routers
         for fault in history.find_router_faults(each)
         if fault.compute_overlap(since_s, fell_back_at_s) >= 0
     }
     for rollout in history.logs.get_controller_log(slice_index).select_events(RolloutFinished):
         if since_s <= rollout.time_s and rollout.planned_at_s <= fell_back_at_s:
-            unreachable_sites.update(rollout.unacknowledged_sites)
+            unreachable_routers.update(rollout.unacknowledged_sites)
     gaps = history.logs.get_controller_log(slice_index).select_events(LogGap)
-    gaps += [*history.unknown_periods[site], *(LogGap(end, start) for start, end in outages_s)]
-    lacks_router = site in unreachable_sites or 2 * len(unreachable_sites) >= len(sites)
+    gaps += [*history.unknown_periods[router], *(LogGap(end, start) for start, end in outages_s)]
+    lacks_router = router in unreachable_routers or 2 * len(unreachable_routers) >= len(routers)
     return lacks_router or bool(merge_gaps(gaps, since_s, fell_back_at_s))
 
 
 def _compare_policies(
-    history: History, reference: History, sites: list[int], until_s: float
+    history: History, reference: History, routers: list[int], until_s: float
 ) -> Iterator[str]:
     settings, reference_settings = history.manifest.settings, reference.manifest.settings
     is_exact = history.manifest.is_simulated and history.manifest == reference.manifest
-    for site in sites:
-        states, reference_states = history.states[site], reference.states[site]
+    for router in routers:
+        states, reference_states = history.states[router], reference.states[router]
         if is_exact:
             times_s = sorted((state.time_s, state.time_s) for state in states + reference_states)
         else:
@@ -340,8 +340,8 @@ def _compare_policies(
         for time_s, reference_time_s in times_s:
             expected_digest = _find_digest(reference_states, reference_time_s)
             is_different = time_s < until_s and _find_digest(states, time_s) != expected_digest
-            if is_different and (is_exact or history.is_state_known(site, time_s)):
-                yield f"{history.describe_router(site, time_s)} differs from the fault-free run"
+            if is_different and (is_exact or history.is_state_known(router, time_s)):
+                yield f"{history.describe_router(router, time_s)} differs from the fault-free run"
                 break
 
 

@@ -1,4 +1,4 @@
-"""Operator intent: drained links and sites carry no traffic, and a frozen slice keeps its paths.
+"""Operator intent: drained links and routers carry no traffic, and a frozen slice keeps its paths.
 
 On a safe plan a drain applies as soon as the router knows it. Under a lease, drains and freezes
 apply once the controller has completed a rollout that began after the router knew them.
@@ -30,15 +30,15 @@ def check_drains(history: History) -> Verdict:
     times_s = {
         c: min(settings.compute_settled_time(c), history.end_s) for c in history.logged_cycles
     }
-    cycle_uses: dict[int, dict[int, DrainUse]] = {cycle: {} for cycle in times_s}  # then by site
-    for site in history.states:
-        uses = history.logs.get_router_log(site).select_events(DrainUse)
+    cycle_uses: dict[int, dict[int, DrainUse]] = {cycle: {} for cycle in times_s}  # then by router
+    for router in history.states:
+        uses = history.logs.get_router_log(router).select_events(DrainUse)
         for cycle, time_s in times_s.items() if uses else ():
             index = bisect_right(uses, time_s, key=attrgetter("time_s"))
-            if index and history.is_state_known(site, time_s):
+            if index and history.is_state_known(router, time_s):
                 use = uses[index - 1]
-                if not use.is_leased or rollouts.has_applied(site, use.known_at_s, time_s):
-                    cycle_uses[cycle][site] = use
+                if not use.is_leased or rollouts.has_applied(router, use.known_at_s, time_s):
+                    cycle_uses[cycle][router] = use
     violations: list[str] = []
     cycle_count = 0
     for cycle, due_uses in cycle_uses.items():
@@ -56,7 +56,7 @@ def check_drains(history: History) -> Verdict:
 def _check_transit(
     history: History, intent: LoggedIntent, uses: dict[int, DrainUse], time_s: float
 ) -> Iterator[str]:
-    """A frozen plan keeps its paths, also those through a drained site.
+    """A frozen plan keeps its paths, also those through a drained router.
 
     A router may cross a drained sibling that is its only way to other sites.
     """
@@ -70,17 +70,17 @@ def _check_transit(
     drained_routers = intent.sites.intersection(range(topology.router_count))
     stranded_routers = find_stranded_routers(topology, down_links, drained_routers)
     for headend, use in uses.items():
-        if not (use.is_leased and network.site_slice[headend] in use.frozen_slices):
+        if not (use.is_leased and network.router_slice[headend] in use.frozen_slices):
             transit_routers = use.transit_sites & intent.sites
             if headend in stranded_routers:
                 siblings = topology.find_site_routers(topology.router_site[headend])
                 transit_routers = transit_routers.difference(siblings)
-            for site in sorted(transit_routers):
+            for router_index in sorted(transit_routers):
                 router, name = (
                     history.describe_router(headend, time_s),
                     network.topology.router_names,
                 )
-                yield f"{router} forwarded through the drained site {name[site]!r}"
+                yield f"{router} forwarded through the drained site {name[router_index]!r}"
 
 
 def _check_bundles(
@@ -109,32 +109,32 @@ def check_freezes(history: History) -> Verdict:
     rollouts = _Rollouts(history)
     violations, renewal_count = [], 0
     has_freezes = any(intent.frozen_slices for intent in history.intent_changes)
-    for site in history.states if has_freezes else ():
-        for plan, expected_digest in _list_frozen_renewals(history, rollouts, site):
+    for router_index in history.states if has_freezes else ():
+        for plan, expected_digest in _list_frozen_renewals(history, rollouts, router_index):
             renewal_count += 1
             if plan.paths_digest != expected_digest:
-                router = history.describe_router(site, plan.time_s)
+                router = history.describe_router(router_index, plan.time_s)
                 violations.append(f"{router} got new paths while its slice was frozen")
     evidence = f"{renewal_count} plans of frozen slices kept their paths"
     return build_verdict(violations, evidence if renewal_count else "no freeze", renewal_count > 0)
 
 
 def _list_frozen_renewals(
-    history: History, rollouts: "_Rollouts", site: int
+    history: History, rollouts: "_Rollouts", router: int
 ) -> Iterator[tuple[events.PlanAccepted, str]]:
     """Yield each plan that a freeze applies to, with the paths digest of the plan before it.
 
     A router may get other paths after a lost or restored store, at a migration that changes the
     network, or if it had no plan in force while that or a drain made them unusable.
     """
-    slice_index = history.network.site_slice[site]
+    slice_index = history.network.router_slice[router]
     frozen_at_s, digest, accepted_at_s = math.inf, "", -math.inf
     before_restart, migrated_at_s, interrupted_at_s = (frozen_at_s, digest), -math.inf, -math.inf
     has_network_change = history.has_segment_depth_change or bool(
         history.absences or history.capacity_changes or history.policies.router_changes
     )
     policy_paths: list[list[list[int]]] = []
-    for event in history.logs.get_router_log(site).events:
+    for event in history.logs.get_router_log(router).events:
         if isinstance(event, events.IntentChanged):
             is_frozen = slice_index in event.frozen_slices
             frozen_at_s = min(frozen_at_s, event.time_s) if is_frozen else math.inf
@@ -153,9 +153,9 @@ def _list_frozen_renewals(
             since_s = max(frozen_at_s, migrated_at_s) if has_network_change else frozen_at_s
             is_changed = is_frozen and event.paths_digest != digest
             period_s = accepted_at_s, until_s
-            if is_changed and _has_unusable_paths(history, site, policy_paths, intents, period_s):
+            if is_changed and _has_unusable_paths(history, router, policy_paths, intents, period_s):
                 since_s = max(since_s, interrupted_at_s)
-            if digest and is_frozen and rollouts.has_applied(site, since_s, event.time_s):
+            if digest and is_frozen and rollouts.has_applied(router, since_s, event.time_s):
                 yield event, digest
             digest, accepted_at_s = event.paths_digest, event.time_s
         elif isinstance(event, PlanPaths):
@@ -168,17 +168,17 @@ def _list_frozen_renewals(
 
 def _has_unusable_paths(
     history: History,
-    site: int,
+    router: int,
     policy_paths: list[list[list[int]]],
     intents: list[LoggedIntent],
     period_s: tuple[float, float],
 ) -> bool:
-    """Return whether a path crosses a drained site, or all of a policy's are drained or retired.
+    """Return whether a path crosses a drained router, or all of a policy's are drained or retired.
 
     Only ``period_s`` counts, which lasts from the plan with those paths to the next.
     """
     topology = history.network.topology
-    sites = {each for intent in intents for each in intent.sites} - {site}
+    routers = {each for intent in intents for each in intent.sites} - {router}
     links = {each for intent in intents for each in intent.links if each < topology.link_count}
     changes = [each for each in history.capacity_changes if each.since_s < period_s[1]]
     first_changes = {each.link: each for each in changes if each.since_s <= period_s[0]}
@@ -188,7 +188,7 @@ def _has_unusable_paths(
     links |= {each.target for each in absences if each.kind is FaultKind.LINK_DOWN}
     capacity_gbps = topology.compute_arc_capacity(links)
     return any(
-        any(sites.intersection(topology.arc_tail[arcs]) for arcs in paths)
+        any(routers.intersection(topology.arc_tail[arcs]) for arcs in paths)
         or not any(capacity_gbps[arcs].all() for arcs in paths)
         for paths in filter(None, policy_paths)
     )
@@ -209,9 +209,9 @@ class _Rollouts:
             for log in logs
         ]
 
-    def has_applied(self, site: int, known_at_s: float, time_s: float) -> bool:
-        """Return whether the plan of ``site`` at ``time_s`` must follow what it knew earlier."""
-        history, slice_index = self._history, int(self._history.network.site_slice[site])
+    def has_applied(self, router: int, known_at_s: float, time_s: float) -> bool:
+        """Return whether the plan of ``router`` at ``time_s`` must follow what it knew earlier."""
+        history, slice_index = self._history, int(self._history.network.router_slice[router])
         rollouts = self._times_s[slice_index]
         index = bisect_right(rollouts, time_s - history.skew_s, key=itemgetter(0))
         notified_at_s = known_at_s + MAX_NOTIFICATION_DELAY_S + history.skew_s

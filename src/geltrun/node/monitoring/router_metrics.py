@@ -27,7 +27,7 @@ def collect_router_samples(
     yield Sample(Metric.ROUTER_INFO, 1, (status.deployment_id,))
     for kind in lease_states:
         yield Sample(Metric.ROUTER_LEASE_STATE, kind is status.kind, (kind.value,))
-    if config.site in config.network.topology.linked_routers:
+    if config.router in config.network.topology.linked_routers:
         yield Sample(Metric.ROUTER_LEASE_REMAINING_SECONDS, remaining_s)
     yield Sample(Metric.ROUTER_POLICIES, len(state.policies.endpoint))
     yield Sample(Metric.ROUTER_DATA_PLANE_READABLE, is_measured)
@@ -47,7 +47,7 @@ def collect_router_samples(
 def _omit_local_traffic(state: RouterState) -> RouterState:
     """Traffic to the router's own site has no policy, and no rate limit drops it."""
     byte_count = state.offered_byte_count.copy()
-    byte_count[..., state.status.site] = 0
+    byte_count[..., state.status.router] = 0
     return replace(state, offered_byte_count=byte_count)
 
 
@@ -61,7 +61,7 @@ def _collect_class_samples(state: RouterState) -> Iterator[Sample]:
 
 def _collect_link_samples(config: RouterConfig, state: RouterState) -> Iterator[Sample]:
     topology, capacity_gbps = config.network.topology, state.capacity_gbps
-    neighbours = [topology.router_names[site] for site in topology.arc_head[state.outgoing_arc]]
+    neighbours = [topology.router_names[router] for router in topology.arc_head[state.outgoing_arc]]
     load_gbps = (state.slice_load_gbps - state.policer_drop_gbps).sum(axis=0)
     utilization = compute_utilization(load_gbps, capacity_gbps)
     for metric, values in (

@@ -24,21 +24,21 @@ PlanKey = tuple[int, int]  # election ID, version
 
 
 class ClockAlignment(NamedTuple):
-    # By site, then by the index of each forwarding state whose time on the common clock differs.
+    # By router, then by the index of each forwarding state whose time on the common clock differs.
     corrected_s: dict[int, dict[int, float]]
     has_offsets: bool  # some timestamp contradicted a message
 
 
 class AlignedStates(Mapping[int, list[ForwardingState]]):
-    """By site, the forwarding states on a common clock and ascending in time."""
+    """By router, the forwarding states on a common clock and ascending in time."""
 
     def __init__(self, logs: NodeLogs, corrected_s: Mapping[int, Mapping[int, float]]) -> None:
         self._logs = logs
         self.corrected_s = corrected_s
 
-    def __getitem__(self, site: int) -> list[ForwardingState]:
-        states = self._logs.get_router_log(site).select_events(ForwardingState)
-        for index, time_s in self.corrected_s[site].items():
+    def __getitem__(self, router: int) -> list[ForwardingState]:
+        states = self._logs.get_router_log(router).select_events(ForwardingState)
+        for index, time_s in self.corrected_s[router].items():
             states[index] = msgspec.structs.replace(states[index], time_s=time_s)
         return states
 
@@ -53,7 +53,9 @@ def align_forwarding_states(
     controller_log: NodeLog, router_logs: dict[int, NodeLog], clock_error_s: float
 ) -> ClockAlignment:
     """Align the logs of one slice."""
-    routers = {site: _RouterClock(log, clock_error_s) for site, log in router_logs.items()}
+    routers = {
+        router_index: _RouterClock(log, clock_error_s) for router_index, log in router_logs.items()
+    }
     now_s, has_offsets = -math.inf, False
     # A controller that starts on a clock that is ahead must not delay its routers' records.
     for time_s, event in _date_events(controller_log, clock_error_s=0.0):
@@ -69,7 +71,7 @@ def align_forwarding_states(
         router.read_until_accepted(None)
         has_offsets |= router.has_offset
     return ClockAlignment(
-        {site: router.corrected_s for site, router in routers.items()}, has_offsets
+        {router_index: router.corrected_s for router_index, router in routers.items()}, has_offsets
     )
 
 

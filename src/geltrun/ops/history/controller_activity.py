@@ -70,13 +70,13 @@ def list_terms(logs: NodeLogs, slice_index: int) -> list[tuple[float, NodeId]]:
 
 class ControllerActivity:
     def __init__(
-        self, logs: NodeLogs, slice_index: int, sites: list[int], settings: ClusterSettings
+        self, logs: NodeLogs, slice_index: int, routers: list[int], settings: ClusterSettings
     ) -> None:
-        self._logs, self._sites, self._settings = logs, sites, settings
+        self._logs, self._routers, self._settings = logs, routers, settings
         self.merged_log = logs.get_controller_log(slice_index)
         self.router_delays = [  # when each of its routers got no CPU time
             [LogGap(each.time_s, each.due_at_s) for each in log.select_events(TimerDelayed)]
-            for log in map(logs.get_router_log, sites)
+            for log in map(logs.get_router_log, routers)
         ]
 
     def has_unlogged_plan(self, start_s: float, end_s: float) -> bool:
@@ -122,7 +122,9 @@ class ControllerActivity:
     def _has_missed_rollout(self, start_s: float, end_s: float) -> bool:
         """Return whether a running router got no plan by the middle of a cycle in that time."""
         settings = self._settings
-        last_records_s = [self._logs.get_router_log(site).last_record_s for site in self._sites]
+        last_records_s = [
+            self._logs.get_router_log(router).last_record_s for router in self._routers
+        ]
         end_s = min(end_s, max(last_records_s, default=-math.inf))
         last_plan_s = max([start_s, *self._plan_times_s])
         next_cycle_s = settings.get_cycle_start(settings.get_cycle(last_plan_s) + 1)
@@ -130,7 +132,7 @@ class ControllerActivity:
 
     @cached_property
     def _plan_times_s(self) -> list[float]:
-        logs = map(self._logs.get_router_log, self._sites)
+        logs = map(self._logs.get_router_log, self._routers)
         return [plan.time_s for log in logs for plan in log.select_events(PlanAccepted)]
 
     @cached_property
@@ -138,7 +140,7 @@ class ControllerActivity:
         sent = {(each.headend, each.version) for each in self.merged_log.select_events(PlanSent)}
         return [
             plan.time_s
-            for site in self._sites
-            for plan in self._logs.get_router_log(site).select_events(PlanAccepted)
-            if (site, plan.version) not in sent
+            for router in self._routers
+            for plan in self._logs.get_router_log(router).select_events(PlanAccepted)
+            if (router, plan.version) not in sent
         ]

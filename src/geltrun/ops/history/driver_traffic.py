@@ -36,17 +36,17 @@ from geltrun.storage.run_directory import RunDirectory
 def add_unmeasured_periods(history: History, directory: RunDirectory) -> History:
     """The emulated data plane logs a reading at its start. A driver of release 0.4 logs none."""
     periods = {
-        site: list_unreadable_periods(history.logs.get_router_log(site))
-        for site in range(history.network.topology.router_count)
+        router: list_unreadable_periods(history.logs.get_router_log(router))
+        for router in range(history.network.topology.router_count)
     }
-    for site in periods if directory.inventory_path.exists() else ():
-        path = directory.get_event_log_path(NodeId(Role.ROUTER, site))
+    for router in periods if directory.inventory_path.exists() else ():
+        path = directory.get_event_log_path(NodeId(Role.ROUTER, router))
         events = read_events(path, [LinkLoadChanged, DriverStarted])
         first = next((e for e in events if not isinstance(e, LogGap)), DriverStarted(math.inf))
-        starts = history.logs.get_router_log(site).select_events(RouterStarted)
+        starts = history.logs.get_router_log(router).select_events(RouterStarted)
         if starts and isinstance(first, DriverStarted):
-            drivers = history.logs.get_router_log(site).select_events(DriverStarted)
-            periods[site].append(LogGap((drivers or [first])[0].time_s, starts[0].time_s))
+            drivers = history.logs.get_router_log(router).select_events(DriverStarted)
+            periods[router].append(LogGap((drivers or [first])[0].time_s, starts[0].time_s))
     return replace(history, unmeasured_periods=periods)
 
 
@@ -62,9 +62,9 @@ def list_unreadable_periods(log: NodeLog) -> list[LogGap]:
 
 
 def find_driver_periods(history: History) -> dict[int, list[LogGap]]:
-    """Return them by site, for the routers that have any."""
+    """Return them by router, for those that have any."""
     logs = map(history.logs.get_router_log, range(history.network.topology.router_count))
-    return {site: each for site, each in enumerate(map(list_driver_periods, logs)) if each}
+    return {router: each for router, each in enumerate(map(list_driver_periods, logs)) if each}
 
 
 def apply_driver_traffic(

@@ -64,7 +64,7 @@ MAX_CUT_DETECTION_S = 25.0
 @dataclass(frozen=True)
 class FaultInterval:
     kind: FaultKind
-    target: int  # a slice, link or site index, according to kind
+    target: int  # a slice, link or router index, according to kind
     start_s: float  # node clock
     end_s: float  # exclusive; inf if the fault never ended
     origin: Literal["scenario", "external", "inferred", "migration"]
@@ -121,12 +121,12 @@ def find_faults(
         restarts = list(_infer_restarts(logs, network, index, known, settings.clock_error_s))
         faults += restarts
         if not manifest.is_simulated:
-            activity = ControllerActivity(logs, index, network.find_slice_sites(index), settings)
+            activity = ControllerActivity(logs, index, network.find_slice_routers(index), settings)
             nodes = logs.list_controllers(index)
             stops = list(_infer_stops(activity, nodes, known + restarts, end_s))
             outages = find_slice_outages(known + restarts + stops, nodes)
             router_outages = [
-                list_outages(faults, site) for site in network.find_slice_sites(index)
+                list_outages(faults, router) for router in network.find_slice_routers(index)
             ]
             faults += stops
             faults += _infer_inactivity(activity, index, outages, router_outages, settings, end_s)
@@ -149,9 +149,9 @@ def find_slice_outages(
     return [period_s for period_s in itertools.pairwise(times_s) if is_down(period_s[0])]
 
 
-def list_outages(faults: Iterable[FaultInterval], site: int) -> list[LogGap]:
-    """Return when the router of ``site`` forwards nothing."""
-    own_faults = (f for f in faults if f.kind in ROUTER_FAULTS and f.target == site)
+def list_outages(faults: Iterable[FaultInterval], router: int) -> list[LogGap]:
+    """Return when the router of ``router`` forwards nothing."""
+    own_faults = (f for f in faults if f.kind in ROUTER_FAULTS and f.target == router)
     return [LogGap(fault.end_s, fault.start_s) for fault in own_faults]
 
 
@@ -172,14 +172,14 @@ def _list_applied_intervals(
         math.inf if fault.end_cycle is None else settings.get_time(fault.end_cycle, fault.end[1])
     )
     topology, periods = network.topology, [LogGap(end_s, start_s)]
-    sites = network.find_slice_sites(fault.target) if fault.kind in SHARE_FAULTS else []
+    routers = network.find_slice_routers(fault.target) if fault.kind in SHARE_FAULTS else []
     if fault.kind is FaultKind.LINK_DOWN:
-        sites = [int(topology.link_source[fault.target]), int(topology.link_target[fault.target])]
-    if (router_logs := list(map(logs.get_router_log, sites))) and start_s < end_s:
+        routers = [int(topology.link_source[fault.target]), int(topology.link_target[fault.target])]
+    if (router_logs := list(map(logs.get_router_log, routers))) and start_s < end_s:
         applied = (
             period
-            for site, log in zip(sites, router_logs, strict=True)
-            for period in list_applied_periods(log, periods[0], list_outages(known_faults, site))
+            for router, log in zip(routers, router_logs, strict=True)
+            for period in list_applied_periods(log, periods[0], list_outages(known_faults, router))
         )
         periods = merge_gaps(applied, -math.inf, math.inf)
     for period in periods:
@@ -203,13 +203,13 @@ def _list_common_losses(
     A partition takes hundreds of links. Moving close times inward makes them fail together.
     """
     step_s = min(settings.cycle_s / INFERRED_STEPS_PER_CYCLE, MAX_INFERRED_STEP_S)
-    drivers = [list_driver_periods(logs.get_router_log(site)) for site in range(len(losses))]
-    timeouts = [_find_timeouts(logs.get_router_log(site)) for site in range(len(losses))]
+    drivers = [list_driver_periods(logs.get_router_log(router)) for router in range(len(losses))]
+    timeouts = [_find_timeouts(logs.get_router_log(router)) for router in range(len(losses))]
     periods_s = []
     for link, ends in enumerate(zip(topology.link_source, topology.link_target, strict=True)):
-        for first, second in itertools.product(*(losses[site][link] for site in ends)):
+        for first, second in itertools.product(*(losses[router][link] for router in ends)):
             start_s, end_s = max(first[0], second[0]), min(first[1], second[1])
-            has_driver = any(is_in_gaps(start_s, drivers[site]) for site in ends)
+            has_driver = any(is_in_gaps(start_s, drivers[router]) for router in ends)
             is_cut = (ends[1], first[0]) in timeouts[ends[0]]
             is_cut &= (ends[0], second[0]) in timeouts[ends[1]]
             # Emulated routers also lack their links for an instant whenever they reconnect.
@@ -275,18 +275,18 @@ def _infer_one_way_cuts(
 ) -> Iterator[FaultInterval]:
     """Yield the links that one end timed out, or its driver reported, while the other end ran."""
     down_periods = _list_down_periods(known_faults)
-    outages = [list_outages(known_faults, site) for site in range(topology.router_count)]
-    for site in range(topology.router_count):
-        expired_at_s = _find_timeouts(logs.get_router_log(site))
-        drivers = list_driver_periods(logs.get_router_log(site))
-        for link, peer in list_neighbours(topology, site) if expired_at_s or drivers else ():
-            for start_s, end_s in losses[site][link]:
+    outages = [list_outages(known_faults, router) for router in range(topology.router_count)]
+    for router in range(topology.router_count):
+        expired_at_s = _find_timeouts(logs.get_router_log(router))
+        drivers = list_driver_periods(logs.get_router_log(router))
+        for link, peer in list_neighbours(topology, router) if expired_at_s or drivers else ():
+            for start_s, end_s in losses[router][link]:
                 time_s = expired_at_s.get((peer, start_s))
                 is_reported = time_s is None and is_in_gaps(start_s, drivers)
                 if is_reported and not merge_gaps(down_periods[link], start_s, end_s):
                     for period in subtract_gaps(LogGap(end_s, start_s), outages[peer]):
                         yield _build_link_failure(link, period)
-                if time_s is None or merge_gaps(outages[peer] + outages[site], start_s, time_s):
+                if time_s is None or merge_gaps(outages[peer] + outages[router], start_s, time_s):
                     continue
                 for period in subtract_gaps(LogGap(end_s, start_s), down_periods[link]):
                     if period.time_s - period.since_s > MAX_RECONNECTION_S:
@@ -343,38 +343,38 @@ def _infer_pauses(
     The router ran a timer late and logged nothing. Meanwhile a neighbour's hold time expired, or
     it would have, but every neighbour was stopped or disconnected itself.
     """
-    timeouts, sites = defaultdict(list), range(topology.router_count)
+    timeouts, routers = defaultdict(list), range(topology.router_count)
     for log in logs.by_writer.values():
         for timeout in log.select_events(NeighbourLost):
             timeouts[timeout.neighbour].append(timeout)
-    delays = [logs.get_router_log(site).select_events(TimerDelayed) for site in sites]
-    stops_s = [[(delay.due_at_s, delay.time_s) for delay in delays[site]] for site in sites]
-    known: list[list[FaultInterval]] = [[] for _ in sites]
+    delays = [logs.get_router_log(router).select_events(TimerDelayed) for router in routers]
+    stops_s = [[(delay.due_at_s, delay.time_s) for delay in delays[router]] for router in routers]
+    known: list[list[FaultInterval]] = [[] for _ in routers]
     for fault in known_faults:
-        if fault.kind in ROUTER_FAULTS and fault.target in sites:
+        if fault.kind in ROUTER_FAULTS and fault.target in routers:
             known[fault.target].append(fault)
             stops_s[fault.target].append((fault.start_s, fault.end_s))
 
-    def is_unobserved(site: int, delay: TimerDelayed) -> bool:
+    def is_unobserved(router: int, delay: TimerDelayed) -> bool:
         at_s = (delay.due_at_s + delay.time_s) / 2
         return delay.time_s - delay.due_at_s > MIN_UNOBSERVED_PAUSE_S and all(
             any(since_s < at_s < until_s for since_s, until_s in stops_s[peer] + losses[peer][link])
-            for link, peer in list_neighbours(topology, site)
+            for link, peer in list_neighbours(topology, router)
         )
 
-    for site in sites:
+    for router in routers:
         # The time of each piece of evidence, and when the router last ran according to it.
         evidence = [
             (timeout.time_s, timeout.heard_at_s)
-            for timeout in timeouts[site]
-            if any(delay.due_at_s < timeout.time_s < delay.time_s for delay in delays[site])
+            for timeout in timeouts[router]
+            if any(delay.due_at_s < timeout.time_s < delay.time_s for delay in delays[router])
         ]
         evidence += [
             ((delay.due_at_s + delay.time_s) / 2, delay.due_at_s)
-            for delay in delays[site]
-            if is_unobserved(site, delay)
+            for delay in delays[router]
+            if is_unobserved(router, delay)
         ]
-        live_events = _list_live_events(logs.get_router_log(site)) if evidence else []
+        live_events = _list_live_events(logs.get_router_log(router)) if evidence else []
         for previous, event in itertools.pairwise(live_events):
             heard_at_s = [
                 max(ran_at_s, previous.time_s)
@@ -383,9 +383,11 @@ def _infer_pauses(
             ]
             if heard_at_s and not isinstance(event, RouterStarted | LogGap):
                 start_s = statistics.median_high(heard_at_s)
-                if all(fault.compute_overlap(start_s, event.time_s) <= 0 for fault in known[site]):
+                if all(
+                    fault.compute_overlap(start_s, event.time_s) <= 0 for fault in known[router]
+                ):
                     yield FaultInterval(
-                        FaultKind.ROUTER_PAUSE, site, start_s, event.time_s, "inferred"
+                        FaultKind.ROUTER_PAUSE, router, start_s, event.time_s, "inferred"
                     )
 
 
@@ -492,18 +494,18 @@ def list_disconnections(
 def find_isolated_periods(
     topology: Topology, logs: NodeLogs, faults: Sequence[FaultInterval]
 ) -> dict[int, list[LogGap]]:
-    """Return, by site, when a running router had no neighbour that would accept its traffic."""
+    """Return, by running router, when it had no neighbour that would accept its traffic."""
     losses = list_all_signal_losses(topology, logs, is_backdated=False)
     outages = _list_all_outages(topology, faults)
     down_periods, all_time = _list_down_periods(faults), LogGap(math.inf, -math.inf)
     periods = {}
-    for site, own_outages in enumerate(outages):
+    for router, own_outages in enumerate(outages):
         excluded = list(own_outages)
-        for link, peer in list_neighbours(topology, site):
+        for link, peer in list_neighbours(topology, router):
             if link not in topology.retired_links:
                 refused = (LogGap(end_s, start_s) for start_s, end_s in losses[peer][link])
                 excluded += subtract_gaps(all_time, [*refused, *outages[peer], *down_periods[link]])
-        periods[site] = subtract_gaps(all_time, excluded)
+        periods[router] = subtract_gaps(all_time, excluded)
     return periods
 
 
@@ -513,10 +515,10 @@ def find_refused_periods(
     """Return, by link, when one end had timed it out too briefly for a fault to cover that."""
     down_periods, periods = _list_down_periods(faults), defaultdict(list)
     outages = _list_all_outages(topology, faults)
-    for site, losses in enumerate(list_all_signal_losses(topology, logs)):
-        expired_at_s = _find_timeouts(logs.get_router_log(site))
-        for link, peer in list_neighbours(topology, site) if expired_at_s else ():
-            known = down_periods[link] + outages[peer] + outages[site]
+    for router, losses in enumerate(list_all_signal_losses(topology, logs)):
+        expired_at_s = _find_timeouts(logs.get_router_log(router))
+        for link, peer in list_neighbours(topology, router) if expired_at_s else ():
+            known = down_periods[link] + outages[peer] + outages[router]
             for start_s, end_s in losses[link]:
                 if (peer, start_s) in expired_at_s and not merge_gaps(known, start_s, end_s):
                     periods[link].append(LogGap(end_s, expired_at_s[peer, start_s]))
@@ -639,7 +641,7 @@ def _infer_restarts(
     """Yield each controller start that no fault or migration explains, from the last record on."""
     commits_s = [
         step.time_s - 2 * clock_error_s
-        for log in map(logs.get_router_log, network.find_slice_sites(slice_index))
+        for log in map(logs.get_router_log, network.find_slice_routers(slice_index))
         for previous, step in itertools.pairwise(log.select_events(MigrationStepApplied))
         if step.deployment_id != previous.deployment_id
     ]

@@ -71,16 +71,16 @@ class History:
     logs: NodeLogs  # each on its node's own clock
     states: AlignedStates
     faults: list[FaultInterval]
-    absences: list[FaultInterval]  # of the links and sites that a migration adds or removes
+    absences: list[FaultInterval]  # of the links and routers that a migration adds or removes
     skew_s: float  # bounds the error between the time of a state and that of a fault
     capacity_changes: list[CapacityChange]
-    unknown_periods: dict[int, list[LogGap]]  # by site, when no record shows the router's state
+    unknown_periods: dict[int, list[LogGap]]  # by router, when no record shows its state
     read_at_s: float = math.inf  # inf if the cluster had stopped
     has_segment_depth_change: bool = False  # between any two of the run's deployments
-    # By site, when it had a driver whose traffic it could not read, or in release 0.4 did not log.
+    # By router, when it could not read its driver's traffic, or in release 0.4 did not log it.
     unmeasured_periods: Mapping[int, list[LogGap]] = field(default_factory=dict)
     numbering: Numbering = IDENTITY_NUMBERING  # of ``network``, ``logs`` and the faults
-    # By site, when its index belonged to a site of another slice, which going back removed.
+    # By router, when its index belonged to a router of another slice, which going back removed.
     replaced_periods: Mapping[int, list[LogGap]] = field(default_factory=dict)
     has_clock_offsets: bool = False  # some record shows that two nodes' clocks differed
     policies: PolicyTimeline = field(default_factory=PolicyTimeline)
@@ -110,13 +110,15 @@ class History:
         has_one_clock = manifest.is_simulated or RUN_SUPERVISOR_NAME in logs.by_writer
         has_offsets = any(log.event_counts[ClockOffsetMeasured] for log in logs.by_writer.values())
         for index in range(network.slice_count):
-            routers = {site: logs.get_router_log(site) for site in network.find_slice_sites(index)}
+            routers = {
+                router: logs.get_router_log(router) for router in network.find_slice_routers(index)
+            }
             alignment = align_forwarding_states(logs.get_controller_log(index), routers, error_s)
             corrected_s |= alignment.corrected_s
             has_offsets |= alignment.has_offsets
-        first_sites = range(next(iter(networks.values())).topology.router_count)
+        first_routers = range(next(iter(networks.values())).topology.router_count)
         due_at_s = dict.fromkeys(
-            () if manifest.is_simulated else first_sites, manifest.settings.epoch_s
+            () if manifest.is_simulated else first_routers, manifest.settings.epoch_s
         )
         interruptions = list(find_interruptions(network.topology, logs, due_at_s))
         faults = find_faults(network, manifest, scheduled_faults, logs, interruptions, end_s)
@@ -132,8 +134,8 @@ class History:
             manifest, logs, interruptions, faults + absences, end_s, read_at_s == math.inf
         )
         replaced = find_replaced_periods(networks, network, logs)
-        for site, gaps in replaced.items():
-            unknown[site] = merge_gaps(unknown[site] + gaps, manifest.settings.epoch_s, end_s)
+        for router, gaps in replaced.items():
+            unknown[router] = merge_gaps(unknown[router] + gaps, manifest.settings.epoch_s, end_s)
         policies, network = PolicyTimeline.from_logs(
             renumbered, network, logs, states, faults + absences, skew_s
         )
@@ -166,8 +168,8 @@ class History:
         """Since when each instance may be down, if its log ends early and no record shows why."""
         times_s, settings = {}, self.manifest.settings
         for index in range(0 if self.manifest.is_simulated else self.network.slice_count):
-            sites = self.network.find_slice_sites(index)
-            activity = ControllerActivity(self.logs, index, sites, settings)
+            routers = self.network.find_slice_routers(index)
+            activity = ControllerActivity(self.logs, index, routers, settings)
             faults = [f for f in self.find_controller_faults(index) if f.end_s == math.inf]
             for node in self.logs.list_controllers(index):
                 since_s = activity.find_last_activity(node)
@@ -205,8 +207,8 @@ class History:
         settings, first_cycle = self.manifest.settings, self.manifest.cycle_count
         cycles: set[int] = set()
         last_s = start_s = settings.get_cycle_start(first_cycle)
-        for site, gaps in self.deleted_periods.items():
-            end_s = min(self.logs.get_router_log(site).last_record_s, self.end_s)
+        for router, gaps in self.deleted_periods.items():
+            end_s = min(self.logs.get_router_log(router).last_record_s, self.end_s)
             gaps, last_s = merge_gaps(gaps, start_s, end_s), max(last_s, end_s)
             starts_s = [start_s, *(gap.time_s for gap in gaps)]
             for since_s, until_s in zip(starts_s, [*(g.since_s for g in gaps), end_s], strict=True):
@@ -242,37 +244,37 @@ class History:
 
     @cached_property
     def deleted_periods(self) -> dict[int, list[LogGap]]:
-        """By site, of its router's log."""
+        """By router, of its log."""
         return {
-            site: _list_deleted_periods(self.manifest, [self.logs.get_router_log(site)])
-            for site in range(self.network.topology.router_count)
+            router: _list_deleted_periods(self.manifest, [self.logs.get_router_log(router)])
+            for router in range(self.network.topology.router_count)
         }
 
-    def list_traffic_gaps(self, site: int) -> list[LogGap]:
+    def list_traffic_gaps(self, router: int) -> list[LogGap]:
         """Return when the logs lack the router's policies or its traffic."""
-        gaps = [*self.unknown_periods.get(site, ()), *self.unmeasured_periods.get(site, ())]
+        gaps = [*self.unknown_periods.get(router, ()), *self.unmeasured_periods.get(router, ())]
         return merge_gaps(gaps, self.manifest.settings.epoch_s, self.end_s)
 
-    def find_router_faults(self, site: int) -> list[FaultInterval]:
+    def find_router_faults(self, router: int) -> list[FaultInterval]:
         return [
-            f for f in self.faults + self.absences if f.kind in ROUTER_FAULTS and f.target == site
+            f for f in self.faults + self.absences if f.kind in ROUTER_FAULTS and f.target == router
         ]
 
-    def is_state_known(self, site: int, time_s: float) -> bool:
+    def is_state_known(self, router: int, time_s: float) -> bool:
         """Return whether the router is up at ``time_s``, and its log has that time's records."""
-        is_down = any(fault.covers_time(time_s) for fault in self.find_router_faults(site))
+        is_down = any(fault.covers_time(time_s) for fault in self.find_router_faults(router))
         return not is_down and not any(
-            g.since_s < time_s <= g.time_s for g in self.unknown_periods[site]
+            g.since_s < time_s <= g.time_s for g in self.unknown_periods[router]
         )
 
-    def has_lost_disk(self, site: int, start: RouterStarted) -> bool:
+    def has_lost_disk(self, router: int, start: RouterStarted) -> bool:
         """A loss inferred next to a start with a store is the router's erasure of that store."""
         skew_s = 2 * self.manifest.settings.clock_error_s
         return any(
             fault.kind is FaultKind.ROUTER_DISK_LOSS
             and not (start.has_store and fault.origin == "inferred")
             and fault.compute_overlap(start.time_s - skew_s, start.time_s + skew_s) >= 0
-            for fault in self.find_router_faults(site)
+            for fault in self.find_router_faults(router)
         )
 
     def find_controller_faults(self, slice_index: int) -> list[FaultInterval]:
@@ -283,8 +285,8 @@ class History:
         faults = self.find_controller_faults(slice_index)
         return find_slice_outages(faults, self.logs.list_controllers(slice_index))
 
-    def describe_router(self, site: int, time_s: float) -> str:
-        site_name = self.network.topology.router_names[site]
+    def describe_router(self, router: int, time_s: float) -> str:
+        site_name = self.network.topology.router_names[router]
         return f"router {site_name!r} in cycle {self.manifest.settings.get_cycle(time_s)}"
 
 
@@ -351,7 +353,7 @@ def _find_unknown_periods(
 ) -> dict[int, list[LogGap]]:
     """A router's state is unknown from its last record until there is evidence that it was down."""
     gaps: dict[int, list[LogGap]] = defaultdict(list)
-    versions = {  # by site, the last that it acknowledged
+    versions = {  # by router, the last that it acknowledged
         event.headend: event.version
         for log in logs.by_writer.values()
         for event in log.select_events(PlanAcknowledged)
@@ -370,7 +372,7 @@ def _find_unknown_periods(
             is_observed = outage and outage.origin != "inferred"
             until_s = outage.start_s if outage and is_observed else each.detected_at_s
             gaps[each.site].append(LogGap(until_s, each.last_record_s))
-    return {site: merge_gaps(gaps[site], manifest.settings.epoch_s, end_s) for site in gaps}
+    return {router: merge_gaps(gaps[router], manifest.settings.epoch_s, end_s) for router in gaps}
 
 
 def _ends_early(log: NodeLog, acknowledged_version: int, end_s: float) -> bool:

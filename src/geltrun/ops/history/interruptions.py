@@ -56,41 +56,43 @@ def find_interruptions(
 ) -> Iterator[Interruption]:
     """Yield one for each restart of a router, and one for the end of its log.
 
-    A log that begins after ``due_at_s[site]`` has one for its first start too.
+    A log that begins after ``due_at_s[router]`` has one for its first start too.
     """
-    timeouts: dict[int, list[NeighbourLost]] = defaultdict(list)  # by the site that was lost
+    timeouts: dict[int, list[NeighbourLost]] = defaultdict(list)  # by the router that was lost
     final_timeouts: dict[int, list[NeighbourLost]] = defaultdict(list)
-    for site in range(topology.router_count):
-        for timeout, is_final in _list_timeouts(topology, logs, site):
+    for router in range(topology.router_count):
+        for timeout, is_final in _list_timeouts(topology, logs, router):
             timeouts[timeout.neighbour].append(timeout)
             final_timeouts[timeout.neighbour] += [timeout] if is_final else []
     acknowledgments = _list_earlier_acknowledgments(logs, due_at_s)
-    for site in range(topology.router_count):
-        log = logs.get_router_log(site)
+    for router in range(topology.router_count):
+        log = logs.get_router_log(router)
         starts = [*log.select_events(RouterStarted), NO_RESTART]
         for last, start in zip(log.last_records, starts, strict=True):
             if last or start is NO_RESTART:
                 last_s = (start if start.is_erasure else last).time_s if last else -math.inf
-                candidates = (final_timeouts if start is NO_RESTART else timeouts)[site]
+                candidates = (final_timeouts if start is NO_RESTART else timeouts)[router]
                 evidence = [each for each in candidates if last_s < each.time_s < start.time_s]
-                yield Interruption(site, last_s, start, evidence, isinstance(last, ProcessExited))
-            elif site in acknowledgments:
-                alive_s = _find_earlier_acknowledgment(log, acknowledgments[site])
-                evidence = [each for each in timeouts[site] if alive_s < each.time_s < start.time_s]
-                yield Interruption(site, -math.inf, start, evidence, acknowledged_at_s=alive_s)
+                yield Interruption(router, last_s, start, evidence, isinstance(last, ProcessExited))
+            elif router in acknowledgments:
+                alive_s = _find_earlier_acknowledgment(log, acknowledgments[router])
+                evidence = [
+                    each for each in timeouts[router] if alive_s < each.time_s < start.time_s
+                ]
+                yield Interruption(router, -math.inf, start, evidence, acknowledged_at_s=alive_s)
 
 
 def _list_earlier_acknowledgments(
     logs: NodeLogs, due_at_s: Mapping[int, float]
 ) -> dict[int, list[PlanAcknowledged]]:
-    """Return those before its first start, for each site whose log begins after ``due_at_s``."""
+    """Return those before its first start, for each router whose log begins after ``due_at_s``."""
     started_at_s = {
-        site: start.time_s
-        for site in due_at_s
-        for start in logs.get_router_log(site).select_events(RouterStarted)[:1]
-        if start.time_s > due_at_s[site]
+        router: start.time_s
+        for router in due_at_s
+        for start in logs.get_router_log(router).select_events(RouterStarted)[:1]
+        if start.time_s > due_at_s[router]
     }
-    acknowledgments: dict[int, list[PlanAcknowledged]] = {site: [] for site in started_at_s}
+    acknowledgments: dict[int, list[PlanAcknowledged]] = {router: [] for router in started_at_s}
     for log in logs.by_writer.values() if started_at_s else ():
         for each in log.select_events(PlanAcknowledged):
             if each.time_s < started_at_s.get(each.headend, -math.inf):
@@ -151,11 +153,11 @@ def sum_gaps(gaps: Iterable[LogGap]) -> float:
 
 
 def _list_timeouts(
-    topology: Topology, logs: NodeLogs, site: int
+    topology: Topology, logs: NodeLogs, router: int
 ) -> Iterator[tuple[NeighbourLost, bool]]:
-    """Yield each timeout at ``site``, and whether a link to that neighbour stayed down."""
-    log = logs.get_router_log(site)
+    """Yield each timeout at ``router``, and whether a link to that neighbour stayed down."""
+    log = logs.get_router_log(router)
     is_up = {event.link: event.is_up for event in log.select_events(LinkStatusChanged)}
     links = [link for link in is_up if link < topology.link_count and not is_up[link]]
-    lost_sites = {*topology.link_source[links], *topology.link_target[links]}
-    return ((each, each.neighbour in lost_sites) for each in log.select_events(NeighbourLost))
+    lost_routers = {*topology.link_source[links], *topology.link_target[links]}
+    return ((each, each.neighbour in lost_routers) for each in log.select_events(NeighbourLost))

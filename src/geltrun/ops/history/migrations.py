@@ -1,6 +1,6 @@
 """A run across migrations is evaluated on its largest topology.
 
-Indexes are those of ``numbering``, and so mean the same in every deployment. A link or site is
+Indexes are those of ``numbering``, and so mean the same in every deployment. A link or router is
 absent, which has the effect of a fault, while no router's active deployment has it. A
 resized link has the higher of its two capacities from the prepare step until the finish step.
 """
@@ -49,16 +49,16 @@ def find_capacity_changes(
     capacity_gbps, changes = merged.compute_link_capacity(), []
     first_step = MigrationStepApplied(-math.inf, next(iter(topologies)))
     steps = [
-        (step, site)
-        for site in range(merged.router_count)
-        for step in (first_step, *logs.get_router_log(site).select_events(MigrationStepApplied))
+        (step, router)
+        for router in range(merged.router_count)
+        for step in (first_step, *logs.get_router_log(router).select_events(MigrationStepApplied))
     ]
-    for step, site in sorted(steps, key=lambda each: each[0].time_s):
+    for step, router in sorted(steps, key=lambda each: each[0].time_s):
         loaded_gbps = compute_capacity(step.deployment_id, step.other_id)
         is_changed = (loaded_gbps != capacity_gbps[: len(loaded_gbps)]).any(axis=1)
-        for link in select_own_links(merged, site, np.flatnonzero(is_changed).tolist()):
+        for link in select_own_links(merged, router, np.flatnonzero(is_changed).tolist()):
             # A checkpoint shows only that the step was during the gap before it.
-            for gap in logs.get_router_log(site).select_events(LogGap):
+            for gap in logs.get_router_log(router).select_events(LogGap):
                 if gap.time_s == step.time_s:
                     max_gbps = np.maximum(capacity_gbps[link], loaded_gbps[link])
                     changes.append(CapacityChange(gap.since_s, link, max_gbps))
@@ -80,46 +80,48 @@ def apply_capacity_changes(
 
 
 def find_absences(sizes: Mapping[str, tuple[int, int]], logs: NodeLogs) -> Iterator[FaultInterval]:
-    """``sizes`` has each deployment's link and site count by its ID, and starts with the first."""
-    max_link_count, max_site_count = map(max, zip(*sizes.values(), strict=True))
+    """``sizes`` has each deployment's link and router count by ID, and starts with the first."""
+    max_link_count, max_router_count = map(max, zip(*sizes.values(), strict=True))
     first_size = next(iter(sizes.values()))
     # An added router is stopped before the commit that removes it, and so never logs that step.
     active_sizes = dict.fromkeys(range(min(count for _, count in sizes.values())), first_size)
     steps = sorted(
-        (step.time_s, site, step.deployment_id)
-        for site in active_sizes
-        for step in logs.get_router_log(site).select_events(MigrationStepApplied)
+        (step.time_s, router, step.deployment_id)
+        for router in active_sizes
+        for step in logs.get_router_log(router).select_events(MigrationStepApplied)
     )
     changes = [(-math.inf, first_size)]
-    for time_s, site, deployment_id in steps:
+    for time_s, router, deployment_id in steps:
         if deployment_id not in sizes:
-            raise InputError(f"router-{site} ran deployment {deployment_id}; copy it to migration/")
-        active_sizes[site] = sizes[deployment_id]
+            raise InputError(
+                f"router-{router} ran deployment {deployment_id}; copy it to migration/"
+            )
+        active_sizes[router] = sizes[deployment_id]
         if (size := max(active_sizes.values())) != changes[-1][1]:
             changes.append((time_s, size))
     changes.append((math.inf, first_size))
-    for (start_s, (link_count, site_count)), (end_s, _) in itertools.pairwise(changes):
+    for (start_s, (link_count, router_count)), (end_s, _) in itertools.pairwise(changes):
         for link in range(link_count, max_link_count):
             yield FaultInterval(FaultKind.LINK_DOWN, link, start_s, end_s, "migration")
-        for site in range(site_count, max_site_count):
-            times_s = [e.time_s for e in logs.get_router_log(site).events if e.time_s < end_s]
+        for router in range(router_count, max_router_count):
+            times_s = [e.time_s for e in logs.get_router_log(router).events if e.time_s < end_s]
             stopped_at_s = min(start_s, max(times_s, default=start_s))
-            yield FaultInterval(FaultKind.ROUTER_RESTART, site, stopped_at_s, end_s, "migration")
+            yield FaultInterval(FaultKind.ROUTER_RESTART, router, stopped_at_s, end_s, "migration")
 
 
 def find_replaced_periods(
     networks: Mapping[str, Network], merged: Network, logs: NodeLogs
 ) -> dict[int, list[LogGap]]:
-    """Return, by site index, when its router was in another slice than it is in ``merged``."""
+    """Return, by router, when it was in another slice than it is in ``merged``."""
     periods = defaultdict(list)
     for name, network in networks.items():
-        is_replaced = network.site_slice != merged.site_slice[: len(network.site_slice)]
-        for site in np.flatnonzero(is_replaced).tolist():
-            log = logs.get_router_log(site)
+        is_replaced = network.router_slice != merged.site_slice[: len(network.router_slice)]
+        for router in np.flatnonzero(is_replaced).tolist():
+            log = logs.get_router_log(router)
             steps = [e for e in log.select_events(MigrationStepApplied) if e.deployment_id == name]
             for start, last in log.list_processes():
                 if any(start.time_s <= step.time_s <= last.time_s for step in steps):
-                    periods[site].append(LogGap(last.time_s, start.time_s))
+                    periods[router].append(LogGap(last.time_s, start.time_s))
     return dict(periods)
 
 

@@ -158,8 +158,8 @@ class NodeLogs:
     def get_log(self, node: NodeId) -> NodeLog:
         return self.by_writer.get(str(node)) or NodeLog()
 
-    def get_router_log(self, site: int) -> NodeLog:
-        return self.get_log(NodeId(Role.ROUTER, site))
+    def get_router_log(self, router: int) -> NodeLog:
+        return self.get_log(NodeId(Role.ROUTER, router))
 
     def list_controllers(self, slice_index: int) -> list[NodeId]:
         """Return the slice's first controller, and each other instance that has a log."""
@@ -179,7 +179,7 @@ class NodeLogs:
 def summarize_router_log(
     events: Iterable[Event],
     topology: Topology,
-    site: int,
+    router: int,
     safe_digests: Collection[str],
     has_digests: bool = True,
     numbering: Numbering = IDENTITY_NUMBERING,
@@ -195,7 +195,7 @@ def summarize_router_log(
     policies, intent, kind = NO_POLICIES, _NO_INTENT, ForwardingKind.EMPTY
     state = ForwardingState(-math.inf, kind, kind, 0, "", compute_digest(policies.paths))
     plan_paths, plan_digest, summarized_digest = policies.paths, "", ""
-    renumberer = EventRenumberer(numbering, site)
+    renumberer = EventRenumberer(numbering, router)
     for logged in events:
         event = renumberer.renumber_event(logged)
         had_drains = intent.drained_links or intent.drained_sites
@@ -213,7 +213,7 @@ def summarize_router_log(
             paths_digest, has_valid_paths = state.paths_digest, state.has_valid_paths
             if event.policies.paths is not policies.paths:  # A refit shares its paths.
                 paths_digest = compute_digest(logged.policies.paths)
-                has_valid_paths = event.policies.has_valid_paths(topology, site)
+                has_valid_paths = event.policies.has_valid_paths(topology, router)
             policies = event.policies
             event = state = ForwardingState(
                 event.time_s,
@@ -235,7 +235,7 @@ def summarize_router_log(
         has_changed = isinstance(event, ForwardingState | IntentChanged | RouterStarted)
         if has_changed and (had_drains or intent.drained_links or intent.drained_sites):
             is_leased = state.lease_state is not ForwardingKind.SAFE
-            use = _compute_drain_use(policies, topology, site, intent)
+            use = _compute_drain_use(policies, topology, router, intent)
             links, frozen_slices = frozenset(intent.drained_links), frozenset(intent.frozen_slices)
             summary.append(
                 DrainUse(event.time_s, intent.time_s, links, frozen_slices, is_leased, *use)

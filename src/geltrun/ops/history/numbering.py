@@ -6,7 +6,7 @@ keeps the indexes of the first deployment and then of each other one in the give
 link whose index is taken to the end. A renumbered deployment has the links that it lacks as retired
 ones, so its topology is a prefix of every larger one.
 
-A site index is also the name of a router and of its log, so it is not renumbered. It has the name
+A router's index is also its name and that of its log, so it is not renumbered. It has the name
 and the slice of the first deployment in that order that contains it.
 """
 
@@ -36,7 +36,7 @@ class _Indexes(NamedTuple):
 
     link: IntArray  # [link]
     arc: IntArray  # [arc]
-    outgoing_arc: Sequence[IntArray]  # [site][outgoing arc], into the run's outgoing arcs
+    outgoing_arc: Sequence[IntArray]  # [router][outgoing arc], into the run's outgoing arcs
 
 
 @dataclass(frozen=True, eq=False)
@@ -49,9 +49,11 @@ class Numbering:
             return values
         return _scatter_columns(values, self.indexes[deployment_id].arc)
 
-    def renumber_events(self, site: int, records: Iterable[events.Event]) -> Iterator[events.Event]:
-        """``records`` are from the log of ``site``, and include each ``MigrationStepApplied``."""
-        return map(EventRenumberer(self, site).renumber_event, records)
+    def renumber_events(
+        self, router: int, records: Iterable[events.Event]
+    ) -> Iterator[events.Event]:
+        """``records`` are from the log of ``router``, and include each ``MigrationStepApplied``."""
+        return map(EventRenumberer(self, router).renumber_event, records)
 
 
 IDENTITY_NUMBERING = Numbering({})
@@ -92,7 +94,7 @@ def renumber_networks(networks: Mapping[str, Network]) -> tuple[dict[str, Networ
 
 
 def find_largest_network(networks: Mapping[str, Network]) -> Network:
-    """Return every link and site in the run's numbering. Each link has its highest capacity."""
+    """Return every link and router in the run's numbering. Each link has its highest capacity."""
     slice_counts = {name: each.slice_count for name, each in networks.items()}
     if len(set(slice_counts.values())) > 1:
         raise InputError(f"the deployments have slice counts {slice_counts}; expected equal counts")
@@ -118,8 +120,8 @@ class EventRenumberer:
     An index has the meaning of the last deployment that the router loaded and that contains it.
     """
 
-    def __init__(self, numbering: Numbering, site: int) -> None:
-        self._indexes, self._site = numbering.indexes, site
+    def __init__(self, numbering: Numbering, router: int) -> None:
+        self._indexes, self._router = numbering.indexes, router
         no_indexes: IntArray = np.zeros(0, np.int32)
         self._link_index = self._arc_index = self._column_index = no_indexes
         self._paths: tuple[PathSet, PathSet] | None = None  # the last ones, before and after
@@ -153,7 +155,7 @@ class EventRenumberer:
 
         self._link_index = overwrite_prefix(self._link_index, indexes.link)
         self._arc_index = overwrite_prefix(self._arc_index, indexes.arc)
-        for columns in indexes.outgoing_arc[self._site : self._site + 1]:
+        for columns in indexes.outgoing_arc[self._router : self._router + 1]:
             self._column_index = overwrite_prefix(self._column_index, columns)
         self._paths = None
 
@@ -197,20 +199,20 @@ def _append_routers(network: Network, other: Network, router_count: int | None =
     """Append the routers of ``other`` below ``router_count`` whose indexes ``network`` lacks."""
     topology, routers = network.topology, slice(network.topology.router_count, router_count)
     router_site = np.append(topology.router_site, other.topology.router_site[routers])
-    sites, names = (
+    router_indexes, names = (
         slice(topology.site_count, router_site.max() + 1),
         other.topology.router_names[routers],
     )
     has_routers = topology.has_routers or (other.topology.has_routers and bool(names))
     topology = replace(
         topology,
-        site_names=topology.site_names + other.topology.site_names[sites],
-        latitude=np.append(topology.latitude, other.topology.latitude[sites]),
-        longitude=np.append(topology.longitude, other.topology.longitude[sites]),
+        site_names=topology.site_names + other.topology.site_names[router_indexes],
+        latitude=np.append(topology.latitude, other.topology.latitude[router_indexes]),
+        longitude=np.append(topology.longitude, other.topology.longitude[router_indexes]),
         routers=Routers(topology.router_names + names, router_site) if has_routers else UNSET,
     )
-    site_slice = np.append(network.site_slice, other.site_slice[routers])
-    return replace(network, topology=topology, site_slice=site_slice)
+    router_slice = np.append(network.router_slice, other.site_slice[routers])
+    return replace(network, topology=topology, site_slice=router_slice)
 
 
 def _move_links(topology: Topology, run_topology: Topology, link_index: IntArray) -> Topology:
@@ -230,9 +232,9 @@ def _compute_indexes(topology: Topology, run_topology: Topology, link_index: Int
     arc_index = np.zeros(topology.arc_count, np.int32)
     arc_index[topology.link_arcs] = run_topology.link_arcs[link_index]
     columns = [
-        run_topology.find_outgoing_arcs(site).searchsorted(
-            arc_index[topology.find_outgoing_arcs(site)]
+        run_topology.find_outgoing_arcs(router).searchsorted(
+            arc_index[topology.find_outgoing_arcs(router)]
         )
-        for site in range(topology.router_count)
+        for router in range(topology.router_count)
     ]
     return _Indexes(link_index, arc_index, columns)

@@ -80,8 +80,8 @@ def get_read_time(directory: RunDirectory) -> float:
 
 def list_log_paths(directory: RunDirectory, first_network: Network) -> list[Path]:
     """Raise ``InputError`` unless each router of ``first_network`` has a log."""
-    for site in range(first_network.topology.router_count):
-        if not (path := directory.get_event_log_path(NodeId(Role.ROUTER, site))).exists():
+    for router in range(first_network.topology.router_count):
+        if not (path := directory.get_event_log_path(NodeId(Role.ROUTER, router))).exists():
             raise InputError(
                 f"{path} is missing; collect the logs of every machine,"
                 " or create it empty if its machine was lost"
@@ -167,18 +167,18 @@ def read_corrected_events(
 
 def read_router_events(
     directory: RunDirectory,
-    site: int,
+    router: int,
     event_types: Collection[type[events.Event]],
     since_s: float,
     corrections: ClockCorrections,
     numbering: Numbering,
 ) -> Iterator[events.Event]:
     """Like ``read_corrected_events``, with the indexes of ``numbering``."""
-    path = directory.get_event_log_path(NodeId(Role.ROUTER, site))
+    path = directory.get_event_log_path(NodeId(Role.ROUTER, router))
     if numbering.indexes:  # The meaning of an index depends on every earlier step.
         event_types, since_s = {*event_types, events.MigrationStepApplied}, -math.inf
     records = read_corrected_events(path, event_types, since_s, corrections)
-    return numbering.renumber_events(site, records)
+    return numbering.renumber_events(router, records)
 
 
 def list_used_deployments(directory: RunDirectory) -> list[Path]:
@@ -211,9 +211,9 @@ def read_control_logs(
     logs = {}
     for path in list_log_paths(directory, first_network):
         records = _read_control_events(path, omitted_types)
-        role, _, site = path.stem.partition("-")
-        if role == Role.ROUTER and site.isdecimal():
-            records = numbering.renumber_events(int(site), records)
+        role, _, router = path.stem.partition("-")
+        if role == Role.ROUTER and router.isdecimal():
+            records = numbering.renumber_events(int(router), records)
         logs[path.stem] = NodeLog.from_records(list(records))
     return NodeLogs(logs)
 

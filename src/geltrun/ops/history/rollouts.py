@@ -13,11 +13,11 @@ MAX_DELAY_CYCLES = 0.5
 
 
 def list_overdue_series(
-    rollouts: Sequence[RolloutFinished], site: int, cycle_s: float
+    rollouts: Sequence[RolloutFinished], router: int, cycle_s: float
 ) -> Iterator[list[RolloutFinished]]:
-    """Yield each series of ``rollouts`` that ``site`` did not complete for too long."""
+    """Yield each series of ``rollouts`` that ``router`` did not complete for too long."""
     for is_unacknowledged, group in itertools.groupby(
-        rollouts, lambda rollout: site in rollout.unacknowledged_sites
+        rollouts, lambda rollout: router in rollout.unacknowledged_sites
     ):
         series = list(group)
         delay_s = series[-1].time_s - series[0].planned_at_s
@@ -30,8 +30,8 @@ def count_incomplete_rollouts(rollouts: Sequence[RolloutFinished], cycle_s: floa
     planned_times_s = {rollout.planned_at_s for rollout in rollouts}
     overdue_times_s = {
         rollout.time_s
-        for site in {site for rollout in rollouts for site in rollout.unacknowledged_sites}
-        for series in list_overdue_series(rollouts, site, cycle_s)
+        for router in {router for rollout in rollouts for router in rollout.unacknowledged_sites}
+        for series in list_overdue_series(rollouts, router, cycle_s)
         for rollout in series
     }
 

@@ -13,17 +13,19 @@ from geltrun.ops.history.node_logs import NodeLog, NodeLogs
 SignalLosses = dict[int, list[tuple[float, float]]]
 
 
-def list_neighbours(topology: Topology, site: int) -> list[tuple[int, int]]:
-    """Return each link of ``site``, with the site at its other end."""
-    links = np.flatnonzero((topology.link_source == site) | (topology.link_target == site)).tolist()
-    return [(k, int(topology.link_source[k] + topology.link_target[k]) - site) for k in links]
+def list_neighbours(topology: Topology, router: int) -> list[tuple[int, int]]:
+    """Return each link of ``router``, with the router at its other end."""
+    links = np.flatnonzero(
+        (topology.link_source == router) | (topology.link_target == router)
+    ).tolist()
+    return [(k, int(topology.link_source[k] + topology.link_target[k]) - router) for k in links]
 
 
 def list_all_signal_losses(
     topology: Topology, logs: NodeLogs, is_backdated: bool = True
 ) -> list[SignalLosses]:
-    logs_by_site = map(logs.get_router_log, range(topology.router_count))
-    return [_list_signal_losses(log, topology, is_backdated) for log in logs_by_site]
+    logs_by_router = map(logs.get_router_log, range(topology.router_count))
+    return [_list_signal_losses(log, topology, is_backdated) for log in logs_by_router]
 
 
 def _list_signal_losses(log: NodeLog, topology: Topology, is_backdated: bool) -> SignalLosses:
@@ -37,8 +39,8 @@ def _list_signal_losses(log: NodeLog, topology: Topology, is_backdated: bool) ->
     gap_starts_s = {gap.time_s: gap.since_s for gap in log.select_events(LogGap)}
 
     def find_failure_time(event: LinkStatusChanged) -> float:
-        for site in topology.link_source[event.link], topology.link_target[event.link]:
-            timeout = timeouts.get((event.time_s, site))
+        for router in topology.link_source[event.link], topology.link_target[event.link]:
+            timeout = timeouts.get((event.time_s, router))
             if is_backdated and timeout and math.isfinite(timeout.heard_at_s):
                 return timeout.heard_at_s
         return event.time_s

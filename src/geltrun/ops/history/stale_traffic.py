@@ -26,12 +26,12 @@ class StaleTraffic(NamedTuple):
     rate_gbps: FloatArray  # [pair] of the scenario; only the site's own pairs apply
 
 
-def list_stale_traffic(scenario: Scenario, history: History, site: int) -> Iterator[StaleTraffic]:
+def list_stale_traffic(scenario: Scenario, history: History, router: int) -> Iterator[StaleTraffic]:
     """A router that is down is offered the scenario's traffic."""
-    log, settings = history.logs.get_router_log(site), history.manifest.settings
+    log, settings = history.logs.get_router_log(router), history.manifest.settings
     traffic, row_s = scenario.traffic, settings.cycle_s / scenario.rows_per_cycle
     zero_gbps = np.broadcast_to(0.0, len(traffic.source))
-    outages = list_outages(history.faults + history.absences, site) + list_driver_periods(log)
+    outages = list_outages(history.faults + history.absences, router) + list_driver_periods(log)
     for start_s, end_s, effective_at_s in list_conditions_periods(log):
         rate_gbps, excluded = zero_gbps, outages
         if effective_at_s > -math.inf:
@@ -42,4 +42,4 @@ def list_stale_traffic(scenario: Scenario, history: History, site: int) -> Itera
         periods = subtract_gaps(LogGap(end_s, start_s), excluded)
         for period in merge_gaps(periods, settings.epoch_s, math.inf):
             if min(period.time_s, history.end_s) - period.since_s >= MIN_STALE_S:
-                yield StaleTraffic(site, period.since_s, period.time_s, rate_gbps)
+                yield StaleTraffic(router, period.since_s, period.time_s, rate_gbps)

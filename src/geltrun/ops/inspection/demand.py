@@ -106,7 +106,7 @@ def describe_demand(snapshot: Snapshot, source: int, target: int) -> DemandDetai
     return DemandDetail(
         network.topology.router_names[source],
         network.topology.site_names[target],
-        int(network.site_slice[source]),
+        int(network.router_slice[source]),
         float(offered_gbps.sum()),
         float(admitted_gbps.sum()),
         float(compute_dropped_rates(snapshot)[source][..., target].sum()),
@@ -181,7 +181,7 @@ def _find_link_cause(snapshot: Snapshot, pair: tuple[int, int], path: PathRow) -
 def _find_plan_cause(snapshot: Snapshot, pair: tuple[int, int], arc: int) -> Cause:
     """Return why the headend's allowance of ``arc`` is too small, although the share has room."""
     (source, target), network = pair, snapshot.network
-    router, slice_index = snapshot.routers[source], int(network.site_slice[source])
+    router, slice_index = snapshot.routers[source], int(network.router_slice[source])
     if router.lease_state is not ForwardingKind.PLAN:
         return Cause.SAFE_PLAN
     lease_cycles = (router.safe_at_s - snapshot.time_s) / snapshot.settings.cycle_s
@@ -191,7 +191,7 @@ def _find_plan_cause(snapshot: Snapshot, pair: tuple[int, int], arc: int) -> Cau
     estimate = snapshot.read_estimate(slice_index)
     if estimate is None:
         # A controller leaves a part of its share idle by choice only for routers out of its reach.
-        members = map(snapshot.routers.get, network.find_slice_sites(slice_index))
+        members = map(snapshot.routers.get, network.find_slice_routers(slice_index))
         is_current = all(each and each.safe_at_s >= router.safe_at_s for each in members)
         return Cause.ESTIMATE if is_current else Cause.ALLOWANCE
     site_count = network.topology.site_count
@@ -225,7 +225,7 @@ def _list_paths(snapshot: Snapshot, source: int, target: int) -> list[PathRow]:
     network, router = snapshot.network, snapshot.routers[source]
     topology, paths = network.topology, router.policies.paths
     budget_gbps = _compute_budget(snapshot, source)
-    slice_load_gbps = snapshot.slice_load_gbps[network.site_slice[source]]
+    slice_load_gbps = snapshot.slice_load_gbps[network.router_slice[source]]
     share_use = slice_load_gbps / np.where(budget_gbps > 0, budget_gbps, np.nan)
     headroom_gbps, split = _compute_headroom(snapshot, source), router.policies.compute_splits()
     flow_gbps = router.path_flow_gbps
@@ -255,7 +255,7 @@ def _compute_budget(snapshot: Snapshot, source: int) -> FloatArray:
     """Return the Gbps that the slice of ``source`` may use of each arc; NaN if it has no limit."""
     if snapshot.settings.mode is not Mode.BUDGETED:
         return np.full_like(snapshot.capacity_gbps, np.nan)
-    router, slice_index = snapshot.routers[source], snapshot.network.site_slice[source]
+    router, slice_index = snapshot.routers[source], snapshot.network.router_slice[source]
     share, policer_share = snapshot.cluster.share[slice_index], snapshot.share[slice_index]
     if router.granted_share is not None:
         share = np.maximum(router.granted_share, MIN_SHARE_FRACTION * share)
@@ -271,7 +271,7 @@ def _compute_headroom(snapshot: Snapshot, source: int) -> FloatArray:
     link_headroom_gbps = snapshot.capacity_gbps - snapshot.load_gbps
     if snapshot.settings.mode is not Mode.BUDGETED:
         return link_headroom_gbps
-    slice_load_gbps = snapshot.slice_load_gbps[network.site_slice[source]]
+    slice_load_gbps = snapshot.slice_load_gbps[network.router_slice[source]]
     budget_gbps = _compute_budget(snapshot, source)
     slice_headroom_gbps = budget_gbps - slice_load_gbps
     if router.allowance is None:
@@ -288,7 +288,7 @@ def _bound_allowance(snapshot: Snapshot, source: int) -> FloatArray:
     saturating_gbps = np.full(
         (CLASS_COUNT, network.topology.site_count), snapshot.capacity_gbps.sum()
     )
-    for site in network.find_slice_sites(network.site_slice[source]):
+    for site in network.find_slice_routers(network.router_slice[source]):
         if site != source and site in snapshot.routers:
             policies = snapshot.routers[site].policies
             limit_gbps = policies.compute_path_flow(saturating_gbps)

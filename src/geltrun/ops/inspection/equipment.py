@@ -100,7 +100,7 @@ def describe_router(snapshot: Snapshot, site: int, row_count: int) -> RouterDeta
         topology.site_names[topology.router_site[site]],
         topology.router_names[site] if topology.has_routers else None,
         str(NodeId(Role.ROUTER, site)),
-        int(network.site_slice[site]),
+        int(network.router_slice[site]),
         router.deployment_id,
         snapshot.software_versions.get(NodeId(Role.ROUTER, site)),
         site in snapshot.link_state.drained_sites,

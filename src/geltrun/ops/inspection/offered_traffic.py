@@ -60,7 +60,7 @@ class OfferedTraffic:
                 site, self.scenario.traffic.rate_gbps[row], snapshot.time_s
             )
         network = snapshot.network
-        replayer = NodeId(Role.REPLAYER, int(network.site_slice[site]))
+        replayer = NodeId(Role.REPLAYER, int(network.router_slice[site]))
         demands = self.read_demands(replayer, snapshot.time_s)
         if demands is None:
             return np.zeros(network.topology.site_count)

@@ -234,7 +234,7 @@ def _mark_replaced_leaders(
     """An instance that is cut off from its routers does not know that they follow another one."""
     highest_ids: dict[int, int] = {}  # by slice
     for status in sorted((state.status for state in states), key=lambda each: each.election_id):
-        highest_ids[int(network.site_slice[status.site])] = status.election_id
+        highest_ids[int(network.router_slice[status.site])] = status.election_id
 
     def is_replaced(node: NodeId, election_id: int) -> bool:
         highest_id = highest_ids.get(node.index, 0)

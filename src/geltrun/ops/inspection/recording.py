@@ -123,9 +123,9 @@ class Recording:
     def read_snapshot(self, time_s: float) -> Snapshot:
         [snapshot] = self.read_snapshots([time_s], has_routers=True)
         traffic_gbps = {
-            site: rate_gbps
-            for site, rate_gbps in self.traffic.find_unreachable_traffic(snapshot).items()
-            if snapshot.node_errors[NodeId(Role.ROUTER, site)] != NO_RECORDS
+            router: rate_gbps
+            for router, rate_gbps in self.traffic.find_unreachable_traffic(snapshot).items()
+            if snapshot.node_errors[NodeId(Role.ROUTER, router)] != NO_RECORDS
         }
         return replace(snapshot, unreachable_gbps=traffic_gbps)
 
@@ -133,25 +133,25 @@ class Recording:
         """Read each log once for the ascending ``times_s``. Without routers, only links remain."""
         snapshots = list(map(self._start_snapshot, times_s))
         measurements: list[dict[int, events.LinkLoadChanged]] = [{} for _ in times_s]
-        for site in range(self.history.network.topology.router_count):
-            samples = self._sample_router(site, times_s)
+        for router_index in range(self.history.network.topology.router_count):
+            samples = self._sample_router(router_index, times_s)
             for snapshot, measured, sample in zip(snapshots, measurements, samples, strict=True):
-                is_present = site < snapshot.topology.router_count
-                if is_present and NodeId(Role.ROUTER, site) not in snapshot.node_errors:
-                    router = self._build_router(site, sample, snapshot)
-                    _add_router_load(snapshot, site, router, sample.share)
+                is_present = router_index < snapshot.topology.router_count
+                if is_present and NodeId(Role.ROUTER, router_index) not in snapshot.node_errors:
+                    router = self._build_router(router_index, sample, snapshot)
+                    _add_router_load(snapshot, router_index, router, sample.share)
                     if has_routers:
-                        snapshot.routers[site] = router
+                        snapshot.routers[router_index] = router
                     if sample.measurement is not None:
-                        measured[site] = sample.measurement
+                        measured[router_index] = sample.measurement
         return list(map(_finish_snapshot, snapshots, measurements))
 
     def _start_snapshot(self, time_s: float) -> Snapshot:
         """Return the faults and the intent at ``time_s``, with no load yet."""
         history = self.history
         # An added router is stopped before the commit that removes it, and never logs that step.
-        sites = range(min(self._site_counts.values()))
-        deployment_ids = [self._find_deployment_id(site, time_s) for site in sites]
+        routers = range(min(self._site_counts.values()))
+        deployment_ids = [self._find_deployment_id(router, time_s) for router in routers]
         cluster = max(
             (self._clusters[name] for name in sorted(set(deployment_ids))),
             key=lambda c: (c.network.topology.link_count, deployment_ids.count(c.deployment_id)),
@@ -164,18 +164,18 @@ class Recording:
             for node in self._list_stopped_nodes(fault)
             if node.role is not Role.ROUTER or node.index < topology.router_count
         }
-        # A renumbered deployment can list the sites of another one.
-        for site in range(self._site_counts[cluster.deployment_id], topology.router_count):
-            node_errors[NodeId(Role.ROUTER, site)] = NOT_DEPLOYED
-        down_sites = [node.index for node in node_errors if node.role is Role.ROUTER]
-        is_down = np.isin([topology.link_source, topology.link_target], down_sites).any(axis=0)
+        # A renumbered deployment can list the routers of another one.
+        for router in range(self._site_counts[cluster.deployment_id], topology.router_count):
+            node_errors[NodeId(Role.ROUTER, router)] = NOT_DEPLOYED
+        down_routers = [node.index for node in node_errors if node.role is Role.ROUTER]
+        is_down = np.isin([topology.link_source, topology.link_target], down_routers).any(axis=0)
         failed_links = [fault.target for fault in faults if fault.kind is FaultKind.LINK_DOWN]
         is_down |= np.isin(np.arange(topology.link_count), failed_links)
         down_links = frozenset(np.flatnonzero(is_down).tolist())
         intent = find_intent(history.intent_changes, time_s)
-        for site in range(topology.router_count):
-            if any(gap.since_s < time_s < gap.time_s for gap in self._list_gaps(site)):
-                node_errors.setdefault(NodeId(Role.ROUTER, site), NO_RECORDS)
+        for router in range(topology.router_count):
+            if any(gap.since_s < time_s < gap.time_s for gap in self._list_gaps(router)):
+                node_errors.setdefault(NodeId(Role.ROUTER, router), NO_RECORDS)
         for node, since_s in history.silent_controllers.items():
             if since_s + MAX_RECORD_INTERVAL_S < time_s:
                 node_errors.setdefault(node, NO_RECORDS)
@@ -251,25 +251,25 @@ class Recording:
         indexes = range(self.history.network.slice_count)
         return [list_terms(self.history.logs, index) for index in indexes]
 
-    def _list_gaps(self, site: int) -> list[events.LogGap]:
+    def _list_gaps(self, router: int) -> list[events.LogGap]:
         """The time since a running router's last heartbeat is no gap."""
         history = self.history
-        gaps = history.deleted_periods[site] + history.list_traffic_gaps(site)
+        gaps = history.deleted_periods[router] + history.list_traffic_gaps(router)
         return [gap for gap in gaps if gap.since_s < history.end_s - 2 * HEARTBEAT_INTERVAL_S]
 
-    def _find_deployment_id(self, site: int, time_s: float) -> str:
-        steps = self.history.logs.get_router_log(site).select_events(events.MigrationStepApplied)
+    def _find_deployment_id(self, router: int, time_s: float) -> str:
+        steps = self.history.logs.get_router_log(router).select_events(events.MigrationStepApplied)
         names = [step.deployment_id for step in steps if step.time_s <= time_s]
         return names[-1] if names else self.cluster.deployment_id
 
-    def _sample_router(self, site: int, times_s: Sequence[float]) -> Iterator[_RouterSample]:
-        log = self.history.logs.get_router_log(site)
+    def _sample_router(self, router: int, times_s: Sequence[float]) -> Iterator[_RouterSample]:
+        log = self.history.logs.get_router_log(router)
         # Only a plan or a start leaves the safe plan, and a repair does not name its lease state.
         causes = [*log.select_events(events.PlanAccepted), *log.select_events(events.RouterStarted)]
         since_s = max((e.time_s for e in causes if e.time_s <= times_s[0]), default=-np.inf)
         sample, index = _RouterSample(), 0
         arguments = _SAMPLED_TYPES, since_s, log.clock_corrections, self.history.numbering
-        for event in read_router_events(self.cluster.directory, site, *arguments):
+        for event in read_router_events(self.cluster.directory, router, *arguments):
             while event.time_s > times_s[index]:
                 yield sample
                 if (index := index + 1) == len(times_s):
@@ -291,46 +291,54 @@ class Recording:
                 sample = replace(sample, measurement=event)
         yield from itertools.repeat(sample, len(times_s) - index)
 
-    def _build_router(self, site: int, sample: _RouterSample, snapshot: Snapshot) -> RouterSnapshot:
+    def _build_router(
+        self, router: int, sample: _RouterSample, snapshot: Snapshot
+    ) -> RouterSnapshot:
         topology, time_s = snapshot.topology, snapshot.time_s
         if sample.policies.paths.arc.max(initial=-1) >= topology.arc_count:
-            raise InputError(f"router-{site} used links of a deployment that migration/ lacks")
-        plans = self.history.logs.get_router_log(site).select_events(events.PlanAccepted)
+            raise InputError(f"router-{router} used links of a deployment that migration/ lacks")
+        plans = self.history.logs.get_router_log(router).select_events(events.PlanAccepted)
         if (offered_gbps := sample.offered_gbps) is None:
-            offered_gbps = self._find_emulated_rates(site, snapshot)
-        grants = self._find_grants(site, time_s)
-        is_added = site >= self.cluster.network.topology.router_count
+            offered_gbps = self._find_emulated_rates(router, snapshot)
+        grants = self._find_grants(router, time_s)
+        is_added = router >= self.cluster.network.topology.router_count
         return RouterSnapshot(
-            snapshot.cluster.deployment_id if is_added else self._find_deployment_id(site, time_s),
-            ForwardingKind.EMPTY if self._is_quarantined(site, time_s) else sample.lease_state,
+            snapshot.cluster.deployment_id
+            if is_added
+            else self._find_deployment_id(router, time_s),
+            ForwardingKind.EMPTY if self._is_quarantined(router, time_s) else sample.lease_state,
             sample.version,
             next((p.safe_at_s for p in reversed(plans) if p.version == sample.version), np.nan),
             sample.policies,
             None,
-            omit_self_demand(resize_with_zeros(offered_gbps, topology.site_count), topology, site),
+            omit_self_demand(
+                resize_with_zeros(offered_gbps, topology.site_count), topology, router
+            ),
             share_mode=grants.mode,
             ungranted_arc_count=grants.ungranted_arc_count,
         )
 
-    def _find_emulated_rates(self, site: int, snapshot: Snapshot) -> FloatArray:
-        for stale in self._stale_traffic.get(site, ()):
+    def _find_emulated_rates(self, router: int, snapshot: Snapshot) -> FloatArray:
+        for stale in self._stale_traffic.get(router, ()):
             if self.scenario and stale.start_s <= snapshot.time_s < stale.end_s:
-                return self.traffic.select_router_rates(site, stale.rate_gbps, stale.start_s)
-        return self.traffic.find_rates(site, snapshot)
+                return self.traffic.select_router_rates(router, stale.rate_gbps, stale.start_s)
+        return self.traffic.find_rates(router, snapshot)
 
     @cached_property
     def _stale_traffic(self) -> dict[int, list[StaleTraffic]]:
         if not (scenario := self.scenario):
             return {}
-        sites = range(self.history.network.topology.router_count)
-        return {site: list(list_stale_traffic(scenario, self.history, site)) for site in sites}
+        routers = range(self.history.network.topology.router_count)
+        return {
+            router: list(list_stale_traffic(scenario, self.history, router)) for router in routers
+        }
 
-    def _is_quarantined(self, site: int, time_s: float) -> bool:
-        changes = self.history.logs.get_router_log(site).select_events(events.QuarantineChanged)
+    def _is_quarantined(self, router: int, time_s: float) -> bool:
+        changes = self.history.logs.get_router_log(router).select_events(events.QuarantineChanged)
         return next((e.is_quarantined for e in reversed(changes) if e.time_s <= time_s), False)
 
-    def _find_grants(self, site: int, time_s: float) -> events.GrantsChanged:
-        changes = self.history.logs.get_router_log(site).select_events(events.GrantsChanged)
+    def _find_grants(self, router: int, time_s: float) -> events.GrantsChanged:
+        changes = self.history.logs.get_router_log(router).select_events(events.GrantsChanged)
         default = events.GrantsChanged(time_s, self.settings.share_mode, 0)
         return next((each for each in reversed(changes) if each.time_s <= time_s), default)
 
@@ -341,24 +349,24 @@ def lacks_router_records(snapshot: Snapshot) -> bool:
 
 
 def _add_router_load(
-    snapshot: Snapshot, site: int, router: RouterSnapshot, share: FloatArray | None
+    snapshot: Snapshot, router_index: int, router: RouterSnapshot, share: FloatArray | None
 ) -> None:
     network = snapshot.network
-    arcs = network.topology.find_outgoing_arcs(site)
+    arcs = network.topology.find_outgoing_arcs(router_index)
     load_gbps = router.compute_arc_load(network.topology.arc_count)
-    snapshot.slice_load_gbps[network.site_slice[site]] += load_gbps
+    snapshot.slice_load_gbps[network.router_slice[router_index]] += load_gbps
     if share is not None:
         snapshot.share[:, arcs[: share.shape[1]]] = share[:, : len(arcs)]
 
 
 def _finish_snapshot(snapshot: Snapshot, measured: dict[int, events.LinkLoadChanged]) -> Snapshot:
-    """Police the computed loads, and replace them where ``measured[site]`` exists."""
+    """Police the computed loads, and replace them where ``measured[router]`` exists."""
     load_gbps, drop_gbps = snapshot.slice_load_gbps, snapshot.policer_drop_gbps
     if snapshot.settings.mode is Mode.BUDGETED:
         passed_gbps = police_load(load_gbps, snapshot.share, snapshot.capacity_gbps)
         drop_gbps[:] = (load_gbps - passed_gbps) * (snapshot.capacity_gbps > 0)
-    for site, measurement in measured.items():
-        arcs = snapshot.topology.find_outgoing_arcs(site)
+    for router, measurement in measured.items():
+        arcs = snapshot.topology.find_outgoing_arcs(router)
         load_gbps[:, arcs] = resize_with_zeros(measurement.slice_load_gbps, len(arcs))
         drop_gbps[:, arcs] = resize_with_zeros(measurement.policer_drop_gbps, len(arcs))
     if not measured or lacks_router_records(snapshot):

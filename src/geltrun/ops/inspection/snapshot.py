@@ -106,14 +106,14 @@ class Snapshot:
     cluster: Cluster
     time_s: float
     is_live: bool
-    routers: dict[int, RouterSnapshot]  # by site
+    routers: dict[int, RouterSnapshot]  # by router
     link_state: LinkState
     capacity_gbps: FloatArray  # [arc], of the live members
     share: FloatArray  # [slice, arc], of the policers
     slice_load_gbps: FloatArray  # [slice, arc], before the policer
     policer_drop_gbps: FloatArray  # [slice, arc]
     node_errors: dict[NodeId, str] = field(default_factory=dict)
-    # By site, those that responded without measurements. They are in ``node_errors`` too.
+    # By router, those that responded without measurements. They are in ``node_errors`` too.
     unreadable_routers: dict[int, RouterSnapshot] = field(default_factory=dict)
     delivered_gbps: float | None = None  # only router processes measure it
     has_measured_loads: bool = False  # so they are after the drops upstream
@@ -149,17 +149,17 @@ class Snapshot:
 
     @property
     def unreachable_sites(self) -> list[int]:
-        sites = (s for s in range(self.topology.router_count) if s not in self.unreadable_routers)
-        return [site for site in sites if NodeId(Role.ROUTER, site) in self.node_errors]
+        routers = (s for s in range(self.topology.router_count) if s not in self.unreadable_routers)
+        return [router for router in routers if NodeId(Role.ROUTER, router) in self.node_errors]
 
-    def get_router(self, site: int) -> RouterSnapshot:
-        if (node := NodeId(Role.ROUTER, site)) in self.node_errors:
-            name = self.topology.router_names[site]
+    def get_router(self, router: int) -> RouterSnapshot:
+        if (node := NodeId(Role.ROUTER, router)) in self.node_errors:
+            name = self.topology.router_names[router]
             state = (
-                "cannot read its device" if site in self.unreadable_routers else "is unreachable"
+                "cannot read its device" if router in self.unreadable_routers else "is unreachable"
             )
             raise RunError(f"{node} at {name!r} {state}: {self.node_errors[node]}")
-        return self.routers[site]
+        return self.routers[router]
 
     @cached_property
     def usable_capacity_gbps(self) -> FloatArray:
@@ -190,5 +190,5 @@ class Snapshot:
 
 def omit_self_demand(offered_gbps: FloatArray, topology: Topology, router: int) -> FloatArray:
     """A site's traffic to itself does not enter the backbone, so no view counts it."""
-    site = topology.router_site[router] if topology.has_routers else router
-    return np.where(np.arange(offered_gbps.shape[-1]) == site, 0.0, offered_gbps)
+    router_index = topology.router_site[router] if topology.has_routers else router
+    return np.where(np.arange(offered_gbps.shape[-1]) == router_index, 0.0, offered_gbps)

@@ -39,7 +39,7 @@ class MemberRow:
     link: int
     name: str  # the circuit ID, if the link has one
     sites: tuple[str, str]
-    capacity_gbps: float  # from the first site to the second
+    capacity_gbps: float  # from the first router to the second
     latency_ms: float
     state: MemberState
     is_drained: bool  # also while it is down
@@ -117,7 +117,9 @@ class ClusterStatus:
 def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
     network = snapshot.network
     names = network.topology.router_names
-    router_names = {NodeId(Role.ROUTER, site): name for site, name in enumerate(names)}
+    router_names = {
+        NodeId(Role.ROUTER, router_index): name for router_index, name in enumerate(names)
+    }
     slices = [_describe_slice(snapshot, index) for index in range(network.slice_count)]
     arcs = np.argsort(-snapshot.utilization, kind="stable")[:row_count]
     arcs = arcs[~np.isnan(snapshot.utilization[arcs])]
@@ -152,7 +154,9 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
         down_groups=list_down_groups(snapshot) if topology.risk_groups else None,
         drained_links=sorted(snapshot.link_state.drained_links),
         drained_groups=drained_groups if topology.risk_groups else None,
-        drained_sites=[topology.site_names[site] for site in np.flatnonzero(~is_in_transit)],
+        drained_sites=[
+            topology.site_names[router_index] for router_index in np.flatnonzero(~is_in_transit)
+        ],
         drained_routers=[names[each] for each in drained_routers] if topology.has_routers else None,
         frozen_slices=sorted(snapshot.frozen_slices),
         classes=describe_classes(snapshot.routers.values()),
@@ -263,8 +267,8 @@ def _compute_delivered_rate(snapshot: Snapshot) -> float | None:
     The count alone can exceed the offered traffic, since it includes traffic admitted earlier.
     """
     carried_gbps = _sum_known(
-        (snapshot.routers[site].admitted_gbps - dropped_gbps).sum()
-        for site, dropped_gbps in compute_dropped_rates(snapshot).items()
+        (snapshot.routers[router].admitted_gbps - dropped_gbps).sum()
+        for router, dropped_gbps in compute_dropped_rates(snapshot).items()
     )
     rates_gbps = carried_gbps, snapshot.delivered_gbps
     return min((each for each in rates_gbps if each is not None), default=None)
@@ -272,11 +276,15 @@ def _compute_delivered_rate(snapshot: Snapshot) -> float | None:
 
 def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
     settings = snapshot.settings
-    sites = snapshot.network.find_slice_sites(slice_index)
-    routers = [snapshot.routers[site] for site in sites if site in snapshot.routers]
-    reached_routers = list(filter(None, map(snapshot.reached_routers.get, sites)))
+    router_indexes = snapshot.network.find_slice_routers(slice_index)
+    routers = [
+        snapshot.routers[router_index]
+        for router_index in router_indexes
+        if router_index in snapshot.routers
+    ]
+    reached_routers = list(filter(None, map(snapshot.reached_routers.get, router_indexes)))
     state_counts = Counter(router.lease_state.value for router in reached_routers)
-    state_counts += {"unreachable": len(sites) - len(reached_routers)}
+    state_counts += {"unreachable": len(router_indexes) - len(reached_routers)}
     age_cycles = remaining_s = None
     if lease_ends_s := [
         router.safe_at_s
@@ -298,10 +306,14 @@ def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
     if NodeId(Role.CONTROLLER, slice_index) in snapshot.node_errors and not controllers:
         controller_state = "unreachable"
     offered_gbps = [router.offered_gbps.sum() for router in routers]
-    unreachable_gbps = list(map(snapshot.unreachable_gbps.get, sites))
+    unreachable_gbps = list(map(snapshot.unreachable_gbps.get, router_indexes))
     limited_gbps = _sum_known((each.offered_gbps - each.admitted_gbps).sum() for each in routers)
     dropped_gbps = compute_dropped_rates(snapshot)
-    transit_gbps = [dropped_gbps[site].sum() for site in sites if site in dropped_gbps]
+    transit_gbps = [
+        dropped_gbps[router_index].sum()
+        for router_index in router_indexes
+        if router_index in dropped_gbps
+    ]
     return SliceRow(
         slice_index,
         controller_state,

@@ -105,10 +105,10 @@ def list_timeline(
             "log_gap",
             "log",
             0,
-            f"router-{site} could not read or program its device",
+            f"router-{router} could not read or program its device",
         )
-        for site in range(history.network.topology.router_count)
-        for gap in list_unreadable_periods(history.logs.get_router_log(site))
+        for router in range(history.network.topology.router_count)
+        for gap in list_unreadable_periods(history.logs.get_router_log(router))
     ]
     since_s, until_s = max(since_s, recording.settings.epoch_s), min(until_s, history.end_s)
     return [
@@ -223,39 +223,39 @@ def _list_slice_intervals(history: History, slice_index: int) -> Iterator[tuple[
     outages = history.find_telemetry_outages(slice_index)
     controller_log = history.logs.get_controller_log(slice_index)
     rollouts = controller_log.select_events(events.RolloutFinished)
-    for site in history.network.find_slice_sites(slice_index):
-        log = history.logs.get_router_log(site)
+    for router in history.network.find_slice_routers(slice_index):
+        log = history.logs.get_router_log(router)
         plans = log.select_events(events.PlanAccepted)
         renewed_at_s = [*(plan.time_s for plan in plans[1:]), math.inf]
-        gaps = history.deleted_periods[site]
-        router_outages = list_outages(history.faults + history.absences, site)
+        gaps = history.deleted_periods[router]
+        router_outages = list_outages(history.faults + history.absences, router)
         for plan, next_at_s in zip(plans, renewed_at_s, strict=False):
             end_s = min([next_at_s, *(gap.since_s for gap in gaps if gap.time_s > plan.time_s)])
             for each in subtract_gaps(events.LogGap(end_s, plan.safe_at_s), router_outages):
-                yield build_interval("fallback", "lease expired", each.since_s, each.time_s), site
+                yield build_interval("fallback", "lease expired", each.since_s, each.time_s), router
         for start_s, end_s in outages:
-            yield build_interval("telemetry_outage", "no counter reads", start_s, end_s), site
+            yield build_interval("telemetry_outage", "no counter reads", start_s, end_s), router
         for revocation in controller_log.select_events(events.RoutersRevoked):
-            if site in revocation.sites:
-                yield build_instant("revocation", "allowance released", revocation), site
+            if router in revocation.sites:
+                yield build_instant("revocation", "allowance released", revocation), router
         for refusal in log.select_events(events.PlanRefused):
-            yield build_instant("plan_refused", refusal.refusal, refusal), site
-        for detail, step in _list_migration_steps(history, site):
-            yield build_instant("migration", detail, step), site
+            yield build_instant("plan_refused", refusal.refusal, refusal), router
+        for detail, step in _list_migration_steps(history, router):
+            yield build_instant("migration", detail, step), router
         for delay in log.select_events(events.TimerDelayed):
             yield (
                 build_interval("timer_delay", "timer ran late", delay.due_at_s, delay.time_s),
-                site,
+                router,
             )
-        for start_s, end_s in _list_grant_lapses(history, site):
-            yield build_interval("grants_lapsed", "no current grant", start_s, end_s), site
-        for series in list_overdue_series(rollouts, site, history.manifest.settings.cycle_s):
+        for start_s, end_s in _list_grant_lapses(history, router):
+            yield build_interval("grants_lapsed", "no current grant", start_s, end_s), router
+        for series in list_overdue_series(rollouts, router, history.manifest.settings.cycle_s):
             times_s = series[0].planned_at_s, series[-1].time_s
-            yield build_interval("rollout_incomplete", "plan not acknowledged", *times_s), site
+            yield build_interval("rollout_incomplete", "plan not acknowledged", *times_s), router
 
 
-def _list_grant_lapses(history: History, site: int) -> Iterator[tuple[float, float]]:
-    log = history.logs.get_router_log(site)
+def _list_grant_lapses(history: History, router: int) -> Iterator[tuple[float, float]]:
+    log = history.logs.get_router_log(router)
     changes = log.select_events(events.GrantsChanged)
     epoch_s = history.manifest.settings.epoch_s
     reset_times_s = [start.time_s for start in log.select_events(events.RouterStarted)]
@@ -276,30 +276,34 @@ def _merge_intervals(
     """Join the routers' intervals of one kind that are in the same or adjacent cycles."""
     groups: dict[tuple[str, str], list[tuple[_Interval, set[int]]]] = defaultdict(list)
     get_cycle, end_s = recording.settings.get_cycle, recording.history.end_s
-    for interval, site in sorted(intervals):
-        group, sites = groups[interval.kind, interval.detail], {site}
+    for interval, router in sorted(intervals):
+        group, router_indexes = groups[interval.kind, interval.detail], {router}
         if group and get_cycle(interval.start_s) <= get_cycle(min(group[-1][0].end_s, end_s)) + 1:
-            previous, sites = group.pop()
+            previous, router_indexes = group.pop()
             interval = previous._replace(end_s=max(previous.end_s, interval.end_s))
-            sites.add(site)
-        group.append((interval, sites))
+            router_indexes.add(router)
+        group.append((interval, router_indexes))
     names = recording.history.network.topology.router_names
-    for interval, sites in itertools.chain(*groups.values()):
-        routers = f"{len(sites)} routers" if len(sites) > 1 else names[min(sites)]
+    for interval, router_indexes in itertools.chain(*groups.values()):
+        routers = (
+            f"{len(router_indexes)} routers"
+            if len(router_indexes) > 1
+            else names[min(router_indexes)]
+        )
         yield interval._replace(detail=f"{interval.detail}: {routers}")
 
 
 def _build_entry(recording: Recording, interval: _Interval) -> TimelineEntry:
     network, settings, target = recording.history.network, recording.settings, interval.target
     slice_index = target if interval.subject == "slice" else None
-    sites: tuple[str, ...] | None = None
+    routers: tuple[str, ...] | None = None
     if interval.subject == "site":
-        slice_index, sites = (
-            int(network.site_slice[target]),
+        slice_index, routers = (
+            int(network.router_slice[target]),
             (network.topology.router_names[target],),
         )
     elif interval.subject == "link":
-        sites = network.topology.get_link_routers(target)
+        routers = network.topology.get_link_routers(target)
     start_s = max(interval.start_s, settings.epoch_s)
     has_ended = interval.end_s <= recording.history.end_s
     return TimelineEntry(
@@ -309,7 +313,7 @@ def _build_entry(recording: Recording, interval: _Interval) -> TimelineEntry:
         settings.to_cycles(interval.end_s) if has_ended else None,
         str(interval.kind),
         slice_index,
-        sites,
+        routers,
         network.topology.get_link_name(target) if interval.subject == "link" else None,
         interval.detail,
         list(network.topology.group_links)[target] if interval.subject == "group" else None,

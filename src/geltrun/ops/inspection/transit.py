@@ -24,7 +24,7 @@ def compute_dropped_rates(snapshot: Snapshot) -> dict[int, FloatArray]:
     for site, router in snapshot.routers.items():
         paths, flow_gbps = router.policies.paths, router.path_flow_gbps
         hop_class = router.policies.policy_class[paths.path_demand[paths.hop_path]]
-        hop_index = hop_class, network.site_slice[site], paths.arc
+        hop_index = hop_class, network.router_slice[site], paths.arc
         np.add.at(class_gbps, hop_index, flow_gbps[paths.hop_path])
         flows[site] = flow_gbps, hop_index
     pass_fraction = _compute_pass_fraction(snapshot, class_gbps)

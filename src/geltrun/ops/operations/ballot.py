@@ -26,7 +26,7 @@ from geltrun.ops.operations.commands import (
     States,
     collect_intent,
     collect_records,
-    find_missing_sites,
+    find_missing_routers,
     format_routers,
     raise_version,
     read_states,
@@ -35,10 +35,10 @@ from geltrun.ops.operations.commands import (
 
 
 class Ballot:
-    def __init__(self, site_slice: list[int]) -> None:
-        """The barriers cover the sites of ``site_slice``."""
-        self._site_slice = site_slice
-        self._sites = range(len(site_slice))
+    def __init__(self, router_slice: list[int]) -> None:
+        """The barriers cover the routers of ``router_slice``."""
+        self._router_slice = router_slice
+        self._routers = range(len(router_slice))
         self._version: Version | None = None
         self.states: States = {}  # at the last barrier
         self.selections: tuple[LoadedDeployments, ...] = ()  # by slice
@@ -79,8 +79,8 @@ class Ballot:
         version = self._version = self._version._replace(step=self._version.step + 1)
         record = IntentRecord.from_selections(version, selections, self._policed_id, self.is_forced)
 
-        def is_in_force(site: int, state: OperationalState) -> bool:
-            is_loaded = state.selection == selections[self._site_slice[site]]
+        def is_in_force(router: int, state: OperationalState) -> bool:
+            is_loaded = state.selection == selections[self._router_slice[router]]
             return is_loaded and record in state.records
 
         yield from self._run_barrier(IntentWrite((record,)), is_in_force)
@@ -89,8 +89,8 @@ class Ballot:
     def wait_for_new_plans(self, slices: Collection[int]) -> Command[None]:
         """Wait until at most half of each slice's routers lack a plan of their deployment."""
         for index in slices:
-            sites = [site for site in self.states if self._site_slice[site] == index]
-            if _find_unplanned_sites((yield from read_states(sites, _find_unplanned_sites))):
+            routers = [router for router in self.states if self._router_slice[router] == index]
+            if _find_unplanned_routers((yield from read_states(routers, _find_unplanned_routers))):
                 raise RunError(
                     f"slice {index} is committed, but its controller has sent no new plans, so no "
                     "further slice was committed; start any added router, and repeat the command"
@@ -99,8 +99,8 @@ class Ballot:
     def _read_values(self) -> None:
         """Before the first ballot there are no records, and the values are those in force."""
         intent = collect_intent(self.states)
-        by_slice = {self._site_slice[site]: state for site, state in self.states.items()}
-        default, slices = next(iter(by_slice.values())), range(max(self._site_slice) + 1)
+        by_slice = {self._router_slice[router]: state for router, state in self.states.items()}
+        default, slices = next(iter(by_slice.values())), range(max(self._router_slice) + 1)
         in_force = tuple(by_slice.get(index, default).selection for index in slices)
         self.selections = intent.selections or in_force
         self._policed_id = intent.policed_id or self.selections[0].active_id
@@ -109,30 +109,32 @@ class Ballot:
     def _run_barrier(
         self, write: IntentWrite, is_done: Callable[[int, OperationalState], bool]
     ) -> Command[None]:
-        def find_pending_sites(states: States) -> set[int]:
+        def find_pending_routers(states: States) -> set[int]:
             if self._is_superseded(states):
                 return set()
-            missing_sites = find_missing_sites(self._sites, states)
-            return missing_sites | {
-                site
-                for site, state in states.items()
+            missing_routers = find_missing_routers(self._routers, states)
+            return missing_routers | {
+                router
+                for router, state in states.items()
                 # A missing router's neighbour may yet find that it is down.
-                if not is_done(site, state) or state.live_neighbours & missing_sites
+                if not is_done(router, state) or state.live_neighbours & missing_routers
             }
 
-        nonces = {site: state.boot_nonce for site, state in self.states.items()}
-        writes = {site: replace(write, boot_nonce=nonces.get(site, 0)) for site in self._sites}
-        self.states = yield Round(writes, find_pending_sites)
+        nonces = {router: state.boot_nonce for router, state in self.states.items()}
+        writes = {
+            router: replace(write, boot_nonce=nonces.get(router, 0)) for router in self._routers
+        }
+        self.states = yield Round(writes, find_pending_routers)
         if self._is_superseded(self.states):
             raise RunError("a later command has taken over; see `geltrun migrate status`")
-        if sites := find_missing_sites(self._sites, self.states):
+        if routers := find_missing_routers(self._routers, self.states):
             raise RunError(
-                f"no response from {format_routers(sites)}; "
+                f"no response from {format_routers(routers)}; "
                 "a step needs every router that is not drained and switched off"
             )
-        if sites := find_pending_sites(self.states):
+        if routers := find_pending_routers(self.states):
             raise RunError(
-                f"the step is not stored and in force on {format_routers(sites)}; "
+                f"the step is not stored and in force on {format_routers(routers)}; "
                 "repeat the command"
             )
 
@@ -165,9 +167,11 @@ def _build_ballot(start_states: States, version: Version) -> IntentRecord:
     return IntentRecord(BALLOT_KEY, raise_version(start_states, version, keys))
 
 
-def _find_unplanned_sites(states: States) -> Collection[int]:
-    sites = [site for site, state in states.items() if state.has_foreign_lease or state.lacks_plan]
-    return sites if 2 * len(sites) > len(states) else ()
+def _find_unplanned_routers(states: States) -> Collection[int]:
+    routers = [
+        router for router, state in states.items() if state.has_foreign_lease or state.lacks_plan
+    ]
+    return routers if 2 * len(routers) > len(states) else ()
 
 
 def apply_migration_step(
@@ -232,9 +236,9 @@ def check_step(step: Step, source_id: str, target_id: str, ballot: Ballot) -> No
             raise InputError(f"{failure}: slice {index} is not prepared; prepare every slice first")
         if step is Step.FINISH and selection.active_id != target_id:
             raise InputError(f"{failure}: slice {index} is not committed; commit every slice first")
-    sites = [site for site, state in ballot.states.items() if state.has_foreign_lease]
-    if step is Step.FINISH and sites and any(each.other_id for each in ballot.selections):
+    routers = [router for router, state in ballot.states.items() if state.has_foreign_lease]
+    if step is Step.FINISH and routers and any(each.other_id for each in ballot.selections):
         raise InputError(
-            f"{failure}: a plan of the other deployment is in force on {format_routers(sites)}; "
+            f"{failure}: a plan of the other deployment is in force on {format_routers(routers)}; "
             "retry after the next plan"
         )

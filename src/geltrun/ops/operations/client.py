@@ -96,7 +96,7 @@ class OperatorClient:
         self.start_states: States = {}
         # While this is set, every write carries it, and every round fails if it is superseded.
         self.turn_record: IntentRecord | None = None
-        self._first_response_at_ms: dict[int, int] = {}  # by site
+        self._first_response_at_ms: dict[int, int] = {}  # by router
         self.origin: CommandOrigin | None = None  # every write carries it
         self.result = CommandResult("", "", "")
         self.on_message: Callable[[str], object] | None = None
@@ -134,15 +134,15 @@ class OperatorClient:
 
     async def fetch_quorum(self) -> States:
         async def read_routers() -> States:
-            site_count = self.catalog.read_active_network().topology.router_count
-            return await self.run_command(read_quorum(range(site_count)))
+            router_count = self.catalog.read_active_network().topology.router_count
+            return await self.run_command(read_quorum(range(router_count)))
 
         states = await read_routers()
         if await self._fetch_deployments(states):
             states = await read_routers()
         self.start_states = self.start_states or {
-            site: omit_later_records(state, self.version, self._first_response_at_ms[site])
-            for site, state in states.items()
+            router: omit_later_records(state, self.version, self._first_response_at_ms[router])
+            for router, state in states.items()
         }
         return states
 
@@ -186,9 +186,9 @@ class OperatorClient:
             self.extend_inventory(Inventory(entries))
         write_deployment(deployment, self.catalog.get_directory(deployment_id))
 
-    async def fetch_router_states(self, sites: Collection[int]) -> list[RouterState]:
+    async def fetch_router_states(self, routers: Collection[int]) -> list[RouterState]:
         """Return the forwarding states of the routers that respond."""
-        calls = (self._fetch_router_state(NodeId(Role.ROUTER, site)) for site in sites)
+        calls = (self._fetch_router_state(NodeId(Role.ROUTER, router)) for router in routers)
         return [state for state in await asyncio.gather(*calls) if state]
 
     async def _fetch_router_state(self, node: NodeId) -> RouterState | None:
@@ -215,24 +215,24 @@ class OperatorClient:
         return None
 
     async def fetch_frozen_routings(
-        self, node: NodeId, sites: Collection[int]
+        self, node: NodeId, routers: Collection[int]
     ) -> dict[int, Routing]:
-        """Return by site those that the controller knows."""
+        """Return by router those that the controller knows."""
         with suppress(InputError, grpc.aio.AioRpcError):
             stub = ControllerOperationsStub(self._get_channel(node))
-            request = operations_pb2.GetFrozenPlansRequest(sites=sites)
+            request = operations_pb2.GetFrozenPlansRequest(sites=routers)
             response = await stub.GetFrozenPlans(request, timeout=self.timeout_s)
             return decode_routings(response.plans)
         return {}
 
-    async def probe_routers(self, node: NodeId, sites: Collection[int]) -> Collection[int]:
+    async def probe_routers(self, node: NodeId, routers: Collection[int]) -> Collection[int]:
         """Return those that the controller reaches. One of version 0.5.0 counts as reaching all."""
         stub = ControllerOperationsStub(self._get_channel(node))
         try:
-            request = operations_pb2.Sites(sites=sites)
+            request = operations_pb2.Sites(sites=routers)
             response = await stub.ProbeRouters(request, timeout=self.timeout_s)
         except grpc.aio.AioRpcError as error:
-            return sites if error.code() is grpc.StatusCode.UNIMPLEMENTED else ()
+            return routers if error.code() is grpc.StatusCode.UNIMPLEMENTED else ()
         return list(response.sites)
 
     async def send_deployment(
@@ -242,10 +242,13 @@ class OperatorClient:
 
         async def send_files() -> bool:
             channel, directory = self._get_channel(node), self.catalog.get_directory(deployment_id)
-            sites = range(read_manifest(directory).get_router_count())
+            routers = range(read_manifest(directory).get_router_count())
             names = map(
                 str,
-                filter(self.catalog.is_added_router, (NodeId(Role.ROUTER, site) for site in sites)),
+                filter(
+                    self.catalog.is_added_router,
+                    (NodeId(Role.ROUTER, router) for router in routers),
+                ),
             )
             entries = {
                 name: self.inventory.entries[name] for name in self.inventory.entries.keys() & names
@@ -262,49 +265,51 @@ class OperatorClient:
     async def _run_round(self, current: Round) -> States:
         states: dict[int, OperationalState] = {}
         calls: dict[int, asyncio.Task[OperationalState | None]] = {}
-        errors: dict[int, InputError | RunError] = {}  # by site, of its last call
+        errors: dict[int, InputError | RunError] = {}  # by router, of its last call
         started_at_s = responded_at_s = time.monotonic()
-        due_sites: Collection[int] = current.writes
+        due_routers: Collection[int] = current.writes
         delay_s = 0.0
         try:
             while time.monotonic() < started_at_s + self.timeout_s and (
-                due_sites or (calls and time.monotonic() < responded_at_s + PROBE_TIMEOUT_S)
+                due_routers or (calls and time.monotonic() < responded_at_s + PROBE_TIMEOUT_S)
             ):
-                for site in set(due_sites) - calls.keys():
-                    call = self._call_router(site, current.writes[site], delay_s)
-                    calls[site] = asyncio.create_task(call)
+                for router in set(due_routers) - calls.keys():
+                    call = self._call_router(router, current.writes[router], delay_s)
+                    calls[router] = asyncio.create_task(call)
                 await asyncio.wait(calls.values(), timeout=RETRY_DELAY_S)
-                for site in [site for site, task in calls.items() if task.done()]:
-                    errors.pop(site, None)
+                for router in [router for router, task in calls.items() if task.done()]:
+                    errors.pop(router, None)
                     try:
-                        state = calls.pop(site).result()
+                        state = calls.pop(router).result()
                     except (InputError, RunError) as error:
-                        state, errors[site] = None, error
+                        state, errors[router] = None, error
                     if state:
                         if self.turn_record and has_later_turn(state.records, self.turn_record):
                             raise TurnLostError("another command has taken the turn")
-                        responded_at_s = responded_at_s if site in states else time.monotonic()
-                        states[site] = state
-                        self._first_response_at_ms.setdefault(site, int(time.time() * 1000))
-                due_sites, delay_s = current.find_pending_sites(states), RETRY_DELAY_S
+                        responded_at_s = responded_at_s if router in states else time.monotonic()
+                        states[router] = state
+                        self._first_response_at_ms.setdefault(router, int(time.time() * 1000))
+                due_routers, delay_s = current.find_pending_routers(states), RETRY_DELAY_S
                 # The responses of other routers can make a failed one unnecessary.
                 is_settled = time.monotonic() > responded_at_s + PROBE_TIMEOUT_S
-                failed_sites = errors.keys() & due_sites
-                if failed_sites and (is_settled or (not calls and failed_sites == set(due_sites))):
+                failed_routers = errors.keys() & due_routers
+                if failed_routers and (
+                    is_settled or (not calls and failed_routers == set(due_routers))
+                ):
                     break
         finally:
             for task in calls.values():
                 task.cancel()
             await asyncio.gather(*calls.values(), return_exceptions=True)
-        if failed_sites := errors.keys() & due_sites:
-            raise errors[min(failed_sites)]
+        if failed_routers := errors.keys() & due_routers:
+            raise errors[min(failed_routers)]
         return states
 
     async def _call_router(
-        self, site: int, write: IntentWrite, delay_s: float
+        self, router: int, write: IntentWrite, delay_s: float
     ) -> OperationalState | None:
         await asyncio.sleep(delay_s)
-        node = NodeId(Role.ROUTER, site)
+        node = NodeId(Role.ROUTER, router)
         stub = RouterOperationsStub(self._get_channel(node))
         if write.records:
             if self.turn_record:

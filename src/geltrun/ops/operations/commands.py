@@ -28,41 +28,42 @@ MAX_NAMED_ROUTERS = 5
 NONCES_PER_MS = 2**20
 
 Result = TypeVar("Result")
-States = Mapping[int, OperationalState]  # by site, of the routers that responded
+States = Mapping[int, OperationalState]  # by router, of those that responded
 
 
 @dataclass(frozen=True)
 class Round:
-    """The adapter repeats each call while its site is pending, until its timeout.
+    """The adapter repeats each call while its router is pending, until its timeout.
 
-    It waits only briefly for the first response of a site that is not pending.
+    It waits only briefly for the first response of a router that is not pending.
     """
 
-    writes: Mapping[int, IntentWrite]  # by site
-    find_pending_sites: Callable[[States], Collection[int]]
+    writes: Mapping[int, IntentWrite]  # by router
+    find_pending_routers: Callable[[States], Collection[int]]
 
 
 Command = Generator[Round, States, Result]
 
 
 def read_states(
-    sites: Collection[int], find_pending_sites: Callable[[States], Collection[int]] = lambda _: ()
+    routers: Collection[int],
+    find_pending_routers: Callable[[States], Collection[int]] = lambda _: (),
 ) -> Command[States]:
-    return (yield Round(dict.fromkeys(sites, IntentWrite()), find_pending_sites))
+    return (yield Round(dict.fromkeys(routers, IntentWrite()), find_pending_routers))
 
 
-def read_quorum(sites: Collection[int]) -> Command[States]:
+def read_quorum(routers: Collection[int]) -> Command[States]:
     """Return the states of all routers that respond. They are enough to confirm a command."""
-    required_count = min(COPY_COUNT, len(sites))
+    required_count = min(COPY_COUNT, len(routers))
 
-    def find_pending_sites(states: States) -> Collection[int]:
-        return set(sites) - states.keys() if len(states) < required_count else ()
+    def find_pending_routers(states: States) -> Collection[int]:
+        return set(routers) - states.keys() if len(states) < required_count else ()
 
-    states = yield from read_states(sites, find_pending_sites)
-    if unresponsive_sites := find_pending_sites(states):
+    states = yield from read_states(routers, find_pending_routers)
+    if unresponsive_routers := find_pending_routers(states):
         raise RunError(
             f"{len(states)} routers respond; expected at least {required_count}. "
-            f"No response from {format_routers(unresponsive_sites)}"
+            f"No response from {format_routers(unresponsive_routers)}"
         )
     return states
 
@@ -93,15 +94,15 @@ def supersede_records(
 
 
 def change_share_mode(
-    sites: Collection[int], mode: ShareMode, version: Version, start_states: States | None = None
+    routers: Collection[int], mode: ShareMode, version: Version, start_states: States | None = None
 ) -> Command[None]:
     """Routers that do not respond hear of it by flooding, and may do so in any order."""
-    states = start_states or (yield from read_quorum(sites))
+    states = start_states or (yield from read_quorum(routers))
     version = raise_version(states, version, [SHARE_MODE_KEY])
     if mode is ShareMode.DYNAMIC:
-        states = yield from read_states(sites, lambda replies: set(sites) - replies.keys())
-        if missing_sites := set(sites) - states.keys():  # They may have another version.
-            raise RunError(f"no response from {format_routers(missing_sites)}; all must respond")
+        states = yield from read_states(routers, lambda replies: set(routers) - replies.keys())
+        if missing_routers := set(routers) - states.keys():  # They may have another version.
+            raise RunError(f"no response from {format_routers(missing_routers)}; all must respond")
         _check_equal_versions(states)
         previous = collect_records(states).get(SHARE_MODE_KEY)
         if previous is None or previous.share_mode is mode:
@@ -113,9 +114,11 @@ def _check_equal_versions(states: States) -> None:
     """The share protocol can differ between versions."""
     versions = sorted({state.software_version for state in states.values()})
     if len(versions) > 1:
-        sites = [site for site, state in states.items() if state.software_version == versions[0]]
+        routers = [
+            router for router, state in states.items() if state.software_version == versions[0]
+        ]
         raise InputError(
-            f"upgrade {format_routers(sites)} first: dynamic shares need one version on all "
+            f"upgrade {format_routers(routers)} first: dynamic shares need one version on all "
             f"routers, not {' and '.join(versions)}"
         )
 
@@ -143,26 +146,26 @@ def store_records(
     states: States, records: tuple[IntentRecord, ...], min_copy_count: int = 0
 ) -> Command[States]:
     """Return once enough routers have ``records``, or later ones of their keys, on disk."""
-    sites, keys = set(states), {record.key for record in records}
-    required_count = max(min(COPY_COUNT, len(sites)), min_copy_count)
+    routers, keys = set(states), {record.key for record in records}
+    required_count = max(min(COPY_COUNT, len(routers)), min_copy_count)
 
     def has_records(state: OperationalState) -> bool:
         stored = select_latest(each for each in state.records if each.key in keys)
         return all(each.key in stored and stored[each.key] >= each for each in records)
 
     def find_holders(replies: States) -> set[int]:
-        return {site for site, state in replies.items() if has_records(state)}
+        return {router for router, state in replies.items() if has_records(state)}
 
-    def find_pending_sites(replies: States) -> Collection[int]:
+    def find_pending_routers(replies: States) -> Collection[int]:
         holders = find_holders(replies)
-        return sites - holders if len(holders) < required_count else ()
+        return routers - holders if len(holders) < required_count else ()
 
-    replies = yield Round(dict.fromkeys(sites, IntentWrite(records)), find_pending_sites)
+    replies = yield Round(dict.fromkeys(routers, IntentWrite(records)), find_pending_routers)
     if len(holders := find_holders(replies)) < required_count:
         raise RunError(
             f"{len(holders)} routers stored the command; expected at least {required_count}. "
             f"It may take effect or be lost: repeat it. "
-            f"Not stored by {format_routers(sites - holders)}"
+            f"Not stored by {format_routers(routers - holders)}"
         )
     return replies
 
@@ -172,39 +175,39 @@ def _find_reversed_keys(states: States, records: tuple[IntentRecord, ...]) -> li
     return [e.key for e in records if replace(latest.get(e.key, e), version=e.version) != e]
 
 
-def find_missing_sites(sites: Collection[int], states: States) -> set[int]:
-    """Return the sites that do not respond, except for drained ones that are switched off.
+def find_missing_routers(routers: Collection[int], states: States) -> set[int]:
+    """Return the routers that do not respond, except for drained ones that are switched off.
 
     No neighbour accepts such a router's traffic again before LSDB synchronization.
     """
-    if not (unresponsive_sites := set(sites) - states.keys()):
-        return unresponsive_sites
-    live_sites = (state.live_neighbours for state in states.values())
-    return unresponsive_sites - collect_intent(states).drained_sites.difference(*live_sites)
+    if not (unresponsive_routers := set(routers) - states.keys()):
+        return unresponsive_routers
+    live_routers = (state.live_neighbours for state in states.values())
+    return unresponsive_routers - collect_intent(states).drained_sites.difference(*live_routers)
 
 
 def wait_for_routers(
-    sites: Collection[int],
+    routers: Collection[int],
     is_done: Callable[[OperationalState], bool],
     failure: str,
     records: tuple[IntentRecord, ...] = (),
-    find_missing: Callable[[Collection[int], States], set[int]] = find_missing_sites,
+    find_missing: Callable[[Collection[int], States], set[int]] = find_missing_routers,
 ) -> Command[States]:
     """Send each router ``records``, until it ``is_done`` and no router is missing."""
 
-    def find_pending_sites(states: States) -> set[int]:
-        missing_sites = find_missing(sites, states)
-        return missing_sites | {
-            site
-            for site, state in states.items()
+    def find_pending_routers(states: States) -> set[int]:
+        missing_routers = find_missing(routers, states)
+        return missing_routers | {
+            router
+            for router, state in states.items()
             # A missing router's neighbour may yet find that it is down.
-            if not is_done(state) or state.live_neighbours & missing_sites
+            if not is_done(state) or state.live_neighbours & missing_routers
         }
 
-    states = yield Round(dict.fromkeys(sites, IntentWrite(records)), find_pending_sites)
+    states = yield Round(dict.fromkeys(routers, IntentWrite(records)), find_pending_routers)
     groups = {
-        "no response from": find_missing(sites, states),
-        failure: {site for site, state in states.items() if not is_done(state)},
+        "no response from": find_missing(routers, states),
+        failure: {router for router, state in states.items() if not is_done(state)},
     }
     if any(groups.values()):
         raise RunError(
@@ -252,7 +255,7 @@ def collect_intent(states: States) -> Intent:
     return Intent.from_records(collect_records(states).values())
 
 
-def format_routers(sites: Collection[int]) -> str:
-    names = ", ".join(f"router-{site}" for site in sorted(sites)[:MAX_NAMED_ROUTERS])
-    omitted_count = len(sites) - MAX_NAMED_ROUTERS
+def format_routers(routers: Collection[int]) -> str:
+    names = ", ".join(f"router-{router}" for router in sorted(routers)[:MAX_NAMED_ROUTERS])
+    omitted_count = len(routers) - MAX_NAMED_ROUTERS
     return f"{names} and {omitted_count} more" if omitted_count > 0 else names

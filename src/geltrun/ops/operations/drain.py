@@ -27,7 +27,7 @@ from geltrun.ops.operations.commands import (
     collect_intent,
     collect_records,
     enforce_drains,
-    find_missing_sites,
+    find_missing_routers,
     format_routers,
     read_states,
     supersede_records,
@@ -41,7 +41,7 @@ MAX_INGRESS_FRACTION = 1e-3
 
 
 def get_largest_topology(networks: Mapping[str, Network]) -> Topology:
-    """Return the topology that has the links and sites of all of ``networks``."""
+    """Return the topology that has the links and routers of all of ``networks``."""
     return max((network.topology for network in networks.values()), key=get_topology_size)
 
 
@@ -78,7 +78,7 @@ def write_drains(
         return -checksum if key in enforced_keys else checksum
 
     intent = collect_intent({**states, **(yield from read_states(states.keys()))})
-    enforced_keys = _list_keys(intent.enforced_links, *[intent.enforced_sites] * 2)
+    enforced_keys = _list_keys(intent.enforced_links, *[intent.enforced_routers] * 2)
     keys = _list_keys(links, sites, routers)
     return (yield from write_flags(states, keys, True, version, get_step))
 
@@ -100,7 +100,7 @@ async def wait_until_withdrawn(client: OperatorClient, routers: Collection[int])
         async with asyncio.timeout(client.timeout_s):
             while routers:
                 states = await client.fetch_router_states(routers)
-                rates_gbps = {e.status.site: float(e.offered_gbps.sum()) for e in states}
+                rates_gbps = {e.status.router: float(e.offered_gbps.sum()) for e in states}
                 first_gbps = rates_gbps | first_gbps
                 routers = [
                     router
@@ -174,7 +174,7 @@ def _reassign_drains(
 def wait_until_drained(
     states: States, networks: Mapping[str, Network], records: tuple[IntentRecord, ...]
 ) -> Command[None]:
-    """Return once every headend avoids the links of ``records`` and has no path through the sites.
+    """Return once every headend avoids the links and routers of ``records``.
 
     ``networks`` has the loaded deployments by ID. Each call repeats ``records``, so a router that
     has responded refuses any plan that would undo them.
@@ -191,18 +191,20 @@ def wait_until_drained(
 
     def find_missing(routers: Collection[int], replies: States) -> set[int]:
         """No router transits its own site. Unresponsive ones may still send to each other."""
-        silent_sites, missing_sites = (
+        silent_routers, missing_routers = (
             set(routers) - replies.keys(),
-            find_missing_sites(routers, replies),
+            find_missing_routers(routers, replies),
         )
         if not links and len(sites) == 1:
-            missing_sites -= sites
+            missing_routers -= sites
         groups = [{int(topology.link_source[e]), int(topology.link_target[e])} for e in links]
-        for site in sites & silent_sites:
-            groups.append(set(topology.arc_head[topology.find_outgoing_arcs(site)].tolist()))
-        return missing_sites.union(*(e & silent_sites for e in groups if len(e & silent_sites) > 1))
+        for router in sites & silent_routers:
+            groups.append(set(topology.arc_head[topology.find_outgoing_arcs(router)].tolist()))
+        return missing_routers.union(
+            *(e & silent_routers for e in groups if len(e & silent_routers) > 1)
+        )
 
-    routers = _find_forwarding_sites(states, networks).union(states)
+    routers = _find_forwarding_routers(states, networks).union(states)
     failure = "a controller that is down or frozen has not rerouted"
     states = yield from wait_for_routers(routers, has_rerouted, failure, records, find_missing)
     if len(states) < topology.router_count:
@@ -212,8 +214,10 @@ def wait_until_drained(
 def awaits_new_plans(network: Network, slice_index: int, states: States) -> bool:
     """Return whether a plan of the slice may predate a link's drain or the slice's commit."""
     links = collect_intent(states).drained_links.intersection(range(network.topology.link_count))
-    for site in network.topology.linked_routers.intersection(network.find_slice_sites(slice_index)):
-        state = states.get(site)
+    for router in network.topology.linked_routers.intersection(
+        network.find_slice_routers(slice_index)
+    ):
+        state = states.get(router)
         avoided_links = state.avoided_links if state and not state.lacks_plan else frozenset()
         if links - avoided_links or (state and state.has_foreign_lease):
             return True
@@ -237,13 +241,13 @@ async def set_freeze(
     )
     failure = f"the command is recorded, but may not have reached controller-{slice_index}"
     # The record floods to every router whose link to a responding one is up.
-    reached_sites = set(states).union(*(state.live_neighbours for state in states.values()))
-    sites = network.topology.linked_routers.intersection(network.find_slice_sites(slice_index))
+    reached_routers = set(states).union(*(state.live_neighbours for state in states.values()))
+    sites = network.topology.linked_routers.intersection(network.find_slice_routers(slice_index))
     if reported_flags := await _poll_freeze(client, slice_index, is_frozen):
         if is_frozen not in reported_flags:
             raise RunError(f"{failure}, which is still {'planning' if is_frozen else 'frozen'}")
-    elif cut_off_sites := sites - reached_sites - collect_intent(states).drained_sites:
-        raise RunError(f"{failure}: no response from it or from {format_routers(cut_off_sites)}")
+    elif cut_off_routers := sites - reached_routers - collect_intent(states).drained_sites:
+        raise RunError(f"{failure}: no response from it or from {format_routers(cut_off_routers)}")
 
 
 async def _poll_freeze(client: OperatorClient, slice_index: int, is_frozen: bool) -> set[bool]:
@@ -262,14 +266,14 @@ async def _poll_freeze(client: OperatorClient, slice_index: int, is_frozen: bool
     return flags
 
 
-def _find_forwarding_sites(states: States, networks: Mapping[str, Network]) -> set[int]:
-    """Return the sites that have a link in the active deployment of their slice."""
+def _find_forwarding_routers(states: States, networks: Mapping[str, Network]) -> set[int]:
+    """Return the routers that have a link in the active deployment of their slice."""
     selections = collect_intent(states).selections
     return {
-        site
+        router
         for deployment_id, network in networks.items()
-        for site in network.topology.linked_routers
-        if not selections or selections[network.site_slice[site]].active_id == deployment_id
+        for router in network.topology.linked_routers
+        if not selections or selections[network.router_slice[router]].active_id == deployment_id
     }
 
 

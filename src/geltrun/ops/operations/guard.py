@@ -60,7 +60,7 @@ class Change:
     sites: frozenset[int] = frozenset()
     frozen_slice: int | None = None
     migration: tuple[Deployment, Deployment] | None = None
-    migrated_sites: frozenset[int] = frozenset()  # whose slices already run the target
+    migrated_routers: frozenset[int] = frozenset()  # whose slices already run the target
     deferred_slices: frozenset[int] = frozenset()  # they stay prepared after the command
     withdrawn_routers: frozenset[int] = frozenset()  # those of ``sites`` whose own traffic moves
 
@@ -137,7 +137,7 @@ class Guard:
     def predict_loss(self) -> Loss:
         """Return the change's own loss with the present faults, in its worst outcome."""
         losses = (
-            Loss.from_models([(each.before, each.after)], self.change.migrated_sites)
+            Loss.from_models([(each.before, each.after)], self.change.migrated_routers)
             for each in self._get_outcomes(self._transient_faults)
         )
         return max(losses, key=lambda loss: (loss.interactive_gbps, loss.total_gbps))
@@ -165,19 +165,22 @@ class Guard:
             )
 
     def _check_known_plans(self) -> None:
-        """A frozen plan keeps crossing a drained site, so a site's drain does not depend on it."""
+        """A frozen plan keeps crossing a drained router, so that drain does not depend on it."""
         snapshot, change = self.snapshot, self.change
         slices = set(snapshot.intent.frozen_slices)
         if change.frozen_slice is not None:
             slices = {change.frozen_slice}
         elif not (change.migration or change.links - snapshot.intent.drained_links):
             return
-        sites = self.deployment.network.topology.linked_routers - change.migrated_sites
+        routers = self.deployment.network.topology.linked_routers - change.migrated_routers
         for index in sorted(slices):
-            members = sites.intersection(snapshot.network.find_slice_sites(index))
-            if unknown_sites := [site for site in members if not snapshot.headends[site].routing]:
+            members = routers.intersection(snapshot.network.find_slice_routers(index))
+            if unknown_routers := [
+                router for router in members if not snapshot.headends[router].routing
+            ]:
                 raise InputError(
-                    f"the frozen plan of {format_routers(unknown_sites)} is unknown, since neither "
+                    f"the frozen plan of {format_routers(unknown_routers)} is unknown, since "
+                    "neither "
                     f"the router nor controller-{index} reports it; start both, or leave slice "
                     f"{index} unfrozen"
                 )
@@ -189,7 +192,7 @@ class Guard:
         empty = {e for e, s in snapshot.routers.items() if s.status.kind is ForwardingKind.EMPTY}
         for site in sorted({int(topology.router_site[router]) for router in change.sites}):
             members = set(topology.find_site_routers(site))
-            siblings = members - withdrawn - snapshot.stopped_sites
+            siblings = members - withdrawn - snapshot.stopped_routers
             if members & change.withdrawn_routers - empty and siblings and siblings <= empty:
                 raise InputError(
                     f"this would move the traffic of site {topology.site_names[site]!r} to "
@@ -241,14 +244,14 @@ class Guard:
 
     def _check_loss(self, remaining: Faults, undecided: Faults) -> None:
         """A change that loses anything also answers for the changes since its command's start."""
-        sites = self.change.migrated_sites
+        routers = self.change.migrated_routers
         for variants in self._bound_outcomes(remaining, undecided):
-            loss = Loss.from_models([(each.before, each.after) for each in variants], sites)
+            loss = Loss.from_models([(each.before, each.after) for each in variants], routers)
             loss.check_limits(variants[0].context)
             if loss.total_gbps and variants[0].start:
                 models = [(each.start or each.before, each.after) for each in variants]
                 context = "together with the changes of other commands since its start, "
-                Loss.from_models(models, sites).check_limits(context)
+                Loss.from_models(models, routers).check_limits(context)
 
     def _bound_outcomes(self, remaining: Faults, undecided: Faults) -> Iterator[list[_Outcome]]:
         """Yield each outcome, in one variant for each kind of plan that a slice can have."""
@@ -267,10 +270,10 @@ class Guard:
 
     @cached_property
     def _transient_faults(self) -> Faults:
-        """A failed link that the change removes stays down. A migration starts or stops a site."""
+        """A failed link that is removed stays down. A migration starts or stops a router."""
         counts = sorted(e.network.topology.router_count for e in self.change.migration or ())
         faults = {Fault(FaultKind.LINK, link) for link in self.change.removed_links}
-        faults |= {Fault(FaultKind.ROUTER, site) for site in range(*counts or [0])}
+        faults |= {Fault(FaultKind.ROUTER, router) for router in range(*counts or [0])}
         return self.snapshot.faults - faults
 
     def _get_outcomes(self, transient_faults: Faults) -> list[_Outcome]:
@@ -348,12 +351,12 @@ class Guard:
         if not is_prepared:  # An added link is down until both of its routers have loaded it.
             after = after.heal_links(range(*(each.link_count for each in topologies)))
         # An added router starts only after its commit.
-        site_links = find_router_links(target.network.topology, change.added_sites)
-        outcomes = [_Outcome(before, after.heal_links(site_links), "", start)]
-        if sites := self.snapshot.stopped_sites.intersection(change.added_sites):
-            routers = format_routers(sites)
+        router_links = find_router_links(target.network.topology, change.added_sites)
+        outcomes = [_Outcome(before, after.heal_links(router_links), "", start)]
+        if router_indexes := self.snapshot.stopped_routers.intersection(change.added_sites):
+            routers = format_routers(router_indexes)
             context = f"until the start of {routers}, which an earlier migration can add, "
-            outcomes.append(_Outcome(before, after.stop_routers(sites), context, start))
+            outcomes.append(_Outcome(before, after.stop_routers(router_indexes), context, start))
         context = "on the smaller of the old and new safe plans until the finish, "
         unfinished = _Outcome(before, outcomes[-1].after.limit_safe_plans(source), context)
         # The gains of the slices that stay prepared do not offset the loss of ``commit --slice``.

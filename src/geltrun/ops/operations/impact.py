@@ -65,11 +65,13 @@ class ClusterModel:
     deployment: Deployment
     settings: ClusterSettings  # with the share mode in force
     link_state: LinkState
-    headends: Mapping[int, Headend]  # by site, of the routers that are up
+    headends: Mapping[int, Headend]  # by router, of those that are up
     held_share: FloatArray | None = None  # [slice, arc], the current shares of the frozen slices
     other_deployment: Deployment | None = None  # whose safe allowances limit every router too
     usable_share: FloatArray | None = None  # [slice, arc], if a migration limits the deployment's
-    prepared_models: Mapping[int, "ClusterModel"] | None = None  # by site, if it has yet to commit
+    prepared_models: Mapping[int, "ClusterModel"] | None = (
+        None  # by router, if it has yet to commit
+    )
 
     @property
     def usable_topology(self) -> Topology:
@@ -103,14 +105,16 @@ class ClusterModel:
         return offered_gbps
 
     def add_drains(
-        self, links: Collection[int], sites: Collection[int], withdrawn: Collection[int] = ()
+        self, links: Collection[int], routers: Collection[int], withdrawn: Collection[int] = ()
     ) -> "ClusterModel":
-        """Ignore the links and sites that only another deployment has."""
+        """Ignore the links and routers that only another deployment has."""
         topology, state = self.deployment.network.topology, self.link_state
         link_state = replace(
             state,
             drained_links=state.drained_links.union(e for e in links if e < topology.link_count),
-            drained_sites=state.drained_sites.union(e for e in sites if e < topology.router_count),
+            drained_sites=state.drained_sites.union(
+                e for e in routers if e < topology.router_count
+            ),
             withdrawn_routers=state.withdrawn_routers.union(
                 e for e in withdrawn if e < topology.router_count
             ),
@@ -118,12 +122,12 @@ class ClusterModel:
         return self if link_state == state else replace(self, link_state=link_state)
 
     def remove_drains(
-        self, links: Collection[int], sites: Collection[int], withdrawn: Collection[int] = ()
+        self, links: Collection[int], routers: Collection[int], withdrawn: Collection[int] = ()
     ) -> "ClusterModel":
         link_state = replace(
             self.link_state,
             drained_links=self.link_state.drained_links.difference(links),
-            drained_sites=self.link_state.drained_sites.difference(sites),
+            drained_sites=self.link_state.drained_sites.difference(routers),
             withdrawn_routers=self.link_state.withdrawn_routers.difference(withdrawn),
         )
         return self if link_state == self.link_state else replace(self, link_state=link_state)
@@ -132,16 +136,16 @@ class ClusterModel:
         link_state = replace(self.link_state, down_links=self.link_state.down_links - set(links))
         return self if link_state == self.link_state else replace(self, link_state=link_state)
 
-    def stop_routers(self, sites: Collection[int]) -> "ClusterModel":
+    def stop_routers(self, routers: Collection[int]) -> "ClusterModel":
         topology, state = self.deployment.network.topology, self.link_state
-        down_links = state.down_links | find_router_links(topology, sites)
+        down_links = state.down_links | find_router_links(topology, routers)
         return replace(self, link_state=replace(state, down_links=down_links))
 
     def keep_plans(self) -> "ClusterModel":
         """Return the cluster in which the routers fit the plans that they have in force."""
         headends = {
-            site: replace(each, reaction=Reaction.FROZEN_PLAN)
-            for site, each in self.headends.items()
+            router: replace(each, reaction=Reaction.FROZEN_PLAN)
+            for router, each in self.headends.items()
             if each.reaction is Reaction.NEW_PLAN and each.routing and not each.is_expired
         }
         return replace(self, headends={**self.headends, **headends})
@@ -171,8 +175,8 @@ class ClusterModel:
         share = np.where(is_deferred, limit_shares(new, old), new.share)
         old_share = resize_with_zeros(share, old.share.shape[1])
         prepared = replace(source, other_deployment=new, usable_share=old_share)
-        sites = (site for index in slices for site in old.network.find_slice_sites(index))
-        return replace(self, usable_share=share, prepared_models=dict.fromkeys(sites, prepared))
+        routers = (router for index in slices for router in old.network.find_slice_routers(index))
+        return replace(self, usable_share=share, prepared_models=dict.fromkeys(routers, prepared))
 
     @cached_property
     def delivered_gbps(self) -> FloatArray:
@@ -191,15 +195,15 @@ class ClusterModel:
         routing = predictor.predict_baseline(self.usable_topology)
         delivered_gbps = np.zeros((routing.topology.router_count, CLASS_COUNT))
         np.add.at(delivered_gbps, (demands.source, demands.pair_class), routing.carried_gbps)
-        for site in self.headends.keys() & range(len(delivered_gbps)):
-            if self.prepared_models and site in self.prepared_models:
-                delivered_gbps[site] = self.prepared_models[site].delivered_gbps[site]
-            elif self.headends[site].reaction is not Reaction.NEW_PLAN:
-                delivered_gbps[site] = self._fit_headend(site, routing.topology, routing.share)
+        for router in self.headends.keys() & range(len(delivered_gbps)):
+            if self.prepared_models and router in self.prepared_models:
+                delivered_gbps[router] = self.prepared_models[router].delivered_gbps[router]
+            elif self.headends[router].reaction is not Reaction.NEW_PLAN:
+                delivered_gbps[router] = self._fit_headend(router, routing.topology, routing.share)
             elif not deployment.network.has_classes:
-                is_source = demands.source == site
-                offered_gbps = self.offered_gbps[site][:, demands.target[is_source]]
-                delivered_gbps[site] = _divide_by_class(
+                is_source = demands.source == router
+                offered_gbps = self.offered_gbps[router][:, demands.target[is_source]]
+                delivered_gbps[router] = _divide_by_class(
                     routing.carried_gbps[is_source], offered_gbps
                 )
         return delivered_gbps
@@ -224,33 +228,38 @@ class ClusterModel:
         np.logical_and.at(is_site_routed, topology.router_site[routers], is_routed[routers])
         return is_site_routed
 
-    def _find_plan_routing(self, site: int) -> Routing | None:
+    def _find_plan_routing(self, router: int) -> Routing | None:
         """Return None for the safe plan, which also stands for a controller's candidate paths."""
-        headend, network = self.headends[site], self.deployment.network
+        headend, network = self.headends[router], self.deployment.network
         if headend.reaction is Reaction.SAFE_PLAN or headend.routing is None:
             return None
         hop_count = np.diff(headend.routing.policies.paths.path_offset).max(initial=0)
         is_unchanged = hop_count <= network.max_segment_depth
         if is_unchanged and not (headend.is_expired or network.get_operator_policy().exclusions):
             return headend.routing
-        routing = fit_routing(network, headend.routing, site)
+        routing = fit_routing(network, headend.routing, router)
         if routing and headend.is_expired:
             can_renew = can_renew_policies(
-                routing.policies, network.topology, site, self.link_state
+                routing.policies, network.topology, router, self.link_state
             )
             return routing if can_renew else None
         return routing
 
-    def _select_routing(self, site: int, topology: Topology) -> tuple[Network, Routing, FloatArray]:
+    def _select_routing(
+        self, router: int, topology: Topology
+    ) -> tuple[Network, Routing, FloatArray]:
         """For a router without a new plan. The capacity in Gbps is that of the network's arcs."""
-        headend, capacity_gbps = self.headends[site], topology.compute_arc_capacity()
-        network, routing = headend.network or self.deployment.network, self._find_plan_routing(site)
+        headend, capacity_gbps = self.headends[router], topology.compute_arc_capacity()
+        network, routing = (
+            headend.network or self.deployment.network,
+            self._find_plan_routing(router),
+        )
         network = copy_policy(self.deployment.network, network)
         if routing is None:
-            network, routing = self.deployment.network, self.deployment.safe_routings[site]
+            network, routing = self.deployment.network, self.deployment.safe_routings[router]
             constraints = network.build_path_constraints(self.link_state)
-            avoided_sites = list(constraints.list_avoided_routers(topology, site))
-            capacity_gbps[np.isin(topology.arc_tail, avoided_sites)] = 0.0
+            avoided_routers = list(constraints.list_avoided_routers(topology, router))
+            capacity_gbps[np.isin(topology.arc_tail, avoided_routers)] = 0.0
         return network, routing, resize_with_zeros(capacity_gbps, network.topology.arc_count)
 
     def _build_demands(self) -> Demands:
@@ -265,22 +274,22 @@ class ClusterModel:
         traffic_class = pair_class.astype(np.int8) if network.has_classes else NO_CLASSES
         return Demands(source, target, rate_gbps[source, target, pair_class], traffic_class)
 
-    def _fit_headend(self, site: int, topology: Topology, share: FloatArray) -> FloatArray:
+    def _fit_headend(self, router: int, topology: Topology, share: FloatArray) -> FloatArray:
         """Return what a router without a new plan admits of each class under ``share``."""
         deployment = self.deployment
-        network, routing, capacity_gbps = self._select_routing(site, topology)
-        index, routing_share = deployment.network.site_slice[site], np.ones(len(capacity_gbps))
+        network, routing, capacity_gbps = self._select_routing(router, topology)
+        index, routing_share = deployment.network.router_slice[router], np.ones(len(capacity_gbps))
         allowance, target = routing.allowance, self.other_deployment
-        if routing is deployment.safe_routings[site]:
+        if routing is deployment.safe_routings[router]:
             routing_share = deployment.share[index]
-            if target and site < target.network.topology.router_count:
-                config, other = (each.build_router_config(site) for each in (deployment, target))
+            if target and router < target.network.topology.router_count:
+                config, other = (each.build_router_config(router) for each in (deployment, target))
                 allowance = compute_safe_allowance(replace(config, other=other))
         allowance = rescale_allowance(allowance, routing_share, share[index])
         budget_gbps = allowance.to_dense(len(capacity_gbps)) * capacity_gbps
         if self.settings.mode is not Mode.BUDGETED:
             budget_gbps = np.where(capacity_gbps > 0, np.inf, 0.0)
-        offered_gbps = resize_with_zeros(self.offered_gbps[site], network.topology.site_count)
+        offered_gbps = resize_with_zeros(self.offered_gbps[router], network.topology.site_count)
         policies = fit_policies(routing.policies, budget_gbps, offered_gbps, network)
         admitted_gbps = policies.paths.sum_by_demand(policies.compute_path_flow(offered_gbps))
         if not policies.has_classes:
@@ -294,8 +303,8 @@ def _divide_by_class(carried_gbps: FloatArray, offered_gbps: FloatArray) -> Floa
     return offered_gbps @ np.where(fraction > 1 - MIN_LOSS_FRACTION, 1.0, fraction)
 
 
-def find_router_links(topology: Topology, sites: Collection[int]) -> frozenset[int]:
-    has_site = np.isin([topology.link_source, topology.link_target], list(sites)).any(axis=0)
+def find_router_links(topology: Topology, routers: Collection[int]) -> frozenset[int]:
+    has_site = np.isin([topology.link_source, topology.link_target], list(routers)).any(axis=0)
     return frozenset(np.flatnonzero(has_site).tolist())
 
 
@@ -321,21 +330,24 @@ class Loss:
     def from_models(
         cls,
         variants: Sequence[tuple[ClusterModel, ClusterModel]],
-        unchanged_sites: Collection[int] = (),
+        unchanged_routers: Collection[int] = (),
     ) -> "Loss":
         """Each slice counts with its highest loss in any variant of the cluster before and after.
 
-        The routers of ``unchanged_sites`` already run the change, so they lose nothing more.
+        The routers of ``unchanged_routers`` already run the change, so they lose nothing more.
         """
         rates_gbps = (each.sum(axis=1) for each in variants[0][0].offered_gbps.values())
         offered_gbps = sum(rates_gbps, np.zeros(CLASS_COUNT))
-        site_slice = max((each.deployment.network.site_slice for each in variants[0]), key=len)
+        router_slice = max((each.deployment.network.router_slice for each in variants[0]), key=len)
         delivered_gbps = np.array(  # [variant, before or after, class, site]
-            [[resize_with_zeros(e.delivered_gbps.T, len(site_slice)) for e in v] for v in variants]
+            [
+                [resize_with_zeros(e.delivered_gbps.T, len(router_slice)) for e in v]
+                for v in variants
+            ]
         )
         lost_gbps = delivered_gbps[:, 0] - delivered_gbps[:, 1]
-        is_member = site_slice[:, None] == np.unique(site_slice)
-        is_changed = ~np.isin(np.arange(len(site_slice)), list(unchanged_sites))
+        is_member = router_slice[:, None] == np.unique(router_slice)
+        is_changed = ~np.isin(np.arange(len(router_slice)), list(unchanged_routers))
         total_gbps, interactive_gbps = (
             min(((gbps * mask) @ is_member).max(axis=0).sum() for mask in (True, is_changed))
             for gbps in (lost_gbps.sum(axis=1), lost_gbps[:, TrafficClass.INTERACTIVE])

@@ -42,12 +42,12 @@ def list_loaded_ids(states: States) -> list[str]:
     return sorted({name for each in selections for name in each.deployment_ids})
 
 
-def find_migrated_sites(states: States, source: Deployment, target: Deployment) -> frozenset[int]:
+def find_migrated_routers(states: States, source: Deployment, target: Deployment) -> frozenset[int]:
     return frozenset(
-        site
+        router
         for index, selection in enumerate(collect_intent(states).selections)
         if selection.active_id == target.deployment_id
-        for site in source.network.find_slice_sites(index)
+        for router in source.network.find_slice_routers(index)
     )
 
 
@@ -59,9 +59,9 @@ def find_lagging_nodes(
     prevalent = statistics.mode(state.selection for state in states.values())
     selections = collect_intent(states).selections or (prevalent,) * network.slice_count
     for index, selection in enumerate(selections):
-        for site in states.keys() & network.find_slice_sites(index):
-            if states[site].selection != selection:
-                lagging_nodes[NodeId(Role.ROUTER, site)] = selection.active_id
+        for router in states.keys() & network.find_slice_routers(index):
+            if states[router].selection != selection:
+                lagging_nodes[NodeId(Role.ROUTER, router)] = selection.active_id
         for node, state in controllers.items():
             if node.index == index and state.deployment_id != selection.active_id:
                 lagging_nodes[node] = selection.active_id
@@ -85,10 +85,10 @@ class Migration:
         self._source = source = read_network(client.catalog.get_directory(source_id))
         self._target = target
         check_compatible(source, target.network)
-        self._common_slices, self._all_slices = sorted(  # by site
-            [source.site_slice.tolist(), target.network.site_slice.tolist()], key=len
+        self._common_slices, self._all_slices = sorted(  # by router
+            [source.site_slice.tolist(), target.network.router_slice.tolist()], key=len
         )
-        self._added_sites = range(source.topology.router_count, len(self._all_slices))
+        self._added_routers = range(source.topology.router_count, len(self._all_slices))
         self._ballot = Ballot(self._common_slices)
         self.skipped_nodes: list[NodeId] = []  # may lack the target's files
 
@@ -108,7 +108,7 @@ class Migration:
                 f"slice is {max(unknown_slices)!r}; expected 0 to {self._source.slice_count - 1}"
             )
         # A slice that gains a site plans only once that router has started, so it is the last.
-        added_slices = [self._all_slices[site] for site in self._added_sites]
+        added_slices = [self._all_slices[router] for router in self._added_routers]
         slices = slices or sorted(range(self._source.slice_count), key=added_slices.count)
         controlled_slices = await self._acquire_ballot(step, slices, inventory)
         ids = self._source_id, self._target.deployment_id
@@ -185,13 +185,13 @@ class Migration:
         check_command()
         await self._check_removals(step, slices)
         added_routers = self._store_added_routers(inventory)
-        if step is Step.FINISH and self._added_sites:  # Their routers have started by now.
+        if step is Step.FINISH and self._added_routers:  # Their routers have started by now.
             ballot = self._ballot = Ballot(self._all_slices)
             await client.run_command(ballot.read_states())
         client.catalog.add_target(self._target)
         controllers = await client.fetch_controller_states()
         supplied_nodes = await self._supply_nodes(controllers, added_routers, check_command)
-        routers = (NodeId(Role.ROUTER, site) for site in range(len(self._common_slices)))
+        routers = (NodeId(Role.ROUTER, router) for router in range(len(self._common_slices)))
         self.skipped_nodes = sorted({*client.list_controllers(), *routers} - supplied_nodes)
         if target_id not in list_loaded_ids(ballot.states):
             topologies = self._source.topology, self._target.network.topology
@@ -208,7 +208,7 @@ class Migration:
         """Send the files and acquire the ballot. Return the nodes that have the files."""
 
         async def send_missing_files() -> set[NodeId]:
-            routers = (NodeId(Role.ROUTER, site) for site in ballot.states)
+            routers = (NodeId(Role.ROUTER, router) for router in ballot.states)
             nodes = list({*controllers, *routers} - supplied_nodes)
             results = await asyncio.gather(*(self._send_files(e, added_routers) for e in nodes))
             return set(compress(nodes, results))
@@ -231,13 +231,13 @@ class Migration:
     def _store_added_routers(self, inventory: Inventory | None) -> Inventory | None:
         """Copy the added routers' entries to the cluster's inventory, and return them."""
         entries, target_id = {}, self._target.deployment_id
-        for site in self._added_sites:
-            node = NodeId(Role.ROUTER, site)
+        for router in self._added_routers:
+            node = NodeId(Role.ROUTER, router)
             known_entry = self._client.inventory.entries.get(str(node))
             if inventory:
                 entry = entries[str(node)] = inventory.get_entry(node)
                 is_committed = (
-                    self._ballot.selections[self._all_slices[site]].active_id == target_id
+                    self._ballot.selections[self._all_slices[router]].active_id == target_id
                 )
                 if is_committed and known_entry and known_entry.address != entry.address:
                     raise InputError(
@@ -257,7 +257,7 @@ class Migration:
     async def _send_files(self, node: NodeId, added_routers: Inventory | None) -> bool:
         """Return False if ``node`` is down, or is a controller that cannot store them."""
         send_deployment = partial(self._client.send_deployment, node)
-        is_added = node.role is Role.ROUTER and node.index in self._added_sites
+        is_added = node.role is Role.ROUTER and node.index in self._added_routers
         try:
             has_target = await send_deployment(self._target.deployment_id, added_routers)
             return has_target and (is_added or await send_deployment(self._source_id))
@@ -281,24 +281,29 @@ class Migration:
                 f"the frozen plan of slice {min(frozen_slices)} may use links that deployment "
                 f"{self._target.deployment_id} lacks; unfreeze it first"
             )
-        if removed_sites := frozenset(range(target.router_count, source.router_count)):
-            await self._client.run_command(self._check_stopped(removed_sites))
+        if removed_routers := frozenset(range(target.router_count, source.router_count)):
+            await self._client.run_command(self._check_stopped(removed_routers))
 
-    def _check_stopped(self, removed_sites: frozenset[int]) -> Command[None]:
+    def _check_stopped(self, removed_routers: frozenset[int]) -> Command[None]:
         """A router that does not respond may still forward, until its neighbours find it down."""
 
-        def find_pending_sites(states: States) -> Collection[int]:
-            sites = [site for site, each in states.items() if each.live_neighbours & removed_sites]
-            return sites if removed_sites.isdisjoint(states) else ()
+        def find_pending_routers(states: States) -> Collection[int]:
+            routers = [
+                router for router, each in states.items() if each.live_neighbours & removed_routers
+            ]
+            return routers if removed_routers.isdisjoint(states) else ()
 
-        states = yield from read_states({*self._ballot.states, *removed_sites}, find_pending_sites)
+        states = yield from read_states(
+            {*self._ballot.states, *removed_routers}, find_pending_routers
+        )
         advice = f"is not in deployment {self._target.deployment_id}; stop it first"
-        if running_sites := removed_sites.intersection(states):
-            raise InputError(f"router-{min(running_sites)} {advice}")
-        if sites := find_pending_sites(states):
-            live_site = min(states[min(sites)].live_neighbours & removed_sites)
+        if running_routers := removed_routers.intersection(states):
+            raise InputError(f"router-{min(running_routers)} {advice}")
+        if routers := find_pending_routers(states):
+            live_router = min(states[min(routers)].live_neighbours & removed_routers)
             raise RunError(
-                f"router-{live_site} does not respond, but its links to {format_routers(sites)} "
+                f"router-{live_router} does not respond, but its links to "
+                f"{format_routers(routers)} "
                 f"are up. It {advice}"
             )
 
@@ -312,6 +317,6 @@ class Migration:
         intent = Intent.from_records(record for state in all_states for record in state.records)
         for selection in intent.selections:
             self._client.catalog.record_commit(selection.active_id)
-        for site, slice_index in enumerate(self._all_slices):
-            node = NodeId(Role.ROUTER, site)
+        for router, slice_index in enumerate(self._all_slices):
+            node = NodeId(Role.ROUTER, router)
             self._client.catalog.write_selection(node, intent.selections[slice_index])

@@ -225,9 +225,9 @@ async def _read_slices(client: OperatorClient) -> dict[NodeId, str]:
             controller = "has not loaded its deployment" if nodes else "no response"
         counts = Counter(
             ("not_loaded", None, None)
-            if NodeId(Role.ROUTER, site) in lagging_nodes
-            else _describe_state(states.get(site))
-            for site in network.find_slice_sites(index)
+            if NodeId(Role.ROUTER, router) in lagging_nodes
+            else _describe_state(states.get(router))
+            for router in network.find_slice_routers(index)
         )
         client.result.slices += [
             SliceMigrationRow(index, controller, counts[key], *key)

@@ -16,7 +16,7 @@ from geltrun.ops.operations.client import OperatorClient
 from geltrun.ops.operations.commands import States, format_routers
 from geltrun.ops.operations.guard import Change, Guard
 from geltrun.ops.operations.impact import Reaction
-from geltrun.ops.operations.migrate import find_migrated_sites, list_loaded_ids
+from geltrun.ops.operations.migrate import find_migrated_routers, list_loaded_ids
 from geltrun.ops.operations.result import PredictedLoss
 from geltrun.ops.operations.runner import PreviewOptions
 from geltrun.ops.operations.snapshot import ControllerPlan, Snapshot
@@ -70,16 +70,18 @@ class Preview:
         snapshot, network = self.guard.snapshot, self.guard.deployment.network
         report_message = self.client.report_message
         for index in range(network.slice_count):
-            sites = network.find_slice_sites(index)
-            responding_sites = snapshot.routers.keys() & sites
-            counts = Counter(snapshot.find_reaction(e, snapshot.faults) for e in responding_sites)
+            routers = network.find_slice_routers(index)
+            responding_routers = snapshot.routers.keys() & routers
+            counts = Counter(snapshot.find_reaction(e, snapshot.faults) for e in responding_routers)
             for reaction, warning in REACTION_WARNINGS.items():
                 if counts[reaction]:
-                    report_message(warning.format(index, f"{counts[reaction]} of its {len(sites)}"))
-        silent_sites, stopped_sites = self.guard.silent_sites, snapshot.stopped_sites
+                    report_message(
+                        warning.format(index, f"{counts[reaction]} of its {len(routers)}")
+                    )
+        silent_routers, stopped_routers = self.guard.silent_sites, snapshot.stopped_routers
         for silent_group, text in (
-            (silent_sites & stopped_sites, "is not counted"),
-            (silent_sites - stopped_sites, "is taken from the deployment's forecast"),
+            (silent_routers & stopped_routers, "is not counted"),
+            (silent_routers - stopped_routers, "is taken from the deployment's forecast"),
         ):
             if silent_group:
                 report_message(
@@ -101,29 +103,35 @@ async def _fetch_guard(
     controllers, router_states = await asyncio.gather(
         client.fetch_controller_states(), client.fetch_router_states(states.keys())
     )
-    routers = {each.status.site: each for each in router_states}
+    routers = {each.status.router: each for each in router_states}
     deployments = {each.deployment_id: each for each in known}
     loaded_ids = {*list_loaded_ids(client.start_states), *list_loaded_ids(states)}
     loaded_ids |= {router.status.deployment_id for router in router_states}
     for each in loaded_ids - deployments.keys():
         deployments[each] = read_deployment(client.catalog.get_directory(each))
     snapshot = Snapshot(deployments, client.settings, routers, (), {})
-    served_sites: set[int] = set()
+    served_routers: set[int] = set()
     plans: dict[int, ControllerPlan] = {}
 
     async def read_controller(node: NodeId, deployment_id: str) -> None:
-        sites = set(snapshot.network.find_slice_sites(node.index))
-        reached_sites = await client.probe_routers(node, responding_sites := sites & routers.keys())
-        if 2 * len(reached_sites) >= len(responding_sites):  # Otherwise it has no quorum.
-            served_sites.update(sites - responding_sites, reached_sites)
+        router_indexes = set(snapshot.network.find_slice_routers(node.index))
+        reached_routers = await client.probe_routers(
+            node, responding_routers := router_indexes & routers.keys()
+        )
+        if 2 * len(reached_routers) >= len(responding_routers):  # Otherwise it has no quorum.
+            served_routers.update(router_indexes - responding_routers, reached_routers)
         is_frozen = node.index in {*snapshot.intent.frozen_slices, change.frozen_slice}
         if is_frozen and deployment_id in deployments:
-            sites -= {s for s, each in routers.items() if each.status.kind is ForwardingKind.PLAN}
-            for site, routing in (await client.fetch_frozen_routings(node, sites)).items():
-                plans[site] = ControllerPlan(deployment_id, routing)
+            router_indexes -= {
+                s for s, each in routers.items() if each.status.kind is ForwardingKind.PLAN
+            }
+            for router_index, routing in (
+                await client.fetch_frozen_routings(node, router_indexes)
+            ).items():
+                plans[router_index] = ControllerPlan(deployment_id, routing)
 
     await asyncio.gather(*(read_controller(n, e.deployment_id) for n, e in controllers.items()))
     if change.migration:
-        change = replace(change, migrated_sites=find_migrated_sites(states, *change.migration))
-    snapshot = replace(snapshot, served_sites=served_sites, controller_plans=plans)
+        change = replace(change, migrated_routers=find_migrated_routers(states, *change.migration))
+    snapshot = replace(snapshot, served_routers=served_routers, controller_plans=plans)
     return Guard(change, client.start_states, states, snapshot)

@@ -64,9 +64,9 @@ class ControllerPlan(NamedTuple):
 class Snapshot:
     deployments: Mapping[str, Deployment]  # by ID, with all that routers have loaded
     settings: ClusterSettings
-    routers: Mapping[int, RouterState]  # by site, of those that respond
-    served_sites: Collection[int]  # those whose controller responds, and is not cut off from them
-    controller_plans: Mapping[int, ControllerPlan]  # by site
+    routers: Mapping[int, RouterState]  # by router, of those that respond
+    served_routers: Collection[int]  # those whose controller responds, and is not cut off from them
+    controller_plans: Mapping[int, ControllerPlan]  # by router
 
     @cached_property
     def network(self) -> Network:
@@ -80,23 +80,25 @@ class Snapshot:
 
     @cached_property
     def silent_sites(self) -> frozenset[int]:
-        sites = (each.network.topology.linked_routers for each in self.deployments.values())
-        return frozenset[int]().union(*sites).difference(self.routers)
+        routers = (each.network.topology.linked_routers for each in self.deployments.values())
+        return frozenset[int]().union(*routers).difference(self.routers)
 
     @cached_property
-    def stopped_sites(self) -> frozenset[int]:
-        """The silent sites without a live path from a responding one. Any other may forward.
+    def stopped_routers(self) -> frozenset[int]:
+        """The silent routers without a live path from a responding one. Any other may forward.
 
         No router reports a link between two stopped ones as down.
         """
-        sites = self.silent_sites
+        routers = self.silent_sites
         for name in {state.status.deployment_id for state in self.routers.values()}:
             topology = self.deployments[name].network.topology
             is_live = topology.find_connecting_arcs(self.link_states[name].down_links)
-            responding_sites = [site for site in self.routers if site < topology.router_count]
-            is_reachable = topology.find_reachable_routers(responding_sites, is_live)
-            sites = sites.difference(np.flatnonzero(is_reachable).tolist())
-        return sites
+            responding_routers = [
+                router for router in self.routers if router < topology.router_count
+            ]
+            is_reachable = topology.find_reachable_routers(responding_routers, is_live)
+            routers = routers.difference(np.flatnonzero(is_reachable).tolist())
+        return routers
 
     @cached_property
     def link_states(self) -> dict[str, LinkState]:
@@ -116,18 +118,18 @@ class Snapshot:
             if link not in self.deployments[name].network.topology.retired_links
         }
         targets = {
-            FaultKind.ROUTER: self.stopped_sites,
-            FaultKind.LINK: links - find_router_links(self.network.topology, self.stopped_sites),
-            FaultKind.CONTROLLER: map(self._get_slice, self._unplanned_sites),
+            FaultKind.ROUTER: self.stopped_routers,
+            FaultKind.LINK: links - find_router_links(self.network.topology, self.stopped_routers),
+            FaultKind.CONTROLLER: map(self._get_slice, self._unplanned_routers),
             FaultKind.FREEZE: self.intent.frozen_slices,
         }
         return frozenset(Fault(kind, each) for kind in FaultKind for each in targets[kind])
 
     @cached_property
     def headends(self) -> dict[int, Headend]:
-        """By site, as they are without any fault."""
-        sites = sorted(self.silent_sites.union(self.routers))
-        return {site: self._build_headend(site) for site in sites}
+        """By router, as they are without any fault."""
+        routers = sorted(self.silent_sites.union(self.routers))
+        return {router: self._build_headend(router) for router in routers}
 
     def build_model(self, deployment_id: str, faults: Faults) -> ClusterModel:
         """Return the cluster under that deployment, once only ``faults`` remain."""
@@ -136,17 +138,17 @@ class Snapshot:
             return {each.target for each in selected if each.kind is kind}
 
         deployment, link_state = self.deployments[deployment_id], self.link_states[deployment_id]
-        topology, stopped_sites = self.network.topology, select_targets(FaultKind.ROUTER)
+        topology, stopped_routers = self.network.topology, select_targets(FaultKind.ROUTER)
         healed_links = select_targets(FaultKind.LINK, self.faults - faults)
-        healed_links |= find_router_links(topology, self.stopped_sites)
+        healed_links |= find_router_links(topology, self.stopped_routers)
         headends = {
-            site: replace(each, reaction=self.find_reaction(site, faults))
-            for site, each in self.headends.items()
-            if site not in stopped_sites
+            router: replace(each, reaction=self.find_reaction(router, faults))
+            for router, each in self.headends.items()
+            if router not in stopped_routers
         }
         held_share = np.zeros_like(deployment.share)
-        for site, headend in headends.items():
-            index, share = self._get_slice(site), self._shares.get(site)
+        for router, headend in headends.items():
+            index, share = self._get_slice(router), self._shares.get(router)
             if headend.reaction is Reaction.FROZEN_PLAN and share is not None:
                 share = resize_with_zeros(share, held_share.shape[1])
                 np.maximum(held_share[index], share, out=held_share[index])
@@ -157,11 +159,11 @@ class Snapshot:
             headends,
             held_share,
         )
-        return model.stop_routers(stopped_sites)
+        return model.stop_routers(stopped_routers)
 
-    def find_reaction(self, site: int, faults: Faults) -> Reaction:
-        index = self._get_slice(site)
-        is_unplanned = site in self._unplanned_sites or site not in self.routers
+    def find_reaction(self, router: int, faults: Faults) -> Reaction:
+        index = self._get_slice(router)
+        is_unplanned = router in self._unplanned_routers or router not in self.routers
         if is_unplanned and Fault(FaultKind.CONTROLLER, index) in faults:
             return Reaction.SAFE_PLAN
         return (
@@ -181,21 +183,21 @@ class Snapshot:
         return database
 
     @cached_property
-    def _unplanned_sites(self) -> set[int]:
+    def _unplanned_routers(self) -> set[int]:
         """A silent router counts only if its controller serves no router."""
-        served_slices = set(map(self._get_slice, self.served_sites))
+        served_slices = set(map(self._get_slice, self.served_routers))
         return {e for e in self.silent_sites if self._get_slice(e) not in served_slices} | {
-            site
-            for site, state in self.routers.items()
-            if site not in self.served_sites or not _has_current_plan(state, self.settings)
+            router
+            for router, state in self.routers.items()
+            if router not in self.served_routers or not _has_current_plan(state, self.settings)
         }
 
     @cached_property
     def _shares(self) -> dict[int, FloatArray]:
-        """By site, the ``share[arc]`` that each responding router has now."""
+        """By router, the ``share[arc]`` that each responding one has now."""
         shares = {}
-        for site, state in self.routers.items():
-            index, active = self._get_slice(site), self.deployments[state.status.deployment_id]
+        for router, state in self.routers.items():
+            index, active = self._get_slice(router), self.deployments[state.status.deployment_id]
             share, selections = active.share[index], self.intent.selections
             if selections and selections[index].is_prepared:
                 other = self.deployments.get(selections[index].other_id, active)
@@ -203,18 +205,18 @@ class Snapshot:
             if units := state.status.granted_units:
                 granted_share = decode_granted_share(units, len(share))
                 share = np.maximum(granted_share, MIN_SHARE_FRACTION * share)
-            shares[site] = share
+            shares[router] = share
         return shares
 
-    def _get_slice(self, site: int) -> int:
-        return int(self.network.site_slice[site])
+    def _get_slice(self, router: int) -> int:
+        return int(self.network.router_slice[router])
 
-    def _build_headend(self, site: int) -> Headend:
-        state, index = self.routers.get(site), self._get_slice(site)
-        offered_gbps, plan = self._find_offered_rates(site), self.controller_plans.get(site)
+    def _build_headend(self, router: int) -> Headend:
+        state, index = self.routers.get(router), self._get_slice(router)
+        offered_gbps, plan = self._find_offered_rates(router), self.controller_plans.get(router)
         if state and state.status.kind is ForwardingKind.PLAN:
             routing = _divide_allowance(
-                Routing(state.policies, state.allowance), self._shares[site]
+                Routing(state.policies, state.allowance), self._shares[router]
             )
             return Headend(offered_gbps, Reaction.NEW_PLAN, routing, self.network)
         if not plan and state and state.expired_routing:
@@ -226,7 +228,7 @@ class Snapshot:
             if plan
             else None,
             self.network,
-            is_expired=state is not None or site in self.stopped_sites,
+            is_expired=state is not None or router in self.stopped_routers,
         )
 
     @cached_property
@@ -235,16 +237,16 @@ class Snapshot:
         self._database.set_topology(topology := self.network.topology)
         state = self._database.link_state
         unusable_links = state.down_links | state.drained_links
-        unusable_links |= find_router_links(topology, self.stopped_sites)
+        unusable_links |= find_router_links(topology, self.stopped_routers)
         return find_routers_in_service(topology, unusable_links, state.withdrawn_routers)
 
-    def _find_offered_rates(self, site: int) -> FloatArray:
+    def _find_offered_rates(self, router: int) -> FloatArray:
         """Return ``Headend.offered_gbps``, from what the routers of the same site measure.
 
         If they are silent, or have measured nothing since their start, it is the forecast.
         """
-        topology, state = self.network.topology, self.routers.get(site)
-        members = topology.find_site_routers(topology.router_site[site])
+        topology, state = self.network.topology, self.routers.get(router)
+        members = topology.find_site_routers(topology.router_site[router])
         offered_gbps = np.zeros((CLASS_COUNT, topology.site_count))
         measured_states = [
             each
@@ -255,7 +257,7 @@ class Snapshot:
             classes = slice(None) if each.offered_gbps.ndim == 2 else TrafficClass.DEFAULT
             offered_gbps[classes] += resize_with_zeros(each.offered_gbps, topology.site_count)
         if measured_states:
-            offered_gbps[:, topology.router_site[site]] = 0.0
+            offered_gbps[:, topology.router_site[router]] = 0.0
             # A silent router that is in service carries as much as each of the others.
             silent_count = sum(self._is_in_service[e] for e in members if e not in self.routers)
             active_count = max(sum(each.offered_gbps.any() for each in measured_states), 1)

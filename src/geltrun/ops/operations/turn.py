@@ -74,8 +74,8 @@ async def _hold_turn(
     async def renew_record() -> None:
         for step in count(1):
             await asyncio.sleep(RENEWAL_INTERVAL_S)
-            sites = random.sample(sorted(states), min(RENEWAL_ROUTER_COUNT, len(states)))
-            routers = {site: states[site] for site in sites}
+            router_indexes = random.sample(sorted(states), min(RENEWAL_ROUTER_COUNT, len(states)))
+            routers = {router: states[router] for router in router_indexes}
             with suppress(InputError, RunError, TimeoutError):
                 async with asyncio.timeout(RENEWAL_INTERVAL_S):
                     await write_record(routers, record.version._replace(step=step))

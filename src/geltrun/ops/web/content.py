@@ -83,7 +83,7 @@ def list_reported_history(report: RunFigures, history: History) -> list[HistoryP
         ]
         for fault in router_faults:
             if fault.covers_time(settings.compute_settled_time(cycle)):
-                states[history.network.site_slice[fault.target]] = "unreachable"
+                states[history.network.router_slice[fault.target]] = "unreachable"
         points.append(HistoryPoint(figures, states))
     return points
 

@@ -42,7 +42,7 @@ def build_layout(network: Network) -> MapLayout:
         topology.router_names,
         topology.has_routers,
         topology.router_site.tolist(),
-        network.site_slice.tolist(),
+        network.router_slice.tolist(),
         positions.round(4).tolist(),
         bool(located_sites),
         topology.arc_tail.tolist(),
@@ -54,7 +54,7 @@ def build_layout(network: Network) -> MapLayout:
 
 def _compute_site_positions(network: Network, fixed_positions: dict[int, FloatArray]) -> FloatArray:
     """Return a force-directed layout in which the sites that have coordinates keep them."""
-    topology, router_slice = network.topology, network.site_slice
+    topology, router_slice = network.topology, network.router_slice
     graph = nx.empty_graph(topology.site_count)
     for tail, head in topology.arc_tail.reshape(-1, 2).tolist():
         weight = 1.0 if router_slice[tail] == router_slice[head] else CROSS_SLICE_WEIGHT

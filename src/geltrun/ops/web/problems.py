@@ -72,30 +72,30 @@ def _list_node_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[P
         yield Problem(Severity.CRITICAL, "device_behind", detail, sites=(str(row.site),))
     for node, error in sorted(snapshot.node_errors.items()):
         kind, detail = f"{node.role}_unreachable", f"{node}: {error}"
-        sites = names[node.index : node.index + 1] or None  # a migration may add a site later
+        routers = names[node.index : node.index + 1] or None  # a migration may add a router later
         if error == NO_RECORDS:
             detail = f"the log of {node} lacks this instant"
-            sites = sites if node.role is Role.ROUTER else None
-            yield Problem(Severity.WARNING, "state_unknown", detail, sites=sites)
+            routers = routers if node.role is Role.ROUTER else None
+            yield Problem(Severity.WARNING, "state_unknown", detail, sites=routers)
         elif node.role is Role.ROUTER and node.index in snapshot.unreadable_routers:
             detail = f"{node} cannot read its device: {error}"
-            yield Problem(Severity.WARNING, "state_unknown", detail, sites=sites)
+            yield Problem(Severity.WARNING, "state_unknown", detail, sites=routers)
         elif node.role is Role.ROUTER:
             detail = f"{_describe_lost_traffic(snapshot, node.index)} ({detail})"
-            yield Problem(Severity.CRITICAL, kind, detail, sites=sites)
+            yield Problem(Severity.CRITICAL, kind, detail, sites=routers)
         elif node.role is Role.CONTROLLER and status.slices[node.index].controller != "unreachable":
             yield Problem(Severity.WARNING, kind, f"another instance is up ({detail})", node.index)
         else:
             yield Problem(Severity.CRITICAL, kind, detail, node.index)
 
 
-def _describe_lost_traffic(snapshot: Snapshot, site: int) -> str:
-    if site not in snapshot.unreachable_gbps:
+def _describe_lost_traffic(snapshot: Snapshot, router: int) -> str:
+    if router not in snapshot.unreachable_gbps:
         return "its traffic is unknown, and not in the totals"
-    if snapshot.topology.has_routers and not snapshot.unreachable_gbps[site]:
+    if snapshot.topology.has_routers and not snapshot.unreachable_gbps[router]:
         return "no traffic enters at it"
-    text = f"its last known {format_number(snapshot.unreachable_gbps[site])} Gbps count as lost"
-    arcs = snapshot.topology.find_outgoing_arcs(site)
+    text = f"its last known {format_number(snapshot.unreachable_gbps[router])} Gbps count as lost"
+    arcs = snapshot.topology.find_outgoing_arcs(router)
     return f"{text}, though it has live links" if snapshot.capacity_gbps[arcs].any() else text
 
 

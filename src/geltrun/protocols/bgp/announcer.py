@@ -66,7 +66,7 @@ class Announcer:
         self._sites = frozenset(sites)
         self._path_id = PATH_ID + 1 + slice_index
         self._link_state, self._intent = LinkState(), Intent()
-        self._offline_sites: frozenset[int] = frozenset()  # drained, and cut off
+        self._offline_routers: frozenset[int] = frozenset()  # drained, and cut off
         self._inherited_until_s = inherited_until_s
         self._identifiers = identifiers
         self._plans: dict[int, tuple[Plan, _Announcement]] = {}
@@ -96,7 +96,7 @@ class Announcer:
             sites - link_state.drained_sites or sites,
             self._topology.compute_arc_capacity(link_state.down_links) > 0,
         )
-        self._offline_sites = link_state.drained_sites - set(np.flatnonzero(is_online).tolist())
+        self._offline_routers = link_state.drained_sites - set(np.flatnonzero(is_online).tolist())
         if intent != previous_intent:
             for plan, announcement in list(self._plans.values()):
                 self.record_acknowledged(plan, announcement.election_round)
@@ -108,7 +108,9 @@ class Announcer:
             return policies
         links = self._intent.enforced_links & self._link_state.drained_links
         capacity_gbps = topology.compute_arc_capacity(links.union(plan.drained_links))
-        is_drained = np.isin(topology.arc_tail, list(self._intent.enforced_sites - {plan.headend}))
+        is_drained = np.isin(
+            topology.arc_tail, list(self._intent.enforced_routers - {plan.headend})
+        )
         weight = avoid_dead_arcs(policies, capacity_gbps * ~is_drained).weight
         has_flow = policies.paths.sum_by_demand(policies.weight.astype(np.float64)) > 0
         return replace(policies, weight=weight * has_flow[policies.paths.path_demand])
@@ -192,7 +194,7 @@ class Announcer:
         if site in self._plans:
             plan, announcement = self._plans[site]
             return announcement if now_s < plan.safe_at_s else _WITHDRAWAL
-        if site in self._offline_sites or (self._plans and site not in self._sites):
+        if site in self._offline_routers or (self._plans and site not in self._sites):
             return _WITHDRAWAL
         return None if now_s < self._inherited_until_s else _WITHDRAWAL
 

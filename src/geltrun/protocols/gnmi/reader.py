@@ -93,7 +93,7 @@ class GnmiReader:
         self._settings = settings
         self._max_timeout_s = min(max_timeout_s, settings.cycle_s / 8)
         self._has_baseline = False
-        self._cached_sites: set[int] = set()
+        self._cached_routers: set[int] = set()
 
     async def read(
         self, first_cycle: int, last_cycle: int, timeout_s: float, offset_s: float = 0.0
@@ -146,11 +146,11 @@ class GnmiReader:
         cached_sites = {site for site, each in enumerate(self._routers) if each.detector.is_cached}
         self._history.add_samples(samples, cached_sites)
         _log_fault(
-            sorted(cached_sites - self._cached_sites),
+            sorted(cached_sites - self._cached_routers),
             "a counter is cached under new timestamps, so its rate is a mean of many reads;"
             " pass the cache period as --gnmi-cache-seconds to configure",
         )
-        self._cached_sites = cached_sites
+        self._cached_routers = cached_sites
         if failures:
             site, reason = min(failures.items())
             logger.warning("lost %d gNMI reads; router-%d: %s", len(failures), site, reason)

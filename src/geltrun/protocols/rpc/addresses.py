@@ -40,7 +40,9 @@ async def wait_for_new_address(context: NodeContext, get_network: Callable[[], N
     confirmed_nodes = {context.node}
     for attempt in count():
         await asyncio.sleep(PROBE_INTERVAL_S)
-        routers = (NodeId(Role.ROUTER, site) for site in range(get_network().topology.router_count))
+        routers = (
+            NodeId(Role.ROUTER, router) for router in range(get_network().topology.router_count)
+        )
         mirrors = list_mirrors(get_network())
         try:
             added_routers = set(filter(catalog.is_added_router, routers))

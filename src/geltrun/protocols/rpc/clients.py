@@ -77,9 +77,9 @@ class RouterClient:
 
 
 class TelemetryClient:
-    def __init__(self, channel: Channel, site_count: int) -> None:
+    def __init__(self, channel: Channel, router_count: int) -> None:
         self._stub = telemetry_pb2_grpc.TelemetryStub(channel)
-        self._site_count = site_count
+        self._site_count = router_count
 
     async def read(
         self, first_cycle: int, last_cycle: int, timeout_s: float, offset_s: float = 0.0

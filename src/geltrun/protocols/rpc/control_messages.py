@@ -219,7 +219,9 @@ def decode_state(message: control_pb2.RouterState) -> RouterState:
 
 
 def encode_routings(routings: Mapping[int, Routing]) -> list[control_pb2.Plan]:
-    return [control_pb2.Plan(headend=site, **_encode_routing(e)) for site, e in routings.items()]
+    return [
+        control_pb2.Plan(headend=router, **_encode_routing(e)) for router, e in routings.items()
+    ]
 
 
 def decode_routings(messages: Iterable[control_pb2.Plan]) -> dict[int, Routing]:

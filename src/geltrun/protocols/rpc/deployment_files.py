@@ -147,8 +147,8 @@ async def _fetch_files(context: NodeContext, channel: Channel, deployment_id: st
     while name := await asyncio.to_thread(store_file, context.node, deployment_id, name, content):
         content = await fetch_file(channel, deployment_id, name, FILE_TIMEOUT_S)
     # The mirror may have been restored too, so the next one is asked if an address is missing.
-    site_count = read_manifest(catalog.get_directory(deployment_id)).get_router_count()
-    context.reload_inventory().connector.inventory.check_routers(range(site_count))
+    router_count = read_manifest(catalog.get_directory(deployment_id)).get_router_count()
+    context.reload_inventory().connector.inventory.check_routers(range(router_count))
 
 
 async def _store_addresses(context: NodeContext, content: bytes, replaces_entries: bool) -> None:

@@ -1,6 +1,6 @@
 """Conversions between model values and the messages of ``forwarding.proto``.
 
-A decoder raises ``InputError`` unless the message is valid for the receiving ``site``.
+A decoder raises ``InputError`` unless the message is valid for the receiving ``router``.
 """
 
 import math
@@ -147,15 +147,17 @@ def _encode_readings(prefix: str, readings: tuple[TrafficReading, ...]) -> dict[
 
 
 def decode_conditions(
-    message: forwarding_pb2.SiteConditions, topology: Topology, site: int
+    message: forwarding_pb2.SiteConditions, topology: Topology, router: int
 ) -> SiteConditions:
     if not math.isfinite(message.effective_at_s):
         raise InputError(f"field effective_at_s holds {message.effective_at_s}")
     down_links = np.array(message.down_links, np.int32)
     check_range(down_links, "down_links", topology.link_count)
-    is_own = (topology.link_source[down_links] == site) | (topology.link_target[down_links] == site)
+    is_own = (topology.link_source[down_links] == router) | (
+        topology.link_target[down_links] == router
+    )
     if not is_own.all():
-        raise InputError(f"link {down_links[~is_own][0]} does not end at site {site}")
+        raise InputError(f"link {down_links[~is_own][0]} does not end at site {router}")
     site_count = topology.site_count
     offered_gbps = unpack_offered_rates(
         message, message.has_classes, message.site_count or site_count

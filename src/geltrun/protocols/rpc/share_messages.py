@@ -24,12 +24,12 @@ from geltrun.model.shares import (
 Shape = tuple[int | None, ...]  # None for any length
 
 
-def check_share_message(message: ShareMessage, network: Network, sender: int, site: int) -> None:
-    """Raise ``InputError`` unless it is a valid message from ``sender`` to ``site``."""
+def check_share_message(message: ShareMessage, network: Network, sender: int, router: int) -> None:
+    """Raise ``InputError`` unless it is a valid message from ``sender`` to ``router``."""
     if message.sender != sender:
         raise InputError(f"sender is {message.sender}; expected {sender}")
     _check_number("sent_at_s", message.sent_at_s, -MAX_TIME_S)
-    is_same_slice = network.site_slice[sender] == network.site_slice[site]
+    is_same_slice = network.router_slice[sender] == network.router_slice[router]
     if isinstance(message, MemberReport | RelayUpdate) and not is_same_slice:
         raise InputError(f"a {type(message).__name__} comes from router-{sender} of another slice")
     if isinstance(message, SliceClaims):

@@ -45,7 +45,7 @@ class ShareTransport:
             context,
             self.envelope_type,
             lambda: [
-                NodeId(Role.ROUTER, site) for site in range(get_network().topology.router_count)
+                NodeId(Role.ROUTER, router) for router in range(get_network().topology.router_count)
             ],
             self._open_stream,
         )
@@ -83,10 +83,10 @@ class ShareTransport:
         return nullcontext(partial(self._open_envelope, sender, ShareDecoder()))
 
     def _open_envelope(self, sender: int, decoder: ShareDecoder, envelope: Any) -> None:
-        network, site = self._get_network(), self._context.node.index
+        network, router = self._get_network(), self._context.node.index
         message = decoder.decode_message(envelope.message)
         if sender < network.topology.router_count:
-            check_share_message(message, network, sender, site)
+            check_share_message(message, network, sender, router)
             self._deliver_message(message, envelope)
 
     def _deliver_message(self, message: ShareMessage, envelope: Any) -> None:

@@ -34,11 +34,11 @@ def encode_telemetry(telemetry: Telemetry) -> telemetry_pb2.TelemetrySample:
     return message
 
 
-def decode_telemetry(message: telemetry_pb2.TelemetrySample, site_count: int) -> Telemetry:
+def decode_telemetry(message: telemetry_pb2.TelemetrySample, router_count: int) -> Telemetry:
     source = unpack_array(message, "source", INT32)
     target = unpack_array(message, "target", INT32, len(source))
-    check_range(source, "source", site_count)
-    check_range(target, "target", site_count)
+    check_range(source, "source", router_count)
+    check_range(target, "target", router_count)
     traffic_class = unpack_classes(message, len(source))
     if (np.diff(compute_pair_keys(source, target, traffic_class)) <= 0).any():
         raise InputError(f"the pairs of cycle {message.cycle} are not unique and sorted")

@@ -41,7 +41,7 @@ from geltrun.router.shares.membership import Membership
 from geltrun.router.shares.owner import ShareOwner
 from geltrun.router.shares.relay import Relay
 from geltrun.router.shares.reporting import ReportSchedule
-from geltrun.router.shares.resets import ResetHistory, find_new_sites
+from geltrun.router.shares.resets import ResetHistory, find_new_routers
 from geltrun.router.shares.revocation import RevocationState
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import ShareConfig, build_view, sort_relay_candidates
@@ -63,16 +63,16 @@ class ShareAgent:
         self._config = config = ShareConfig.from_config(inputs.config, inputs.selections)
         self._held = HeldGrants(config, timing, start_at_s if is_first_start else -math.inf)
         self._owner = ShareOwner(config, timing, start_at_s, is_first_start=True)
-        self._resets = ResetHistory(config.site, settings.clock_error_s)
+        self._resets = ResetHistory(config.router, settings.clock_error_s)
         self._resets.set_resets(inputs.resets)
         self._resets.set_intent(inputs.intent_records)
         self._relay: Relay | None = None
         self._reports = ReportSchedule(timing, start_at_s)
-        self._revocation = RevocationState(config.site, timing, inputs.mode_record)
-        self._flooded = FloodedValues(config.site)
-        self._cuts = CutHistory(config.site, self._flooded, timing.clock_margin_s)
-        self._fallback = FloorFallback(config.site, self._flooded)
-        self._membership = Membership(config.site, self._held, self._cuts)
+        self._revocation = RevocationState(config.router, timing, inputs.mode_record)
+        self._flooded = FloodedValues(config.router)
+        self._cuts = CutHistory(config.router, self._flooded, timing.clock_margin_s)
+        self._fallback = FloorFallback(config.router, self._flooded)
+        self._membership = Membership(config.router, self._held, self._cuts)
         self._view = build_view(config, inputs.link_state)
         self._request: GrantRequest | None = None  # since the floor's last start
         self._floor_at_s = now_s  # the time of that start
@@ -104,7 +104,7 @@ class ShareAgent:
     def receive_message(self, message: ShareMessage, now_s: float) -> None:
         if self._inputs.mode is ShareMode.STATIC:
             return
-        if message.sender != self._config.site:
+        if message.sender != self._config.router:
             self._held.heard_at_s = now_s
             if self._probe:
                 self._probe, self._shares_change_at_s = None, now_s
@@ -125,7 +125,7 @@ class ShareAgent:
         remote: list[Envelope] = []
         while now_s >= self.get_protocol_deadline():
             for receiver, message in self._run_protocol(now_s):
-                if receiver == self._config.site:
+                if receiver == self._config.router:
                     self.receive_message(message, now_s)
                 else:
                     remote.append((receiver, message))
@@ -136,9 +136,9 @@ class ShareAgent:
         """Return how many routers of its slice are relays before it; None under static shares."""
         if self._inputs.mode is ShareMode.STATIC:
             return None
-        config, sites = self._config, sort_relay_candidates(self._config.network)
-        members = sites[config.network.site_slice[sites] == config.slice_index]
-        return int(np.argmax(members == config.site))
+        config, routers = self._config, sort_relay_candidates(self._config.network)
+        members = routers[config.network.router_slice[routers] == config.slice_index]
+        return int(np.argmax(members == config.router))
 
     def take_bid_job(self) -> BidJob | None:
         """Call it after ``run_protocol``. Each job needs one ``receive_bid``, None if it failed."""
@@ -174,8 +174,8 @@ class ShareAgent:
         # A sender that is not yet its relay gets the reply once it is.
         self._reports.answered_at_s = update.sent_at_s
         self._membership.relay_request = update.request
-        if update.sender == self._relay_site:
-            has_copy = self._membership.can_answer_relay(self._relay_site, view)
+        if update.sender == self._relay_router:
+            has_copy = self._membership.can_answer_relay(self._relay_router, view)
             self._reports.needs_reply |= update.needs_reply or has_copy
         was_on_floor = held.is_on_floor
         held.merge_grants(update.grants, self._resets.accepted_digests, view.is_reachable, now_s)
@@ -198,7 +198,7 @@ class ShareAgent:
 
     def _confirm_cut(self, cut_id: int, now_s: float) -> None:
         self._cuts.confirmed_id = cut_id
-        self._view = replace(self._view, is_isolated=self._cuts.find_isolated_sites())
+        self._view = replace(self._view, is_isolated=self._cuts.find_isolated_routers())
         self._publish_view(now_s)
 
     def _publish_view(self, now_s: float) -> None:
@@ -209,7 +209,7 @@ class ShareAgent:
             self._relay.record_resets(self._inputs.resets)
 
     def _apply_inputs(self, inputs: ShareInputs, now_s: float) -> None:
-        previous, previous_relay, self._inputs = self._inputs, self._relay_site, inputs
+        previous, previous_relay, self._inputs = self._inputs, self._relay_router, inputs
         previous_view, self._shares_change_at_s = self._view, now_s
         if inputs.config != previous.config or inputs.selections != previous.selections:
             self._config = ShareConfig.from_config(inputs.config, inputs.selections)
@@ -235,9 +235,9 @@ class ShareAgent:
             self._publish_view(now_s)
         elif inputs.revocations is not previous.revocations:
             self._owner.request_division(now_s)
-        if previous_relay == self._config.site != self._relay_site:
+        if previous_relay == self._config.router != self._relay_router:
             self._relay = None
-        self._reports.is_urgent |= previous_relay != self._relay_site
+        self._reports.is_urgent |= previous_relay != self._relay_router
         if inputs.mode_record != previous.mode_record:
             self._apply_mode_record(previous, now_s)
         for copy in self._fallback.take_copies(now_s):
@@ -247,8 +247,10 @@ class ShareAgent:
     def _apply_resets(self, previous: Mapping[int, GrantReset], now_s: float) -> None:
         """A restarted owner polices at the provisioned shares, and awaits acknowledgments."""
         resets = self._inputs.resets
-        times_s = {site: reset.time_s for site, reset in previous.items()}
-        origins = [site for site, e in resets.items() if e.time_s > times_s.get(site, -math.inf)]
+        times_s = {router: reset.time_s for router, reset in previous.items()}
+        origins = [
+            router for router, e in resets.items() if e.time_s > times_s.get(router, -math.inf)
+        ]
         for origin in origins:
             self._held.void_loans(origin, resets[origin].time_s)
         self._revocation.discard_static_releases([e for e in origins if resets[e].is_dynamic])
@@ -266,12 +268,12 @@ class ShareAgent:
         if record and step == expected_step and previous.mode is self._inputs.mode:
             revocation.repeat_mode(record)
             return
-        site_count = len(self._view.is_reachable)
-        is_released = resize_with_zeros(revocation.released_until_s, site_count) == math.inf
+        router_count = len(self._view.is_reachable)
+        is_released = resize_with_zeros(revocation.released_until_s, router_count) == math.inf
         revocation.set_mode(record, now_s)
         # Static shares have ended every lease in this router's name.
         self._held.limit_floor(
-            is_released, resize_with_zeros(revocation.released_until_s, site_count)
+            is_released, resize_with_zeros(revocation.released_until_s, router_count)
         )
         if step and step != expected_step:
             # Routers that have missed a concurrent command take the record for a repeat.
@@ -282,16 +284,16 @@ class ShareAgent:
         inputs, revocation = self._inputs, self._revocation
         resets = inputs.resets
         if self._resets.is_unflooded:
-            resets = {**resets, self._config.site: self._resets.own_reset}
+            resets = {**resets, self._config.router: self._resets.own_reset}
         revocation.merge_advertisements(inputs.revocations, self._view.is_reachable, now_s, resets)
         # Loans resume with the first leases that outlast the revocation.
         self._reports.is_urgent |= now_s >= self._resume_loans_at_s
         resume_at_s = revocation.revoked_until_s - self._timing.lease_s + 2 * GRANT_TIME_STEP_S
         self._resume_loans_at_s = resume_at_s if resume_at_s > now_s else math.inf
-        site, self.advertisements = self._config.site, [*self._flooded.unflooded.values()]
+        router, self.advertisements = self._config.router, [*self._flooded.unflooded.values()]
         if self._resets.is_unflooded:
             self.advertisements.append(self._resets.own_reset)
-        if revocation.advertisement != inputs.revocations.get(site, LoanRevocation(site)):
+        if revocation.advertisement != inputs.revocations.get(router, LoanRevocation(router)):
             self.advertisements.append(revocation.advertisement)
         frozen_shares = self._owner.hold_frozen_shares(inputs.intent_records, inputs.frozen_shares)
         if frozen_shares != inputs.frozen_shares:
@@ -302,19 +304,19 @@ class ShareAgent:
 
     def _update_view(self, now_s: float) -> None:
         network, cuts, previous = self._config.network, self._cuts, self._view
-        new_sites, self._rank_at_s = find_new_sites(
+        new_routers, self._rank_at_s = find_new_routers(
             self._inputs.resets, self._timing.lease_s, now_s
         )
-        view = build_view(self._config, self._inputs.link_state, new_sites)
+        view = build_view(self._config, self._inputs.link_state, new_routers)
         if view.link_state != previous.link_state:
             self._fallback.link_state_at_s = self._fallback.changed_at_s = now_s
             if not self._probe and view.link_state.down_links - previous.link_state.down_links:
-                self._probe = GrantRequest(self._config.site, -math.inf, now_s, ())
+                self._probe = GrantRequest(self._config.router, -math.inf, now_s, ())
                 self._probed_links = previous.link_state.down_links
             elif view.link_state.down_links <= self._probed_links:
                 self._probe = None
         is_excluding = cuts.update_cuts(network.topology, view, self._inputs.resets, now_s)
-        self._view = replace(view, is_isolated=cuts.find_isolated_sites(), cut=cuts.cut)
+        self._view = replace(view, is_isolated=cuts.find_isolated_routers(), cut=cuts.cut)
         # A relay may still have acknowledged for this router while an owner was unreachable.
         was_reachable = resize_with_zeros(previous.is_reachable, len(view.is_reachable))
         is_started = is_excluding | (self._held.is_on_floor & (view.is_reachable > was_reachable))
@@ -333,28 +335,33 @@ class ShareAgent:
 
     def _start_floor(self, is_started: BoolArray, now_s: float) -> None:
         fresh_at_s = self._held.start_floor(is_started, now_s)
-        site, started_at_s = self._config.site, self._resets.own_reset.time_s
+        router, started_at_s = self._config.router, self._resets.own_reset.time_s
         cut_ids = tuple(sorted(self._cuts.known_ids))
-        self._request = GrantRequest(site, started_at_s, fresh_at_s, cut_ids)
+        self._request = GrantRequest(router, started_at_s, fresh_at_s, cut_ids)
         self._reports.is_urgent, self._copy_at_s, self._floor_at_s = True, fresh_at_s, now_s
 
     def _find_limited_owners(self, now_s: float) -> BoolArray:
         is_limited = self._held.find_limited_owners(self._revocation.released_until_s, now_s)
         return is_limited & self._view.is_reachable
 
-    def _find_responder(self, site: int) -> int | None:
-        """Return the router that answers the flooded requests of ``site``."""
-        sites, site_slice = self._view.ranking, self._config.network.site_slice
-        is_candidate = (site_slice[sites] == site_slice[site]) & (sites != site)
-        return next(iter(sites[is_candidate].tolist()), None)
+    def _find_responder(self, router: int) -> int | None:
+        """Return the router that answers the flooded requests of ``router``."""
+        routers, router_slice = self._view.ranking, self._config.network.router_slice
+        is_candidate = (router_slice[routers] == router_slice[router]) & (routers != router)
+        return next(iter(routers[is_candidate].tolist()), None)
 
     def _is_responder(self, request: GrantRequest, now_s: float) -> bool:
         is_recent = request.fresh_at_s + self._timing.floor_lease_s > now_s
         is_answerable = is_recent and self._membership.can_answer(request, self._view)
-        return is_answerable and self._find_responder(request.site) == self._config.site
+        return is_answerable and self._find_responder(request.site) == self._config.router
 
     def _flood_values(self, now_s: float) -> None:
-        fallback, view, timing, site = self._fallback, self._view, self._timing, self._config.site
+        fallback, view, timing, router = (
+            self._fallback,
+            self._view,
+            self._timing,
+            self._config.router,
+        )
         if now_s >= self._copy_at_s:
             self._copy_at_s = math.inf
             self._membership.repeat_answers()
@@ -365,14 +372,14 @@ class ShareAgent:
             partial(self._held.build_copy, is_reachable=view.is_reachable, now_s=now_s),
             now_s,
         )
-        arguments = self._find_responder(site) is not None, self.is_overloaded, now_s
+        arguments = self._find_responder(router) is not None, self.is_overloaded, now_s
         fallback.flood_request(*arguments)
         is_limited = self._held.find_limited_owners(self._revocation.revoked_until_s, now_s)
         is_on_floor = (is_limited & view.is_reachable).any()
         is_stalled = fallback.is_stalled(self.is_overloaded, now_s) and (is_on_floor or self._probe)
         if is_stalled:
             # Restarted owners await the unreachable routers.
-            if is_on_floor and self._relay_site == site and self._cuts.write_at_s < math.inf:
+            if is_on_floor and self._relay_router == router and self._cuts.write_at_s < math.inf:
                 self._cuts.write_cut(self._config.network.topology, now_s)
             elif fallback.is_revocation_due(*arguments):
                 logger.warning("the slice gets no grants; revoking all loans")
@@ -382,9 +389,9 @@ class ShareAgent:
 
     def _needs_loans_back(self) -> bool:
         """Return whether it is a relay that has lent, and that another router could answer."""
-        site, units = self._config.site, np.frombuffer(self.shares.granted_units, "<u2")
+        router, units = self._config.router, np.frombuffer(self.shares.granted_units, "<u2")
         is_current = len(units) == len(self._held.provisioned_units)
-        if not is_current or self._relay_site != site or self._find_responder(site) is None:
+        if not is_current or self._relay_router != router or self._find_responder(router) is None:
             return False
         return bool(((units > 0) & (units < self._held.provisioned_units)).any())
 
@@ -445,11 +452,11 @@ class ShareAgent:
         return self._inputs.mode is ShareMode.DYNAMIC and self._inputs.is_synchronized
 
     @property
-    def _relay_site(self) -> int:
+    def _relay_router(self) -> int:
         return self._view.relays[self._config.slice_index]
 
     def _get_active_relay(self) -> Relay | None:
-        return self._relay if self._relay_site == self._config.site else None
+        return self._relay if self._relay_router == self._config.router else None
 
     def get_protocol_deadline(self) -> float:
         if not self._is_active:
@@ -487,7 +494,7 @@ class ShareAgent:
             self._shares_change_at_s, grant = now_s, self._owner.reservations.grant
             rate_gbps, is_urgent, is_renewal = reports.start_report(grant, now_s)
             report = MemberReport(
-                self._config.site,
+                self._config.router,
                 now_s,
                 rate_gbps,
                 self._owner.build_grants(self._resets.digest),
@@ -495,10 +502,10 @@ class ShareAgent:
                 is_urgent,
                 started_at_s=self._resets.own_reset.time_s,
                 request=request,
-                copy=self._membership.answer_relay(self._relay_site, self._view, now_s),
+                copy=self._membership.answer_relay(self._relay_router, self._view, now_s),
                 cut_id=self._confirmed_cut_id,
                 is_renewal=is_renewal,
                 answered_at_s=reports.answered_at_s,
             )
-            envelopes.append((self._relay_site, report))
+            envelopes.append((self._relay_router, report))
         return envelopes

@@ -1,7 +1,7 @@
 """The evidence on which a part of the network stops awaiting the routers that it cannot reach.
 
-One router of the part floods a *cut*: the set of sites that it reaches. A cut is *intact* at a
-router until that router reaches a site outside it. Each router with a link across the cut
+One router of the part floods a *cut*: the set of routers that it reaches. A cut is *intact* at a
+router until that router reaches one outside it. Each router with a link across the cut
 *confirms* it while its own ends of those links are down. A link comes up only after the databases
 have crossed it, so once all have confirmed, the cut precedes any traffic from outside. A restart of
 one of those routers also breaks the cut, since it no longer knows whether the cut has healed.
@@ -47,33 +47,33 @@ logger = logging.getLogger(__name__)
 
 
 class CutHistory:
-    def __init__(self, site: int, flooded: FloodedValues, clock_margin_s: float) -> None:
-        self._site, self._flooded, self._clock_margin_s = site, flooded, clock_margin_s
+    def __init__(self, router: int, flooded: FloodedValues, clock_margin_s: float) -> None:
+        self._router, self._flooded, self._clock_margin_s = router, flooded, clock_margin_s
         self._known: dict[int, list[Cut]] = {}  # by origin, oldest first
         self._intact: list[Cut] = []
         self.cut: Cut | None = None  # the newest intact one
         self.cut_at_s = -math.inf  # since when it is that
-        self.is_boundary: BoolArray = np.zeros(0, bool)  # [site], of that one
+        self.is_boundary: BoolArray = np.zeros(0, bool)  # [router], of that one
         self.confirmed_id = 0  # of the last cut that its whole boundary has confirmed
         self.known_ids: frozenset[int] = frozenset()
         self._is_reachable: BoolArray = np.zeros(0, bool)
-        self._failed_at_s = self._returned_at_s = -math.inf  # when it last lost or gained a site
+        self._failed_at_s = self._returned_at_s = -math.inf  # when it last lost or gained a router
         self._needed_at_s = self.write_at_s = math.inf
         self._resets: Mapping[int, GrantReset] = {}
 
     def update_cuts(
         self, topology: Topology, view: NetworkView, resets: Mapping[int, GrantReset], now_s: float
     ) -> BoolArray:
-        """Return the owners on whose arcs new cuts start the floor. Arrays are by site."""
+        """Return the owners on whose arcs new cuts start the floor. Arrays are by router."""
         is_reachable, was_reachable = view.is_reachable, self._is_reachable
-        site_count = len(is_reachable)
-        if len(was_reachable) != site_count or (was_reachable > is_reachable).any():
+        router_count = len(is_reachable)
+        if len(was_reachable) != router_count or (was_reachable > is_reachable).any():
             self._failed_at_s = now_s
         elif (was_reachable < is_reachable).any():
             self._returned_at_s = now_s
         self._is_reachable = is_reachable
-        is_excluding = self._merge_cuts(resize_with_zeros(was_reachable, site_count), now_s)
-        self._intact = [c for c in self._intact if c.find_inside(site_count)[is_reachable].all()]
+        is_excluding = self._merge_cuts(resize_with_zeros(was_reachable, router_count), now_s)
+        self._intact = [c for c in self._intact if c.find_inside(router_count)[is_reachable].all()]
         self._resets = resets
         while (newest := max(self._intact, default=None)) and (
             newest.reset_sum_s < self._sum_reset_times(topology, newest)
@@ -93,18 +93,18 @@ class CutHistory:
         is_early = np.count_nonzero(~self._is_reachable) > 1
         is_early &= now_s < self._failed_at_s + DETECTION_BOUND_S
         early_until_s = self._failed_at_s + DETECTION_BOUND_S + self._clock_margin_s
-        cut_id, inside = number * MAX_SITE_COUNT + self._site, np.packbits(self._is_reachable)
+        cut_id, inside = number * MAX_SITE_COUNT + self._router, np.packbits(self._is_reachable)
         cut = Cut(cut_id, inside.tobytes(), early_until_s if is_early else -math.inf, 0.0)
         cut = replace(cut, reset_sum_s=self._sum_reset_times(topology, cut))
         logger.info("flooding a cut without %d sites", np.count_nonzero(~self._is_reachable))
         self._flooded.flood_cut(cut)
         self._needed_at_s = self.write_at_s = math.inf
 
-    def find_isolated_sites(self) -> BoolArray:
-        site_count = len(self._is_reachable)
+    def find_isolated_routers(self) -> BoolArray:
+        router_count = len(self._is_reachable)
         if self.cut and self.cut.cut_id == self.confirmed_id:
-            return ~self.cut.find_inside(site_count)
-        return np.zeros(site_count, bool)
+            return ~self.cut.find_inside(router_count)
+        return np.zeros(router_count, bool)
 
     def has_cuts(self, cut_ids: Iterable[int]) -> bool:
         """Return whether it has heard of each cut, or of enough later ones to discard it."""
@@ -116,21 +116,21 @@ class CutHistory:
 
     def get_confirmed_id(self, topology: Topology, own_down_links: Collection[int]) -> int:
         """Return the ID of the cut that this router confirms, or 0."""
-        if self.cut and self.is_boundary[self._site]:
+        if self.cut and self.is_boundary[self._router]:
             link_count = topology.link_count
             links = tuple(link for link in own_down_links if link < link_count)
-            if not _find_boundary(topology, self.cut, links)[self._site]:
+            if not _find_boundary(topology, self.cut, links)[self._router]:
                 return self.cut.cut_id
         return 0
 
     def _sum_reset_times(self, topology: Topology, cut: Cut) -> float:
         """Each restart of a router at the boundary of ``cut`` raises the result."""
-        sites = np.flatnonzero(_find_boundary(topology, cut, ())).tolist()
-        return math.fsum(max(self._resets[e].time_s, 0.0) for e in sites if e in self._resets)
+        routers = np.flatnonzero(_find_boundary(topology, cut, ())).tolist()
+        return math.fsum(max(self._resets[e].time_s, 0.0) for e in routers if e in self._resets)
 
     def _merge_cuts(self, was_reachable: BoolArray, now_s: float) -> BoolArray:
-        site_count = len(was_reachable)
-        is_excluding, new_cuts = np.zeros(site_count, bool), []
+        router_count = len(was_reachable)
+        is_excluding, new_cuts = np.zeros(router_count, bool), []
         for origin, cut in self._flooded.take_values(RecordKind.CUTS, Cut):
             known = self._known.get(origin, [])
             if cut.cut_id % MAX_SITE_COUNT == origin and cut not in known:
@@ -139,15 +139,15 @@ class CutHistory:
         if not new_cuts:
             return is_excluding
         for cut in new_cuts:
-            is_inside = cut.find_inside(site_count)
-            is_excluding |= is_inside & ~was_reachable if is_inside[self._site] else is_inside
+            is_inside = cut.find_inside(router_count)
+            is_excluding |= is_inside & ~was_reachable if is_inside[self._router] else is_inside
         for cuts in self._known.values():
             if len(cuts) == MAX_CUT_COUNT and cuts[-1] in new_cuts:
                 # The databases may have discarded a cut that has never reached this router.
-                is_excluding |= ~was_reachable & ~cuts[0].find_inside(site_count)
+                is_excluding |= ~was_reachable & ~cuts[0].find_inside(router_count)
                 is_excluding |= cuts[0] in new_cuts
         known_cuts = {cut for cuts in self._known.values() for cut in cuts}
-        excluding = [cut for cut in known_cuts if not cut.find_inside(site_count)[self._site]]
+        excluding = [cut for cut in known_cuts if not cut.find_inside(router_count)[self._router]]
         self.known_ids = frozenset(cut.cut_id for cut in known_cuts)
         min_end_s = now_s - self._clock_margin_s
         ends_s = {cut.early_until_s for cut in excluding if cut.early_until_s > min_end_s}
@@ -158,21 +158,21 @@ class CutHistory:
         return is_excluding
 
     def _schedule_write(self, ranking: IntArray, now_s: float) -> None:
-        is_reachable, site_count = self._is_reachable, len(self._is_reachable)
-        is_awaited = self.cut.find_inside(site_count) if self.cut else np.ones(site_count, bool)
+        is_reachable, router_count = self._is_reachable, len(self._is_reachable)
+        is_awaited = self.cut.find_inside(router_count) if self.cut else np.ones(router_count, bool)
         is_needed = is_reachable.sum() > 1 and (is_awaited > is_reachable).any()
         self._needed_at_s = needed_at_s = min(self._needed_at_s, now_s) if is_needed else math.inf
         settled_at_s = min(self._returned_at_s + RETURN_DELAY_S, needed_at_s + MAX_RETURN_DELAY_S)
         write_at_s = max(needed_at_s + WRITE_DELAY_S, settled_at_s)
         if is_reachable.mean() <= 0.5:
             write_at_s = max(write_at_s, self._failed_at_s + DETECTION_BOUND_S)
-        rank = int(np.argmax(ranking == self._site))
+        rank = int(np.argmax(ranking == self._router))
         self.write_at_s = write_at_s + RANK_DELAY_S * math.log2(1 + rank)
 
 
 @lru_cache(maxsize=4)
 def _find_boundary(topology: Topology, cut: Cut | None, down_links: tuple[int, ...]) -> BoolArray:
-    """Return for each site whether it is inside ``cut``, with a link across it that is up."""
+    """Return for each router whether it is inside ``cut``, with a link across it that is up."""
     if cut is None:
         return np.zeros(topology.router_count, bool)
     is_inside = cut.find_inside(topology.router_count)

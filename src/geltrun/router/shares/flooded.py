@@ -26,8 +26,8 @@ class RecordKind(IntEnum):
 class FloodedValues:
     """Each value is taken once, by the part of the protocol that reads its kind."""
 
-    def __init__(self, site: int) -> None:
-        self._site = site
+    def __init__(self, router: int) -> None:
+        self._router = router
         self._records: ShareRecords = {}
         self._untaken: dict[int, dict[Hashable, ShareRecord]] = {kind: {} for kind in RecordKind}
         self.unflooded: dict[int, ShareRecord] = {}  # this router's own, by kind
@@ -57,7 +57,7 @@ class FloodedValues:
                 continue
 
     def flood_cut(self, cut: Cut) -> None:
-        fields = self._site, CUT_RECORD_KIND, cut.cut_id // MAX_SITE_COUNT, encode_value(cut)
+        fields = self._router, CUT_RECORD_KIND, cut.cut_id // MAX_SITE_COUNT, encode_value(cut)
         self.unflooded[RecordKind.CUTS] = ShareRecord(*fields)
 
     def flood_value(
@@ -67,7 +67,7 @@ class FloodedValues:
 
         With the clock in it, the sequence also exceeds those of records that only others remember.
         """
-        first = ShareRecord(self._site, int(kind), 0, b"")
+        first = ShareRecord(self._router, int(kind), 0, b"")
         known, payload = self._records.get(first.key, first), encode_value(value)
         self.unflooded.pop(kind, None)
         if is_repeated or payload != known.payload:

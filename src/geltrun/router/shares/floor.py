@@ -25,8 +25,8 @@ _MIN_ANSWER_INTERVAL_S = _CHECK_INTERVAL_S = 0.5
 
 
 class FloorFallback:
-    def __init__(self, site: int, flooded: FloodedValues) -> None:
-        self._site, self._flooded = site, flooded
+    def __init__(self, router: int, flooded: FloodedValues) -> None:
+        self._router, self._flooded = router, flooded
         self._request: GrantRequest | None = None  # while the floor limits this router
         self._since_s = self._answered_at_s = -math.inf
         self._request_at_s = self._check_at_s = math.inf
@@ -34,7 +34,7 @@ class FloorFallback:
         self.changed_at_s = -math.inf  # likewise, of link state or the resets
         self._request_count = 0
         self._is_flooded_copy_received = False
-        self._unanswered: dict[int, GrantRequest] = {}  # of other routers, by site
+        self._unanswered: dict[int, GrantRequest] = {}  # of the others, by router
         self._answer_at_s = math.inf
 
     def get_next_deadline(self) -> float:
@@ -61,7 +61,7 @@ class FloorFallback:
         if not self._request:
             return []
         copies = self._flooded.take_values(RecordKind.COPY, GrantCopy)
-        answers = [c for _, c in copies if any(e.site == self._site for e in c.requests)]
+        answers = [c for _, c in copies if any(e.site == self._router for e in c.requests)]
         self._is_flooded_copy_received |= any(self._request in copy.requests for copy in answers)
         return answers
 

@@ -63,14 +63,14 @@ class HeldGrants:
 
     def set_config(self, config: ShareConfig) -> bool:
         """End the loans whose owners assumed other provisioned shares. Return whether any did."""
-        previous, site_count = self._config, config.network.topology.router_count
+        previous, router_count = self._config, config.network.topology.router_count
         self._load_config(config)
-        missing_count = max(site_count - self._time_s.shape[1], 0)
+        missing_count = max(router_count - self._time_s.shape[1], 0)
         self._time_s = np.pad(self._time_s, ((0, 0), (0, missing_count)), constant_values=-np.inf)
-        self._time_s = self._time_s[:, :site_count]
+        self._time_s = self._time_s[:, :router_count]
         self._share_units = resize_with_zeros(self._share_units, len(self._arc_owner))
         is_changed = config.deployment_hash != resize_with_zeros(
-            previous.deployment_hash, site_count
+            previous.deployment_hash, router_count
         )
         is_changed &= not (previous.keeps_shares or config.keeps_shares)
         self._time_s[_LOAN_END, is_changed] = -math.inf

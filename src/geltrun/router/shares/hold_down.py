@@ -21,11 +21,11 @@ from geltrun.router.shares.timing import DETECTION_BOUND_S, FLOODING_BOUND_S
 
 
 class HoldDown:
-    def __init__(self, site: int, database: LinkStateDatabase, first_mode: ShareMode) -> None:
-        self._site, self._database, self._first_mode = site, database, first_mode
-        self._flooded = FloodedValues(site)
+    def __init__(self, router: int, database: LinkStateDatabase, first_mode: ShareMode) -> None:
+        self._router, self._database, self._first_mode = router, database, first_mode
+        self._flooded = FloodedValues(router)
         self._early_cuts: list[Cut] = []
-        self._echoes: dict[int, list[float]] = {}  # by site
+        self._echoes: dict[int, list[float]] = {}  # by router
         self._inputs: tuple[object, ...] = ()  # of the last ``advance``
         self._down_at_s: dict[int, float] = {}  # by own link, since when either end reports that
         self._partitioned_links: set[int] = set()  # of those
@@ -42,7 +42,7 @@ class HoldDown:
         if inputs == self._inputs and now_s < self.get_next_deadline():
             return
         self._inputs, self.end_times_s = inputs, {}
-        links = down_links.intersection(topology.find_router_links(self._site))
+        links = down_links.intersection(topology.find_router_links(self._router))
         # The minimum bounds the delay after a backward step of the clock.
         self._down_at_s = {link: min(self._down_at_s.get(link, now_s), now_s) for link in links}
         self._partitioned_links &= links
@@ -53,7 +53,7 @@ class HoldDown:
         if not has_loans or all(at_s + max_hold_s <= now_s for at_s in self._down_at_s.values()):
             return
         is_live = topology.find_connecting_arcs(down_links)
-        is_reachable = topology.find_reachable_routers([self._site], is_live)
+        is_reachable = topology.find_reachable_routers([self._router], is_live)
         # A router that is alone has none behind it, and writes no cut.
         if min(np.count_nonzero(is_reachable), np.count_nonzero(~is_reachable)) > 1:
             ends = topology.link_source, topology.link_target
@@ -74,8 +74,8 @@ class HoldDown:
         timeout_s = now_s
         for cut in self._early_cuts:
             is_inside = cut.find_inside(len(is_reachable))
-            sites = set(np.flatnonzero(is_reachable > is_inside).tolist()) - {self._site}
-            is_echoed = all(cut.early_until_s in self._echoes.get(site, ()) for site in sites)
-            if not (is_inside[self._site] or is_echoed):
+            routers = set(np.flatnonzero(is_reachable > is_inside).tolist()) - {self._router}
+            is_echoed = all(cut.early_until_s in self._echoes.get(router, ()) for router in routers)
+            if not (is_inside[self._router] or is_echoed):
                 timeout_s = max(timeout_s, cut.early_until_s)
         return timeout_s

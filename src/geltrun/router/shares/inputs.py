@@ -48,11 +48,11 @@ class ShareInputs(NamedTuple):
             database.routing_state,
             database.intent.share_mode or settings.share_mode,
             cast(IntentRecord | None, database.advertisements.get(SHARE_MODE_KEY)),
-            database.get_frozen_shares(config.site),
+            database.get_frozen_shares(config.router),
             database.revocations,
             database.resets,
             database.share_records,
-            database.get_link_advertisement(config.site).down_links,
+            database.get_link_advertisement(config.router).down_links,
             database.command_records,
             is_synchronized,
         )

@@ -53,7 +53,7 @@ class SliceLending:
         latency_ms = compute_sample_latency(network.topology)
         self._peer_delay_s = MIN_BATCH_DELAY_S + float(latency_ms[latency_ms < np.inf].max()) / 1e3
         self._class_count = CLASS_COUNT if network.has_classes else 1
-        # [site], since when each member has been reachable without sending rates.
+        # [router], since when each member has been reachable without sending rates.
         self._read_at_s = np.full(network.topology.router_count, now_s)
         self._claims: dict[int, SliceClaims] = {}  # the last of each other slice
         self._heard_at_s = np.full(network.slice_count, -math.inf)
@@ -80,18 +80,18 @@ class SliceLending:
         self._frozen_root = self._rate_root if is_frozen else None
         self._held_fraction[self._config.slice_index], self._is_send_due = 1.0, True
 
-    def record_rates(self, site: int, rate_gbps: FloatArray, now_s: float) -> None:
+    def record_rates(self, router: int, rate_gbps: FloatArray, now_s: float) -> None:
         """Equal rates also renew the message, and start the check of the shares in force."""
         is_due = now_s > self._rates_sent_at_s + 0.5 * self._timing.renewal_interval_s
-        if is_due or not np.array_equal(rate_gbps, self._member_rates.get(site, ())):
+        if is_due or not np.array_equal(rate_gbps, self._member_rates.get(router, ())):
             self._rates_at_s = min(self._rates_at_s, now_s + self._timing.reading_delay_s)
-        self._member_rates[site], self._read_at_s[site] = rate_gbps, now_s
+        self._member_rates[router], self._read_at_s[router] = rate_gbps, now_s
 
     def receive_claims(self, slice_index: int, claims: SliceClaims, now_s: float) -> bool:
         """Return whether the slice has a new bid."""
         config, previous = self._config, self._claims.get(slice_index)
         class_count, site_count = self._class_count, config.network.topology.site_count
-        member_count = np.count_nonzero(config.network.site_slice == slice_index)
+        member_count = np.count_nonzero(config.network.router_slice == slice_index)
         if (
             slice_index == config.slice_index
             or claims.rate_root.shape != (class_count, member_count, site_count)
@@ -154,7 +154,7 @@ class SliceLending:
         self._heard_at_s[config.slice_index] = now_s
         is_lender = np.isin(np.arange(len(self._heard_at_s)), list(lenders))
         has_rates = is_lender & (self._heard_at_s > now_s - timing.lease_s)
-        is_pooled = has_rates | self._view.find_isolated_slices(config.network.site_slice)
+        is_pooled = has_rates | self._view.find_isolated_slices(config.network.router_slice)
         if not np.array_equal([is_pooled, has_rates], self._participants):
             self._participants = np.array([is_pooled, has_rates])
             self._schedule_job(now_s + self._peer_delay_s)
@@ -171,7 +171,7 @@ class SliceLending:
             return None
         self._is_send_due = False
         return SliceClaims(
-            config.site,
+            config.router,
             now_s,
             self._rate_root,
             self._bid_root,
@@ -195,17 +195,17 @@ class SliceLending:
 
         Without the rates of a reachable member, or with a stalled solver, it lends nothing.
         """
-        sites, timing = self._find_reachable_members(), self._timing
-        has_rates = self._member_rates.keys() >= set(sites)
-        checked_at_s = min(self._read_at_s[sites].min(), self._running_since_s or math.inf)
+        routers, timing = self._find_reachable_members(), self._timing
+        has_rates = self._member_rates.keys() >= set(routers)
+        checked_at_s = min(self._read_at_s[routers].min(), self._running_since_s or math.inf)
         if self._bid_root.size and has_rates and now_s < checked_at_s + timing.lease_s:
             return _square(self._bid_root[-1])
         is_new = now_s < self._started_at_s + timing.renewal_interval_s
         return np.where((granted_share > 0) & is_new, granted_share, 1.0)
 
     def _find_reachable_members(self) -> list[int]:
-        is_member = self._config.network.site_slice == self._config.slice_index
-        return [int(site) for site in np.flatnonzero(is_member & self._view.is_reachable)]
+        is_member = self._config.network.router_slice == self._config.slice_index
+        return [int(router) for router in np.flatnonzero(is_member & self._view.is_reachable)]
 
     def _schedule_job(self, time_s: float) -> None:
         self._job_at_s = min(self._job_at_s, time_s)
@@ -222,13 +222,13 @@ class SliceLending:
         if not has_all_rates and now_s < self._started_at_s + START_TIMEOUT_S:
             self._rates_at_s = now_s + self._timing.batch_delay_s
             return
-        sites, site_count = (
-            network.find_slice_sites(self._config.slice_index),
+        routers, site_count = (
+            network.find_slice_routers(self._config.slice_index),
             network.topology.site_count,
         )
-        rate_gbps = np.zeros((self._class_count, len(sites), site_count))
-        for row, site in enumerate(sites):
-            if (member_gbps := self._member_rates.get(site)) is not None:
+        rate_gbps = np.zeros((self._class_count, len(routers), site_count))
+        for row, router in enumerate(routers):
+            if (member_gbps := self._member_rates.get(router)) is not None:
                 member_gbps = resize_with_zeros(member_gbps, site_count)
                 rate_gbps[:, row] = select_class_rows(member_gbps, network)
         self._rate_root, self._rates_sent_at_s, self._is_send_due = (
@@ -248,7 +248,7 @@ class SliceLending:
         is_pooled, has_rates = self._participants
         for index in np.flatnonzero(has_rates).tolist():
             root = self._claims[index].rate_root if index in self._claims else own_root
-            rate_gbps[:, config.network.site_slice == index] = _square(root)
+            rate_gbps[:, config.network.router_slice == index] = _square(root)
         constraints = config.network.build_path_constraints(view.link_state)
         traffic = NetworkTraffic(rate_gbps, view.active_gbps, constraints, is_pooled)
         granted_share = np.where(granted_share > 0, granted_share, config.own_share)

@@ -174,21 +174,21 @@ class ShareOwner:
 
     def _load_config(self, config: ShareConfig) -> None:
         network, slices = config.network, np.arange(config.network.slice_count)
-        owners = OwnerSet.from_sites(network.topology, np.array([config.site]))
-        self._arcs, self._site_slice = owners.arcs, network.site_slice
+        owners = OwnerSet.from_routers(network.topology, np.array([config.router]))
+        self._arcs, self._router_slice = owners.arcs, network.router_slice
         # The records have a column for each arc of a self-loop, but the data plane has no port.
-        self._has_policer = np.isin(owners.arcs, network.topology.find_outgoing_arcs(config.site))
+        self._has_policer = np.isin(owners.arcs, network.topology.find_outgoing_arcs(config.router))
         self._deployment_share = config.deployment_share.take(owners.arcs, axis=2)
         self._min_share: FloatArray = config.min_share.take(owners.arcs, axis=1)
         self._max_share: FloatArray = config.max_share.take(owners.arcs, axis=1)
         self._policer_share = self._deployment_share[0]
-        self._deployment_hash = int(config.deployment_hash[config.site])
+        self._deployment_hash = int(config.deployment_hash[config.router])
         self._checksum = RecordChecksum(owners, slices)
 
     def _acknowledge_isolated_slices(self, view: NetworkView, now_s: float) -> None:
         """Such a slice has no relay to do this."""
         if len(view.relays) < len(self._min_share):
-            is_isolated = view.find_isolated_slices(self._site_slice)
+            is_isolated = view.find_isolated_slices(self._router_slice)
             time_s = np.array([[now_s], [now_s + self._timing.lease_s]])
             self.reservations.record_acknowledgments(time_s, is_isolated)
             self._retained_share = self._retained_share * ~is_isolated[:, None]
@@ -213,7 +213,7 @@ class ShareOwner:
 @lru_cache(maxsize=4)
 def _list_relay_digests(relays: tuple[int, ...], cut_id: int) -> IntArray:
     """Return ``[2, slice]``: without a cut, and with ``cut_id``."""
-    digests = [[compute_relay_digest(site, each) for site in relays] for each in (0, cut_id)]
+    digests = [[compute_relay_digest(router, each) for router in relays] for each in (0, cut_id)]
     return np.array(digests, np.uint64)
 
 

@@ -30,18 +30,18 @@ _TIME_MULTIPLIER = _hash_indexes(2**62 + np.arange(RECORD_TIME_COUNT))[:, None, 
 class OwnerSet:
     sites: IntArray  # [owner], ascending
     arcs: IntArray  # their outgoing arcs, ascending
-    arc_owner: IntArray  # index into sites
+    arc_owner: IntArray  # index into routers
     arc_multiplier: IntArray
 
     @classmethod
-    def from_sites(cls, topology: Topology, sites: IntArray) -> "OwnerSet":
-        arcs = np.flatnonzero(np.isin(topology.arc_tail, sites))
+    def from_routers(cls, topology: Topology, routers: IntArray) -> "OwnerSet":
+        arcs = np.flatnonzero(np.isin(topology.arc_tail, routers))
         return cls(
-            sites, arcs, sites.searchsorted(topology.arc_tail[arcs]), _hash_indexes(-4 - arcs)
+            routers, arcs, routers.searchsorted(topology.arc_tail[arcs]), _hash_indexes(-4 - arcs)
         )
 
     def has_shape(self, records: Records) -> bool:
-        """During a migration, the sender's topology can have more or fewer sites and arcs."""
+        """During a migration, the sender's topology can have more or fewer routers and arcs."""
         shape = records.checksum.shape[1], records.share_units.shape[1]
         return shape == (len(self.sites), len(self.arcs))
 
@@ -80,9 +80,9 @@ def compute_grant_digest(deployment_hash: int, intent_digest: int) -> int:
     return deployment_hash % 2**32 << 32 | intent_digest
 
 
-def compute_relay_digest(relay_site: int, cut_id: int) -> int:
+def compute_relay_digest(relay_router: int, cut_id: int) -> int:
     """An acknowledgment names its relay, and the cut outside which that awaits no router."""
-    return (cut_id * MAX_SITE_COUNT + relay_site) % 2**63
+    return (cut_id * MAX_SITE_COUNT + relay_router) % 2**63
 
 
 class RecordTable:

@@ -80,8 +80,8 @@ class Relay:
     ) -> None:
         tables, rounds, sender = self._tables, self._rounds, message.sender
         if sender >= tables.config.network.topology.router_count:
-            return  # A migration has removed its site since it was queued.
-        slice_index = int(tables.config.network.site_slice[sender])
+            return  # A migration has removed its router since it was queued.
+        slice_index = int(tables.config.network.router_slice[sender])
         if isinstance(message, SliceClaims):
             if self.lending.receive_claims(slice_index, message, now_s):
                 self._record_bid(slice_index, now_s)
@@ -122,30 +122,30 @@ class Relay:
         if now_s >= min(self.lending.get_next_deadline(), self._get_report_time()):
             share = decode_granted_share(granted_units, len(view.capacity_gbps))
             if claims := self.lending.advance(self._find_lenders(now_s), share, now_s):
-                sites = [site for site in view.relays.values() if site != claims.sender]
-                envelopes += [(site, claims) for site in sites]
+                routers = [router for router in view.relays.values() if router != claims.sender]
+                envelopes += [(router, claims) for router in routers]
             if now_s >= self._get_report_time():
                 envelopes += self._build_reports(share, now_s)
-        sites = self._membership.list_unanswered_sites(view)  # They wait for no round.
-        if (is_due := now_s >= rounds.get_update_time()) or sites:
-            self._tables.forget_updates(sites)
+        routers = self._membership.list_unanswered_routers(view)  # They wait for no round.
+        if (is_due := now_s >= rounds.get_update_time()) or routers:
+            self._tables.forget_updates(routers)
             if not self._bidders:
                 self._claim = self.lending.get_claims()
             updates = self._tables.build_updates(
                 view,
                 self._claim,
                 now_s,
-                None if is_due else sites,
+                None if is_due else routers,
                 self.lending.get_held_fractions(),
                 is_due and rounds.start_updates(now_s),
             )
             if is_due:
-                rounds.members.start_wait([site for site, e in updates if e.needs_reply], now_s)
+                rounds.members.start_wait([router for router, e in updates if e.needs_reply], now_s)
             envelopes += self._membership.attach_copies(updates, view, now_s)
         return envelopes
 
     def get_next_deadline(self) -> float:
-        if self._membership.list_unanswered_sites(self._view):
+        if self._membership.list_unanswered_routers(self._view):
             return -math.inf
         lending_at_s = self.lending.get_next_deadline()
         return min(lending_at_s, self._get_report_time(), self._rounds.get_update_time())

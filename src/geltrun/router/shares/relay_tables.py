@@ -33,19 +33,19 @@ class RelayTables:
         network, topology = config.network, config.network.topology
         self.config = config
         self._slice_owners = [
-            OwnerSet.from_sites(topology, np.flatnonzero(network.site_slice == index))
+            OwnerSet.from_routers(topology, np.flatnonzero(network.router_slice == index))
             for index in range(network.slice_count)
         ]
         own_slice = np.array([config.slice_index])
         self._checksums = [RecordChecksum(owners, own_slice) for owners in self._slice_owners]
-        self.member_sites = self._slice_owners[config.slice_index].sites
+        self.member_routers = self._slice_owners[config.slice_index].sites
         self._members = {
-            site: OwnerSet.from_sites(topology, np.array([site]))
-            for site in self.member_sites.tolist()
+            router: OwnerSet.from_routers(topology, np.array([router]))
+            for router in self.member_routers.tolist()
         }
         self._grants = RecordTable(network.slice_count, topology)
         self._acknowledgments = RecordTable(network.slice_count, topology)
-        all_owners = OwnerSet.from_sites(topology, np.arange(topology.router_count))
+        all_owners = OwnerSet.from_routers(topology, np.arange(topology.router_count))
         self._grant_checksum = RecordChecksum(all_owners, own_slice)
         self._grant_summary = b""
         # [slice], the latest that it has acknowledged to any member. A new relay reports less.
@@ -55,16 +55,16 @@ class RelayTables:
         self._started_at_s = dict.fromkeys(self._members, -np.inf)  # each one's last known reset
 
     def record_resets(self, resets: Mapping[int, GrantReset]) -> None:
-        for site in self._members.keys() & resets.keys():
-            self._record_start(site, resets[site].time_s)
+        for router in self._members.keys() & resets.keys():
+            self._record_start(router, resets[router].time_s)
 
     def merge_member_report(self, report: MemberReport, max_time_s: float) -> bool:
         """Return whether it is the member's first to acknowledge some reduction."""
-        site = report.sender
-        self._grants.merge_records(ALL_SLICES, self._members[site], report.grants, max_time_s)
-        self._record_start(site, report.started_at_s)
-        known_s = self._acknowledged_s[self.member_sites.searchsorted(site)]
-        is_current = report.started_at_s == self._started_at_s[site]
+        router = report.sender
+        self._grants.merge_records(ALL_SLICES, self._members[router], report.grants, max_time_s)
+        self._record_start(router, report.started_at_s)
+        known_s = self._acknowledged_s[self.member_routers.searchsorted(router)]
+        is_current = report.started_at_s == self._started_at_s[router]
         if not is_current or known_s.shape != report.acknowledged_s.index.shape:
             return False
         revised_at_s = self._grants.time_s[1, self.config.slice_index]
@@ -93,9 +93,9 @@ class RelayTables:
 
         An isolated member is not awaited. Its floor will make the acknowledgment true.
         """
-        is_isolated = view.is_isolated[self.member_sites]
+        is_isolated = view.is_isolated[self.member_routers]
         relied_id = view.cut.cut_id if view.cut and is_isolated.any() else 0
-        digest = compute_relay_digest(self.config.site, relied_id)
+        digest = compute_relay_digest(self.config.router, relied_id)
         time_s = np.full((RECORD_TIME_COUNT, 1, len(view.is_reachable)), now_s)
         time_s[1:3, 0], time_s[3] = self._acknowledged_s[~is_isolated].min(axis=0), challenge_s
         units, members = (
@@ -103,31 +103,31 @@ class RelayTables:
             self._slice_owners[self.config.slice_index],
         )
         envelopes: list[Envelope] = []
-        for index, site in view.relays.items():
+        for index, router in view.relays.items():
             owners = self._slice_owners[index]
             grants = self._grants.select_records(slice(index, index + 1), members)
             acknowledgments = self._checksums[index].build_records(
                 time_s.take(owners.sites, axis=2), units.take(owners.arcs)[None], digest
             )
-            report = RelayReport(self.config.site, now_s, grants, acknowledgments, *fields)
-            envelopes.append((site, report))
+            report = RelayReport(self.config.router, now_s, grants, acknowledgments, *fields)
+            envelopes.append((router, report))
         return envelopes
 
-    def forget_updates(self, sites: Collection[int] | None = None) -> None:
-        """The next updates omit none of ``sites``, which are all members by default."""
-        for site in self._members if sites is None else sites:
-            self._summaries.pop(site, None)
+    def forget_updates(self, routers: Collection[int] | None = None) -> None:
+        """The next updates omit none of ``routers``, which are all members by default."""
+        for router in self._members if routers is None else routers:
+            self._summaries.pop(router, None)
 
     def build_updates(
         self,
         view: NetworkView,
         claim: FloatArray | None,
         now_s: float,
-        sites: Collection[int] | None = None,
+        routers: Collection[int] | None = None,
         held_fraction: tuple[float, ...] = (),
         is_renewal: bool = False,
     ) -> list[tuple[int, RelayUpdate]]:
-        """Return the updates to ``sites``, which are all reachable members by default.
+        """Return the updates to ``routers``, which are all reachable members by default.
 
         Unless ``is_renewal``, omit those that only advance the times of the last ones.
         """
@@ -137,27 +137,27 @@ class RelayTables:
         # An owner awaits only the acknowledgment of its last reduction.
         acknowledged_s = np.minimum(self._acknowledgments.time_s[1], grant_s[1])
         updates, member_grants = [], replace(grants, echo_s=None)
-        for row, (site, owner) in enumerate(self._members.items()):
-            if not view.is_reachable[site] or (sites is not None and site not in sites):
+        for row, (router, owner) in enumerate(self._members.items()):
+            if not view.is_reachable[router] or (routers is not None and router not in routers):
                 continue
             records = self._acknowledgments.select_records(ALL_SLICES, owner)
             own_claim = None if claim is None else claim.take(owner.arcs, axis=2)
-            arrays = acknowledged_s[:, site], records.time_s[3], records.share_units, own_claim
+            arrays = acknowledged_s[:, router], records.time_s[3], records.share_units, own_claim
             summary = [None if a is None else a.tobytes() for a in arrays], cut_id, held_fraction
-            previous_grants, previous = self._summaries.get(site, (None, None))
-            self._summaries[site] = self._grant_summary, summary
+            previous_grants, previous = self._summaries.get(router, (None, None))
+            self._summaries[router] = self._grant_summary, summary
             if is_renewal or summary != previous or self._grant_summary != previous_grants:
                 update = RelayUpdate(
-                    self.config.site,
+                    self.config.router,
                     now_s,
-                    grants if site == self.config.site else member_grants,
+                    grants if router == self.config.router else member_grants,
                     records,
                     own_claim,
                     cut_id,
                     held_fraction=held_fraction,
                     needs_reply=summary != previous or bool(is_awaited[row]),
                 )
-                updates.append((site, update))
+                updates.append((router, update))
         return updates
 
     def _build_grants(self, now_s: float) -> SliceGrants:
@@ -171,9 +171,9 @@ class RelayTables:
         packed = PackedArray.from_array(time_s), PackedArray.from_array(digest)
         return SliceGrants(*packed, units, echo_s)
 
-    def _record_start(self, site: int, started_at_s: float) -> None:
+    def _record_start(self, router: int, started_at_s: float) -> None:
         """A restarted member may hold older grants than its previous run has acknowledged."""
-        if started_at_s > self._started_at_s[site]:
-            self._started_at_s[site] = started_at_s
-            self.forget_updates([site])
-            self._acknowledged_s[self.member_sites.searchsorted(site)] = -np.inf
+        if started_at_s > self._started_at_s[router]:
+            self._started_at_s[router] = started_at_s
+            self.forget_updates([router])
+            self._acknowledged_s[self.member_routers.searchsorted(router)] = -np.inf

@@ -21,9 +21,9 @@ _RESET_STEP_S = 1e-3  # more than the times of thousands of grants can advance w
 
 
 class ResetHistory:
-    def __init__(self, site: int, clock_error_s: float) -> None:
+    def __init__(self, router: int, clock_error_s: float) -> None:
         self._clock_error_s = clock_error_s
-        self.own_reset = GrantReset(site)
+        self.own_reset = GrantReset(router)
         self._flooded_at_s = -math.inf  # of this router's reset in the database
         self.digest = 0
         self.accepted_digests: deque[int] = deque(maxlen=_MAX_DIGEST_COUNT)
@@ -38,8 +38,8 @@ class ResetHistory:
         return self._flooded_at_s > self.own_reset.time_s
 
     def set_resets(self, resets: Mapping[int, GrantReset]) -> None:
-        site = self.own_reset.origin
-        self._flooded_at_s = resets.get(site, GrantReset(site)).time_s
+        router = self.own_reset.origin
+        self._flooded_at_s = resets.get(router, GrantReset(router)).time_s
 
     def set_intent(self, records: Sequence[IntentRecord]) -> None:
         self.digest = zlib.crc32(repr(records).encode())
@@ -53,15 +53,15 @@ class ResetHistory:
         self.own_reset = GrantReset(self.own_reset.origin, time_s, is_dynamic=is_dynamic)
 
 
-def find_new_sites(
+def find_new_routers(
     resets: Mapping[int, GrantReset], period_s: float, now_s: float
 ) -> tuple[list[int], float]:
-    """Return the sites with a reset in this period or the last one, and when that next changes.
+    """Return the routers with a reset in this period or the last one, and when that next changes.
 
     Routers that start together thus stop being new together, which moves each relay's role once.
     """
     start_s = math.floor(now_s / period_s) * period_s
     if start_s + period_s <= now_s:  # by rounding
         start_s += period_s
-    sites = [site for site, reset in resets.items() if reset.time_s >= start_s - period_s]
-    return sites, start_s + period_s if sites else math.inf
+    routers = [router for router, reset in resets.items() if reset.time_s >= start_s - period_s]
+    return routers, start_s + period_s if routers else math.inf

@@ -23,12 +23,12 @@ from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
 
 
 class RevocationState:
-    def __init__(self, site: int, timing: ShareTiming, mode_record: IntentRecord | None) -> None:
+    def __init__(self, router: int, timing: ShareTiming, mode_record: IntentRecord | None) -> None:
         self._timing = timing
-        self.advertisement = _build_advertisement(site, mode_record)
+        self.advertisement = _build_advertisement(router, mode_record)
         self._unheard_until_s = self.policed_until_s = -math.inf
         self.released_until_s: FloatArray = np.zeros(0)  # [owner]
-        # [site]. One that is unreachable at the start has been so for long enough.
+        # [router]. One that is unreachable at the start has been so for long enough.
         self._awaited_until_s: FloatArray = np.zeros(0)
         self._entries_key: object = None
         self._times_s: FloatArray = np.zeros((2, 0))  # of those entries
@@ -68,12 +68,12 @@ class RevocationState:
         now_s: float,
         resets: Mapping[int, GrantReset],
     ) -> None:
-        own, site_count = self.advertisement, len(is_reachable)
-        is_awaited = self._find_awaited_sites(is_reachable, now_s)
-        if (key := (entries, resets, own.mode_version, site_count)) != self._entries_key:
+        own, router_count = self.advertisement, len(is_reachable)
+        is_awaited = self._find_awaited_routers(is_reachable, now_s)
+        if (key := (entries, resets, own.mode_version, router_count)) != self._entries_key:
             self._entries_key, self._times_s = (
                 key,
-                self._read_entries(entries, resets, site_count, now_s),
+                self._read_entries(entries, resets, router_count, now_s),
             )
         revoked_s, released_s = times_s = self._times_s.copy()
         revoked_s[own.origin] = max(revoked_s.max(), own.until_s)
@@ -87,7 +87,7 @@ class RevocationState:
             own = replace(own, sequence=max(known.sequence + 1, first_sequence))
         self.advertisement = own
         self.policed_until_s = max(self.policed_until_s, self.advertisement.released_until_s)
-        known_s = resize_with_zeros(self.released_until_s, site_count)
+        known_s = resize_with_zeros(self.released_until_s, router_count)
         self.released_until_s = np.maximum(known_s, released_s)
         is_pending = self.advertisement.released_until_s < self.advertisement.until_s
         until_s = self._awaited_until_s[is_awaited & is_pending]
@@ -97,21 +97,23 @@ class RevocationState:
         self,
         entries: Mapping[int, LoanRevocation],
         resets: Mapping[int, GrantReset],
-        site_count: int,
+        router_count: int,
         now_s: float,
     ) -> FloatArray:
-        """Return ``[2, site]``: what each router has revoked and released in the present mode."""
-        times_s = np.full((2, site_count), -math.inf)
+        """Return ``[2, router]``: what each router has revoked and released in the present mode."""
+        times_s = np.full((2, router_count), -math.inf)
         # A later end comes from a clock that was wrong.
         max_until_s = now_s + 2 * self._timing.floor_lease_s
-        for site, entry in entries.items():
-            is_current = site < site_count and entry.mode_version == self.advertisement.mode_version
+        for router, entry in entries.items():
+            is_current = (
+                router < router_count and entry.mode_version == self.advertisement.mode_version
+            )
             is_current &= entry.sequence >= _get_first_sequence(entry, resets)
             if is_current and not max_until_s < entry.until_s < math.inf:
-                times_s[:, site] = entry.until_s, entry.released_until_s
+                times_s[:, router] = entry.until_s, entry.released_until_s
         return times_s
 
-    def _find_awaited_sites(self, is_reachable: BoolArray, now_s: float) -> BoolArray:
+    def _find_awaited_routers(self, is_reachable: BoolArray, now_s: float) -> BoolArray:
         """A router that has only just become unreachable may in fact have another route."""
         missing_count = max(len(is_reachable) - len(self._awaited_until_s), 0)
         until_s = np.pad(self._awaited_until_s, (0, missing_count), constant_values=-math.inf)
@@ -131,8 +133,8 @@ def _get_first_sequence(entry: LoanRevocation, resets: Mapping[int, GrantReset])
     return int(1000 * max(reset.time_s, 0.0))
 
 
-def _build_advertisement(site: int, mode_record: IntentRecord | None) -> LoanRevocation:
+def _build_advertisement(router: int, mode_record: IntentRecord | None) -> LoanRevocation:
     if mode_record is None:
-        return LoanRevocation(site)
+        return LoanRevocation(router)
     is_static = mode_record.share_mode is ShareMode.STATIC
-    return LoanRevocation(site, 0, mode_record.version, math.inf if is_static else -math.inf)
+    return LoanRevocation(router, 0, mode_record.version, math.inf if is_static else -math.inf)

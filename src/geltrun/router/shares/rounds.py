@@ -56,8 +56,8 @@ class RoundTimer:
     def __init__(self, timing: ShareTiming) -> None:
         self._timing = timing
         self.number = 0  # of its last round, modulo ROUND_MODULUS
-        self.members, self.peers = Barrier(), Barrier()  # by site
-        self._peer_numbers: dict[int, int] = {}  # by site, of its last report
+        self.members, self.peers = Barrier(), Barrier()  # by router
+        self._peer_numbers: dict[int, int] = {}  # by router, of its last report
         self._is_open = False  # it has sent the reports of the round, but not the updates
         self._start_at_s = math.inf  # of the next round
         self.has_news = self.has_renewals = False  # for the next reports
@@ -112,11 +112,13 @@ class RoundTimer:
         is_urgent, is_renewal = False, self.has_renewals
         self.has_renewals, self._renew_reports_at_s = False, math.inf
         if now_s >= max(self._start_at_s, self.get_ready_time()):
-            numbers = {site: self._peer_numbers.get(site, self.number) for site in relays}
+            numbers = {router: self._peer_numbers.get(router, self.number) for router in relays}
             lead = max(1, *map(self._compute_lead, numbers.values()))
             self.number = (self.number + lead) % ROUND_MODULUS
             self._peer_numbers = numbers
-            self.peers.start_wait([site for site in relays if numbers[site] != self.number], now_s)
+            self.peers.start_wait(
+                [router for router in relays if numbers[router] != self.number], now_s
+            )
             is_urgent, self.has_news = self.has_news, False
             self._is_open, self._start_at_s = True, math.inf
             self._rounds_since_bids += 1

@@ -26,13 +26,13 @@ class ShareConfig:
     """Outside a migration, all of its shares are the provisioned ones."""
 
     network: Network
-    site: int
+    router: int
     slice_index: int
     own_share: FloatArray  # [arc], what this headend uses without a grant
     min_share: FloatArray  # [slice, arc], the least that any headend uses without a grant
     max_share: FloatArray  # likewise, the most
     deployment_share: FloatArray  # [deployment, slice, arc]; the first bounds all headends now
-    # [site], a positive hash of the deployments whose shares that owner must assume.
+    # [router], a positive hash of the deployments whose shares that owner must assume.
     deployment_hash: IntArray
     keeps_shares: bool = False  # it is in a migration that changes no provisioned share
     active_topology: Topology | None = None  # in a migration, that of this slice's new plans
@@ -53,11 +53,11 @@ class ShareConfig:
         other_id = config.other.deployment_id if config.other else config.unloaded_id
         ids[config.slice_index] = own_ids = {config.deployment_id, other_id}
         names = ("".join(sorted(ids.get(index, own_ids))) for index in range(network.slice_count))
-        hashes = np.array([1 + zlib.crc32(each.encode()) for each in names])[network.site_slice]
+        hashes = np.array([1 + zlib.crc32(each.encode()) for each in names])[network.router_slice]
         keeps_shares = config.other is not None and np.array_equal(min_share, max_share)
         return cls(
             network,
-            config.site,
+            config.router,
             config.slice_index,
             own_share,
             min_share,
@@ -73,11 +73,11 @@ class ShareConfig:
 class NetworkView:
     capacity_gbps: FloatArray  # [arc], without failed and drained links
     link_state: LinkState
-    is_drained: BoolArray  # [arc], wholly or by a site at one end
-    is_reachable: BoolArray  # [site]
-    ranking: IntArray  # the reachable sites, by preference as a relay
-    relays: dict[int, int]  # by slice, its first site of those
-    is_isolated: BoolArray  # [site], outside ``cut`` once that is confirmed
+    is_drained: BoolArray  # [arc], wholly or by a router at one end
+    is_reachable: BoolArray  # [router]
+    ranking: IntArray  # the reachable routers, by preference as a relay
+    relays: dict[int, int]  # by slice, its first router of those
+    is_isolated: BoolArray  # [router], outside ``cut`` once that is confirmed
     active_gbps: FloatArray  # [arc], the capacity that this slice's active deployment has
     cut: Cut | None = None  # the newest intact one; see ``cuts``
 
@@ -89,24 +89,24 @@ class NetworkView:
             and np.array_equal(self.active_gbps, other.active_gbps)
         )
 
-    def find_isolated_slices(self, site_slice: IntArray) -> BoolArray:
+    def find_isolated_slices(self, router_slice: IntArray) -> BoolArray:
         """Return for each slice whether all of its routers are isolated."""
-        is_isolated: BoolArray = np.bincount(site_slice, ~self.is_isolated) == 0
+        is_isolated: BoolArray = np.bincount(router_slice, ~self.is_isolated) == 0
         return is_isolated
 
 
 def build_view(
-    config: ShareConfig, link_state: LinkState, new_sites: Collection[int] = ()
+    config: ShareConfig, link_state: LinkState, new_routers: Collection[int] = ()
 ) -> NetworkView:
-    """``new_sites`` have restarted recently, and are relays only if their slice has no other."""
+    """``new_routers`` have restarted recently, and are relays only if their slice has no other."""
     network, topology = config.network, config.network.topology
     capacity_gbps, is_drained, component = _evaluate_links(topology, link_state)
-    is_reachable = component == component[config.site]
-    sites = sort_relay_candidates(network)
-    sites = sites[is_reachable[sites]]
-    ranking = sites[np.isin(sites, list(new_sites)).argsort(kind="stable")]
-    sites = ranking[::-1]
-    relays = dict(zip(network.site_slice[sites].tolist(), sites.tolist(), strict=True))
+    is_reachable = component == component[config.router]
+    routers = sort_relay_candidates(network)
+    routers = routers[is_reachable[routers]]
+    ranking = routers[np.isin(routers, list(new_routers)).argsort(kind="stable")]
+    routers = ranking[::-1]
+    relays = dict(zip(network.router_slice[routers].tolist(), routers.tolist(), strict=True))
     is_isolated = np.zeros_like(is_reachable)
     active_gbps = capacity_gbps
     if active := config.active_topology:
@@ -128,13 +128,13 @@ def build_view(
 
 @lru_cache(maxsize=1)
 def sort_relay_candidates(network: Network) -> IntArray:
-    """Prefer central sites, since an exchange of bids takes the longest delay between relays."""
-    topology, site_slice = network.topology, network.site_slice
+    """Prefer central routers, since an exchange of bids takes the longest delay between relays."""
+    topology, router_slice = network.topology, network.router_slice
     squared_latency = np.nan_to_num(compute_sample_latency(topology) ** 2, posinf=0.0).sum(axis=0)
     degree = np.bincount(topology.arc_tail, minlength=topology.router_count)
-    peer_count = np.bincount(site_slice)[site_slice] + network.slice_count + 2 * degree
-    sites: IntArray = np.lexsort((squared_latency, peer_count > MAX_RELAY_PEER_COUNT))
-    return sites
+    peer_count = np.bincount(router_slice)[router_slice] + network.slice_count + 2 * degree
+    routers: IntArray = np.lexsort((squared_latency, peer_count > MAX_RELAY_PEER_COUNT))
+    return routers
 
 
 @lru_cache(maxsize=4)
@@ -144,7 +144,7 @@ def _evaluate_links(
     is_live = topology.compute_arc_capacity(link_state.down_links) > 0
     capacity_gbps = topology.compute_arc_capacity(link_state.down_links | link_state.drained_links)
     is_drained = is_live & (capacity_gbps == 0)
-    for site in link_state.drained_sites:
-        is_drained |= (topology.arc_tail == site) | (topology.arc_head == site)
+    for router in link_state.drained_sites:
+        is_drained |= (topology.arc_tail == router) | (topology.arc_head == router)
     is_adjacent = is_live.reshape(-1, 2).any(axis=1).repeat(2)
     return capacity_gbps, is_drained, topology.find_components(is_adjacent)

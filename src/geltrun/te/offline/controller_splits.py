@@ -56,7 +56,7 @@ class Controller:
             self.model,
             network.topology.compute_arc_capacity() * factor,
             self.provisioned_share,
-            network.find_slice_sites(self.slice_index),
+            network.find_slice_routers(self.slice_index),
             constraints=self.constraints,
             previous=self.result.selection,
             headends=self.result.headends,

@@ -66,7 +66,7 @@ def route_forecast(
     demands = replace(forecast, rate_gbps=FORECAST_MARGIN * forecast.rate_gbps)
     estimate = DemandEstimate(0, demands, np.full(len(demands.source), LOG_DEVIATION))
     capacity_gbps = network.topology.compute_arc_capacity()
-    routers = network.find_slice_sites(slice_index)
+    routers = network.find_slice_routers(slice_index)
     return route_slice(
         network,
         estimate,

@@ -22,9 +22,11 @@ from geltrun.te.shares.jobs import BidderConfig, BidJob, NetworkTraffic
 
 def load_kernels() -> None:
     """Solve an overloaded triangle, so that no real job waits for a compilation."""
-    sites, values = np.arange(3, dtype=np.int32), np.ones(3)
-    topology = Topology(("a", "b", "c"), values, values, sites, np.roll(sites, 1), values, values)
-    network = Network(topology, 3, sites, 2, 3, LatencyBound())
+    routers, values = np.arange(3, dtype=np.int32), np.ones(3)
+    topology = Topology(
+        ("a", "b", "c"), values, values, routers, np.roll(routers, 1), values, values
+    )
+    network = Network(topology, 3, routers, 2, 3, LatencyBound())
     share, rate_gbps = np.full((3, 6), 1 / 3), np.tile(np.diag([9.0, 0], 1), (CLASS_COUNT, 1, 1))
     traffic = NetworkTraffic(
         rate_gbps, np.ones(6), network.build_path_constraints(), np.ones(3, bool)

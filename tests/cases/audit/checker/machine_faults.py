@@ -80,7 +80,7 @@ class Cluster(harness.Cluster):
         for node in self.nodes:
             role, index, instance = f"{node}-0".split("-")[:3]
             is_router, index = role == "router", int(index)
-            candidates = [index] if is_router else self.network.find_slice_sites(index)
+            candidates = [index] if is_router else self.network.find_slice_routers(index)
             sites.append(candidates[int(instance) % len(candidates)])
         graph = sparse.csr_array((topology.arc_latency_ms, (topology.arc_tail, topology.arc_head)))
         latency_ms = sparse.csgraph.dijkstra(graph)

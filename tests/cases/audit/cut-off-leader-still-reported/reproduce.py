@@ -34,7 +34,7 @@ def reproduce(directory, is_control):
         else:
             cluster.set_blackholes([(leader, router) for router in cluster.routers], True)
         cluster.sleep_until(time_s + 50)  # The last lease that the old leader granted has ended.
-        states = cluster.read_states(network.find_slice_sites(0))
+        states = cluster.read_states(network.find_slice_routers(0))
         assert states and all(each.status.kind == "plan" for each in states.values()), (
             "the standby sends no plans"
         )

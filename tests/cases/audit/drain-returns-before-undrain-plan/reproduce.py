@@ -47,7 +47,7 @@ def reproduce(directory, is_control):
         cluster.configure(15)
         cluster.start_nodes()
         cluster.sleep_until(12)
-        sites = network.find_slice_sites(0)
+        sites = network.find_slice_routers(0)
         for bundle in np.argsort(-measure_bundle_gbps(cluster, sites)):
             links = [
                 f"row:{link}" for link in np.flatnonzero(network.topology.link_bundle == bundle)

@@ -58,7 +58,9 @@ def reproduce(directory, is_control):
         cluster.start_nodes()
         cluster.sleep_until(8)
         # Each region has four routers, and at least one of each slice.
-        routers = [f"router-{site}" for index in (0, 1) for site in network.find_slice_sites(index)]
+        routers = [
+            f"router-{site}" for index in (0, 1) for site in network.find_slice_routers(index)
+        ]
         west, east = routers[::2], routers[1::2]
         require_success(
             cluster, "undrain", "cluster", "--link=row:5", clock_offset_s=0 if is_control else 3600

@@ -17,7 +17,7 @@ def reproduce(directory, is_control):
     network = write_workload(
         directory, seed=1, cycle_s=300, cycle_count=2, site_count=8, slice_count=2
     )
-    sites = network.find_slice_sites(index := int(np.bincount(network.site_slice).argmax()))
+    sites = network.find_slice_routers(index := int(np.bincount(network.site_slice).argmax()))
     with Cluster(directory, network, controllers_per_slice=2) as cluster:
         cluster.configure(20)
         cluster.start_nodes()

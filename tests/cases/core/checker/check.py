@@ -53,8 +53,8 @@ def check_poll(poll):
     now_s, states = poll["sent_at_s"], {s: e for s, e in enumerate(poll["states"]) if e}
     link_age_s = min([now_s - each for each in link_times_s if each <= poll["time_s"]] or [np.inf])
     age_s = min(link_age_s, now_s - changed_at_s)
-    stopped_sites = list(find_faulty_sites("kill", "pause", "wipe"))
-    is_down = np.isin([topology.link_source, topology.link_target], stopped_sites).any(axis=0)
+    stopped_routers = list(find_faulty_sites("kill", "pause", "wipe"))
+    is_down = np.isin([topology.link_source, topology.link_target], stopped_routers).any(axis=0)
     for link, start_cycle, end_cycle in setup["link_failures"]:
         is_down[link] |= start_cycle <= settings.to_cycles(now_s) < end_cycle
     down_links = tuple(np.flatnonzero(is_down).tolist())
@@ -96,13 +96,13 @@ def check_poll(poll):
         if can_install and age_s > TAKEOVER_S:
             lease_cycles = (status.safe_at_s - now_s) / settings.cycle_s
             yield "lease", site, lease_cycles < 2.8, f"{lease_cycles:.1f} cycles"
-    for site in stopped_sites:
+    for site in stopped_routers:
         admitting_boots.pop(site, None)
     if age_s > 1:
         yield "allowances", "", total_fraction.max() > 1.0001, f"{total_fraction.max():.1%}"
     if age_s > TAKEOVER_S and len(led_slices) == network.slice_count and not unwritable_sites:
         optimum_gbps = compute_optimum_gbps(down_links)
-        if optimum_gbps and len(states) + len(stopped_sites) == topology.site_count:
+        if optimum_gbps and len(states) + len(stopped_routers) == topology.site_count:
             ratio = sum(state.delivered_gbps for state in states.values()) / optimum_gbps
             yield "throughput", "", ratio < 0.95, f"{ratio:.1%} of {optimum_gbps:.0f} Gbps"
 

@@ -156,7 +156,7 @@ def run_fault(action, router, end_cycle):
         start_node(nodes[0])
     while action == "plans" and cluster.get_cycle() < end_cycle:
         with suppress(grpc.aio.AioRpcError):
-            send_faulty_plan(rng.choice(cluster.network.find_slice_sites(index)))
+            send_faulty_plan(rng.choice(cluster.network.find_slice_routers(index)))
         time.sleep(0.1)
     cluster.sleep_until_cycle(end_cycle)
     if action == "pause":

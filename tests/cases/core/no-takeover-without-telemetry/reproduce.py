@@ -22,7 +22,7 @@ def list_leaders(cluster):
 
 def run_test(is_control):
     with Cluster(cycle_s=20, standby_count=1, site_count=6, start_delay_s=20) as cluster:
-        site = cluster.network.find_slice_sites(0)[-1]
+        site = cluster.network.find_slice_routers(0)[-1]
         cluster.start_cluster()
         cluster.kill_node("replayer-0")
         cluster.sleep_until_cycle(int(cluster.get_cycle()) + 2.1)

@@ -45,7 +45,7 @@ def run_test(is_control):
         cluster.sleep_until_cycle(max(cluster.get_cycle(), 0) + 0.5)
         for node in CONTROLLERS:
             cluster.kill_node(node)
-        sites = cluster.network.find_slice_sites(0)
+        sites = cluster.network.find_slice_routers(0)
         site = max(sites, key=lambda each: cluster.get_state(each).status.version)
         reply = send_faulty_request(cluster, site, 2**51 if is_control else 2**52)
         print(f"slice 0 has the sites {sites}; the refusal of router-{site} is {reply.refusal}")

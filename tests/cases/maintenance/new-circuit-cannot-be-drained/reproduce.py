@@ -14,11 +14,11 @@ def run_test(cluster, is_control):
     cluster.provision_next("new", links=[*LINKS, ("OSL-AMS-2", "osl", "ams", 400)], slice_count=3)
     cluster.run_step("prepare", "new")
     network = cluster.read_active_network()
-    slices = sorted(range(3), key=lambda index: len(network.find_slice_sites(index)))
+    slices = sorted(range(3), key=lambda index: len(network.find_slice_routers(index)))
     circuit, results, router_count = "OSL-AMS" if is_control else "OSL-AMS-2", {}, 0
     for slice_index in slices[0], slices[2]:
         cluster.run_step("commit", "new", f"--slice={slice_index}")
-        router_count += len(network.find_slice_sites(slice_index))
+        router_count += len(network.find_slice_routers(slice_index))
         time.sleep(5)
         results[router_count] = cluster.run_command(
             "drain", "cluster", "--link", circuit, "--timeout=25"

@@ -34,7 +34,7 @@ def run_test(cluster, is_control):
         if not wait_until(lambda: OSL_SITE in cluster.read_router_states(), 30):
             raise HarnessError(f"{ROUTER} does not respond after 30 s")
     else:
-        for site in [OSL_SITE] if is_control else network.find_slice_sites(slice_index):
+        for site in [OSL_SITE] if is_control else network.find_slice_routers(slice_index):
             cluster.kill_node(f"router-{site}")
     time.sleep(5)
     process = cluster.start_command("drain", "cluster", "--link=OSL-AMS", "--timeout=60")

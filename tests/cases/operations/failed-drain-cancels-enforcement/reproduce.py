@@ -26,7 +26,7 @@ def run_test(cluster, is_control):
     cluster.start_cluster(cycle_s=60, rates_gbps=rates_gbps)
     network = cluster.read_active_network()
     index = network.site_slice[OSL]
-    if network.find_slice_sites(index) != [OSL]:
+    if network.find_slice_routers(index) != [OSL]:
         raise HarnessError(f"site_slice is {network.site_slice}; expected osl alone in its slice")
     cluster.require_success("drain", "cluster", "--site=osl")
     cluster.kill_node(f"router-{OSL}")

@@ -12,7 +12,7 @@ def run_test(cluster, is_control):
     # Sites ams and osl, with controller-0, are cut off from the other sites and the operator.
     circuit_ids = [] if is_control else ["AMS-FRA-1", "AMS-FRA-2", "AMS-LON", "OSL-LON"]
     cluster.start_cluster(cycle_s=15, settings=format_link_failures(circuit_ids, 1))
-    if (sites := cluster.read_active_network().find_slice_sites(0)) != [0, 2, 5]:
+    if (sites := cluster.read_active_network().find_slice_routers(0)) != [0, 2, 5]:
         raise HarnessError(f"slice 0 has sites {sites}; expected [0, 2, 5]")
     cluster.kill_node("controller-0")
     cluster.set_unreachable_nodes(cluster.get_node_directory("controller-0"), ["router-2"])

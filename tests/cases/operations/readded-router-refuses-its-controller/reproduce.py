@@ -16,7 +16,7 @@ ADDED_SITE, ADDED_ROUTER = len(SITES), f"router-{len(SITES)}"
 def add_site(cluster, slice_index):
     """Return whether its router gets a plan of the slice."""
     name = f"added-{slice_index}"
-    neighbour = cluster.read_active_network().find_slice_sites(slice_index)[0]
+    neighbour = cluster.read_active_network().find_slice_routers(slice_index)[0]
     links = [*LINKS, (name, "vie", SITES[neighbour], 400)]
     cluster.provision_next(name, sites=[*SITES, "vie"], links=links)
     inventory = cluster.write_inventory([*cluster.nodes, ADDED_ROUTER], "added.csv")

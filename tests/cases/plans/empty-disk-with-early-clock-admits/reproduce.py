@@ -35,7 +35,7 @@ def run_test(is_control):
         states = cluster.print_states("before")
         held = sum(
             states[site].allowance.to_dense(len(share))
-            for site in cluster.network.find_slice_sites(slice_index)
+            for site in cluster.network.find_slice_routers(slice_index)
             if site != SITE
         )
         cluster.kill_node(ROUTER)

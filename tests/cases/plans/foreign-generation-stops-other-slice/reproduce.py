@@ -28,8 +28,8 @@ def run_test(is_control):
     with Cluster(cycle_s=10, has_certificates=True) as cluster:
         cluster.start_cluster()
         cluster.sleep_until_cycle(int(cluster.get_cycle()) + 1.4)
-        site = cluster.network.find_slice_sites(FAULTY_SLICE)[0]
-        healthy_sites = cluster.network.find_slice_sites(HEALTHY_SLICE)
+        site = cluster.network.find_slice_routers(FAULTY_SLICE)[0]
+        healthy_sites = cluster.network.find_slice_routers(HEALTHY_SLICE)
         print(f"slice {HEALTHY_SLICE} has the routers {healthy_sites}")
         status = cluster.print_states("before")[site].status
         if "--paused-controller" in sys.argv:

@@ -33,7 +33,7 @@ def run_test(is_control):
     ) as cluster:
         mount_point = cluster.mount_disk(ROUTER)
         cluster.start_cluster()
-        sites = cluster.network.find_slice_sites(cluster.network.site_slice[SITE])
+        sites = cluster.network.find_slice_routers(cluster.network.site_slice[SITE])
         share = read_router_config(cluster.root / "deployment", SITE).share
         if is_control:
             cluster.set_faults(ROUTER, sync_delay_s=1000)

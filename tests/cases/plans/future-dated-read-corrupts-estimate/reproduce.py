@@ -48,7 +48,7 @@ class TelemetryProxy:
 
 def run_test(is_control):
     with Cluster(cycle_s=300, pair_gbps=42.0) as cluster:
-        site = cluster.network.find_slice_sites(0)[0]
+        site = cluster.network.find_slice_routers(0)[0]
         directory = shutil.copytree(cluster.directory, cluster.root / "controller-0")
         cluster.node_directories["controller-0"] = directory
         inventory = json.loads((directory / "inventory.json").read_text())

@@ -16,7 +16,7 @@ from harness import Cluster, require_condition, run_main
 def run_test(is_control):
     with Cluster(cycle_s=15, site_count=4, slice_count=1, start_delay_s=18) as cluster:
         cluster.start_cluster()
-        *healthy_sites, restarted_site = cluster.network.find_slice_sites(0)
+        *healthy_sites, restarted_site = cluster.network.find_slice_routers(0)
         last_cycle = int(cluster.get_cycle()) + 1
         cluster.sleep_until_cycle(last_cycle + 0.3)
         cluster.kill_node("replayer-0")

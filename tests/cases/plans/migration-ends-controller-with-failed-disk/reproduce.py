@@ -22,7 +22,7 @@ def run_test(is_control):
     with Cluster(cycle_s=10, site_count=4, pair_gbps=20, start_delay_s=18) as cluster:
         mount_point = cluster.mount_disk(CONTROLLER, *(("xfs", 300) if IS_FULL else ("ext4", 32)))
         cluster.start_cluster()
-        sites = cluster.network.find_slice_sites(0)
+        sites = cluster.network.find_slice_routers(0)
         links_path = cluster.root / "scenario" / "links.csv"
         shutil.copytree(links_path.parent, cluster.root / "new-scenario")
         (cluster.root / "new-scenario" / "links.csv").write_text(

@@ -47,9 +47,9 @@ def run_test(is_control):
         time.sleep(8)
         controller, site = (
             f"controller-{FAULTY_SLICE}",
-            cluster.network.find_slice_sites(FAULTY_SLICE)[-1],
+            cluster.network.find_slice_routers(FAULTY_SLICE)[-1],
         )
-        healthy_sites = cluster.network.find_slice_sites(HEALTHY_SLICE)
+        healthy_sites = cluster.network.find_slice_routers(HEALTHY_SLICE)
         cluster.signal_node(controller, signal.SIGSTOP)
         time.sleep(0.5)
 

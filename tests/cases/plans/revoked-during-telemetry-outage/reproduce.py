@@ -18,7 +18,7 @@ DEADLINE_S = 10
 def run_test(is_control):
     with Cluster(cycle_s=10) as cluster:
         cluster.start_cluster()
-        site = cluster.network.find_slice_sites(0)[-1]
+        site = cluster.network.find_slice_routers(0)[-1]
         router = f"router-{site}"
         if not is_control:
             cluster.kill_node("replayer-0")

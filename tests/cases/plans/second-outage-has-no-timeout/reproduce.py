@@ -29,7 +29,7 @@ def run_test(is_control):
         slice_index = cluster.network.site_slice[SITE]
         controller, sites = (
             f"controller-{slice_index}",
-            cluster.network.find_slice_sites(slice_index),
+            cluster.network.find_slice_routers(slice_index),
         )
         cluster.kill_node(controller)
         if not is_control:
