@@ -50,7 +50,7 @@ from geltrun.ops.operations.result import CommandFailedError, CommandRefusedErro
 from geltrun.ops.operations.runner import call_outside_loop
 from geltrun.solver.peak_utilization import compute_least_peak_utilization
 from geltrun.storage import deployment as deployment_files
-from geltrun.te.offline.circuits import Circuit, append_circuits, list_circuits
+from geltrun.te.offline.circuits import Circuit, append_circuits, check_bundle_tags, list_circuits
 from geltrun.te.offline.prediction import Predictor, find_routed_demands
 from geltrun.te.offline.traffic_plan import (
     ClassSummary,
@@ -300,6 +300,7 @@ def select_upgrades(
     for circuit in candidates:
         circuit.check_values(topology)
     predictor, intact, damaged = _build_predictor(topology, demands, options)
+    check_bundle_tags(intact, candidates, predictor.operator_policy.tags)
 
     def build_analysis(circuits: Sequence[Circuit]) -> WhatIfAnalysis:
         topologies = [append_circuits(each, circuits) for each in (intact, damaged)]

@@ -149,6 +149,33 @@ def test_upgrades_obey_the_policy_and_the_what_if(options, expected):
     assert is_complete(plan)
 
 
+@pytest.mark.parametrize("ends", [("s0", "s2"), ("s2", "s3")], ids=["existing", "new"])
+def test_a_candidate_whose_tag_would_exclude_other_circuits_is_refused(ends):
+    topology = replace(DIAMOND, link_tags={"satellite": (3,)})
+    policy = OperatorPolicy(exclusions=(ExclusionRule(("satellite",)),))
+    candidates = [
+        api.Circuit(*ends, 100, 1, cost=5),
+        api.Circuit(*reversed(ends), 100, 1, cost=1, tags=("satellite",)),
+    ]
+    with pytest.raises(api.InputError, match="has the policy's tag 'satellite'"):
+        select_upgrades(topology, {("s0", "s1"): 150}, candidates=candidates, policy=policy)
+
+
+def test_a_candidate_may_have_the_tags_of_its_bundle_and_tags_that_no_rule_names():
+    topology = replace(DETOUR, link_tags={"leased": (1,)})
+    policy = OperatorPolicy((CeilingRule(0.5, is_hard=True, tags=("leased",)),))
+    candidates = [
+        api.Circuit("s0", "s2", 100, 1, cost=2, tags=("leased",)),
+        api.Circuit("s0", "s2", 100, 1, cost=1),
+        api.Circuit("s2", "s1", 100, 1, cost=1, tags=("buried",)),
+    ]
+    plan, counts = select_upgrades(
+        topology, {("s0", "s1"): 140}, candidates=candidates, policy=policy
+    )
+    assert counts == {"s0-s2": 2, "s2-s1": 1}
+    assert is_complete(plan)
+
+
 def test_upgrades_survive_the_failure_of_a_router():
     topology, rate_gbps = build_ladder((400, 10)), {("a", "b"): 35}
     plan, counts = select_upgrades(topology, rate_gbps, "router")

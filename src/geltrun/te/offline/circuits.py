@@ -92,6 +92,34 @@ def select_cheapest_circuits(circuits: Iterable[Circuit]) -> list[Circuit]:
     return list(cheapest.values())
 
 
+def check_bundle_tags(
+    topology: Topology, candidates: Iterable[Circuit], policy_tags: frozenset[str]
+) -> None:
+    """Raise ``InputError`` if a bundle's ``policy_tags`` depend on which candidates are selected.
+
+    A tag on one member binds the whole bundle, so such a candidate could remove usable capacity.
+    The selection assumes that each circuit adds some.
+    """
+    bundle_tags: dict[frozenset[str], frozenset[str]] = {}  # by the bundle's ends
+    for link, tags in enumerate(_list_link_names(topology.link_tags, topology.link_count)):
+        ends = frozenset(topology.get_link_routers(link))
+        bundle_tags[ends] = policy_tags.intersection(tags).union(bundle_tags.get(ends, ()))
+    new_bundle_tags: dict[frozenset[str], frozenset[str]] = {}
+    for circuit in candidates:
+        ends = frozenset((circuit.source, circuit.target))
+        circuit_tags = policy_tags.intersection(circuit.tags)
+        if ends in bundle_tags:
+            conflicting_tags = circuit_tags - bundle_tags[ends]
+        else:
+            conflicting_tags = circuit_tags ^ new_bundle_tags.setdefault(ends, circuit_tags)
+        if conflicting_tags:
+            raise InputError(
+                f"a candidate circuit between {circuit.source!r} and {circuit.target!r} has the "
+                f"policy's tag {min(conflicting_tags)!r}, which would also bind the other circuits "
+                "of that bundle; remove the candidate, or give them the tag too"
+            )
+
+
 def name_circuits(topology: Topology, circuits: Iterable[Circuit]) -> list[Circuit]:
     """Give each circuit an ID that ``topology`` does not have."""
     used_ids = topology.circuit_links
