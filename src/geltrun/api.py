@@ -355,13 +355,14 @@ def find_lowest_peak_utilization(
     demands: Demands,
     *,
     policy: OperatorPolicy | None = None,
+    deployment: Deployment | None = None,
     **options: Unpack[WhatIfOptions],
 ) -> float:
     """Return the least peak utilization that carries all reachable traffic. It may exceed 1.
 
-    Of ``policy``, only the exclusions apply.
+    Of ``policy``, only the exclusions apply. ``deployment`` only supplies its default.
     """
-    policy, _ = _select_policy(topology, demands, {"policy": policy})
+    policy, _ = _select_policy(topology, demands, {"policy": policy, "deployment": deployment})
     damaged, demands = _apply_what_if(topology, demands, options)
     demands = split_demands(demands, damaged, find_routers_in_service(damaged, ()))
     return compute_least_peak_utilization(
@@ -475,12 +476,19 @@ def _select_policy(
 ) -> tuple[OperatorPolicy, Deployment | None]:
     """Return the policy, and the deployment with that policy and the tags of ``topology``."""
     policy, deployment = options.get("policy"), options.get("deployment")
+    deployed_policy = deployment.network.get_operator_policy() if deployment else NO_POLICY
     if policy is None:
-        policy = deployment.network.get_operator_policy() if deployment else NO_POLICY
+        policy = deployed_policy
     elif not isinstance(policy, OperatorPolicy):
         raise InputError(f"policy is {policy!r}; expected the result of read_policy")
     has_classes = demands.has_classes or bool(deployment and deployment.network.has_classes)
-    check_operator_policy(policy, topology, has_classes)
+    # A cluster keeps its policy after `geltrun circuit` has made a rule unsatisfiable.
+    if not (
+        deployment
+        and policy == deployed_policy
+        and policy.has_same_tags(deployment.network.topology, topology)
+    ):
+        check_operator_policy(policy, topology, has_classes)
     if deployment and (policy or deployment.network.operator_policy):
         network = replace(deployment.network, topology=topology, operator_policy=policy or UNSET)
         deployment = replace(deployment, network=network)

@@ -121,12 +121,9 @@ def run_command(arguments: argparse.Namespace) -> None:
         results["baseline"] = api.plan_traffic(topology, demands, **baseline_options).summary
     if arguments.lowest_peak:
         policy, deployment = options["policy"], options.get("deployment")
-        if policy is None and deployment:
-            policy = deployment.network.get_operator_policy()
-        peak_utilization = api.find_lowest_peak_utilization(
-            topology, demands, policy=policy, **what_if
+        results["lowest_peak_utilization"] = api.find_lowest_peak_utilization(
+            topology, demands, policy=policy, deployment=deployment, **what_if
         )
-        results["lowest_peak_utilization"] = peak_utilization
     execution = {"worker_count": arguments.workers, "show_progress": True}
     if arguments.sweep is not None:
         kinds = [each for each in FailureKind if topology.has_routers or each != FailureKind.ROUTER]

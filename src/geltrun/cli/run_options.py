@@ -1,6 +1,7 @@
 """The options and the preparation that ``run``, ``simulate`` and ``configure`` have in common."""
 
 import argparse
+import logging
 import secrets
 import shutil
 from collections.abc import Callable, Iterator
@@ -40,6 +41,8 @@ from geltrun.storage.run_directory import RunDirectory, RunManifest
 from geltrun.storage.run_replacement import OutputLock, delete_results
 from geltrun.te.provision.pipeline import ProvisionSettings
 from geltrun.te.provision.reproducible import provision_reproducibly
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -166,6 +169,8 @@ def prepare_run(
     lock = OutputLock(directory, input_paths)
     deployment = _load_deployment(scenario, arguments.deployment, policy, max_segment_depth)
     check_network(deployment.network)
+    if arguments.mode != Mode.BUDGETED and (deployment.network.arc_ceilings.hard < 1).any():
+        logger.warning("--mode %s does not enforce the policy's hard ceilings", arguments.mode)
 
     with _replace_run(directory, lock) as staged_run:
         if not is_scenario_input:

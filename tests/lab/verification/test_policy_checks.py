@@ -67,6 +67,25 @@ def test_a_policy_holds_through_failures_fallback_and_a_rogue_controller(tmp_pat
     assert report["cycles"][-1]["optimum_gbps"] < 0.95 * report["cycles"][-1]["offered_gbps"]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="policers pass a share of the physical capacity"
+)
+def test_a_hard_ceiling_holds_against_a_rogue_controller_whose_plans_are_accepted(tmp_path):
+    """With an exclusion, the routers would refuse the rogue plans for their detours."""
+    events = '[[events]]\nkind = "controller_rogue"\nslice = 1\nstart_cycle = 1\n'
+    text = "[[ceilings]]\nmax_utilization = 0.1\nhard = true\n"
+    verdict = simulate_policy(tmp_path, text, events=events)["operations"]["ceilings"]
+    assert verdict["status"] == "held", verdict
+
+
+@pytest.mark.parametrize(("mode", "is_reported"), [("lp", True), ("budgeted", False)])
+def test_a_mode_that_ignores_hard_ceilings_is_reported(tmp_path, caplog, mode, is_reported):
+    scenario = write_tagged_scenario(tmp_path / "scenario", row_count=1)
+    options = "--policy", write_policy(tmp_path, HARD_CEILING), "--mode", mode
+    run_command("simulate", scenario, *options, "--output", tmp_path / "run")
+    assert ("does not enforce the policy's hard ceilings" in caplog.text) == is_reported
+
+
 @pytest.mark.parametrize(
     ("obeyed", "checked", "expected"),
     [

@@ -139,6 +139,19 @@ def test_an_excluded_circuit_moves_the_traffic_off_its_bundle(cluster):
     assert verify_collected_logs(cluster.root).operations["exclusions"].status == "held"
 
 
+def test_a_circuit_change_reports_unused_tags_and_keeps_the_cluster_plannable(cluster, capsys):
+    for step in "prepare", "commit", "finish":
+        assert run_step(step, "new") == 0
+        cluster.wait_for_plans()
+    result = api.resize_circuit(
+        "cluster", "TAT-2", capacity_gbps=100, tags=["subsee", "Subsea"], force=True
+    )
+    notes = [message for message in result.messages if "tag" in message]
+    assert notes == ["No rule of the policy names the tag 'subsee'."]
+    summary = read_view(capsys, "plan", "cluster", "--lowest-peak")["summary"]
+    assert summary["unreachable_gbps"] == pytest.approx(summary["offered_gbps"])
+
+
 @pytest.mark.usefixtures("silence_logging")
 @pytest.mark.parametrize("seed", range(0, 3 * NETWORK_COUNT // 2, 3))
 def test_policies_hold_while_random_faults_interrupt_migrations(seed):

@@ -13,6 +13,7 @@ from geltrun.model.errors import InputError, RunError
 from geltrun.model.limits import MAX_LATENCY_MS, MAX_RATE_GBPS, MIN_CAPACITY_GBPS
 from geltrun.model.migration import find_reversed_links
 from geltrun.model.topology import Topology
+from geltrun.ops.formats.topology_csv import split_tags
 from geltrun.ops.operations import circuits
 from geltrun.ops.operations.ballot import has_later_step
 from geltrun.ops.operations.client import OperatorClient
@@ -156,6 +157,10 @@ async def _change_circuit(
         raise RunError(f"a later command has changed circuit {edit.circuit}")
     if target not in loaded:
         target = await asyncio.to_thread(circuits.recompute_safe_plans, target)
+    if policy := target.network.get_operator_policy():
+        # A misspelled tag would exempt the circuit from the rule.
+        for tag in sorted(set(split_tags(";".join(edit.tags or ()))) - policy.tags):
+            client.report_message(f"No rule of the policy names the tag {tag!r}.")
     client.result.deployment_id = target.deployment_id
     preview = await fetch_preview(client, Change(migration=(source, target)), states)
     if not await preview.review_change(options):
