@@ -82,3 +82,7 @@ Seeds [9021](bugs/reserve-idles-links-in-series.md), [9230](bugs/class-margin-id
 With a draft of those fixes, none of 83 other networks from seed 9000 on fell by over 0.3 points of central, and no link exceeded 100%.
 Seed 9026, which loses a third of its traffic, carries 95.4% of its `interactive` traffic where it carried 96.0%, and its worst pair 2% where it had 10%.
 Limiting class margins also on arcs where higher classes compete left it 93.3%, and was undone.
+
+## A sweep of 1,000 after the changes to margins
+
+Seeds 53000 to 53999 at fbe4453b: a mean of 99.84%, and no link above 100%. Seed 53680 (classes, a small depth, bursts, a restart) carries 95.1, 94.6 and 95.0%. It is an expected failure, and was not analysed.

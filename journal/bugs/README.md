@@ -174,6 +174,7 @@
 - [Edges of undirected graphs lost their direction](graph-edges-lose-direction.md)
 - [A group of routers that starts with one clock error uses it](group-starts-with-wrong-clock.md)
 - [A guaranteed pair overflowed onto a route with two full links](guarantee-overflows-onto-full-links.md)
+- [A heal overlooked a revoked router whose own heal was in flight](heal-overlooks-heal-in-flight.md)
 - [A heal stopped the routers on both sides of a cut](heal-revokes-both-sides.md)
 - [A healthy relay counted as late](healthy-relay-counts-as-late.md)
 - [A running router stopped counting its traffic](healthy-router-stops-counting.md)

@@ -7,7 +7,7 @@ duplication of messages. An origin that has never had anything to report has no 
 
 import math
 import operator
-from collections.abc import Hashable, Iterable, Sequence
+from collections.abc import Collection, Hashable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from itertools import compress, count
 
@@ -70,6 +70,9 @@ class _ReportedLinks:
                 del self._origins[link]
         for link in select_own_links(topology, origin, set(links).difference(previous)):
             self._origins.setdefault(link, set()).add(origin)
+
+    def get_union_without(self, origins: frozenset[int]) -> frozenset[int]:
+        return frozenset(link for link, each in self._origins.items() if not each <= origins)
 
     def get_union(self) -> frozenset[int]:
         if self._union is None:
@@ -153,6 +156,10 @@ class LinkStateDatabase:
     def get_link_advertisement(self, origin: int) -> LinkAdvertisement:
         entry = self.advertisements.get(origin)
         return entry if isinstance(entry, LinkAdvertisement) else LinkAdvertisement(origin, 0, ())
+
+    def get_links_reported_down(self, ignored_origins: Collection[int]) -> frozenset[int]:
+        """Return the links that a router other than ``ignored_origins`` advertises as down."""
+        return self._down_links.get_union_without(frozenset(ignored_origins))
 
     def get_frozen_shares(self, origin: int) -> FrozenShares:
         default = FrozenShares(origin)

@@ -137,9 +137,11 @@ class HealChecks:
             database.link_state.down_links,
             frozenset[int]().union(*bundles.values()),
         )
+        # An uninformed router holds no link down, and its advertisement of a heal may be in flight.
+        held_links = database.get_links_reported_down(ignored_origins=routers)
         is_reachable, was_reachable = (
             topology.find_reachable_routers([self._router], topology.find_connecting_arcs(each))
-            for each in (down_links - links, down_links | (links & self._down_links))
+            for each in (held_links - links, down_links | (links & self._down_links))
         )
         return [n for n in bundles if not was_reachable[n]] if is_reachable[routers].any() else ()
 

@@ -4,6 +4,7 @@ import pytest
 
 from checking.devices import add_devices
 from checking.dynamic_shares import DynamicShareSchedule
+from checking.fuzzing import FaultSchedule
 from checking.invariants import InvariantError
 from checking.machine_faults import MachineSchedule
 from checking.operator import MigrationSchedule, OperatorSchedule
@@ -63,6 +64,12 @@ def test_votes_stay_valid_while_unconfirmed_clocks_slew():
 
 def test_a_slow_release_of_an_allowance_stops_no_router():
     MigrationSchedule(51022059, None, ()).run()
+
+
+def test_a_heal_waits_for_a_revoked_router_whose_own_heal_is_in_flight():
+    schedule = FaultSchedule(51027210, None, ())
+    add_devices(schedule, 51027210)
+    schedule.run()
 
 
 def test_the_first_phase_of_a_rollout_stops_no_router():
