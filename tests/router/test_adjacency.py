@@ -36,12 +36,12 @@ async def test_only_a_neighbour_of_version_0_5_is_synchronized_by_a_call(
 ):
     def build_update_as_old_router(adjacency):
         update = build_update(adjacency)
-        if adjacency._synchronizer._site != 1 or not has_old_router:
+        if adjacency._synchronizer._router != 1 or not has_old_router:
             return update
         return replace(update, request_id=0, response_id=0, responds_in_stream=False)
 
     def record_update_as_old_router(adjacency, update, stream):
-        is_old = has_old_router and adjacency._synchronizer._site == 1
+        is_old = has_old_router and adjacency._synchronizer._router == 1
         update = replace(update, responds_in_stream=False) if is_old else update
         return record_update(adjacency, update, stream)
 

@@ -118,7 +118,7 @@ def test_a_controller_leaves_a_time_that_one_router_barely_rejects():
 def test_routers_of_release_5_that_send_no_offsets_count_as_voters(monkeypatch):
     def build_old_update(synchronizer, *arguments):
         update = build_update(synchronizer, *arguments)
-        return replace(update, clock_vote_offsets_s={}) if synchronizer._site % 2 else update
+        return replace(update, clock_vote_offsets_s={}) if synchronizer._router % 2 else update
 
     build_update = Synchronizer.build_update
     monkeypatch.setattr(Synchronizer, "build_update", build_old_update)

@@ -69,7 +69,7 @@ class Cluster(ScriptedRouters):
         state = self.states[site]
         active = self.deployments[state.selection.active_id]
         status = SimpleNamespace(
-            site=site,
+            router=site,
             deployment_id=active.deployment_id,
             advertisements=state.records + self.link_advertisements,
             kind=ForwardingKind.SAFE if site in self.expired_routings else ForwardingKind.PLAN,
