@@ -67,3 +67,7 @@ We expected those sets to be enough, since they run in C. But each still cost 0.
 - Compiling takes a minute per machine. Copy the cluster directory first, and then set `epoch_s` in each copy of `run.json`.
 - Give each controller two cores, and each relay two. Keep the replayers outside the regions.
 - The logs are 2.6 GB, and `collect` took 19 s from 53 machines. Release the others before `report`, which needs 13 GiB with nine workers.
+
+## A caveat on the ratios
+
+After the third run, a second reader found that the bound for unsolved states was wrong while a controller was down, in both directions. The logs were gone by then, so the cycles with a killed leader or a region down were not evaluated again.
