@@ -36,6 +36,7 @@ from geltrun.storage.run_directory import check_outside_run
 from geltrun.te.offline.circuits import list_circuits
 from geltrun.te.offline.upgrade_selection import find_lowest_class
 from geltrun.te.offline.what_if import FailureKind
+from geltrun.te.operator_policy import report_similar_tags
 
 MAX_DEFAULT_WORKER_COUNT = 16
 
@@ -115,6 +116,8 @@ def run_command(arguments: argparse.Namespace) -> None:
         load=arguments.load,
     )
     options: api.PlanOptions = {**baseline_options, **what_if}
+    if policy := options["policy"]:
+        report_similar_tags(policy, topology)
     plan = api.plan_traffic(topology, demands, **options)
     results: dict[str, Any] = {"baseline": None, "summary": plan.summary}
     if down_links or arguments.fail_group or arguments.load != 1:

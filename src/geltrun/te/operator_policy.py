@@ -1,5 +1,7 @@
 """Refuse a policy that a topology cannot satisfy even with every link up."""
 
+import logging
+import re
 from difflib import get_close_matches
 
 import numpy as np
@@ -15,6 +17,9 @@ from geltrun.te.connectivity import check_connectivity
 
 MIN_CEILING = 0.01
 LATENCY_TOLERANCE_MS = 1e-6
+MIN_TAG_SIMILARITY = 0.88  # difflib's ratio; "eu-east" and "eu-west" have 0.86
+
+logger = logging.getLogger(__name__)
 
 
 def check_operator_policy(policy: OperatorPolicy, topology: Topology, has_classes: bool) -> None:
@@ -29,6 +34,21 @@ def check_operator_policy(policy: OperatorPolicy, topology: Topology, has_classe
     check_connectivity(topology, PathConstraints(exclusions=policy.exclusions), has_classes)
     if policy.latency_bounds:
         _check_latency_bounds(policy, topology)
+
+
+def report_similar_tags(policy: OperatorPolicy, topology: Topology) -> None:
+    """Warn of each tag that no rule names, but that may be a misspelling of one that a rule names.
+
+    The rule would silently not apply to its links and sites.
+    """
+    unused_tags = {*(topology.link_tags or ()), *(topology.site_tags or ())} - policy.tags
+    for tag in sorted(unused_tags) if policy.tags else ():
+        digits = re.findall(r"\d+", tag)
+        peer_tags = [name for name in policy.tags if re.findall(r"\d+", name) == digits]
+        matches = sorted(policy.tags.intersection(re.findall(r"[\w-]+", tag)))
+        if matches := matches or get_close_matches(tag, peer_tags, 1, MIN_TAG_SIMILARITY):
+            message = "the policy's rules for the tag %r do not apply to the similar tag %r"
+            logger.warning(message, matches[0], tag)
 
 
 def _check_values(rule: CeilingRule | ExclusionRule | LatencyRule, has_classes: bool) -> None:

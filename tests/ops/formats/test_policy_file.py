@@ -110,6 +110,29 @@ def test_tags_that_a_space_joins_are_reported(scenario, caplog):
     assert ": 'subsea old' each count as one tag" in caplog.text
 
 
+@pytest.mark.parametrize(
+    ("command", "tag", "is_reported"),
+    [
+        ("provision", "sub-sea", True),
+        ("plan", "sub-sea", True),
+        ("plan", "owned/subsea", True),
+        ("plan", "'subsea'", True),
+        ("plan", "subsea\u200b", True),
+        ("plan", "subsea2", False),
+        ("plan", "non-subsea", False),
+    ],
+)
+def test_a_tag_that_resembles_one_of_the_policy_is_reported(
+    scenario, tmp_path, caplog, command, tag, is_reported
+):
+    links = scenario / "links.csv"
+    links.write_text(links.read_text().replace("TAT-2,", f"TAT-2,{tag}"))
+    output = [tmp_path / "deployment"] if command == "provision" else []
+    policy = write_policy(tmp_path, EXCLUSION)
+    assert run_command(command, scenario, *output, "--policy", policy) == 0
+    assert caplog.text.count("'subsea' do not apply to the similar tag") == is_reported
+
+
 def test_the_example_keeps_its_hard_ceiling(capsys):
     options = "--traffic", "examples/traffic.csv", "--policy", "examples/policy.toml"
     links = read_view(capsys, "plan", "examples/links.csv", *options)["links"]

@@ -13,6 +13,7 @@ from joblib.externals.loky import ProcessPoolExecutor
 from geltrun.model.deployment import Deployment
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
+from geltrun.te.operator_policy import report_similar_tags
 from geltrun.te.parallel import exit_with_parent, hide_working_directory
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 
@@ -32,6 +33,7 @@ BASELINE_ENVIRONMENT = {
 def provision_reproducibly(
     topology: Topology, history: TrafficSeries, settings: ProvisionSettings
 ) -> Deployment:
+    report_similar_tags(settings.operator_policy, topology)
     return call_reproducibly(provision_deployment, topology, history, settings)
 
 
