@@ -50,7 +50,8 @@ class Metric(Enum):
     ROUTER_SHARE_MODE = "1 for the share mode in force: static or dynamic.", "mode"
     ROUTER_UNGRANTED_ARCS = "Usable bundle directions for which this headend holds no grant."
     ROUTER_EXHAUSTED_SHARES = (
-        "Outgoing bundles under 80% utilization on which a slice uses over 95% of its share.",
+        "Outgoing bundles under 80% of their hard ceiling or capacity on which a slice uses "
+        "over 95% of its share.",
         "traffic_slice",
     )
 

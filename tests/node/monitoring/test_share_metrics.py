@@ -6,6 +6,7 @@ import numpy as np
 
 from geltrun.model.events import GrantsChanged
 from geltrun.model.messages import RouterState
+from geltrun.model.policy import CeilingRule, OperatorPolicy
 from geltrun.node.metrics import Metric
 from geltrun.node.monitoring.event_metrics import MonitoredEventLog
 from geltrun.node.monitoring.router_metrics import collect_router_samples
@@ -39,7 +40,7 @@ def test_the_arcs_of_a_stopped_router_do_not_count_as_ungranted():
     assert [event.ungranted_arc_count for event in list_grant_events(ring)] == [0]
 
 
-def list_router_samples(retired_links=frozenset()):
+def list_router_samples(retired_links=frozenset(), hard_ceiling=1.0):
     core = Ring().cluster.routers[2].core
     state = RouterState(
         core.get_status(),
@@ -51,7 +52,7 @@ def list_router_samples(retired_links=frozenset()):
         admitted_byte_count=np.zeros(6),
         outgoing_arc=core.config.network.topology.find_outgoing_arcs(2),
         capacity_gbps=np.full(2, 100.0),
-        slice_load_gbps=np.array([[5.0, 5.0], [70.0, 70.0]]),
+        slice_load_gbps=hard_ceiling * np.array([[5.0, 5.0], [70.0, 70.0]]),
         policer_drop_gbps=np.zeros((2, 2)),
         sent_byte_count=np.zeros(2),
         dropped_byte_count=np.zeros(2),
@@ -60,6 +61,9 @@ def list_router_samples(retired_links=frozenset()):
     )
     network = core.config.network
     network = replace(network, topology=network.topology.fail_links(retired_links))
+    if hard_ceiling < 1:
+        policy = OperatorPolicy((CeilingRule(hard_ceiling, is_hard=True),))
+        network = replace(network, operator_policy=policy)
     return list(collect_router_samples(replace(core.config, network=network), state))
 
 
@@ -71,6 +75,11 @@ def test_only_a_site_with_a_circuit_exports_its_remaining_lease():
 
 def test_exhaustion_is_relative_to_the_share_in_force():
     assert select_values(list_router_samples(), Metric.ROUTER_EXHAUSTED_SHARES) == [2, 0]
+
+
+def test_exhaustion_is_relative_to_a_hard_ceiling():
+    samples = list_router_samples(hard_ceiling=0.5)
+    assert select_values(samples, Metric.ROUTER_EXHAUSTED_SHARES) == [2, 0]
 
 
 def test_traffic_to_the_routers_own_site_is_not_offered():

@@ -72,7 +72,8 @@ def _collect_link_samples(config: RouterConfig, state: RouterState) -> Iterator[
     ):
         yield from label_samples(metric, zip(neighbours, values, strict=True))
     share = config.policer_share if state.policer_share is None else state.policer_share
-    budget_gbps = share * capacity_gbps
+    ceiling = config.network.arc_ceilings.hard[state.outgoing_arc]
+    budget_gbps = share * ceiling * capacity_gbps
     is_exhausted = state.slice_load_gbps > EXHAUSTED_SHARE_USE * budget_gbps
-    is_exhausted &= (capacity_gbps > 0) & (utilization < UNDERUSED_UTILIZATION)
+    is_exhausted &= (capacity_gbps > 0) & (utilization < UNDERUSED_UTILIZATION * ceiling)
     yield from label_samples(Metric.ROUTER_EXHAUSTED_SHARES, enumerate(is_exhausted.sum(axis=1)))

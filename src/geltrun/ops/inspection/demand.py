@@ -12,7 +12,7 @@ from enum import StrEnum
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
-from geltrun.model.classes import CLASS_COUNT, CLASS_NAMES, NO_CLASSES, ClassName
+from geltrun.model.classes import CLASS_COUNT, CLASS_NAMES, NO_CLASSES, ClassName, TrafficClass
 from geltrun.model.path_constraints import NO_CONSTRAINTS
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.settings import LEASE_CYCLES, Mode
@@ -33,6 +33,8 @@ class Cause(StrEnum):
     LINK_DOWN = "link_down"
     DRAIN = "drain"
     CAPACITY = "capacity"
+    CEILING = "ceiling"
+    EXCLUSION = "exclusion"
     SHARE = "share"
     NO_GRANT = "no_grant"
     SAFE_PLAN = "safe_plan"
@@ -51,6 +53,8 @@ EXPLANATIONS = {
     Cause.LINK_DOWN: "the limiting link has no live member",
     Cause.DRAIN: "the limiting link is full because members are drained",
     Cause.CAPACITY: "the limiting link is full",
+    Cause.CEILING: "the limiting link has reached the policy's hard ceiling",
+    Cause.EXCLUSION: "the policy excludes every live path to the target",
     Cause.SHARE: "the limiting link has spare capacity, but the slice has used its share",
     Cause.NO_GRANT: "the limiting link has spare capacity, but the headend has no current grant",
     Cause.SAFE_PLAN: "the headend has no current plan, and is held to its safe allowance",
@@ -97,10 +101,17 @@ def describe_demand(snapshot: Snapshot, source: int, target: int) -> DemandDetai
     paths = _list_paths(snapshot, source, target)
     offered_gbps = np.atleast_1d(router.offered_gbps[..., target])
     admitted_gbps = np.atleast_1d(router.admitted_gbps[..., target])
+    excluded = network.get_operator_policy().compute_excluded_arcs(network.topology)
+    groups = excluded.group[:, network.topology.router_site[source], target]
+    groups = groups if len(offered_gbps) == CLASS_COUNT else groups[[TrafficClass.DEFAULT]]
     # With classes, the cause is that of the highest class that is limited.
-    for name, *rates_gbps in zip(CLASS_NAMES, offered_gbps, admitted_gbps, strict=False):
+    for name, is_excluded, *rates_gbps in zip(
+        CLASS_NAMES, excluded.is_excluded[groups], offered_gbps, admitted_gbps, strict=False
+    ):
         own_paths = [path for path in paths if path.traffic_class in (name, NO_CLASSES)]
-        cause, limiting_path = _find_cause(snapshot, (source, target), own_paths, *rates_gbps)
+        cause, limiting_path = _find_cause(
+            snapshot, (source, target), is_excluded, own_paths, *rates_gbps
+        )
         if cause is not Cause.NONE:
             break
     return DemandDetail(
@@ -122,12 +133,14 @@ def describe_demand(snapshot: Snapshot, source: int, target: int) -> DemandDetai
 def _find_cause(
     snapshot: Snapshot,
     pair: tuple[int, int],
+    is_excluded: BoolArray,
     paths: list[PathRow],
     offered_gbps: float,
     admitted_gbps: float,
 ) -> tuple[Cause, PathRow | None]:
     """Return the cause, and the path that loses traffic in transit or else carries the most."""
     router, capacity_gbps = snapshot.routers[pair[0]], snapshot.usable_capacity_gbps
+    max_hop_count = snapshot.network.max_segment_depth
     tolerance_gbps = ROUNDING_LOSS * offered_gbps
     limited_gbps = offered_gbps - admitted_gbps
     lossy_paths = [
@@ -138,17 +151,21 @@ def _find_cause(
             return Cause.NONE, None
         if router.lease_state is ForwardingKind.EMPTY or _is_closed(router, paths):
             return Cause.RECOVERY, None
+        is_live = capacity_gbps > 0
+        is_permitted = is_live & ~is_excluded
+        if _count_hops(snapshot, pair, is_live) and not _count_hops(snapshot, pair, is_permitted):
+            return Cause.EXCLUSION, None
         if not paths:
-            is_too_deep = _needs_more_segments(snapshot, pair, capacity_gbps > 0)
+            is_too_deep = _count_hops(snapshot, pair, is_permitted) > max_hop_count
             return Cause.SEGMENT_DEPTH if is_too_deep else Cause.NO_PATH, None
         # Without the allowance, the headroom is only an upper bound.
         if router.allowance and max(path.headroom_gbps for path in paths) >= limited_gbps:
             return Cause.RATE_LIMIT, None
     path = (lossy_paths or paths)[0]
     cause = _find_link_cause(snapshot, pair, path)
-    is_link_full = cause in (Cause.LINK_DOWN, Cause.DRAIN, Cause.CAPACITY)
-    has_room = snapshot.load_gbps < FULL_USE * capacity_gbps
-    if is_link_full and _needs_more_segments(snapshot, pair, has_room):
+    is_link_full = cause in (Cause.LINK_DOWN, Cause.DRAIN, Cause.CAPACITY, Cause.CEILING)
+    has_room = (snapshot.load_gbps < FULL_USE * snapshot.permitted_gbps) & ~is_excluded
+    if is_link_full and _count_hops(snapshot, pair, has_room) > max_hop_count:
         return Cause.SEGMENT_DEPTH, path
     return cause, path
 
@@ -169,6 +186,8 @@ def _find_link_cause(snapshot: Snapshot, pair: tuple[int, int], path: PathRow) -
         return Cause.CAPACITY
     if snapshot.load_gbps[arc] >= FULL_USE * snapshot.usable_capacity_gbps[arc]:
         return Cause.DRAIN
+    if snapshot.load_gbps[arc] >= FULL_USE * snapshot.permitted_gbps[arc]:
+        return Cause.CEILING
     router = snapshot.routers[pair[0]]
     if router.granted_share is not None and not router.granted_share[arc]:
         return Cause.NO_GRANT
@@ -205,8 +224,8 @@ def _find_plan_cause(snapshot: Snapshot, pair: tuple[int, int], arc: int) -> Cau
     return Cause.ESTIMATE if is_low else Cause.ALLOWANCE
 
 
-def _needs_more_segments(snapshot: Snapshot, pair: tuple[int, int], is_usable: BoolArray) -> bool:
-    """Return whether the arcs of ``is_usable`` join ``pair``, but only beyond the segment depth."""
+def _count_hops(snapshot: Snapshot, pair: tuple[int, int], is_usable: BoolArray) -> int:
+    """Return the least number of arcs of ``is_usable`` that join ``pair``, or 0 if none do."""
     topology = snapshot.topology
     constraints = NO_CONSTRAINTS.replace_drains(snapshot.link_state)
     is_usable = is_usable & constraints.find_transit_routers(topology, pair[0])[topology.arc_tail]
@@ -214,10 +233,10 @@ def _needs_more_segments(snapshot: Snapshot, pair: tuple[int, int], is_usable: B
     while not topology.find_sites_with(is_reached)[pair[1]]:
         is_next = is_usable & is_reached[topology.arc_tail] & ~is_reached[topology.arc_head]
         if not is_next.any():
-            return False
+            return 0
         is_reached[topology.arc_head[is_next]] = True
         hop_count += 1
-    return hop_count > snapshot.network.max_segment_depth
+    return hop_count
 
 
 def _list_paths(snapshot: Snapshot, source: int, target: int) -> list[PathRow]:
@@ -262,7 +281,7 @@ def _compute_budget(snapshot: Snapshot, source: int) -> FloatArray:
     elif not snapshot.is_live:  # The logs hold only what each owner has granted.
         granted_share = np.where(np.isnan(policer_share), share, policer_share)
         share = np.minimum(granted_share, share) if router.ungranted_arc_count else granted_share
-    return np.asarray(share * snapshot.usable_capacity_gbps)
+    return np.asarray(share * snapshot.permitted_gbps)
 
 
 def _compute_headroom(snapshot: Snapshot, source: int) -> FloatArray:
@@ -277,7 +296,7 @@ def _compute_headroom(snapshot: Snapshot, source: int) -> FloatArray:
     if router.allowance is None:
         allowance_gbps = _bound_allowance(snapshot, source)
     else:
-        allowance_gbps = router.allowance.to_dense(len(budget_gbps)) * snapshot.usable_capacity_gbps
+        allowance_gbps = router.allowance.to_dense(len(budget_gbps)) * snapshot.permitted_gbps
     headend_headroom_gbps = allowance_gbps - router.compute_arc_load(len(allowance_gbps))
     return np.asarray(np.fmin(slice_headroom_gbps, headend_headroom_gbps))
 

@@ -123,7 +123,7 @@ def describe_link(snapshot: Snapshot, arc: int, row_count: int) -> LinkDetail:
             index,
             float(share),
             float(snapshot.cluster.share[index, arc]),
-            float(share * snapshot.usable_capacity_gbps[arc]),
+            float(share * snapshot.permitted_gbps[arc]),
             float(snapshot.slice_load_gbps[index, arc]),
             float(snapshot.policer_drop_gbps[index, arc]),
         )

@@ -172,6 +172,11 @@ class Snapshot:
         return usable_gbps
 
     @cached_property
+    def permitted_gbps(self) -> FloatArray:
+        """[arc], the usable capacity under the hard ceiling. Shares are fractions of it."""
+        return np.asarray(self.network.arc_ceilings.hard * self.usable_capacity_gbps)
+
+    @cached_property
     def load_gbps(self) -> FloatArray:
         """[arc], after the policer."""
         return np.asarray((self.slice_load_gbps - self.policer_drop_gbps).sum(axis=0))
