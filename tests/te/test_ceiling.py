@@ -5,6 +5,7 @@ import pytest
 from scipy import optimize
 
 from benchmarks.standard_form import build_standard_form
+from geltrun import api
 from geltrun.model.deployment import Network
 from geltrun.model.paths import PathSet
 from geltrun.model.policy import CeilingRule, OperatorPolicy
@@ -54,3 +55,24 @@ def test_an_excess_spreads_over_parallel_routes_and_raises_no_other_arc():
     assert ceiling[6] == 0.6
     assert 0.8 <= ceiling[0] == pytest.approx(ceiling[2])
     assert ceiling[0] + ceiling[4] == pytest.approx(1.7, abs=0.05)
+
+
+def test_a_full_link_with_a_hard_ceiling_keeps_no_other_link_above_its_soft_one():
+    """The routing under the soft ceiling fills the first link, with a residual of the solver."""
+    ring = [(0, 1, 200, 5), (1, 2, 100, 12), (2, 3, 200, 16), (3, 4, 100, 4), (4, 5, 200, 15)]
+    chords = [(5, 0, 200, 12), (0, 3, 100, 16), (4, 0, 200, 15), (3, 0, 200, 6)]
+    topology = build_topology(ring + chords)
+    rate_gbps = {
+        ("s1", "s3", "default"): 4.5,
+        ("s1", "s3", "bulk"): 6.8,
+        ("s1", "s4", "default"): 3.2,
+        ("s1", "s4", "bulk"): 37.2,
+        ("s1", "s5", "bulk"): 0.7,
+        ("s2", "s4", "default"): 1.9,
+        ("s2", "s5", "default"): 18.0,
+        ("s3", "s4", "interactive"): 10.0,
+    }
+    policy = OperatorPolicy((CeilingRule(0.5), CeilingRule(0.3, is_hard=True, links=("0",))))
+    plan = api.plan_traffic(topology, api.build_demands(topology, rate_gbps), policy=policy)
+    assert plan.summary.carried_gbps == pytest.approx(sum(rate_gbps.values()))
+    assert plan.summary.max_utilization <= 0.501

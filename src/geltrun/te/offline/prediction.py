@@ -38,6 +38,10 @@ from geltrun.te.offline.routing import (
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.shares.settled import compute_settled_shares, replay_relays
 
+# Of a hard ceiling. It leaves room for the solver's residual, for which ``apply_splits`` would
+# otherwise return whole demands to paths above a soft ceiling.
+RESIDUAL_MARGIN = 1e-4
+
 
 @dataclass(frozen=True, eq=False)
 class NetworkRouting:
@@ -285,8 +289,10 @@ def _apply_soft_ceiling(
     finder: PathFinder, allocation: Allocation, paths: PathSet, flow_gbps: FloatArray
 ) -> tuple[PathSet, FloatArray]:
     """Move flows that fit the hard ceiling toward the soft one, with equal carried rates."""
-    budget_gbps = finder.capacity_gbps / finder.network.arc_ceilings.hard
+    hard_ceiling = finder.network.arc_ceilings.hard
+    budget_gbps = finder.capacity_gbps / hard_ceiling
     ceiling = compute_planned_ceiling(allocation.finder, budget_gbps, allocation.get_start_flows())
+    ceiling = np.minimum(ceiling, (1 - RESIDUAL_MARGIN) * hard_ceiling)
     limited = replace(finder, capacity_gbps=ceiling * budget_gbps)
     new_paths, new_gbps = round_flows(limited, route_demands(limited, allocation))
     split = new_gbps / new_paths.repeat_by_path(new_paths.sum_by_demand(new_gbps) + EPSILON_GBPS)
