@@ -122,6 +122,15 @@ def _print_changes(previous: Topology, topology: Topology) -> None:
         if any(old) and any(new) and old != new:
             change = f"from {_format_capacity(old)} to {_format_capacity(new)} Gbps"
             print(f"Resized {topology.describe_link(link)} {change}")
+    link_names = map(topology.describe_link, range(topology.link_count))
+    site_names = (f"site {name!r}" for name in topology.site_names)
+    for subject, *tags in (
+        *zip(link_names, previous.list_link_tags(), topology.list_link_tags(), strict=False),
+        *zip(site_names, previous.list_site_tags(), topology.list_site_tags(), strict=False),
+    ):
+        if tags[0] != tags[1]:
+            old_text, new_text = (";".join(names) or "none" for names in tags)
+            print(f"Changed the tags of {subject} from {old_text} to {new_text}")
 
 
 def _format_capacity(direction_gbps: list[float]) -> str:
@@ -133,11 +142,12 @@ def _format_slices(deployment: Deployment) -> str:
     rate_gbps = forecast.to_dense(network.topology.site_count, network.topology.router_count)
     rows = []
     for slice_index in range(network.slice_count):
-        sites = network.find_slice_routers(slice_index)
+        routers = network.find_slice_routers(slice_index)
         safe_gbps = sum(
-            deployment.safe_routings[site].policies.compute_path_flow(rate_gbps[site]).sum()
-            for site in sites
+            deployment.safe_routings[router].policies.compute_path_flow(rate_gbps[router]).sum()
+            for router in routers
         )
-        rows.append((slice_index, len(sites), rate_gbps[sites].sum(), safe_gbps))
+        site_count = len(set(network.topology.router_site[routers]))
+        rows.append((slice_index, site_count, rate_gbps[routers].sum(), safe_gbps))
     headers = "slice", "sites", "forecast peak (Gbps)", "carried by safe plans (Gbps)"
     return tabulate(rows, headers, floatfmt=",.1f")

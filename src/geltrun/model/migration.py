@@ -108,9 +108,12 @@ def _check_extension(base: Topology, extended: Topology) -> None:
 def find_reversed_links(base: Topology, current: Topology, target: Topology) -> list[int]:
     """Return the links that changed from ``base`` to ``current``, and differ in ``target``."""
 
-    def list_circuits(topology: Topology) -> dict[int, tuple[str, list[float]]]:
-        capacities_gbps = enumerate(topology.compute_link_capacity().tolist())
-        return {link: (topology.get_link_name(link), gbps) for link, gbps in capacities_gbps}
+    def list_circuits(topology: Topology) -> dict[int, tuple[str, list[float], tuple[str, ...]]]:
+        link_tags = topology.list_link_tags()
+        return {
+            link: (topology.get_link_name(link), gbps, link_tags[link])
+            for link, gbps in enumerate(topology.compute_link_capacity().tolist())
+        }
 
     old, new = list_circuits(base), list_circuits(target)
     circuits = list_circuits(current).items()

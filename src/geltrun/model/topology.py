@@ -231,6 +231,12 @@ class Topology:
             raise InputError(f"shared-risk group {group_name!r} is not in the topology")
         return self.group_links[group_name]
 
+    def list_link_tags(self) -> list[tuple[str, ...]]:
+        return list_member_names(self.link_tags or {}, self.link_count)
+
+    def list_site_tags(self) -> list[tuple[str, ...]]:
+        return list_member_names(self.site_tags or {}, self.site_count)
+
     def find_tagged_links(self, tags: Iterable[str]) -> BoolArray:
         """Return for each link whether it has one of ``tags``."""
         return _select_tagged(self.link_tags or {}, tags, self.link_count)
@@ -347,6 +353,15 @@ def _find_components(topology: Topology, is_bundle_usable: bytes) -> IntArray:
         first, second = component.take(first), component.take(second)
         first, second = first[is_crossing := first != second], second[is_crossing]
     return component
+
+
+def list_member_names(members: dict[str, tuple[int, ...]], count: int) -> list[tuple[str, ...]]:
+    """Return for each of ``count`` indexes the sorted keys of ``members`` that list it."""
+    names: list[tuple[str, ...]] = [()] * count
+    for name, indexes in sorted(members.items()):
+        for index in indexes:
+            names[index] += (name,)
+    return names
 
 
 def _select_tagged(

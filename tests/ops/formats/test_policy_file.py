@@ -182,3 +182,26 @@ def test_provisioning_from_a_deployment_keeps_its_policy_unless_one_is_given(sce
     assert read_network(tmp_path / "second").operator_policy == api.read_policy(policy)
     assert run_command(*provision, "--policy", write_policy(tmp_path, "")) == 0
     assert not read_network(tmp_path / "second").operator_policy
+
+
+def test_provisioning_from_a_deployment_names_changed_tags(scenario, tmp_path, capsys):
+    assert run_command("provision", scenario, tmp_path / "first") == 0
+    links = scenario / "links.csv"
+    links.write_text(links.read_text().replace("Subsea; leased", "leased"))
+    (scenario / "sites.csv").write_text("site,tags\nfra,\nams,\nnyc,\nbos,\n")
+    provision = "provision", scenario, tmp_path / "second", "--from", tmp_path / "first"
+    assert run_command(*provision) == 0
+    assert [line for line in capsys.readouterr().out.splitlines() if "tags" in line] == [
+        "Changed the tags of circuit TAT-1 between 'fra' and 'nyc' from leased;subsea to leased",
+        "Changed the tags of site 'bos' from untrusted to none",
+    ]
+
+
+def test_provisioning_counts_a_site_with_two_routers_once(scenario, tmp_path, capsys):
+    routers = "router,site\nfra,fra\nfra2,fra\nams,ams\nnyc,nyc\nbos,bos\n"
+    (scenario / "routers.csv").write_text(routers)
+    links = scenario / "links.csv"
+    links.write_text(links.read_text() + "fra,fra2,100,0.1,,\n")
+    assert run_command("provision", scenario, tmp_path / "deployment") == 0
+    rows = capsys.readouterr().out.splitlines()[2:4]
+    assert sum(int(row.split()[1]) for row in rows) == 4

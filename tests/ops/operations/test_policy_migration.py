@@ -152,6 +152,21 @@ def test_a_circuit_change_reports_unused_tags_and_keeps_the_cluster_plannable(cl
     assert summary["unreachable_gbps"] == pytest.approx(summary["offered_gbps"])
 
 
+def test_a_deployment_that_predates_a_change_of_tags_is_refused(cluster, capsys):
+    api.resize_circuit("cluster", "EU-1", capacity_gbps=100, tags=["leased"])
+    cluster.wait_for_plans()
+    assert run_step("prepare", "new") == 2
+    assert "lacks the last change of circuit EU-1" in capsys.readouterr().err
+
+    (cluster.root / "scenario/sites.csv").write_text("site,tags\nfra,eu\nams,\nnyc,\nbos,\n")
+    assert run_command("provision", "scenario", "tagged", "--from", "cluster") == 0
+    for step in "prepare", "commit", "finish":
+        assert run_step(step, "tagged") == 0
+        cluster.wait_for_plans()
+    assert run_step("prepare", "new") == 2
+    assert "lacks the last change of the sites' tags" in capsys.readouterr().err
+
+
 @pytest.mark.usefixtures("silence_logging")
 @pytest.mark.parametrize("seed", range(0, 3 * NETWORK_COUNT // 2, 3))
 def test_policies_hold_while_random_faults_interrupt_migrations(seed):

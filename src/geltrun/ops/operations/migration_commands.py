@@ -179,6 +179,8 @@ async def _review_reversals(
         "the last change of " * (link < topology.link_count) + current.describe_link(link)
         for link in sorted(links)
     ]
+    if current.site_tags != topology.site_tags == base.topology.site_tags:
+        subjects.append("the last change of the sites' tags")
     old, new, inherited = (each.get_operator_policy() for each in (network, target.network, base))
     policy_subject = f"the change to the policy {old}"
     if old != new and (new == inherited or not (new or base_id)):

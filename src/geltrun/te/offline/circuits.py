@@ -11,7 +11,7 @@ from msgspec import UNSET, UnsetType
 from geltrun.model.arrays import FloatArray
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_COST, MAX_LATENCY_MS, MAX_RATE_GBPS, MIN_CAPACITY_GBPS
-from geltrun.model.topology import Topology
+from geltrun.model.topology import Topology, list_member_names
 
 Members = dict[str, tuple[int, ...]] | UnsetType  # the links of each group or tag
 
@@ -61,10 +61,8 @@ def list_circuits(
     The default cost is the capacity in Gbps. ``capacity_gbps`` replaces each link's capacity, and
     scales its cost.
     """
-    groups, tags = (
-        _list_link_names(each, topology.link_count)
-        for each in (topology.risk_groups, topology.link_tags)
-    )
+    groups = list_member_names(topology.risk_groups or {}, topology.link_count)
+    tags = topology.list_link_tags()
     circuits = []
     for link, (forward_gbps, reverse_gbps) in enumerate(topology.compute_link_capacity().tolist()):
         source, target = topology.get_link_routers(link)
@@ -101,7 +99,7 @@ def check_bundle_tags(
     The selection assumes that each circuit adds some.
     """
     bundle_tags: dict[frozenset[str], frozenset[str]] = {}  # by the bundle's ends
-    for link, tags in enumerate(_list_link_names(topology.link_tags, topology.link_count)):
+    for link, tags in enumerate(topology.list_link_tags()):
         ends = frozenset(topology.get_link_routers(link))
         bundle_tags[ends] = policy_tags.intersection(tags).union(bundle_tags.get(ends, ()))
     new_bundle_tags: dict[frozenset[str], frozenset[str]] = {}
@@ -147,14 +145,6 @@ def append_circuits(topology: Topology, circuits: Sequence[Circuit]) -> Topology
         risk_groups=_add_members(topology.risk_groups, {k: e.groups for k, e in added.items()}),
         link_tags=_add_members(topology.link_tags, {k: e.tags for k, e in added.items()}),
     ).replace_capacity(np.vstack([topology.compute_link_capacity(), capacities_gbps]))
-
-
-def _list_link_names(members: Members, link_count: int) -> list[tuple[str, ...]]:
-    link_names: list[tuple[str, ...]] = [()] * link_count
-    for name, links in (members or {}).items():
-        for link in links:
-            link_names[link] += (name,)
-    return link_names
 
 
 def _add_members(members: Members, link_names: dict[int, tuple[str, ...]]) -> Members:
