@@ -245,3 +245,15 @@ def test_status_and_events_name_a_group_while_all_of_its_links_are_down(tmp_path
         for each in entries
         if each["kind"] == "group_down"
     ] == [("span", 2, 3)]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a link's record does not name its group"
+)
+def test_undrain_of_a_group_keeps_a_drained_group_that_it_contains(cluster):
+    try:
+        api.drain_equipment(cluster, groups="span", force=True)
+        api.drain_equipment(cluster, groups="west", force=True)
+        assert api.undrain_equipment(cluster, groups="west").links == ["0", "4"]
+    finally:
+        api.undrain_equipment(cluster, links=GROUPS["west"])
