@@ -42,9 +42,28 @@ Two later schedules had a router that stopped under a running controller, while 
 At first such a plan waited only for the phase. In `--mixed` 51022059 the router that held the allowance was slower than that, so it now waits for every open request of a responsive router.
 The second change alone broke `--siblings` 9400001, where partial grants had only distant arcs too. The rollout now uses the same definition.
 The first seed no longer fails on later commits, so `tests/controller/test_rollout.py` scripts it.
-A router still gets a plan without any allowance if its *target* has none, which a missing report can cause.
+
+## Three later schedules
+
+Each seed passes with its own change.
+
+| Schedule | Invariant | Cause | Change |
+| --- | --- | --- | --- |
+| `--mixed` 51023024 | `containment` | A router restarted with a saved quarantine, so it could not resume its plan. It still flooded its stored generation, which the running routers had forgotten, and so revoked one of them | Such a router floods no generation |
+| `--siblings` 63000069 | `containment` | A router had not reported to a new controller. The planner left another router no allowance in the remaining share, and that target was sent | While a router is unresponsive or has not reported, such a plan is withheld |
+| `--loans` 51028008 | `provisioned` | Shares were static for 0.1 s. A floor then outlasted their release, but not the revocation that each router assumes without advertising it. So no router revoked the loans | The check for a revocation uses the advertised and the released times |
+
+We had guessed that 51023024 came from a late witness, and that the check was too strict. The restored image had no part in the stop, except that it made the routers forget the generation.
+
+The withheld plan of 63000069 leaves the router its last plan and then its safe plan, so the other routers do not get what it holds.
+The rule does not apply once all routers respond: a share that has no live path from a router would then deny it a lease for as long as the links are down.
+At first it also applied to `empty` routers. That failed `test_first_plans_after_a_missing_report_stop_no_router`, in which they get a lease, so it now covers only routers that it keeps from stopping.
 
 ## Open
 
-In `--mixed` 51023024 a router resumes its plan after the restore of a disk image, and enters quarantine 7 s later, when a neighbour starts.
-That looks like a late witness, which makes the quarantine right and the check too strict, but it was not traced.
+Both of these `--mixed` schedules also fail without the three changes, and are strict expected failures.
+
+- 71000469 (`containment`). With a missing report, the routers held more than the usable share, so none could be granted any of its target. Each got a plan without any allowance, as in a swap of all arcs.
+  Withholding those would stall the rollout for up to a lease. A fix needs intermediate plans that keep a part of the old allowance, like those of the release phase. It was not built.
+- 71000036 (`floor`). A router's start completed a vote of skewed clocks, which set two clocks back by 0.9 s after its 3.5 s. Such a step restarts the floor, 1.3 s before the deadline.
+  This is read from the event log. Unless a step can keep the grants, it follows from the vote's timeout.

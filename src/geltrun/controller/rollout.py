@@ -151,7 +151,9 @@ class Rollout:
         self._withheld_routers |= {
             plan.headend
             for plan in plans
-            if self._prolongs_outage(plan) or self._attracts_too_soon(plan)
+            if self._prolongs_outage(plan)
+            or self._is_starved(plan.headend)
+            or self._attracts_too_soon(plan)
         }
         return [p for p in plans if p.headend not in self._withheld_routers and self._is_needed(p)]
 
@@ -267,6 +269,25 @@ class Rollout:
         """A lease without any allowance would postpone the safe plan of a router in quarantine."""
         status = self._election.sessions[plan.headend].status
         return bool(status and status.kind is ForwardingKind.EMPTY and self._is_denied(plan))
+
+    def _is_starved(self, router: int) -> bool:
+        """Return whether the target would stop the router, while silent routers limit the share.
+
+        The router then keeps its last plan, and falls back to its safe plan, which stays reserved.
+        """
+        config, target = self._config, self.result.routings[router]
+        topology, status = config.network.topology, self._election.sessions[router].status
+        is_share_limited = bool(self.result.inputs.unresponsive_routers) or (
+            self._reservation_table.lacks_report(set(self._election.sessions))
+        )
+        return (
+            is_share_limited
+            and self._settings.mode is Mode.BUDGETED
+            and not (status and status.kind is ForwardingKind.EMPTY)
+            and len(target.policies.endpoint) > 0
+            and not admits_traffic(target.allowance, router, topology)
+            and admits_traffic(config.safe_allowances[router], router, topology)
+        )
 
     def _awaits_reply(self) -> bool:
         """Return whether a router of this rollout may soon answer an open request."""

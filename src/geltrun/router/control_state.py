@@ -371,7 +371,12 @@ class ControlState:
         self._update_forwarding()
 
     def _flood_stored_generation(self, is_clock_trusted: bool) -> None:
-        """An expired plan holds no revoked allowance. The end of a start checks that again."""
+        """An expired plan holds no revoked allowance. The end of a start checks that again.
+
+        Nor does a plan that was saved with a quarantine, since no witness can end that.
+        """
+        if min(self._record.admits_at_s, self._recovery.saved_record.admits_at_s) > -math.inf:
+            return
         plan, generation = self._record.plan, self._record.required_generation
         if plan and generation and not (is_clock_trusted and plan.safe_at_s <= self._now_s):
             self.synchronizer.merge_advertisements([generation])

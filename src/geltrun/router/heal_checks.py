@@ -5,6 +5,7 @@
   then probes its neighbours, as after the failure of a member (see ``probes``).
 - A router that was revoked behind a cut still uses an allowance that others now hold. So a bundle
   that ends a cut stays down until each such router that it connects has *echoed* the generation.
+  Any other bundle counts as up unless an end that has echoed it too advertises the bundle as down.
 - A router that returns keeps its links down until its neighbours have advertised them as up. The
   other routers then see one change, its own advertisement. If it returns with others, it also
   waits for its neighbours' starts. If the group was revoked, the echoes release all of it at once.
@@ -129,16 +130,24 @@ class HealChecks:
     ) -> Collection[int]:
         """Return those whose ``bundles`` would end a cut, with a router that has yet to echo."""
         database, topology = self._database, self._database.topology
-        generations = (each for each in database.generations.values() if now_s < each.until_s)
-        routers = list_uninformed_routers(database, generations) if bundles else []
-        if not (routers := [router for router in routers if router != self._router]):
+        routers: list[int] = []
+        generation_ids: set[int] = set()
+        for generation in database.generations.values() if bundles else ():
+            uninformed_routers = set(list_uninformed_routers(database, [generation]))
+            if now_s < generation.until_s and uninformed_routers - {self._router}:
+                routers += uninformed_routers - {self._router}
+                generation_ids.add(generation.generation_id)
+        if not routers:
             return ()
-        down_links, links = (
-            database.link_state.down_links,
-            frozenset[int]().union(*bundles.values()),
-        )
-        # An uninformed router holds no link down, and its advertisement of a heal may be in flight.
-        held_links = database.get_links_reported_down(ignored_origins=routers)
+        down_links = database.link_state.down_links
+        links = frozenset[int]().union(*bundles.values())
+        # A router without an echo may lack a generation, and its own heal may be in flight.
+        ignored_origins = {
+            router
+            for router in range(topology.router_count)
+            if not generation_ids.issubset(database.get_link_advertisement(router).generation_ids)
+        }
+        held_links = database.get_links_reported_down(ignored_origins - {self._router})
         is_reachable, was_reachable = (
             topology.find_reachable_routers([self._router], topology.find_connecting_arcs(each))
             for each in (held_links - links, down_links | (links & self._down_links))

@@ -6,6 +6,7 @@ from checking.devices import add_devices
 from checking.dynamic_shares import DynamicShareSchedule
 from checking.fuzzing import FaultSchedule
 from checking.invariants import InvariantError
+from checking.loan_schedules import LoanSchedule
 from checking.machine_faults import MachineSchedule
 from checking.operator import MigrationSchedule, OperatorSchedule
 from checking.siblings import SiblingSchedule
@@ -30,7 +31,6 @@ def test_a_corrected_wall_clock_completes_a_vote_within_the_deadlines():
     MachineSchedule(41005048, None, ()).run()
 
 
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="its next plan admits nothing")
 def test_a_router_with_siblings_keeps_admitting_traffic_under_a_new_controller():
     SiblingSchedule(63000069, None, ()).run()
 
@@ -78,6 +78,19 @@ def test_the_first_phase_of_a_rollout_stops_no_router():
     schedule.run()
 
 
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="a late witness exposes an image")
 def test_a_router_that_has_resumed_from_a_restored_image_keeps_admitting_traffic():
     DynamicShareSchedule(51023024, None, ()).run()
+
+
+def test_a_floor_that_outlasts_the_release_of_static_shares_revokes_the_loans():
+    LoanSchedule(51028008, ()).run()
+
+
+@pytest.mark.xfail(strict=True, raises=InvariantError, reason="all routers must release first")
+def test_a_rollout_in_an_overbooked_table_stops_no_router():
+    MigrationSchedule(71000469, None, ()).run()
+
+
+@pytest.mark.xfail(strict=True, raises=InvariantError, reason="a late clock step restarts it")
+def test_the_floor_ends_within_the_deadline_after_a_vote_of_skewed_clocks():
+    DynamicShareSchedule(71000036, None, ()).run()

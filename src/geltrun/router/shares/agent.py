@@ -374,8 +374,9 @@ class ShareAgent:
         )
         arguments = self._find_responder(router) is not None, self.is_overloaded, now_s
         fallback.flood_request(*arguments)
-        is_limited = self._held.find_limited_owners(self._revocation.revoked_until_s, now_s)
-        is_on_floor = (is_limited & view.is_reachable).any()
+        # Only an advertised revocation is released, and ``revoked_until_s`` can be later.
+        is_limited = self._held.find_limited_owners(self._revocation.advertisement.until_s, now_s)
+        is_on_floor = (is_limited & self._find_limited_owners(now_s)).any()
         is_stalled = fallback.is_stalled(self.is_overloaded, now_s) and (is_on_floor or self._probe)
         if is_stalled:
             # Restarted owners await the unreachable routers.
