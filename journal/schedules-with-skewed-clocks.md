@@ -61,9 +61,12 @@ At first it also applied to `empty` routers. That failed `test_first_plans_after
 
 ## Open
 
-Both of these `--mixed` schedules also fail without the three changes, and are strict expected failures.
+Of 900 new `--mixed` schedules, four failed: 600 from 71000000 ran on a draft, and 300 from 72000000 on the final code. All four also fail without the three changes, and are strict expected failures.
 
 - 71000469 (`containment`). With a missing report, the routers held more than the usable share, so none could be granted any of its target. Each got a plan without any allowance, as in a swap of all arcs.
   Withholding those would stall the rollout for up to a lease. A fix needs intermediate plans that keep a part of the old allowance, like those of the release phase. It was not built.
+- 71000523 (`containment`). Also in a migration, two routers were granted none of their targets and got such plans. Which reservation withheld the share was not traced.
+- 71000570 (`clock`). After a vote, a router that was 1 s ahead stepped forward by another 0.97 s, just after a neighbour that was 1 s behind had stepped forward. It was not traced.
+  The proofs assume the tolerance, so this one should come first.
 - 71000036 (`floor`). A router's start completed a vote of skewed clocks, which set two clocks back by 0.9 s after its 3.5 s. Such a step restarts the floor, 1.3 s before the deadline.
   This is read from the event log. Unless a step can keep the grants, it follows from the vote's timeout.

@@ -87,10 +87,18 @@ def test_a_floor_that_outlasts_the_release_of_static_shares_revokes_the_loans():
 
 
 @pytest.mark.xfail(strict=True, raises=InvariantError, reason="all routers must release first")
-def test_a_rollout_in_an_overbooked_table_stops_no_router():
-    MigrationSchedule(71000469, None, ()).run()
+@pytest.mark.parametrize("seed", [71000469, 71000523])
+def test_a_rollout_in_an_overbooked_table_stops_no_router(seed):
+    MigrationSchedule(seed, None, ()).run()
 
 
 @pytest.mark.xfail(strict=True, raises=InvariantError, reason="a late clock step restarts it")
 def test_the_floor_ends_within_the_deadline_after_a_vote_of_skewed_clocks():
     DynamicShareSchedule(71000036, None, ()).run()
+
+
+@pytest.mark.xfail(strict=True, raises=InvariantError, reason="a clock steps to 1.96 s ahead")
+def test_a_vote_of_skewed_clocks_moves_no_clock_beyond_the_tolerance():
+    schedule = DynamicShareSchedule(71000570, None, ())
+    add_devices(schedule, 71000570)
+    schedule.run()
