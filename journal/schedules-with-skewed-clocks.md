@@ -66,7 +66,8 @@ Of 900 new `--mixed` schedules, four failed: 600 from 71000000 ran on a draft, a
 - 71000469 (`containment`). With a missing report, the routers held more than the usable share, so none could be granted any of its target. Each got a plan without any allowance, as in a swap of all arcs.
   Withholding those would stall the rollout for up to a lease. A fix needs intermediate plans that keep a part of the old allowance, like those of the release phase. It was not built.
 - 71000523 (`containment`). Also in a migration, two routers were granted none of their targets and got such plans. Which reservation withheld the share was not traced.
-- 71000570 (`clock`). After a vote, a router that was 1 s ahead stepped forward by another 0.97 s, just after a neighbour that was 1 s behind had stepped forward. It was not traced.
-  The proofs assume the tolerance, so this one should come first.
+- 71000570 (`clock`). After a vote, a router that was 1 s ahead stepped forward by another 0.97 s, just after a neighbour that was 1 s behind had stepped forward.
+  Since fixed: the neighbour had restarted with a wall clock 2 s earlier, too fast for its adjacency to end. Its updates only seemed late, so the router placed its votes by the old response, 2 s too high.
+  Those votes include the router's own, so it now asks for a new response if that one is misplaced. This also covers a wall clock that steps back without a restart.
 - 71000036 (`floor`). A router's start completed a vote of skewed clocks, which set two clocks back by 0.9 s after its 3.5 s. Such a step restarts the floor, 1.3 s before the deadline.
   This is read from the event log. Unless a step can keep the grants, it follows from the vote's timeout.

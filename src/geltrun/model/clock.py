@@ -317,7 +317,8 @@ class ClockVoting(PeerClocks):
         self._record_vote(peer, offset_s + update.clock_vote_s, self.latencies_s[peer])
         if offset_s > MAX_UPDATE_ERROR_S and now_s >= self._report_at_s:
             self._unlogged_offset_s, self._report_at_s = offset_s, now_s + CHECK_INTERVAL_S
-        has_unknown_offset = not self._merge_votes(peer, update, offset_s)
+        is_outdated = self._has_outdated_sample(peer, update)
+        has_unknown_offset = is_outdated or not self._merge_votes(peer, update, offset_s)
         self._lag_check_until_s = min(self._lag_check_until_s, now_s + CHECK_INTERVAL_S)
         max_lag_s = self._max_lags_s.get(peer, 0.0) if now_s < self._lag_check_until_s else 0.0
         if MIN_STEP_S < offset_s <= max_lag_s:
@@ -457,6 +458,18 @@ class ClockVoting(PeerClocks):
         # The median moves with each measurement, and each step back would repeat a start.
         is_near = offset_s is not None and abs(offset_s) <= min(table.radius_s / 2, MIN_STEP_S)
         return 0.0 if is_near else offset_s
+
+    def _has_outdated_sample(self, peer: int, update: LinkStateUpdate) -> bool:
+        """Return whether the peer's last response would misplace this router's vote in ``update``.
+
+        A peer whose wall clock has moved back, as across a restart, otherwise only seems late.
+        """
+        sample, offsets_s = self._samples.get(peer), update.clock_vote_offsets_s
+        is_known = self._router in offsets_s or self._router in update.clock_voters
+        if not (sample and is_known and self.is_provisional and update.is_clock_provisional):
+            return False
+        peer_offset_s = sample.estimate_offset(sample.vote_offset_s) - update.clock_vote_s
+        return abs(peer_offset_s + offsets_s.get(self._router, 0.0) - self.vote_s) > MIN_STEP_S
 
     def _merge_votes(self, peer: int, update: LinkStateUpdate, min_offset_s: float) -> bool:
         """Return False if only a response can show the offset of the peer's clock.

@@ -97,7 +97,6 @@ def test_the_floor_ends_within_the_deadline_after_a_vote_of_skewed_clocks():
     DynamicShareSchedule(71000036, None, ()).run()
 
 
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="a clock steps to 1.96 s ahead")
 def test_a_vote_of_skewed_clocks_moves_no_clock_beyond_the_tolerance():
     schedule = DynamicShareSchedule(71000570, None, ())
     add_devices(schedule, 71000570)
