@@ -2,7 +2,7 @@
 
 `python -m experiments.large_cluster` prepares nine cycles of 60 s of `fleet` (seed 9301), in real time, with classes and a standby per slice. Traffic shifts at 90 s,
 23 links are cut at 130 s, and then come a power loss, a lost disk, a killed leader, three drained reboots of five routers, a region's outage and a region's partition.
-Every figure here is from a single run, and the fixes were found on this seed.
+Every figure of the drill is from a single run, and the fixes were found on this seed.
 
 ## On one machine
 
@@ -71,3 +71,24 @@ We expected those sets to be enough, since they run in C. But each still cost 0.
 ## A caveat on the ratios
 
 After the third run, a second reader found that the bound for unsolved states was wrong while a controller was down, in both directions. The logs were gone by then, so the cycles with a killed leader or a region down were not evaluated again.
+
+## Without faults on one machine
+
+This is not the drill: `fleet` (seed 9473, not used before) has no classes, standbys or faults, and runs for two cycles of 60 s as processes on 32 cores of an AMD EPYC virtual machine that ran nothing else.
+[The benchmark page](../docs/benchmarks/scaling.md#1000-routers-on-one-machine) has the commands. The versions alternated, and these are all runs, in their order.
+The machine's busy time was sampled from `/proc/stat` every 0.2 s; a cycle has 1,920 CPU s.
+
+| Version | Of the optimum; in the worst cycle | p50, s | p99, s | CPU s of routers; controllers; replayers | Busy CPU s in each cycle | Of the cores: both cycles; the last | GiB | Stop and evaluation, s | CPU s withheld in each cycle |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 887d9316 | 93.25%; 86.69% | 6.57 | 8.47 | 2,412; 149; 42 | 1,117; 1,080 | 57%; 56% | 27.1 | 37.2 | 7; 14 |
+| fbe4453b | 99.62%; 99.38% | 4.13 | 5.49 | 2,040; 101; 28 | 837; 919 | 46%; 48% | 27.7 | 25.2 | 3; 1 |
+| 887d9316 | 99.65%; 99.48% | 6.34 | 12.41 | 2,777; 131; 35 | 1,023; 1,499 | 66%; 78% | 26.9 | 31.6 | 20; 70 |
+| fbe4453b | 99.62%; 99.41% | 6.75 | 13.64 | 2,759; 127; 39 | 921; 1,573 | 65%; 82% | 27.8 | 26.9 | 27; 43 |
+| 887d9316 | 99.47%; 99.11% | 6.16 | 7.69 | 2,316; 122; 37 | 1,001; 1,036 | 53%; 54% | 27.2 | 28.7 | 4; 1 |
+| fbe4453b | 99.66%; 99.48% | 5.92 | 9.36 | 2,272; 115; 36 | 870; 1,125 | 52%; 59% | 27.8 | 26.4 | 2; 1 |
+
+Durability and overload held in every run, and isolation and fallback were not exercised. Throughput held except in the first run of 887d9316, whose first cycle carried 86.7% of central.
+That run's cause was not examined. The third run of 887d9316 printed a `ConnectionResetError` from a child process, and still completed with status 0.
+
+The ranges of the two versions overlap in p50, p99, the nodes' CPU time and the use of the cores, so **these runs show no gain in them**. The first cycle uses less CPU time, the evaluation is faster, and memory is 0.7 GiB higher.
+Routers use 94% of the nodes' CPU time. In every run of fbe4453b the second cycle used more CPU time than the first and had the slowest rollout. Two cycles do not show whether that growth continues.

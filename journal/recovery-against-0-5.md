@@ -1,6 +1,6 @@
 # Recovery and the cycle against 0.5.0
 
-These are all runs of two comparisons with 0.5.0 (2586a361), each on a 32-core AMD EPYC virtual machine that ran nothing else. The versions alternated, and no run failed or was discarded.
+These are all runs of three comparisons with 0.5.0 (2586a361), each on a 32-core AMD EPYC virtual machine that ran nothing else. The versions alternated, and no run failed or was discarded.
 [The benchmark page](../docs/benchmarks/recovery.md#many-routers-on-few-cores) has the method and the medians.
 
 ## Recovery
@@ -129,4 +129,29 @@ A region's return was hardly faster on 32 cores than on 10. That single run was 
 | 0.5.0 | 0.423 | 0.700 | 562 | 509 | 100.10% | 15 |
 | a1774ada | 0.299 | 0.395 | 293 | 247 | 100.12% | 21 |
 
-The median p99 is 2.1 times lower, against a target of 5. The CPU time is 1.9 times lower, against 4. The replan after a bundle's failure was not measured.
+The median p99 is 2.1 times lower, against a target of 5. The CPU time is 1.9 times lower, against 4. These runs had no failure.
+
+## The cycle and a failure at 7e6c5edc
+
+`benchmarks/cycle_latency.py DIRECTORY`, seed 7311, on 32 cores, in the order of the runs. Each `failure` run came just before the `steady` run of its row number. No promise was violated.
+
+| `steady` | p50, s | p99, s | CPU s of the run | CPU s of the nodes | Of central | CPU s withheld by the hypervisor |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 0.524 | 1.035 | 504 | 465 | 100.08% | 43 |
+| 7e6c5edc | 0.329 | 0.550 | 322 | 274 | 100.12% | 27 |
+| 0.5.0 | 0.543 | 0.845 | 583 | 534 | 100.08% | 34 |
+| 7e6c5edc | 0.284 | 0.518 | 316 | 266 | 100.10% | 22 |
+| 0.5.0 | 0.665 | 1.094 | 631 | 582 | 100.09% | 86 |
+| 7e6c5edc | 0.310 | 0.392 | 316 | 269 | 100.14% | 12 |
+
+| `failure` | To the last acknowledgment, s | p50, s | p99, s | CPU s of the run | CPU s of the nodes | Of central | CPU s withheld by the hypervisor |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 0.531 | 0.835 | 1.017 | 339 | 313 | 99.48% | 26 |
+| 7e6c5edc | 0.607 | 0.613 | 0.716 | 179 | 154 | 99.57% | 65 |
+| 0.5.0 | 0.927 | 0.790 | 1.006 | 363 | 330 | 99.42% | 23 |
+| 7e6c5edc | 0.451 | 0.513 | 0.527 | 164 | 135 | 99.64% | 35 |
+| 0.5.0 | 0.725 | 0.530 | 0.683 | 334 | 299 | 99.72% | 12 |
+| 7e6c5edc | 0.482 | 0.407 | 0.536 | 175 | 144 | 99.68% | 1 |
+
+The median p99 without faults is 2.0 times lower, against a target of 5, and the CPU time 1.8 times, against 4. The replan is 1.5 times faster, against 4, and the two versions' ranges overlap.
+The CPU time is 7% above that of a1774ada, and 0.5.0's is 4% above its own earlier figure. The two comparisons ran on different machines, so they do not show whether that is a regression.
