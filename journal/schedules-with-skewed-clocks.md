@@ -71,3 +71,12 @@ Of 900 new `--mixed` schedules, four failed: 600 from 71000000 ran on a draft, a
   Those votes include the router's own, so it now asks for a new response if that one is misplaced. This also covers a wall clock that steps back without a restart.
 - 71000036 (`floor`). A router's start completed a vote of skewed clocks, which set two clocks back by 0.9 s after its 3.5 s. Such a step restarts the floor, 1.3 s before the deadline.
   This is read from the event log. Unless a step can keep the grants, it follows from the vote's timeout.
+
+## Another 1,127 schedules
+
+827 of `--mixed` from seed 81000000 ran with the fix of 71000570, and 300 from 81001000 with the next fix too. None exceeded a share or the clock tolerance.
+
+- 81000875 never ended, also at 0fef0c52. A vote counts as equal to the router's own clock while the round trip can explain the difference. With a round trip of 0.7 s, a step of 0.4 s ended that, the vote moved by 0.6 s, and the median moved back. So the clock stepped back and forth without end.
+  A step now keeps each vote's estimate. On processes, the next response would have ended the loop.
+- 81000098, 81000137 and 81001263 (`containment`) fail at 0fef0c52 too. They were not traced.
+- 81000371 (`floor`) passes at 0fef0c52, and fails since the fix of 71000570, whose extra requests change the timing. Whether that fix is the cause was not established.

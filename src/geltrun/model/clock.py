@@ -118,7 +118,17 @@ class _Sample(NamedTuple):
         offset_s = self.min_offset_s + shift_s
         if offset_s <= 0 <= offset_s + self.round_trip_s:
             return 0.0
-        return offset_s + min(self.round_trip_s / 2, self.max_latency_s)
+        return offset_s + self.delay_s
+
+    @property
+    def delay_s(self) -> float:
+        """The estimated delay of the response."""
+        return min(self.round_trip_s / 2, self.max_latency_s)
+
+    def apply_step(self, step_s: float) -> "_Sample":
+        """Keep the vote's estimate across a step of this node's clock, or steps could alternate."""
+        vote_offset_s = self.estimate_offset(self.vote_offset_s) - self.min_offset_s - self.delay_s
+        return self._replace(min_offset_s=self.min_offset_s - step_s, vote_offset_s=vote_offset_s)
 
 
 class PeerClocks:
@@ -402,7 +412,7 @@ class ClockVoting(PeerClocks):
         for peer, sample in self._samples.items():
             if sample.estimate_offset() == step_s:
                 self._max_lags_s[peer] = min(sample.round_trip_s, self.tolerance_s)
-            self._samples[peer] = sample._replace(min_offset_s=sample.min_offset_s - step_s)
+            self._samples[peer] = sample.apply_step(step_s)
         time_s, wall_offset_s = self._wall_step
         self._wall_step = _WallStep(time_s + step_s, wall_offset_s - step_s)
         self._wall_offset_s -= step_s

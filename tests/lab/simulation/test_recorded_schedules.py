@@ -101,3 +101,23 @@ def test_a_vote_of_skewed_clocks_moves_no_clock_beyond_the_tolerance():
     schedule = DynamicShareSchedule(71000570, None, ())
     add_devices(schedule, 71000570)
     schedule.run()
+
+
+def test_a_slow_response_causes_no_endless_clock_steps():
+    schedule = SiblingSchedule(81000875, None, ())
+    add_devices(schedule, 81000875)
+    schedule.run()
+
+
+@pytest.mark.xfail(strict=True, raises=InvariantError, reason="the causes are not traced")
+@pytest.mark.parametrize(
+    ("schedule_type", "seed"),
+    [
+        (DynamicShareSchedule, 81000098),
+        (SiblingSchedule, 81000137),
+        (SiblingSchedule, 81000371),
+        (MigrationSchedule, 81001263),
+    ],
+)
+def test_no_router_stops_or_stays_on_the_floor_after_overlapping_faults(schedule_type, seed):
+    schedule_type(seed, None, ()).run()
