@@ -92,3 +92,12 @@ That run's cause was not examined. The third run of 887d9316 printed a `Connecti
 
 The ranges of the two versions overlap in p50, p99, the nodes' CPU time and the use of the cores, so **these runs show no gain in them**. The first cycle uses less CPU time, the evaluation is faster, and memory is 0.7 GiB higher.
 Routers use 94% of the nodes' CPU time. In every run of fbe4453b the second cycle used more CPU time than the first and had the slowest rollout. Two cycles do not show whether that growth continues.
+
+## The question for 1,000 machines
+
+One machine saturates, and on 53 machines each core had 2.6 routers, a power loss hit 21 routers at once, and neighbours often shared a machine.
+The question that remains: with a machine and a core for each router, so that every link crosses the network and every router fails alone, do the five promises hold, and how long do a cycle and each recovery take?
+No smaller cluster gives each of 1,000 routers its own machine. The commands are rehearsed first on a small network, with one router on each of about 20 machines.
+
+The drill now has 14 cycles. A fault takes up to 30 s to reach 1,000 machines, so the region's outage lasts 40 s, and the partition lasts 45 s and begins a cycle later.
+At the end both controllers of one slice stop until their leases have expired, since no rehearsal exercised the fallback.

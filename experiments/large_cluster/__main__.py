@@ -8,8 +8,8 @@ On one machine:
 
 On many machines, give ``prepare`` a file of hosts. It then writes ``inventory.csv`` for
 ``geltrun configure``, and leaves the steps that ``steps.json`` marks as machine faults to you.
-After the run, start ``serve`` on each machine, and ``collect``, ``geltrun report`` and ``verdict``
-on one.
+After the last cycle, run ``usage`` on each machine, stop its nodes and start ``serve``. Then run
+``collect``, ``geltrun report`` and ``verdict`` on one.
 """
 
 import argparse
@@ -46,7 +46,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    parser.add_argument("command", choices=["prepare", "serve", "collect", "verdict"])
+    parser.add_argument("command", choices=["prepare", "usage", "serve", "collect", "verdict"])
     parser.add_argument("directory", type=Path)
     parser.add_argument("--preset", default="fleet")
     parser.add_argument("--routers", type=int)
@@ -58,6 +58,8 @@ def main() -> None:
     match arguments.command:
         case "prepare":
             prepare_drill(arguments)
+        case "usage":
+            machines.write_usage(arguments.directory)
         case "serve":
             machines.serve_logs(arguments.directory)
         case "collect":

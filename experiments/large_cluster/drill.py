@@ -1,4 +1,4 @@
-"""The drill's scenario: nine cycles of 60 s in real time, with one event after another."""
+"""The drill's scenario: 14 cycles of 60 s in real time, with one event after another."""
 
 from dataclasses import dataclass, replace
 
@@ -10,13 +10,14 @@ from geltrun.model.deployment import Network
 from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.model.topology import Topology
 
-CYCLE_S, CYCLE_COUNT, ROWS_PER_CYCLE = 60, 9, 2
+CYCLE_S, CYCLE_COUNT, ROWS_PER_CYCLE = 60, 14, 2
 REGION_COUNT = 4
 SHIFT_ROW = 3
 CUT_LINK_COUNT = 30
 POWER_LOSS_FRACTION = 0.01
 REBOOT_BATCH_COUNT, REBOOT_BATCH_FRACTION = 3, 0.005
 OUTAGE_REGION, PARTITIONED_REGION = 0, 2
+FALLBACK_SLICE, CONTROLLERS_PER_SLICE = 1, 2
 
 
 @dataclass(frozen=True)
@@ -27,13 +28,15 @@ class Step:
     start_s: float
     end_s: float
     is_machine_fault: bool = False  # on many machines, the operator injects it
+    instance: int = 0  # of a slice's controllers
 
     def list_faults(self) -> list[Fault]:
         cycle, offset_s = divmod(self.start_s, CYCLE_S)
         end_cycle, end_offset_s = divmod(self.end_s, CYCLE_S)
         times = {"offset_s": float(offset_s), "end_offset_s": float(end_offset_s)}
         return [
-            Fault(self.kind, each, int(cycle), int(end_cycle), **times) for each in self.targets
+            Fault(self.kind, target, int(cycle), int(end_cycle), instance=self.instance, **times)
+            for target in self.targets
         ]
 
 
@@ -73,8 +76,13 @@ def list_steps(topology: Topology, seed: int) -> list[Step]:
     boundary = find_boundary_links(topology, np.flatnonzero(region == PARTITIONED_REGION))
     return [
         *steps,
-        Step("region outage", power_loss, lost_routers, 370, 400, True),
-        Step("partition", FaultKind.LINK_DOWN, list(boundary), 440, 470, True),
+        Step("region outage", power_loss, lost_routers, 370, 410, True),
+        Step("partition", FaultKind.LINK_DOWN, list(boundary), 485, 530, True),
+        # The leases of cycle 9 end at 780 s, so the slice uses its safe plans for 30 s.
+        *(
+            Step("no controller", FaultKind.CONTROLLER_KILL, [FALLBACK_SLICE], 595, 810, instance=i)
+            for i in range(CONTROLLERS_PER_SLICE)
+        ),
     ]
 
 
@@ -90,5 +98,5 @@ def build_scenario(scenario: Scenario, network: Network, steps: list[Step]) -> S
         scenario,
         traffic=replace(traffic, rate_gbps=rate_gbps, interval_s=CYCLE_S / ROWS_PER_CYCLE),
         faults=tuple(fault for step in steps for fault in step.list_faults()),
-        controllers_per_slice=2,
+        controllers_per_slice=CONTROLLERS_PER_SLICE,
     )

@@ -3,8 +3,10 @@
 import csv
 import itertools
 import json
+import re
 import shutil
 import tarfile
+import time
 from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from http.server import BaseHTTPRequestHandler, HTTPServer
@@ -12,14 +14,16 @@ from pathlib import Path
 from urllib.request import urlopen
 
 import numpy as np
+import psutil
 
-from experiments.large_cluster.drill import REGION_COUNT, assign_regions
+from experiments.large_cluster.drill import CONTROLLERS_PER_SLICE, REGION_COUNT, assign_regions
 from geltrun.model.deployment import Network
 from geltrun.model.node import Role
 from geltrun.node.inventory import list_nodes
 
 FIRST_PORT, LOG_PORT = 7000, 6999
-DOWNLOAD_THREAD_COUNT, DOWNLOAD_TIMEOUT_S = 16, 60
+DOWNLOAD_THREAD_COUNT, DOWNLOAD_TIMEOUT_S = 32, 60
+USAGE_DIRECTORY_NAME = "usage"
 
 
 def write_inventory(network: Network, hosts_path: Path, data_root: str, path: Path) -> None:
@@ -35,7 +39,7 @@ def write_inventory(network: Network, hosts_path: Path, data_root: str, path: Pa
     turns = {key: itertools.cycle(names) for key, names in hosts.items()}
     ports = defaultdict(lambda: itertools.count(FIRST_PORT))
     router_region, rows = assign_regions(network.topology), []
-    for node in list_nodes(network, controllers_per_slice=2):
+    for node in list_nodes(network, controllers_per_slice=CONTROLLERS_PER_SLICE):
         region = ""
         if node.role is Role.ROUTER:
             region = router_region[node.index]
@@ -48,18 +52,33 @@ def write_inventory(network: Network, hosts_path: Path, data_root: str, path: Pa
         csv.writer(file).writerows([["node", "host", "port", "data_directory"], *rows])
 
 
+def write_usage(cluster_directory: Path) -> None:
+    """Record the running nodes' use of resources since their last start, without child processes."""
+    usage_directory = cluster_directory / USAGE_DIRECTORY_NAME
+    usage_directory.mkdir(exist_ok=True)
+    for row in json.loads((cluster_directory / "processes.json").read_text()):
+        process, status = psutil.Process(row["pid"]), Path(f"/proc/{row['pid']}/status").read_text()
+        usage = {
+            "role": row["role"],
+            "cores": sum(process.cpu_times()[:2]) / (time.time() - process.create_time()),
+            "peak_mib": int(re.findall(r"VmHWM:\s+(\d+)", status)[0]) / 1024,
+        }
+        (usage_directory / f"{row['node']}.json").write_text(json.dumps(usage))
+
+
 def serve_logs(cluster_directory: Path) -> None:
-    """Answer one request with an archive of this machine's logs. There is no authentication."""
+    """Answer each request with an archive of this machine's logs. There is no authentication."""
 
     class Handler(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
             self.send_response(200)
             self.end_headers()
             with tarfile.open(fileobj=self.wfile, mode="w|", bufsize=2**20) as archive:
-                archive.add(cluster_directory / "logs", "logs")
+                for name in "logs", USAGE_DIRECTORY_NAME:
+                    archive.add(cluster_directory / name, name)
 
     with HTTPServer(("", LOG_PORT), Handler) as server:
-        server.handle_request()
+        server.serve_forever()
 
 
 def collect_logs(cluster_directory: Path, output_directory: Path) -> None:
@@ -73,7 +92,8 @@ def collect_logs(cluster_directory: Path, output_directory: Path) -> None:
             archive.extractall(output_directory, filter="data")
 
     shutil.copytree(cluster_directory, output_directory, dirs_exist_ok=True)
-    (output_directory / "logs").mkdir(exist_ok=True)
+    for name in "logs", USAGE_DIRECTORY_NAME:
+        (output_directory / name).mkdir(exist_ok=True)
     entries = json.loads((cluster_directory / "inventory.json").read_text())["entries"]
     hosts = sorted({entry["host"] for entry in entries.values()})
     with ThreadPoolExecutor(DOWNLOAD_THREAD_COUNT) as executor:

@@ -4,11 +4,14 @@ import json
 from collections import Counter
 from pathlib import Path
 
+import numpy as np
 from tabulate import tabulate
 
 from experiments.large_cluster.drill import CYCLE_S
+from experiments.large_cluster.machines import USAGE_DIRECTORY_NAME
 
 MAX_INCIDENT_GAP_S = 5.0
+ROUTER_MEMORY_TARGET_MIB = 128
 
 
 def print_verdict(run_directory: Path) -> None:
@@ -32,6 +35,22 @@ def print_verdict(run_directory: Path) -> None:
     incidents = map(summarize_incident, group_events(report["network_events"]))
     print(tabulate(cycles, "keys", floatfmt=".4f"), end="\n\n")
     print(tabulate([each for each in incidents if each["below 99%, s"]], "keys", floatfmt=".1f"))
+    print_usage(run_directory)
+
+
+def print_usage(run_directory: Path) -> None:
+    paths = (run_directory / USAGE_DIRECTORY_NAME).glob("*.json")
+    nodes = [json.loads(path.read_text()) for path in paths]
+    for role in sorted({node["role"] for node in nodes}):
+        cores, peak_mib = np.array(
+            [(node["cores"], node["peak_mib"]) for node in nodes if node["role"] == role]
+        ).T
+        print(
+            f"{len(cores)} of role {role}: median {np.median(cores):.3f} and at most "
+            f"{cores.max():.3f} cores; median {np.median(peak_mib):.0f} and at most "
+            f"{peak_mib.max():.0f} MiB, {np.sum(peak_mib > ROUTER_MEMORY_TARGET_MIB)} above "
+            f"{ROUTER_MEMORY_TARGET_MIB}"
+        )
 
 
 def get_event_time(event: dict) -> float:
