@@ -53,7 +53,7 @@ def write_inventory(network: Network, hosts_path: Path, data_root: str, path: Pa
 
 
 def write_usage(cluster_directory: Path) -> None:
-    """Record the running nodes' use of resources since their last start, without child processes."""
+    """Record the use of resources of each node since its last start, without child processes."""
     usage_directory = cluster_directory / USAGE_DIRECTORY_NAME
     usage_directory.mkdir(exist_ok=True)
     for row in json.loads((cluster_directory / "processes.json").read_text()):
