@@ -60,7 +60,8 @@ class DesiredState:
     # Node clock, or inf. From then on the policies admit nothing, even if the agent has stopped.
     # Transit traffic still passes.
     expires_at_s: float
-    # [slice, outgoing arc]: each slice's limit, as a fraction of the members that are not blocked
+    # [slice, outgoing arc]: each slice's limit, as a fraction of the members that are not blocked.
+    # It includes the operator's hard ceiling.
     policer_share: FloatArray
     blocked_links: frozenset[int]  # of this router; they neither send nor accept traffic
     down_links: frozenset[int]  # anywhere in the network; the policies already avoid them

@@ -202,7 +202,7 @@ class IngressChanged(Event, frozen=True):
 class SharesChanged(Event, frozen=True):
     """A router programmed its slice policers. Until the first, they hold the provisioned shares."""
 
-    share: FloatArray  # [slice, outgoing arc], fractions of live capacity
+    share: FloatArray  # [slice, outgoing arc], fractions of live capacity below the hard ceiling
     has_unknown_grants: bool = False  # see RouterShares
 
 

@@ -82,6 +82,7 @@ class ControlState:
         # Every step reads these, so each is cached with what it was computed from.
         self._reported: tuple[int, tuple[Advertisement, ...]] = -1, ()
         self._share_inputs: tuple[object, ShareInputs] | None = None
+        self._policer_share: tuple[RouterConfig, FloatArray, FloatArray] | None = None
         self._safe_allowance_report = migration.SafeAllowanceReport()
         topology, stored = self.forwarding_config.network.topology, self._decode_record(record)
         # If the record holds a plan, then cycle 0 has passed and the clock is wrong.
@@ -147,6 +148,15 @@ class ControlState:
     @property
     def allowance(self) -> Allowance:
         return self.forwarding.allowance
+
+    @property
+    def policer_share(self) -> FloatArray:
+        """[slice, outgoing arc], of the live capacity. It is the same object until it changes."""
+        config, share, cached = self.config, self.shares.policer_share, self._policer_share
+        if not (cached and cached[0] is config and cached[1] is share):
+            cached = config, share, migration.limit_policer_share(config, share)
+            self._policer_share = cached
+        return cached[2]
 
     def receive_intent(self, write: IntentWrite, now_s: float) -> None:
         records = self._intent.select_accepted(write, self._boot_nonce)

@@ -60,6 +60,22 @@ def build_forwarding_config(config: RouterConfig) -> RouterConfig:
     return replace(config, network=network, policer_share=policer_share)
 
 
+def limit_policer_share(config: RouterConfig, policer_share: FloatArray) -> FloatArray:
+    """Return ``policer_share[slice, outgoing arc]`` times the hard ceilings.
+
+    Headends may follow either loaded deployment, so the higher of an arc's two ceilings applies.
+    """
+    networks = [each.network for each in (config, config.other) if each]
+    if not any(each.get_operator_policy().ceilings for each in networks):
+        return policer_share
+    ceilings = (
+        each.arc_ceilings.hard[each.topology.find_outgoing_arcs(config.router)] for each in networks
+    )
+    port_count = policer_share.shape[1]
+    ceiling = np.max([resize_with_zeros(each, port_count) for each in ceilings], axis=0)
+    return np.asarray(policer_share * ceiling)
+
+
 def stack_deployment_shares(config: RouterConfig) -> FloatArray:
     """Return the provisioned ``share[deployment, slice, arc]``, the policed deployment first.
 

@@ -140,11 +140,7 @@ class Sequencer:
         down_links = last.down_links if last else frozenset()
         if synchronizer.is_synchronized:
             down_links = synchronizer.database.link_state.down_links
-        config, policies, share = (
-            router.forwarding_config,
-            router.policies,
-            router.shares.policer_share,
-        )
+        config, policies, share = router.forwarding_config, router.policies, router.policer_share
         values = synchronizer.blocked_links, down_links, router.ingress_state
         expires_at_s = router.forwarding.expires_at_s
         if not (

@@ -18,7 +18,7 @@ from geltrun.model.policy import CeilingRule, ExclusionRule, OperatorPolicy
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.storage.deployment import read_deployment, write_deployment
 from geltrun.storage.run_directory import RunDirectory
-from tests.commands import run_command
+from tests.commands import list_events, run_command
 from tests.exclusions import add_random_tags, draw_policy, is_permitted
 from tests.lab.verification.test_reused_indexes import log_migration, write_directory
 from tests.policy_network import EXCLUSION, HARD_CEILING, write_policy, write_tagged_scenario
@@ -67,14 +67,29 @@ def test_a_policy_holds_through_failures_fallback_and_a_rogue_controller(tmp_pat
     assert report["cycles"][-1]["optimum_gbps"] < 0.95 * report["cycles"][-1]["offered_gbps"]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="policers pass a share of the physical capacity"
-)
 def test_a_hard_ceiling_holds_against_a_rogue_controller_whose_plans_are_accepted(tmp_path):
     """With an exclusion, the routers would refuse the rogue plans for their detours."""
     events = '[[events]]\nkind = "controller_rogue"\nslice = 1\nstart_cycle = 1\n'
     text = "[[ceilings]]\nmax_utilization = 0.1\nhard = true\n"
     verdict = simulate_policy(tmp_path, text, events=events)["operations"]["ceilings"]
+    assert verdict["status"] == "held", verdict
+
+
+def test_the_policers_of_router_processes_hold_a_hard_ceiling(tmp_path):
+    rogue = '[[events]]\nkind = "controller_rogue"\nslice = 1\nstart_cycle = 1\n'
+    scenario = write_tagged_scenario(tmp_path / "scenario", events=rogue)
+    policy = write_policy(tmp_path, "[[ceilings]]\nmax_utilization = 0.1\nhard = true\n")
+    options = "--policy", policy, "--cycle-seconds", 3, "--output", tmp_path / "run"
+    run_command("run", scenario, *options)
+    readings = [
+        reading
+        for router in range(4)
+        for reading in list_events(tmp_path / "run", f"router-{router}", events.LinkLoadChanged)
+    ]
+    passed_gbps = [(each.slice_load_gbps - each.policer_drop_gbps).sum(axis=0) for each in readings]
+    assert any(each.policer_drop_gbps[1].any() for each in readings)
+    assert np.concatenate(passed_gbps).max() <= 10 + 1e-4
+    verdict = json.loads((tmp_path / "run/report.json").read_text())["operations"]["ceilings"]
     assert verdict["status"] == "held", verdict
 
 
@@ -138,6 +153,61 @@ def test_a_hard_ceiling_is_of_live_capacity_after_the_first_second(
     run.deployment = add_policy(run.deployment, "test", policy)
     run.change_table(0, 100.9, build_table(limit_gbps, (0, 2, 3)))
     assert get_verdict(run, "ceilings").status == expected_status
+
+
+def log_loads(run, loads_gbps):
+    """Router s2 reads each of ``loads_gbps`` towards s3 for one second, from 150 s on."""
+    for second, load_gbps in enumerate([*loads_gbps, 0]):
+        capacity_gbps = np.array([400.0, 400.0, 100.0])
+        arrays = capacity_gbps, np.array([[0, 0, load_gbps], [0, 0, 0.0]]), np.zeros((2, 3))
+        run.log_router(2, events.LinkLoadChanged(150.0 + second, *arrays, np.nan))
+
+
+@pytest.mark.parametrize(
+    ("has_packets", "loads_gbps", "expected_status"),
+    [
+        (False, [60], "held"),
+        (False, [61], "violated"),
+        (True, [64, 56, 64], "held"),
+        (True, [66], "violated"),
+        (True, [61] * 6, "violated"),
+    ],
+)
+def test_a_measured_load_above_a_hard_ceiling_is_found(
+    tmp_path, has_packets, loads_gbps, expected_status
+):
+    """The rate limits fit. Packets may exceed the ceiling by one burst, but not lastingly."""
+    run = RecordedRun(tmp_path, [[20, 20]] * 2, is_simulated=False, has_packets=has_packets)
+    policy = OperatorPolicy((CeilingRule(0.6, is_hard=True),))
+    run.deployment = add_policy(run.deployment, "test", policy)
+    log_loads(run, loads_gbps)
+    assert get_verdict(run, "ceilings").status == expected_status
+
+
+@pytest.mark.parametrize(
+    ("loads_gbps", "expected_status"),
+    [([104, 96, 104], "held"), ([106], "violated"), ([101] * 6, "violated")],
+)
+def test_packets_may_exceed_a_capacity_by_one_burst(tmp_path, loads_gbps, expected_status):
+    run = RecordedRun(tmp_path, [[20, 20]] * 2, is_simulated=False, has_packets=True)
+    log_loads(run, loads_gbps)
+    checks = check_run(run.write_directory(), EvaluationOptions())
+    assert checks.promises["overload"].status == expected_status
+
+
+@pytest.mark.parametrize(("prepared_at_s", "expected_gbps"), [(1e6, 20), (50, 40)])
+def test_the_replay_polices_at_the_higher_ceiling_of_the_loaded_deployments(
+    tmp_path, prepared_at_s, expected_gbps
+):
+    run = RecordedRun(tmp_path, [[50, 0]] * 2)
+    old, new = (OperatorPolicy((CeilingRule(each, is_hard=True),)) for each in (0.4, 0.8))
+    run.deployment = add_policy(run.deployment, "test", old)
+    run.install_plan(0, 1, 50)
+    run.log_router(2, events.MigrationStepApplied(prepared_at_s, "test", "new"))
+    write_directory(run, add_policy(run.deployment, "new", new))
+    run_command("report", tmp_path)
+    cycles = json.loads((tmp_path / "report.json").read_text())["cycles"]
+    assert cycles[1]["delivered_gbps"] == pytest.approx(expected_gbps)
 
 
 @pytest.mark.parametrize(

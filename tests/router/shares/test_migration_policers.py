@@ -7,9 +7,10 @@ import pytest
 from checking.contended_network import build_contended_network
 from checking.operator import MigratingDeployment
 from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.policy import CeilingRule, OperatorPolicy
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
-from geltrun.router.migration import build_forwarding_config
+from geltrun.router.migration import build_forwarding_config, limit_policer_share
 from geltrun.router.shares.agent import ShareAgent
 from geltrun.router.shares.inputs import ShareInputs
 
@@ -49,3 +50,15 @@ def test_a_prepared_router_polices_at_the_selected_shares(polices_other, expecte
     config = replace(PREPARED, polices_other=polices_other)
     assert compute_policer_share([OLD, PREPARED, config]) == pytest.approx(expected.policer_share)
     assert build_forwarding_config(config).policer_share == pytest.approx(expected.policer_share)
+
+
+@pytest.mark.parametrize(
+    ("ceilings", "expected"), [([0.5], 0.5), ([0.5, 0.8], 0.8), ([0.8, 0.5], 0.8), ([0.5, 1], 1)]
+)
+def test_the_policers_follow_the_higher_hard_ceiling_of_the_loaded_deployments(ceilings, expected):
+    config = None
+    for ceiling in ceilings:
+        policy = OperatorPolicy((CeilingRule(0.1), CeilingRule(ceiling, is_hard=True)))
+        config = replace(OLD, network=replace(OLD.network, operator_policy=policy), other=config)
+    share = limit_policer_share(config, OLD.policer_share)
+    assert share == pytest.approx(expected * OLD.policer_share)

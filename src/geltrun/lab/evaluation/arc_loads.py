@@ -29,6 +29,7 @@ _SLICE = np.dtype([("policed_arc_count", "i8"), ("is_rogue", "?"), ("has_policer
 _ARC = np.dtype(  # Rates are in Gbps. The peaks count since the conditions last changed.
     [
         ("capacity", "f8"),
+        ("policed_capacity", "f8"),  # up to the hard ceiling
         ("counted", "f8"),  # the load that counts for promise 3
         ("limit", "f8"),  # of healthy slices
         ("peak_counted", "f8"),
@@ -76,6 +77,7 @@ class ArcLoads:
         self.share, self.held_share = entries["share"], entries["held_share"]  # [slice, arc]
         self.share[:], self.held_share[:] = share, held_share
         self.policed_arc_count = self._slices["policed_arc_count"]  # [slice], of live arcs
+        self.policed_capacity_gbps = self._arcs["policed_capacity"]
         self._changed_arcs, self._changed_count = np.zeros(arc_count + 1, np.uint32), 0
         self._state = entries, self._arcs, self._slices, self._changed_arcs
         self._peaks = Peaks(np.zeros(arc_count))  # until the conditions last changed
@@ -97,6 +99,7 @@ class ArcLoads:
         self._peaks, arcs = self.compute_peaks(), self._arcs
         arcs[:] = self.policed_arc_count[:] = 0
         arcs["capacity"], self._slices["is_rogue"] = conditions.capacity_gbps, conditions.is_rogue
+        arcs["policed_capacity"] = conditions.policer_ceiling * conditions.capacity_gbps
         arcs["is_share_unknown"] = conditions.is_share_unknown
         arcs["is_first_second"], self._is_skewed = conditions.is_first_second, conditions.is_skewed
         self.excess_gbps, self.is_overloaded = 0.0, False
@@ -130,9 +133,9 @@ class ArcLoads:
 
 
 @compile_inline
-def _compute_excess(gbps: float, share: float, arc: Record) -> float:
-    excess_gbps: float = gbps - max(share, 1.0 * arc.is_share_unknown) * arc.capacity
-    return excess_gbps if excess_gbps > POLICER_TOLERANCE * arc.capacity > 0 else 0.0
+def _compute_excess(gbps: float, share: float, capacity_gbps: float, arc: Record) -> float:
+    excess_gbps: float = gbps - max(share, 1.0 * arc.is_share_unknown) * capacity_gbps
+    return excess_gbps if excess_gbps > POLICER_TOLERANCE * capacity_gbps > 0 else 0.0
 
 
 @compile_inline
@@ -141,14 +144,14 @@ def _add_entry(entry: Record, arc: Record, owner: Record, sign: int) -> None:
     arc.counted += sign * entry.admitted
     if not owner.has_policer:
         return
-    drop_gbps = _compute_excess(entry.admitted, entry.share, arc)
+    drop_gbps = _compute_excess(entry.admitted, entry.share, arc.policed_capacity, arc)
     if drop_gbps > 0:
         arc.policed_count += sign
         owner.policed_arc_count += sign
         arc.counted -= sign * drop_gbps * owner.is_rogue
     if not owner.is_rogue:
         arc.limit += sign * entry.limit
-        if _compute_excess(entry.limit, entry.held_share, arc) > 0:
+        if _compute_excess(entry.limit, entry.held_share, arc.capacity, arc) > 0:
             arc.exceeding_count += sign
 
 
@@ -178,7 +181,7 @@ def _add_load(
         entry, arc = own_entries[added.arc], arcs[added.arc]
         count = _mark_changed(arc, added.arc, changed, count)
         admitted_gbps, limit_gbps = sign * added.admitted, sign * added.limit
-        if is_healthy and entry.limit + max(limit_gbps, 0.0) <= entry.share * arc.capacity:
+        if is_healthy and entry.limit + max(limit_gbps, 0.0) <= entry.share * arc.policed_capacity:
             # Nearly every entry stays within its share, and then only these two sums change.
             arc.counted, arc.limit = arc.counted + admitted_gbps, arc.limit + limit_gbps
             entry.admitted, entry.limit = entry.admitted + admitted_gbps, entry.limit + limit_gbps
@@ -239,8 +242,10 @@ def _record_peaks(
         for row in range(len(slices)):
             if slices[row].has_policer and not slices[row].is_rogue:
                 entry = entries[row, index]
-                passed_gbps -= _compute_excess(entry.admitted, entry.share, arc)
-                excess_gbps = _compute_excess(entry.limit, entry.held_share, arc)
+                passed_gbps -= _compute_excess(
+                    entry.admitted, entry.share, arc.policed_capacity, arc
+                )
+                excess_gbps = _compute_excess(entry.limit, entry.held_share, arc.capacity, arc)
                 limit_excess_gbps += excess_gbps
                 arc.peak_slice_excess = max(arc.peak_slice_excess, excess_gbps)
         arc.peak_limit_excess = max(arc.peak_limit_excess, limit_excess_gbps)

@@ -64,6 +64,7 @@ class NetworkConditions:
     # [arc], the part of ``is_first_second`` that only a difference of the clocks could explain
     is_skewed: BoolArray | bool = False
     time_s: float = -math.inf  # at which they hold
+    policer_ceiling: FloatArray | float = 1.0  # [arc], the part of the capacity that shares divide
 
 
 @dataclass(frozen=True, eq=False)
@@ -167,6 +168,7 @@ class RunContext:
         times_s = {start_s, *(each.since_s for each in self.drains)}
         times_s.update(each.since_s for each in self.capacity_changes)
         times_s.update(since_s for since_s, _ in self.policies.changes)
+        times_s.update(since_s for since_s, _ in self.policies.loaded_changes)
         for fault in self.faults:
             times_s.update((fault.start_s, fault.end_s), *self._list_exempt_intervals(fault))
             if fault.kind is FaultKind.LINK_DOWN:
@@ -258,6 +260,8 @@ class RunContext:
         capacity_gbps[is_down[topology.arc_tail] | is_down[topology.arc_head]] = 0.0
         is_unknown, is_isolated = np.zeros((2, topology.router_count), bool)
         is_unknown[unknown] = is_isolated[isolated] = True
+        policies = self.policies.find_loaded_policies(time_s)
+        ceilings = [each.compute_ceilings(self.network.topology).hard for each in policies]
         return NetworkConditions(
             capacity_gbps,
             topology.compute_arc_latency(down_links),
@@ -269,6 +273,7 @@ class RunContext:
             has_restarted[topology.arc_tail],
             np.repeat(is_first_second & ~is_certain, 2),
             time_s,
+            np.max(ceilings, axis=0),
         )
 
     @cached_property

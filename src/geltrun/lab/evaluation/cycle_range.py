@@ -161,6 +161,7 @@ class _CycleEvaluation:
         self._settled_at_s = job.context.settings.compute_settled_time(traffic.cycle)
         self._settled_configuration: Configuration | None = None  # if a later change replaces it
         self._planned_routers: set[int] = set()
+        self._monitor: PolicyMonitor | None = None
         self.configuration = first
 
     def replay_changes(
@@ -199,7 +200,7 @@ class _CycleEvaluation:
         self.configuration, self.summary = state.copy_configuration(), self._summarize_replay()
         if monitor:
             monitor.finish_cycle(self.configuration, self._replay.peaks.utilization)
-            self._result.policy_findings[self._cycle] = monitor.findings
+            self._result.policy_findings[self._cycle], self._monitor = monitor.findings, monitor
         if meter:
             for router, table in enumerate(self.configuration.tables):
                 meter.set_table(router, table)
@@ -215,9 +216,10 @@ class _CycleEvaluation:
         result.measurements[self._cycle] = measured
         result.peak_utilization = np.maximum(result.peak_utilization, reader.peak_utilization)
         utilization = measured.max_utilization
-        # A few packets are 1% of a scaled link's second, so only the replay can judge 100%.
         if self._context.settings.has_packets and utilization <= MAX_UTILIZATION:
-            utilization = min(utilization, 1.0)
+            utilization = min(utilization, reader.sustained_utilization.max(initial=1.0))
+        if self._monitor:
+            self._monitor.check_ceilings(reader.sustained_utilization)
         self._update_summary(
             max_utilization=max(self.summary.max_utilization, utilization),
             measured_gbps=measured.delivered_gbps,

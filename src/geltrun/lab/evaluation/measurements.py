@@ -19,6 +19,9 @@ from geltrun.model.topology import compute_utilization
 from geltrun.ops.history.faults import ROUTER_FAULTS
 from geltrun.storage.run_directory import RunDirectory
 
+# Of a link's capacity. Packets may exceed a rate by this much in total, from the meters' buckets.
+PACKET_BURST_S = 0.05
+
 
 @dataclass(eq=False)
 class CycleMeasurement:
@@ -36,8 +39,10 @@ class MeasurementReader:
 
     def __init__(self, directory: RunDirectory, context: RunContext, cycles: range) -> None:
         self._context = context
-        # [arc], of the cycles so far, without the first second after a failure
-        self.peak_utilization = np.zeros(context.network.topology.arc_count)
+        # [arc], of the last cycle, without the first second after a failure. With packets, the
+        # second is the highest mean over any period, less one burst.
+        self._utilization = np.zeros((2, context.network.topology.arc_count))
+        self.peak_utilization, self.sustained_utilization = self._utilization
         self._outages = [fault for fault in context.faults if fault.kind in ROUTER_FAULTS]
         self._rogues = [f for f in context.faults if f.kind is FaultKind.CONTROLLER_ROGUE]
         self._readings = [
@@ -48,7 +53,7 @@ class MeasurementReader:
     def measure_cycle(self, replay: CycleReplay, pair_target: IntArray) -> CycleMeasurement:
         """``replay`` supplies the deliveries to the routers that have logged no reading."""
         topology = self._context.network.topology
-        result = CycleMeasurement(replay.mean_rates.delivered)
+        result, self._utilization[:] = CycleMeasurement(replay.mean_rates.delivered), 0.0
         site_gbps = sum_by_index(pair_target, replay.pair_delivered_gbps, topology.site_count)
         site_gbps = (site_gbps / topology.site_router_count)[topology.router_site]
         difference_gbps = replay.sample_load_gbps.copy()
@@ -129,7 +134,9 @@ class MeasurementReader:
             load_gbps - replaced_gbps - rogue_drop_gbps, capacity_gbps
         )
         peak = np.max(utilization * (counted_s > 0), axis=0)
-        self.peak_utilization[arcs] = np.maximum(self.peak_utilization[arcs], peak)
+        self._utilization[:, arcs] = peak
+        if self._context.settings.has_packets:
+            self.sustained_utilization[arcs] = _find_sustained_peak(utilization, counted_s)
         result.max_utilization = float(peak.max(initial=result.max_utilization))
         healthy_gigabits = np.vdot(healthy_drop_gbps, counted_s)
         result.healthy_policer_drop_gbps += float(healthy_gigabits) / cycle_s
@@ -160,6 +167,19 @@ def compute_propagation_time(context: RunContext) -> float:
     """Return the longest time that a change takes to cross the emulated links."""
     max_time_s = MAX_STEP_INTERVAL_S * context.network.max_segment_depth
     return min(PROPAGATION_CYCLES * context.settings.cycle_s, max_time_s)
+
+
+def _find_sustained_peak(utilization: FloatArray, duration_s: FloatArray) -> FloatArray:
+    """Return by arc the highest mean of consecutive readings, less ``PACKET_BURST_S``.
+
+    Both arguments are ``[reading, arc]``.
+    """
+    peak, load_s = np.zeros(utilization.shape[1]), utilization * duration_s
+    for first in range(len(utilization)):
+        excess_s = load_s[first:].cumsum(axis=0) - PACKET_BURST_S
+        mean = excess_s / duration_s[first:].cumsum(axis=0).clip(min=PACKET_BURST_S)
+        np.maximum(peak, mean.max(axis=0), out=peak)
+    return peak
 
 
 def _read_cycles(

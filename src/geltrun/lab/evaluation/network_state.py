@@ -265,7 +265,7 @@ class NetworkState:
         capacity_gbps, policed_gbps = self.conditions.capacity_gbps[arcs], arriving_gbps.sum(axis=1)
         if self._context.has_policer:
             share = np.maximum(self.loads.share[:, arcs], self.conditions.is_share_unknown[arcs])
-            policed_gbps = police_load(policed_gbps, share, capacity_gbps)
+            policed_gbps = police_load(policed_gbps, share, self.loads.policed_capacity_gbps[arcs])
         passed_gbps = limit_by_priority(arriving_gbps.swapaxes(0, 1), policed_gbps)
         if self.loads.is_overloaded:
             passed_gbps = schedule_by_priority(passed_gbps, capacity_gbps)

@@ -35,6 +35,10 @@ class PolicyMonitor:
                 self._outages_s[fault.target].append((fault.start_s, fault.end_s + self._margin_s))
         for router, gaps in context.unknown_periods.items():
             self._outages_s[router] += [(gap.since_s, gap.time_s) for gap in gaps]
+        start_s, end_s = traffic.period_s
+        period_s = start_s - self._margin_s, end_s + self._margin_s
+        self._policies = context.policies.find_policies(*period_s)
+        self._peak_utilization: FloatArray | float = 0.0  # [arc]
         self.findings = PolicyFindings()
 
     def record_change(self, change: TableChange) -> None:
@@ -42,17 +46,22 @@ class PolicyMonitor:
         self._tables[change.site] = change.time_s, change.policies
 
     def finish_cycle(self, configuration: Configuration, peak_utilization: FloatArray) -> None:
-        context, (start_s, end_s) = self._context, self._traffic.period_s
-        conditions = context.compute_conditions(end_s - TIME_TOLERANCE_S)
+        end_s = self._traffic.period_s[1]
+        conditions = self._context.compute_conditions(end_s - TIME_TOLERANCE_S)
         for router in range(len(self._tables)):
             self._check_table(router, end_s)
-        policies = context.policies.find_policies(start_s - self._margin_s, end_s + self._margin_s)
-        self._checker.check_ceilings(self.findings, policies, peak_utilization)
-        policy, *others = policies
+        self.check_ceilings(peak_utilization)
+        policy, *others = self._policies
         if policy.latency_bounds and not others and not conditions.is_unknown.any():
             for index in self._list_settled_slices():
                 state = self._build_slice(index, configuration)
                 self._checker.check_latency(self.findings, policy, state)
+
+    def check_ceilings(self, peak_utilization: FloatArray) -> None:
+        """The highest value of all calls counts: that of the replay, or the routers' own."""
+        self._peak_utilization = peak = np.maximum(self._peak_utilization, peak_utilization)
+        self.findings.ceiling_violations.clear()
+        self._checker.check_ceilings(self.findings, self._policies, peak)
 
     def _check_table(self, router: int, until_s: float) -> None:
         """Check the router's last table against each binding under which it forwarded."""

@@ -35,6 +35,7 @@ class PolicyTimeline:
         (-math.inf, frozenset([NO_POLICY])),
     )  # of any router
     router_changes: Mapping[int, _Changes] = field(default_factory=dict)  # empty with one policy
+    loaded_changes: _Changes = ()  # those of the deployments that any router has loaded; likewise
 
     @classmethod
     def from_logs(
@@ -43,7 +44,7 @@ class PolicyTimeline:
         merged: Network,
         logs: NodeLogs,
         states: Mapping[int, Sequence[ForwardingState]],
-        faults: Iterable[FaultInterval],
+        faults: Sequence[FaultInterval],
         skew_s: float,
     ) -> tuple["PolicyTimeline", Network]:
         """``networks`` is by deployment ID, starts with the first, and has the run's numbering."""
@@ -52,16 +53,20 @@ class PolicyTimeline:
         merged = replace(merged, operator_policy=policies[first_id] or UNSET)
         if len(set(policies.values())) == 1:
             return cls([(-math.inf, frozenset(policies.values()))]), merged
-        router_changes, margin_s = {}, skew_s + TIME_TOLERANCE_S
-        for router in range(merged.topology.router_count):
-            bindings = _list_bindings(
-                logs.get_router_log(router), states[router], first_id, margin_s
-            )
-            router_changes[router] = [
+
+        def list_changes(id_changes: Iterable[tuple[float, set[str]]]) -> _Changes:
+            return [
                 (time_s, frozenset(policies[name] for name in names & policies.keys()))
-                for time_s, names in bindings
+                for time_s, names in id_changes
             ]
-        return cls(_merge_changes(router_changes, faults), router_changes), merged
+
+        bindings, loads, margin_s = {}, {}, skew_s + TIME_TOLERANCE_S
+        for router in range(merged.topology.router_count):
+            log = logs.get_router_log(router)
+            bindings[router] = list_changes(_list_bindings(log, states[router], first_id, margin_s))
+            loads[router] = list_changes(_list_loaded_ids(log, first_id, margin_s))
+        changes, loaded_changes = (_merge_changes(each, faults) for each in (bindings, loads))
+        return cls(changes, bindings, loaded_changes), merged
 
     @cached_property
     def policies(self) -> Policies:
@@ -71,6 +76,10 @@ class PolicyTimeline:
     def find_policies(self, start_s: float, end_s: float) -> Policies:
         """Return those that bound any router at some instant of the period."""
         return _select_policies(self.changes, start_s, end_s)
+
+    def find_loaded_policies(self, time_s: float) -> Policies:
+        """Return those that any router had loaded. Policers pass the highest of their ceilings."""
+        return _select_policies(self.loaded_changes or self.changes, time_s, time_s)
 
     def list_periods(
         self, router: int, start_s: float, end_s: float
@@ -110,6 +119,17 @@ def _merge_changes(
 def _select_policies(changes: _Changes, start_s: float, end_s: float) -> Policies:
     start, stop = (bisect_right(changes, at_s, key=itemgetter(0)) for at_s in (start_s, end_s))
     return frozenset().union(*(policies for _, policies in changes[start - 1 : stop]))
+
+
+def _list_loaded_ids(
+    log: NodeLog, first_id: str, margin_s: float
+) -> Iterator[tuple[float, set[str]]]:
+    """Yield the IDs of the loaded deployments at each step. Its time is exact to ``margin_s``."""
+    yield (time_s := -math.inf), (loaded_ids := {first_id})
+    for step in log.select_events(MigrationStepApplied):
+        previous_ids, loaded_ids = loaded_ids, {step.deployment_id, step.other_id} - {""}
+        yield (time_s := max(time_s, step.time_s - margin_s)), previous_ids | loaded_ids
+        yield (time_s := max(time_s, step.time_s + margin_s)), loaded_ids
 
 
 def _list_bindings(

@@ -363,7 +363,8 @@ def _finish_snapshot(snapshot: Snapshot, measured: dict[int, events.LinkLoadChan
     """Police the computed loads, and replace them where ``measured[router]`` exists."""
     load_gbps, drop_gbps = snapshot.slice_load_gbps, snapshot.policer_drop_gbps
     if snapshot.settings.mode is Mode.BUDGETED:
-        passed_gbps = police_load(load_gbps, snapshot.share, snapshot.capacity_gbps)
+        capacity_gbps = snapshot.network.arc_ceilings.hard * snapshot.capacity_gbps
+        passed_gbps = police_load(load_gbps, snapshot.share, capacity_gbps)
         drop_gbps[:] = (load_gbps - passed_gbps) * (snapshot.capacity_gbps > 0)
     for router, measurement in measured.items():
         arcs = snapshot.topology.find_outgoing_arcs(router)
