@@ -26,6 +26,8 @@ class IntentKind(StrEnum):
     LINK_DRAIN = "link_drain"
     SITE_DRAIN = "site_drain"
     ROUTER_DRAIN = "router_drain"  # unlike a site's drain, it also moves the ingress traffic
+    # Its target is a checksum of a drained group's or link's name. Only commands read it.
+    DRAIN_NAME = "drain_name"
     FREEZE = "freeze"
     # Version 0.5.0 has stored these for any link or site. Only ``TURN_KEY`` is in use.
     LINK_PROPOSAL = "link_proposal"
@@ -39,6 +41,7 @@ _INDEX_COUNTS = {
     IntentKind.LINK_DRAIN: MAX_LINK_COUNT,
     IntentKind.SITE_DRAIN: MAX_SITE_COUNT,
     IntentKind.ROUTER_DRAIN: MAX_SITE_COUNT,
+    IntentKind.DRAIN_NAME: MAX_STEP,
     IntentKind.FREEZE: MAX_SITE_COUNT,
     IntentKind.LINK_PROPOSAL: MAX_LINK_COUNT,
     IntentKind.SITE_PROPOSAL: MAX_SITE_COUNT,

@@ -247,9 +247,6 @@ def test_status_and_events_name_a_group_while_all_of_its_links_are_down(tmp_path
     ] == [("span", 2, 3)]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a link's record does not name its group"
-)
 def test_undrain_of_a_group_keeps_a_drained_group_that_it_contains(cluster):
     try:
         api.drain_equipment(cluster, groups="span", force=True)
@@ -257,3 +254,31 @@ def test_undrain_of_a_group_keeps_a_drained_group_that_it_contains(cluster):
         assert api.undrain_equipment(cluster, groups="west").links == ["0", "4"]
     finally:
         api.undrain_equipment(cluster, links=GROUPS["west"])
+
+
+@pytest.mark.parametrize(
+    ("commands", "expected_links"),
+    [
+        ("+west +span -west", [3, 7]),
+        ("+west +span -span", [0, 3, 4, 7]),
+        ("+span +west -west -span", []),
+        ("+west +west -west", []),
+        ("+0 +east -east", [0]),
+        ("+east +0 -east", [0]),
+        ("+0 +east -0 +east -east", []),
+        ("+0 +1 -east", []),
+        ("+span -3 -7 +west -west", []),
+    ],
+)
+def test_undrain_of_a_group_ends_only_its_own_drain(cluster, read_json, commands, expected_links):
+    """``+`` drains a group or a link, and ``-`` undrains it."""
+    try:
+        for command in commands.split():
+            names = {"groups" if command[1:] in GROUPS else "links": command[1:]}
+            if command[0] == "+":
+                api.drain_equipment(cluster, **names, force=True)
+            else:
+                api.undrain_equipment(cluster, **names)
+        assert read_json("status", cluster)["drained_links"] == expected_links
+    finally:
+        api.undrain_equipment(cluster, links=range(TOPOLOGY.link_count))

@@ -67,20 +67,23 @@ def write_drains(
     sites: Collection[int],
     version: Version,
     routers: Collection[int] = (),
+    name_keys: Collection[IntentKey] = (),
 ) -> Command[tuple[IntentRecord, ...]]:
     """``sites`` has the routers of the drained sites, and ``routers`` those that also withdraw.
 
     A drain that another command has enforced, even since ``states``, stays enforced.
+    ``name_keys`` are set in the same write, and their records are not returned.
     """
 
     def get_step(key: IntentKey) -> int:
-        checksum = _compute_name_checksum(topology, key)
+        checksum = 0 if key in name_keys else _compute_name_checksum(topology, key)
         return -checksum if key in enforced_keys else checksum
 
     intent = collect_intent({**states, **(yield from read_states(states.keys()))})
     enforced_keys = _list_keys(intent.enforced_links, *[intent.enforced_routers] * 2)
     keys = _list_keys(links, sites, routers)
-    return (yield from write_flags(states, keys, True, version, get_step))
+    records = yield from write_flags(states, [*keys, *name_keys], True, version, get_step)
+    return records[: len(keys)]
 
 
 def write_undrains(
@@ -89,8 +92,9 @@ def write_undrains(
     sites: Collection[int],
     version: Version,
     routers: Collection[int] = (),
+    name_keys: Collection[IntentKey] = (),
 ) -> Command[None]:
-    yield from write_flags(states, _list_keys(links, sites, routers), False, version)
+    yield from write_flags(states, [*_list_keys(links, sites, routers), *name_keys], False, version)
 
 
 async def wait_until_withdrawn(client: OperatorClient, routers: Collection[int]) -> None:

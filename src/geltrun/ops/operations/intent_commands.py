@@ -20,6 +20,7 @@ from geltrun.ops.operations.commands import (
     collect_intent,
     format_routers,
 )
+from geltrun.ops.operations.drain_names import DrainNames
 from geltrun.ops.operations.migrate import list_loaded_ids
 from geltrun.ops.operations.result import CommandResult
 from geltrun.ops.operations.runner import (
@@ -61,6 +62,7 @@ class _Equipment:
 class _Targets:
     networks: dict[str, Network]  # the loaded ones, by deployment ID
     links: frozenset[int]
+    named_links: frozenset[int]  # the part of ``links`` that the command names one by one
     site_routers: frozenset[int]
     routers: frozenset[int]
 
@@ -95,7 +97,7 @@ def undrain_equipment(
     routers: Collection[str] = (),
     **options: Unpack[CommandOptions],
 ) -> CommandResult:
-    """Let traffic return. A group's link stays drained while another drained group has it."""
+    """Let traffic return. A group's link stays drained while another drain includes it."""
     equipment = _Equipment.from_arguments(links, groups, sites, routers)
     words = "undrain", *equipment.list_words()
     return run_operation(cluster_directory, words, partial(_run_undrain, equipment), options)
@@ -164,9 +166,12 @@ async def _record_drain(
     preview = await fetch_preview(client, change, states)
     if not await preview.review_change(options):
         return None
+    keys = DrainNames(targets.networks, states).list_drain_keys(
+        equipment.groups, targets.named_links
+    )
     # The version is that of the command's start, so it reverses no later ``undrain``.
     command = drain.write_drains(
-        client.start_states, targets.topology, links, sites, client.version, routers
+        client.start_states, targets.topology, links, sites, client.version, routers, keys
     )
     records = await client.run_command(command)
     if options.get("force"):  # The solver must not delay a forced drain.
@@ -178,19 +183,20 @@ async def _run_undrain(equipment: _Equipment, client: OperatorClient) -> None:
     equipment.check_kind()
     states = await client.fetch_quorum()
     targets = _find_targets(client, equipment, states)
-    topology, links = targets.topology, targets.links
-    if equipment.groups:
-        named_links = {drain.find_link(targets.networks, name) for name in equipment.links}
-        for name in topology.find_groups_within(collect_intent(states).drained_links):
-            members = set(topology.get_group_links(name)) - topology.retired_links
-            if not members <= targets.links and (kept_links := links & members - named_links):
-                links -= kept_links
-                names = ", ".join(map(topology.get_link_name, sorted(kept_links)))
-                client.report_message(f"Group {name!r} is drained too, and keeps link {names}.")
+    topology, links, drains = targets.topology, targets.links, DrainNames(targets.networks, states)
+    for other, kept_links in drains.find_kept_links(equipment.groups, targets.named_links).items():
+        links -= kept_links
+        names = ", ".join(map(topology.get_link_name, sorted(kept_links)))
+        client.report_message(
+            f"Group {other.name!r} is drained too, and keeps link {names}."
+            if other.noun == "Group"
+            else f"Link {names} also has a drain of its own; end that with --link."
+        )
     client.result.links = list(map(topology.get_link_name, sorted(links)))
+    keys = drains.list_undrain_keys(equipment.groups, links)
     await client.run_command(
         drain.write_undrains(
-            client.start_states, links, targets.site_routers, client.version, targets.routers
+            client.start_states, links, targets.site_routers, client.version, targets.routers, keys
         )
     )
     client.report_message("Undrained.")
@@ -200,15 +206,18 @@ def _find_targets(client: OperatorClient, equipment: _Equipment, states: States)
     networks = {
         each: read_network(client.catalog.get_directory(each)) for each in list_loaded_ids(states)
     }
-    links = frozenset(drain.find_link(networks, name) for name in equipment.links)
-    links = links.union(*(drain.find_group_links(networks, name) for name in equipment.groups))
+    named_links = frozenset(drain.find_link(networks, name) for name in equipment.links)
+    links = named_links.union(
+        *(drain.find_group_links(networks, name) for name in equipment.groups)
+    )
     topology = drain.get_largest_topology(networks)
     site_routers = (topology.find_site_routers(topology.get_site_index(e)) for e in equipment.sites)
     routers = frozenset(map(topology.get_router_index, equipment.routers))
     old_routers = [index for index, each in states.items() if each.software_version == "0.5.0"]
-    if routers and old_routers:
-        raise InputError(f"--router needs version 0.6.0; upgrade {format_routers(old_routers)}")
-    return _Targets(networks, links, frozenset[int]().union(*site_routers), routers)
+    if (routers or equipment.groups) and old_routers:
+        option = "--router" if routers else "--group"
+        raise InputError(f"{option} needs version 0.6.0; upgrade {format_routers(old_routers)}")
+    return _Targets(networks, links, named_links, frozenset[int]().union(*site_routers), routers)
 
 
 async def _run_freeze(
