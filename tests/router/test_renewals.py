@@ -97,6 +97,38 @@ def test_routers_request_the_renewals_that_the_tree_loses(lost_channels):
     assert not any(network.readings)
 
 
+def test_a_request_gets_no_response_with_renewals_that_its_flows_do_not_need():
+    network, responses = RenewedRing(), []
+
+    def record_response(channel, update):
+        is_report = update.leases and update.leases.kind is LeaseKind.REPORT
+        responses.extend([update] if is_report and channel == (2, 3) else [])  # 3 is a child of 2
+        return False
+
+    network.is_lost, forwarder = record_response, network.forwarders[2]
+    forwarder._run_step = lambda now_s: forwarder._pacer.start_step(now_s) and {}  # no withdrawal
+    network.renew_leases(8, routers=range(1, ROUTER_COUNT))
+    assert LeaseKind.REQUEST in network.lease_kinds
+    assert not responses
+
+
+def test_no_renewal_is_requested_for_flows_that_are_known_to_be_replaced():
+    network, requests = RenewedRing(), []
+
+    def record_request(channel, update):
+        is_request = update.leases and update.leases.kind is LeaseKind.REQUEST
+        requests.extend([update] if is_request else [])
+        return False
+
+    network.is_lost, forwarder = record_request, network.forwarders[2]
+    forwarder._run_step = lambda now_s: forwarder._pacer.start_step(now_s) and {}  # no withdrawal
+    generation = network.send_traffic([0, 1], 10)
+    for router in range(ROUTER_COUNT):
+        network.merge_generations(router, {0: generation})
+    network.renew_leases(8, routers=range(1, ROUTER_COUNT))
+    assert not requests
+
+
 def test_the_tree_follows_the_link_state():
     network = RenewedRing()
     for forwarder in network.forwarders:

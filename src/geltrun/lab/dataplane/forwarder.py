@@ -247,13 +247,16 @@ class Forwarder:
         if now_s >= self._ingress.renew_at_s:
             self._ingress.renew_lease(self._topology.router_count, self._settings.cycle_s, now_s)
         updates = self._run_step(now_s) if now_s >= self._pacer.get_next_deadline() else {}
-        leases = self._renewals.advance(now_s)
+        leases = self._renewals.advance(lambda router: self._get_sent_flows(router).header, now_s)
         if now_s >= self._lease_check_at_s and not leases:
             leases = dict.fromkeys(self._check_leases(now_s), self._renewals.build_request())
         for neighbour, neighbour_leases in leases.items():
-            flows = self._sent[self.neighbours.index(neighbour)]
+            flows = self._get_sent_flows(neighbour)
             updates[neighbour] = FlowUpdate(flows, self._min_generation, neighbour_leases)
         return updates
+
+    def _get_sent_flows(self, neighbour: int) -> Flows:
+        return self._sent[self.neighbours.index(neighbour)]
 
     def _run_step(self, now_s: float) -> dict[int, FlowUpdate]:
         is_full_step = self._pacer.start_step(now_s)
@@ -381,6 +384,7 @@ class Forwarder:
         is_expiring = expires_at_s - REQUEST_MARGIN_S <= now_s
         if now_s >= self._request_at_s and is_expiring.any():
             self._request_at_s = now_s + REQUEST_INTERVAL_S
+            is_expiring &= self._renewals.find_renewable_flows(self._header, self._min_generation)
             senders = set(self._sender[is_expiring].tolist()) - {self._config.router}
         if (self._compute_stop_times(expires_at_s) <= now_s).any():
             self._pacer.request_step(now_s, is_urgent=False)

@@ -3,13 +3,15 @@
 Renewals ascend a spanning tree of the link state, and its root announces them to all routers. A
 round costs a few messages per router, where resending costs one per arc and hop. If flows near
 their expiry all the same, each router on their path requests the renewals from the one before it.
+That one responds only with a renewal that those flows need. Any other response would let late
+steps cause messages, which make the steps later still.
 
 Only a headend extends its own lease, so a lost message can make flows expire early, never late.
 """
 
 import math
-from collections.abc import Collection
-from typing import Any
+from collections.abc import Callable, Collection
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -24,6 +26,13 @@ ROOT_DELAY_S = 0.5  # and the root for this long
 REQUEST_MARGIN_S = 6.0  # requests start this long before an expiry, and each lasts as long
 REQUEST_INTERVAL_S = REQUEST_MARGIN_S / 2
 
+FlowHeader = np.ndarray[Any, Any]
+
+
+class _Request(NamedTuple):
+    time_s: float
+    leases: FlowLeases  # those that the neighbour is known to have
+
 
 class RenewalTree:
     def __init__(self, topology: Topology, router: int) -> None:
@@ -32,13 +41,13 @@ class RenewalTree:
         self._known = FlowLeases(no_generation, no_expiry_s, LeaseKind.REPORT)
         self._announced = FlowLeases(no_generation, no_expiry_s, LeaseKind.ANNOUNCEMENT)
         self._ascend_at_s = self._descend_at_s = self._answer_at_s = math.inf
-        self._requested_at_s: dict[int, float] = {}  # by neighbour: of its last request
+        self._requests: dict[int, _Request] = {}  # by neighbour, the last
         self._down_links: Collection[int] = ()
         self._parent: IntArray | None = None  # [router], computed when it is needed
         self.set_topology(topology)
 
     def set_topology(self, topology: Topology) -> None:
-        self._topology, self._requested_at_s = topology, {}
+        self._topology, self._requests = topology, {}
         self._known = _resize_leases(self._known, topology.router_count)
         self._announced = _resize_leases(self._announced, topology.router_count)
         self._parent = None
@@ -61,26 +70,29 @@ class RenewalTree:
         if is_announcement and _merge_leases(self._announced, leases):
             self._descend_at_s = now_s
         if leases.kind is LeaseKind.REQUEST:
-            self._requested_at_s[neighbour] = now_s
+            self._requests[neighbour] = _Request(now_s, leases)
             if _find_later_leases(leases, self._known).any():
                 self._answer_at_s = min(self._answer_at_s, now_s + HOP_DELAY_S)
 
     def build_request(self) -> FlowLeases:
         return _copy_leases(self._known)._replace(kind=LeaseKind.REQUEST)
 
-    def compute_expiry(self, header: np.ndarray[Any, Any]) -> FloatArray:
+    def compute_expiry(self, header: FlowHeader) -> FloatArray:
         """Return the end of each flow's lease, with its renewals."""
-        headend, known = header["headend"], self._known
-        is_renewed = known.generation.take(headend) == header["generation"]
-        renewed_s = np.where(is_renewed, known.expires_at_s.take(headend), -np.inf)
-        expires_at_s: FloatArray = np.maximum(header["expires_at_s"], renewed_s)
-        return expires_at_s
+        return _compute_expiry(self._known, header)
+
+    def find_renewable_flows(self, header: FlowHeader, min_generation: IntArray) -> BoolArray:
+        """A headend renews only its latest generation."""
+        latest_generation = np.maximum(min_generation, self._known.generation)
+        return np.asarray(header["generation"] >= latest_generation.take(header["headend"]))
 
     def get_next_deadline(self) -> float:
         return min(self._ascend_at_s, self._descend_at_s, self._answer_at_s)
 
-    def advance(self, now_s: float) -> dict[int, FlowLeases]:
-        """Return the leases to send, by neighbour."""
+    def advance(
+        self, get_sent_header: Callable[[int], FlowHeader], now_s: float
+    ) -> dict[int, FlowLeases]:
+        """Return the leases to send, by neighbour. ``get_sent_header`` takes a neighbour."""
         if now_s < self.get_next_deadline():
             return {}
         if self._parent is None:
@@ -100,10 +112,22 @@ class RenewalTree:
                 messages[parent] = _copy_leases(self._known)
         if now_s >= self._answer_at_s:
             # A neighbour gets one message at a time, so its answer can wait for the next.
-            requesters = self._list_requesters(now_s)
+            requesters = {
+                neighbour
+                for neighbour in self._list_requesters(now_s)
+                if self._has_needed_renewal(neighbour, get_sent_header(neighbour), now_s)
+            }
             self._answer_at_s = now_s + HOP_DELAY_S if messages.keys() & requesters else math.inf
-            messages = dict.fromkeys(requesters, _copy_leases(self._known)) | messages
+            for neighbour in requesters - messages.keys():
+                messages[neighbour] = leases = _copy_leases(self._known)
+                self._requests[neighbour] = self._requests[neighbour]._replace(leases=leases)
         return messages
+
+    def _has_needed_renewal(self, neighbour: int, sent_header: FlowHeader, now_s: float) -> bool:
+        """A flow needs one if the neighbour's next request would be for it too."""
+        expires_at_s = _compute_expiry(self._requests[neighbour].leases, sent_header)
+        is_expiring = expires_at_s <= now_s + REQUEST_MARGIN_S + REQUEST_INTERVAL_S
+        return bool((is_expiring & (self.compute_expiry(sent_header) > expires_at_s)).any())
 
     def _schedule_reports(self, ascend_at_s: float, now_s: float) -> None:
         self._ascend_at_s = min(self._ascend_at_s, ascend_at_s)
@@ -111,8 +135,19 @@ class RenewalTree:
             self._answer_at_s = min(self._answer_at_s, now_s + HOP_DELAY_S)
 
     def _list_requesters(self, now_s: float) -> list[int]:
-        requests = self._requested_at_s.items()
-        return [router for router, time_s in requests if 0 <= now_s - time_s < REQUEST_MARGIN_S]
+        return [
+            neighbour
+            for neighbour, request in self._requests.items()
+            if 0 <= now_s - request.time_s < REQUEST_MARGIN_S
+        ]
+
+
+def _compute_expiry(leases: FlowLeases, header: FlowHeader) -> FloatArray:
+    headend = header["headend"]
+    is_renewed = leases.generation.take(headend) == header["generation"]
+    renewed_s = np.where(is_renewed, leases.expires_at_s.take(headend), -np.inf)
+    expires_at_s: FloatArray = np.maximum(header["expires_at_s"], renewed_s)
+    return expires_at_s
 
 
 def _build_tree(topology: Topology, down_links: Collection[int], router: int) -> IntArray:
