@@ -16,7 +16,7 @@ from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import CLASS_COUNT, ClassArray, select_classes
 from geltrun.model.settings import TIME_TOLERANCE_S
 from geltrun.model.topology import Topology
-from geltrun.model.traffic import Demands, Pairs, TrafficSeries
+from geltrun.model.traffic import Demands, Pairs
 
 # Scenario seconds from a router's leaving or entering service until its part of the traffic moves.
 MOVE_DELAY_S = 1.0
@@ -133,15 +133,6 @@ def split_demands(
     pairs = IngressPairs.from_site_pairs(demands, topology)
     fraction = compute_ingress_fractions(topology, is_in_service)
     return pairs.build_demands(pairs.split_rates(demands.rate_gbps, fraction))
-
-
-def split_series(series: TrafficSeries, topology: Topology) -> TrafficSeries:
-    """Return the traffic between sites by ingress router, with every router in service."""
-    if not topology.has_routers:
-        return series
-    pairs = IngressPairs.from_site_pairs(series, topology)
-    rate_gbps = pairs.split_rates(series.rate_gbps, compute_ingress_fractions(topology))
-    return pairs.build_series(rate_gbps, series.start_time_s, series.interval_s)
 
 
 def redivide_demands(demands: Demands, topology: Topology, is_in_service: BoolArray) -> Demands:

@@ -33,7 +33,6 @@ from geltrun.storage.background_log import CompletionFlag
 from geltrun.storage.files import hold_lock
 from geltrun.storage.log_segments import DEFAULT_RETAINED_MIB, Retention
 from geltrun.storage.run_directory import NODE_LOCK_NAME, RunDirectory
-from geltrun.storage.selection import DeploymentCatalog
 from geltrun.storage.store import SqliteStore, StoreError
 from geltrun.storage.store_lineage import check_lineage
 
@@ -248,8 +247,3 @@ def initialize_store(options: NodeOptions, initial_record: bytes) -> None:
         with closing(SqliteStore(store_path)) as store, suppress(StoreError):
             if store.load() is None:
                 store.save(initial_record)
-
-
-def find_deployment(options: NodeOptions) -> Path:
-    catalog = DeploymentCatalog(options.directory.deployment_directory)
-    return catalog.get_directory(catalog.read_selection(options.node).active_id)

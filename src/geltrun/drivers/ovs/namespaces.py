@@ -38,6 +38,6 @@ def enter_namespace(path: Path | None) -> Iterator[None]:
             check_result(_LIBC.setns(original.fileno(), CLONE_NEWNET), "cannot leave a namespace")
 
 
-def open_socket(path: Path, family: int, protocol: int = 0) -> socket.socket:
+def open_socket(path: Path, family: int) -> socket.socket:
     with enter_namespace(path):
-        return socket.socket(family, socket.SOCK_RAW, protocol)
+        return socket.socket(family, socket.SOCK_RAW)
