@@ -26,6 +26,15 @@ FENCE = Fence("square", 0, 0, election_id=1)
 ROUTERS = [f"router-{site}" for site in range(4)]
 
 
+def test_an_unknown_host_gets_the_most_similar_one_of_the_inventory():
+    entries = {
+        f"router-{index}": InventoryEntry(f"{name}.example.net", 7000, "data")
+        for index, name in enumerate(["ams", "fra", "par"])
+    }
+    with pytest.raises(InputError, match=r"host 'fra' has no node .* --host fra\.example\.net$"):
+        Inventory(entries).find_host_nodes("fra")
+
+
 @pytest.mark.parametrize("listen_host", ["127.0.0.1", "127.0.0.2", "localhost"])
 def test_peer_user_is_known_only_while_the_connection_is_open(listen_host):
     with socket.create_server((listen_host, 0)) as server:

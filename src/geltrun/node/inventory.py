@@ -1,5 +1,6 @@
 """Where each node of a cluster listens and keeps its data."""
 
+import difflib
 import ipaddress
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -55,7 +56,12 @@ class Inventory:
     def find_host_nodes(self, host: str) -> list[NodeId]:
         names = [name for name, entry in self.entries.items() if entry.host == host.lower()]
         if not names:
-            raise InputError(f"host {host!r} has no node in the inventory")
+            hosts = sorted({entry.host for entry in self.entries.values()})
+            example = next(iter(difflib.get_close_matches(host.lower(), hosts, 1, 0)), "HOST")
+            raise InputError(
+                f"host {host!r} has no node in the inventory; pass this machine's name in it,"
+                f" such as --host {example}"
+            )
         return [NodeId.from_name(name) for name in names]
 
     def list_controllers(self, slice_index: int) -> list[NodeId]:
