@@ -1,6 +1,7 @@
 """Circuit inventories whose sites have several devices."""
 
 import json
+from pathlib import Path
 
 import pytest
 
@@ -93,6 +94,21 @@ def test_a_table_groups_the_nodes_of_a_graph(import_rows):
     assert topology.latitude.tolist() == [50, 52]
     with pytest.raises(InputError, match="no row for the routers 'b1'"):
         import_rows(text, "graph.json", routers_path=routers.removesuffix("b1,B\n"))
+
+
+@pytest.mark.parametrize("spelling", ["FRA", "fra."])
+def test_a_second_spelling_of_a_site_in_the_table_of_routers_is_refused(import_rows, spelling):
+    links = "source,target,capacity_gbps\nfra-1,ams-1,100\nfra-2,ams-1,100\n"
+    routers = f"router,site\nfra-1,fra\nfra-2,{spelling}\nams-1,ams\n"
+    with pytest.raises(InputError, match=f"row 3: site is '{spelling}'; expected 'fra'"):
+        import_rows(links, routers_path=routers)
+
+
+def test_the_example_with_routers_imports():
+    directory = Path(__file__).parents[3] / "examples" / "routers"
+    options = api.TopologyOptions(routers_path=directory / "routers.csv")
+    topology = api.import_topology(directory / "links.csv", options)
+    assert (topology.site_count, topology.router_count, topology.link_count) == (5, 7, 11)
 
 
 def test_an_imported_inventory_is_simulated(tmp_path):

@@ -15,12 +15,27 @@ from geltrun.model import limits
 from geltrun.model.errors import InputError
 from geltrun.model.topology import Routers, Topology
 from geltrun.ops.formats.columns import format_names
-from geltrun.ops.formats.table import MISSING_VALUES, Row, fold_spelling
-from geltrun.ops.formats.topology_csv import Site, index_members, index_names, parse_name
+from geltrun.ops.formats.table import MISSING_VALUES, Row, fold_spelling, record_spelling
+from geltrun.ops.formats.topology_csv import (
+    Site,
+    index_members,
+    index_names,
+    parse_name,
+    read_router_rows,
+)
 
 _DEVICE_COLUMNS = {"source": "source_router", "target": "target_router"}
 
 logger = logging.getLogger(__name__)
+
+
+def read_router_sites(path: Path) -> dict[str, str]:
+    """Return each router's site, from a table of routers."""
+    router_sites, spellings = dict[str, str](), dict[str, str]()
+    for router, row in read_router_rows(path).items():
+        router_sites[router] = parse_name(row, "site", row.get_text("site"))
+        record_spelling(spellings, row, "site", router_sites[router])
+    return router_sites
 
 
 def connect_devices(path: Path, edges: list[Row]) -> tuple[list[Row], dict[str, str]]:
@@ -63,15 +78,13 @@ def connect_devices(path: Path, edges: list[Row]) -> tuple[list[Row], dict[str, 
 
 
 def _collect_devices(edges: list[Row]) -> dict[str, dict[str, str]]:
-    """Return each site's device names, by folded spelling. Two spellings would split a router."""
+    """Return each site's device names, by folded spelling."""
     site_devices = defaultdict[str, dict[str, str]](dict)
     for edge in edges:
         for end, column in _DEVICE_COLUMNS.items():
             devices = site_devices[edge.get_text(end)]
             if name := _get_device_name(edge, column):
-                spelling = devices.setdefault(fold_spelling(name), name)
-                if spelling != name:
-                    raise edge.build_error(column, f"{spelling!r}, as in an earlier row")
+                record_spelling(devices, edge, column, name)
     return site_devices
 
 

@@ -151,6 +151,13 @@ def fold_spelling(name: str) -> str:
     return strip_zero_fraction(normalize("NFKC", name).casefold().rstrip("."))
 
 
+def record_spelling(spellings: dict[str, str], row: Row, column: str, name: str) -> None:
+    """Add ``name`` to ``spellings``, by folded spelling. A second spelling would split it."""
+    spelling = spellings.setdefault(fold_spelling(name), name)
+    if spelling != name:
+        raise row.build_error(column, f"{spelling!r}, as in an earlier row")
+
+
 def strip_zero_fraction(name: str) -> str:
     """Return "2" for "2.0", which is how pandas writes an integer column that has a blank."""
     return name[:-2] if name.endswith(".0") and name[:-2].isdecimal() else name

@@ -15,18 +15,22 @@ from geltrun.model.geography import FIBER_KM_PER_MS, estimate_latency_ms
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.columns import format_names, log_count, normalize_header
 from geltrun.ops.formats.graph_files import MAX_EDGE_COUNT, GraphFile, read_graph_file
-from geltrun.ops.formats.router_import import connect_devices, group_routers
-from geltrun.ops.formats.table import MISSING_VALUES, Row, fold_spelling, strip_zero_fraction
+from geltrun.ops.formats.router_import import connect_devices, group_routers, read_router_sites
+from geltrun.ops.formats.table import (
+    MISSING_VALUES,
+    Row,
+    fold_spelling,
+    record_spelling,
+    strip_zero_fraction,
+)
 from geltrun.ops.formats.topology_csv import (
     Link,
     Site,
     build_topology,
     index_names,
     parse_link_names,
-    parse_name,
     parse_sites,
     parse_tags,
-    read_router_rows,
     read_sites,
     unwrap_list,
 )
@@ -86,8 +90,7 @@ def import_topology_rows(
     limits.check_count(path, "edges", len(edges), 1, MAX_EDGE_COUNT)
     nodes, router_sites = graph.nodes or _collect_nodes(edges), dict[str, str]()
     if options.routers_path:
-        rows = read_router_rows(options.routers_path).items()
-        router_sites = {name: parse_name(row, "site", row.get_text("site")) for name, row in rows}
+        router_sites = read_router_sites(options.routers_path)
     elif graph.nodes is None and not options.ignores_devices:
         edges, router_sites = connect_devices(path, edges)
         nodes = _collect_nodes(edges)
@@ -220,15 +223,13 @@ def _qualify_circuit_ids(path: Path, edges: list[Row]) -> list[Row]:
 
 
 def _collect_nodes(edges: list[Row]) -> dict[str, Row]:
-    """Return the sites that ``edges`` name. Two spellings of a name would split a site in two."""
+    """Return the sites that ``edges`` name."""
     nodes: dict[str, Row] = {}
     spellings: dict[str, str] = {}
     for edge in edges:
         for column in END_COLUMNS:
             name = edge.get_site_name(column)
-            spelling = spellings.setdefault(fold_spelling(name), name)
-            if spelling != name:
-                raise edge.build_error(column, f"{spelling!r}, as in an earlier row")
+            record_spelling(spellings, edge, column, name)
             nodes.setdefault(name, Row(edge.location, {"site": name}))
     return nodes
 
