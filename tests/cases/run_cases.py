@@ -2,7 +2,7 @@
 
 import argparse
 import os
-import queue
+import select
 import signal
 import subprocess
 import sys
@@ -10,8 +10,9 @@ import threading
 import time
 import tomllib
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 VERDICTS = {0: "right", 1: "BUG"}
@@ -20,38 +21,72 @@ PROCESS_NAMESPACE = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child
 PROCESS_NAMESPACE += ['mount --mkdir -t tmpfs tmpfs /run/netns || exit 2; "$@"; exit $?', "-"]
 # Each case gets its own loopback interface, so that two cases cannot take the same port.
 NETWORK_NAMESPACE = ["unshare", "--net", "sh", "-c", 'ip link set lo up || exit 2; exec "$@"', "-"]
+START_INTERVAL_S = 2.0  # On shared cores: a case needs most CPU time while its nodes start.
 INSTALLING_CASES = {"lifecycle/declared-minimum-numba-fails"}  # These need the package index.
 
 
 OPEN_CASES = tomllib.loads(Path(__file__).with_name("open_cases.toml").read_text())
 VARIANTS = tomllib.loads(Path(__file__).with_name("variants.toml").read_text())
-ALLOCATION_LOCK = threading.Lock()  # Two cases that each held some of their cores could deadlock.
+
+
+class CorePool:
+    """Lends the least used of this process's cores, each to at most `cases_per_core` cases."""
+
+    def __init__(self, cases_per_core: int) -> None:
+        self._cases_per_core = cases_per_core
+        self._case_counts = dict.fromkeys(sorted(os.sched_getaffinity(0)), 0)
+        self._changed = threading.Condition()
+        self._queue_lock = threading.Lock()  # Small requests would otherwise starve a large one.
+        self.capacity = cases_per_core * len(self._case_counts)
+
+    @contextmanager
+    def borrow_cores(self, core_count: int) -> Iterator[list[int]]:
+        counts = self._case_counts
+        with self._queue_lock, self._changed:
+            while True:
+                cores = sorted(counts, key=counts.get)[:core_count]
+                if counts[cores[-1]] < self._cases_per_core:
+                    break
+                self._changed.wait()
+            for core in cores:
+                counts[core] += 1
+        try:
+            yield cores
+        finally:
+            with self._changed:
+                for core in cores:
+                    counts[core] -= 1
+                self._changed.notify()
 
 
 def get_case_name(script: Path) -> str:
     return f"{script.parent.parent.name}/{script.parent.name}"
 
 
-def run_script(command: list, log_path: Path, timeout_s: float) -> str:
+def run_script(command: list, log_path: Path, timeout_s: float) -> tuple[str, float]:
+    """Return the verdict, and the CPU seconds of all processes that the case has waited for."""
     with log_path.open("w") as log_file:
         process = subprocess.Popen(
             command, stdin=subprocess.DEVNULL, stdout=log_file, stderr=log_file, process_group=0
         )
-    try:
-        verdict = VERDICTS.get(process.wait(timeout_s), "NO VERDICT")
-    except subprocess.TimeoutExpired:
-        verdict = "NO VERDICT"
+    process_descriptor = os.pidfd_open(process.pid)
+    has_ended = bool(select.select([process_descriptor], [], [], timeout_s)[0])
+    if not has_ended:
         os.killpg(process.pid, signal.SIGINT)  # The case then removes its files and mounts.
-        with suppress(subprocess.TimeoutExpired):
-            process.wait(30)
+        select.select([process_descriptor], [], [], 30)
+    os.close(process_descriptor)
     with suppress(ProcessLookupError):
         os.killpg(process.pid, signal.SIGKILL)
+    _, wait_status, usage = os.wait4(process.pid, 0)
+    process.returncode = os.waitstatus_to_exitcode(wait_status)
     # Python also exits with 1 if an import fails, before the harness can catch the exception.
-    return "NO VERDICT" if log_path.read_bytes().startswith(b"Traceback") else verdict
+    has_verdict = has_ended and not log_path.read_bytes().startswith(b"Traceback")
+    verdict = VERDICTS.get(process.returncode) if has_verdict else None
+    return verdict or "NO VERDICT", usage.ru_utime + usage.ru_stime
 
 
 def run_case(
-    script: Path, variant: str, free_cores: queue.Queue[int], arguments: argparse.Namespace
+    script: Path, variant: str, core_pool: CorePool, arguments: argparse.Namespace
 ) -> tuple[str, bool]:
     """Return the verdict of `script`, and whether it is the expected one."""
     name = get_case_name(script)
@@ -60,25 +95,21 @@ def run_case(
         entry = OPEN_CASES[name]
         core_count = entry.get("core_count", 1)
         expected_verdicts = {"BUG", "right"} if entry.get("is_timing_dependent") else {"BUG"}
-    with ALLOCATION_LOCK:
-        cores = [free_cores.get() for _ in range(min(core_count, free_cores.maxsize))]
-    start_s = time.monotonic()
     options = ["--control"] * arguments.control + f"{variant} {arguments.options}".split()
     log_path = arguments.output / f"{name.replace('/', '.')}{''.join(options)}.log"
     namespaces = PROCESS_NAMESPACE + ([] if name in INSTALLING_CASES else NETWORK_NAMESPACE)
-    command = ["taskset", "-c", ",".join(map(str, cores)), *namespaces, sys.executable, "-B"]
-    try:
-        verdict = run_script([*command, script, *options], log_path, arguments.timeout)
-    finally:
-        for core in cores:
-            free_cores.put(core)
+    with core_pool.borrow_cores(core_count) as cores:
+        start_s = time.monotonic()
+        command = ["taskset", "-c", ",".join(map(str, cores)), *namespaces, sys.executable, "-B"]
+        verdict, cpu_s = run_script([*command, script, *options], log_path, arguments.timeout)
     is_expected = verdict in expected_verdicts
     label = verdict
     if arguments.open:
         label += " (expected)" if is_expected else " (UNEXPECTED)"
     last_line = (log_path.read_text(errors="replace").strip().splitlines() or [""])[-1]
     name = " ".join([name, *options])
-    print(f"{label}\t{name}\t{time.monotonic() - start_s:.0f} s\t{last_line[:300]}", flush=True)
+    times = f"{time.monotonic() - start_s:.0f} s\t{cpu_s:.0f} CPU s"
+    print(f"{label}\t{name}\t{times}\t{last_line[:300]}", flush=True)
     return verdict, is_expected
 
 
@@ -103,6 +134,7 @@ def main() -> None:
     parser.add_argument("--variants", action="store_true", help="run the forms of variants.toml")
     parser.add_argument("--directory", type=Path, default=Path(__file__).parent)
     parser.add_argument("--cores-per-case", type=int, default=2)
+    parser.add_argument("--cases-per-core", type=int, default=1, help="that may share one core")
     parser.add_argument("--timeout", type=float, default=900, help="seconds per case")
     parser.add_argument("--output", type=Path, default=Path("build/cases"), help="for the logs")
     parser.add_argument("--open", action="store_true", help="expect the bugs of open_cases.toml")
@@ -117,12 +149,14 @@ def main() -> None:
     arguments.output.mkdir(parents=True, exist_ok=True)
     # A shell's background job ignores SIGINT, and the cases would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
-    cores = sorted(os.sched_getaffinity(0))
-    free_cores: queue.Queue[int] = queue.Queue(len(cores))
-    for core in cores:
-        free_cores.put(core)
-    with ThreadPoolExecutor(len(cores)) as executor:
-        results = list(executor.map(lambda each: run_case(*each, free_cores, arguments), runs))
+    core_pool = CorePool(arguments.cases_per_core)
+    with ThreadPoolExecutor(core_pool.capacity) as executor:
+        futures = []
+        for script, variant in runs:
+            futures.append(executor.submit(run_case, script, variant, core_pool, arguments))
+            if arguments.cases_per_core > 1 and len(futures) < core_pool.capacity:
+                time.sleep(START_INTERVAL_S)
+    results = [future.result() for future in futures]
     counts = Counter(verdict for verdict, _ in results)
     print(", ".join(f"{count} {verdict}" for verdict, count in sorted(counts.items())))
     sys.exit(not results or not all(is_expected for _, is_expected in results))

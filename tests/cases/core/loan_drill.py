@@ -12,10 +12,13 @@ import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 import numpy as np
-from custom_network import build_cluster
+
+from harness.ring_cluster import RingCluster, write_constant_scenario
+from harness.workspace import GELTRUN, run_reproduction
 
 SEED, DURATION_S, CYCLE_S = int(sys.argv[1]), float(sys.argv[2]), 25
 LINKS = [(site, hub, 400, 400) for site in range(3) for hub in (3, 4)]
@@ -24,11 +27,11 @@ PAIRS = [(site, 5) for site in range(5)]
 
 
 def print_log(cluster, *values):
-    print(f"{time.time() - cluster.settings.epoch_s:6.1f}", *values, flush=True)
+    print(f"{time.time() - cluster.epoch_s:6.1f}", *values, flush=True)
 
 
 def run_geltrun(cluster, *arguments):
-    command = [harness.GELTRUN, *arguments]
+    command = [GELTRUN, *arguments]
     result = subprocess.run(command, cwd=cluster.root, capture_output=True, text=True)
     print_log(
         cluster, *arguments, result.returncode, result.stderr[-300:] * bool(result.returncode)
@@ -83,7 +86,7 @@ def find_violations(cluster):
             yield f"router-{state.status.site} polices {drop_gbps.round(1)} Gbps"
 
 
-def run_test(_):
+def run_test(workspace):
     rng = np.random.default_rng(SEED)
     events = "".join(
         f'[[events]]\nkind = "share_outage"\nslice = {rng.integers(3)}\n'
@@ -91,18 +94,12 @@ def run_test(_):
         for cycle in range(2, 40, 3)
     )
     history_gbps = dict(zip(PAIRS, [80, 30, 20, 2, 2], strict=True))
-    options = {"cycle_s": CYCLE_S, "slice_count": 3, "events": events, "start_delay_s": 20}
-    cluster = build_cluster(LINKS, history_gbps, history_gbps, **options)
-    write_constant_scenario = harness.write_scenario
-
-    def write_scenario(directory, *arguments):
-        write_constant_scenario(directory, *arguments)
-        traffic = dict(np.load(directory / "traffic.npz"))
-        traffic["rate_gbps"] = rng.choice([1.0, 1.0, 170.0], traffic["rate_gbps"].shape)
-        np.savez(directory / "traffic.npz", **traffic)
-
-    harness.write_scenario = write_scenario
-    with cluster:
+    scenario = workspace.root / "scenario"
+    write_constant_scenario(scenario, LINKS, history_gbps, history_gbps, CYCLE_S, 3, events)
+    traffic = dict(np.load(scenario / "traffic.npz"))
+    traffic["rate_gbps"] = rng.choice([1.0, 1.0, 170.0], traffic["rate_gbps"].shape)
+    np.savez(scenario / "traffic.npz", **traffic)
+    with RingCluster(workspace, start_delay_s=20) as cluster:
         cluster.start_cluster()
         end_s, has_commands = time.time() + DURATION_S, "--commands" in sys.argv
         arguments = cluster, end_s, 40 if has_commands else 14
@@ -126,8 +123,8 @@ def run_test(_):
         time.sleep(6)
         result = run_geltrun(cluster, "verify", "cluster")
         print(result.stdout)
-        crashed_nodes = [node for node in cluster.nodes if "Traceback" in cluster.read_log(node)]
+        crashed_nodes = [node for node in cluster.nodes if "Traceback" in cluster.read_output(node)]
         return bool(crashed_nodes), f"nodes with an exception: {crashed_nodes}; see the timeline"
 
 
-harness.run_main(run_test)
+run_reproduction(run_test)

@@ -3,7 +3,8 @@
 import sys
 from itertools import permutations
 
-from harness import LINKS, SITES, HarnessError, print_log, write_scenario
+from harness.circuit_cluster import LINKS, SITES, write_scenario
+from harness.workspace import HarnessError, print_log
 
 HISTORY_GBPS = dict.fromkeys(permutations(SITES, 2), 10.0)
 TRAFFIC_GBPS = HISTORY_GBPS | {("mil", "osl"): 680.0}

@@ -1,6 +1,6 @@
 """A frozen slice whose plans lack a wide circuit that its safe plans use."""
 
-from harness import LINKS, SITES
+from harness.circuit_cluster import LINKS, SITES
 
 # Site osl sends 100 Gbps, so it needs OSL-AMS or OSL-FRA.
 SPUR_LINKS = [*LINKS[:-1], ("OSL-LON", "osl", "lon", 20), ("OSL-FRA", "osl", "fra", 400)]

@@ -15,14 +15,23 @@ import sys
 import threading
 import time
 from contextlib import suppress
+from pathlib import Path
 
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 import psutil
-from harness import LINKS, SITES, HarnessError, print_log, run_reproduction, wait_until
 
 from geltrun.model.codec import compute_digest
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster, write_scenario
+from harness.workspace import (
+    GELTRUN,
+    HarnessError,
+    print_log,
+    run_program,
+    run_reproduction,
+    wait_until,
+)
 
-NEW_GELTRUN = harness.GELTRUN
+NEW_GELTRUN = GELTRUN
 MACHINES = {
     "127.0.0.2": ["router-0", "router-1", "controller-0"],
     "127.0.0.3": ["router-2", "controller-1", "replayer-0"],
@@ -47,9 +56,9 @@ class Drill:
         self.rates_gbps = {
             (a, b): self.random.uniform(20, 90) for a in SITES for b in SITES if a != b
         }
-        harness.write_scenario(cluster.root / "scenario", rates_gbps=self.rates_gbps)
+        write_scenario(cluster.root / "scenario", rates_gbps=self.rates_gbps)
         rows = [
-            f"{node},{host},{cluster.allocate_port()},data/{node}\n"
+            f"{node},{host},{cluster.workspace.allocate_port()},data/{node}\n"
             for host, nodes in MACHINES.items()
             for node in nodes
         ]
@@ -67,7 +76,13 @@ class Drill:
         self.wait_for_model()
 
     def start_machine(self, host):
-        command = [harness.GELTRUN, "start", self.cluster.root / "machines" / host, "--host", host]
+        command = [
+            self.cluster.workspace.program,
+            "start",
+            self.cluster.root / "machines" / host,
+            "--host",
+            host,
+        ]
         with (self.cluster.root / f"{host}.stderr").open("a") as file:
             self.cluster.processes[host] = subprocess.Popen(command, stdout=file, stderr=file)
 
@@ -249,7 +264,7 @@ class Drill:
             self.cluster.require_success("certify", "cluster", "authority")
             host = self.random.choice(sorted(MACHINES.keys() - self.off_hosts))
             source = self.cluster.directory / "certificates"
-            harness.run_program("cp", "-a", source, self.cluster.root / "machines" / host)
+            run_program("cp", "-a", source, self.cluster.root / "machines" / host)
             self.stop_machine(host)
             self.start_machine(host)
 
@@ -260,7 +275,7 @@ class Drill:
         self.toggle_drain(DRAINABLE_SITE)
         self.toggle_freeze()
         time.sleep(8)
-        harness.GELTRUN = NEW_GELTRUN
+        self.cluster.workspace.program = NEW_GELTRUN
         if "--static" in sys.argv:
             self.cluster.require_success("shares", "cluster", "static")
         for host in self.random.sample(sorted(MACHINES), len(MACHINES)):
@@ -303,7 +318,7 @@ class Drill:
         self.has_faults, self.max_member_gbps = False, 400
         self.site_slice = self.cluster.read_active_network().site_slice
         threading.Thread(target=self.monitor_routers, daemon=True).start()
-        if harness.GELTRUN != NEW_GELTRUN:
+        if self.cluster.workspace.program != NEW_GELTRUN:
             self.upgrade_cluster()
         elif "--static" in sys.argv:
             self.cluster.require_success("shares", "cluster", "static")
@@ -316,10 +331,10 @@ class Drill:
             self.wait_for_model()
 
 
-def run_test(cluster, _):
+def run_test(cluster):
     os.environ["XDG_STATE_HOME"] = str(cluster.root / "state")
     old_paths = (each.removeprefix("--old=") for each in sys.argv if each.startswith("--old="))
-    harness.GELTRUN = next(old_paths, NEW_GELTRUN)
+    cluster.workspace.program = next(old_paths, NEW_GELTRUN)
     drill = Drill(cluster, int(sys.argv[1]))
     try:
         drill.start_cluster()
@@ -337,4 +352,4 @@ def run_test(cluster, _):
 
 
 if __name__ == "__main__":
-    run_reproduction(run_test)
+    run_reproduction(run_test, CircuitCluster)

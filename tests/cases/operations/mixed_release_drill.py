@@ -9,12 +9,14 @@ router exceed a link.
 import sys
 import threading
 import time
+from pathlib import Path
 
-import harness
-from harness import SITES, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from harness.circuit_cluster import SITES, CircuitCluster
+from harness.workspace import run_reproduction
 
 
-def run_test(cluster, _is_control):
+def run_test(cluster):
     def sample_routers():
         while not is_done.wait(0.05):
             for site, state in cluster.read_router_states().items():
@@ -24,14 +26,14 @@ def run_test(cluster, _is_control):
                 if is_upgraded and state.policer_share.sum(axis=0).max() > 1 + 1e-6:
                     violations.add(f"the policers of router-{site} exceed a link")
 
-    new_geltrun, harness.GELTRUN = harness.GELTRUN, sys.argv[1]
+    new_geltrun, cluster.workspace.program = cluster.workspace.program, sys.argv[1]
     cluster.configure_cluster(options=["--shares=static"])
     old_nodes, violations, is_done = cluster.nodes[::2], set(), threading.Event()
     for node in cluster.nodes:
-        harness.GELTRUN = sys.argv[1] if node in old_nodes else new_geltrun
+        cluster.workspace.program = sys.argv[1] if node in old_nodes else new_geltrun
         cluster.copy_directory(node)
         cluster.start_node(node)
-    harness.GELTRUN = new_geltrun
+    cluster.workspace.program = new_geltrun
     cluster.wait_for_plans()
     rates_gbps = {(a, b): 10.0 + 4 * SITES.index(a) for a in SITES for b in SITES if a != b}
     cluster.provision_next("new", rates_gbps=rates_gbps)
@@ -55,4 +57,4 @@ def run_test(cluster, _is_control):
 
 
 if __name__ == "__main__":
-    run_reproduction(run_test)
+    run_reproduction(run_test, CircuitCluster)

@@ -14,10 +14,19 @@ import sys
 import time
 import uuid
 from contextlib import suppress
+from pathlib import Path
 
-from harness import enter_private_namespaces, print_log, run_program, run_reproduction, wait_until
-from restore_drill import Drill
-from rolling_upgrade import collect_logs, print_node_messages
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import (
+    enter_private_namespaces,
+    print_log,
+    run_program,
+    run_reproduction,
+    wait_until,
+)
+from operations.restore_drill import Drill
+from operations.rolling_upgrade import collect_logs, print_node_messages
 
 FS_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
 
@@ -77,7 +86,7 @@ def interrupt_command(drill, image_path):
     return violations
 
 
-def run_test(cluster, _):
+def run_test(cluster):
     os.environ["XDG_STATE_HOME"] = str(cluster.root / "state")
     image_path = cluster.root.with_suffix(".img")
     run_program("truncate", "--size=400M", image_path)
@@ -103,4 +112,4 @@ def run_test(cluster, _):
 
 
 enter_private_namespaces()
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -9,10 +9,14 @@ import random
 import sys
 import time
 from itertools import combinations, permutations
+from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 import numpy as np
-from harness import SITES, HarnessError, print_log, run_reproduction, wait_until, write_scenario
-from rolling_upgrade import collect_logs, has_plans, print_node_messages
+
+from harness.circuit_cluster import SITES, CircuitCluster, write_scenario
+from harness.workspace import HarnessError, print_log, run_reproduction, wait_until
+from operations.rolling_upgrade import collect_logs, has_plans, print_node_messages
 
 CLASS_FRACTIONS = {"interactive": 0.2, "default": 0.4, "bulk": 0.4}
 SLICE_COUNT = 3
@@ -145,7 +149,7 @@ class Drill:
                 self.run_command(*arguments, has_limits=False)
 
 
-def run_test(cluster, _is_control):
+def run_test(cluster):
     drill, deadline_s = Drill(cluster, int(sys.argv[1])), time.monotonic() + float(sys.argv[2])
     drill.start_cluster()
     actions = [drill.toggle_drain, drill.resize_circuit] * 3 + [drill.toggle_freeze] * 2
@@ -160,4 +164,4 @@ def run_test(cluster, _is_control):
 
 
 if __name__ == "__main__":
-    run_reproduction(run_test)
+    run_reproduction(run_test, CircuitCluster)

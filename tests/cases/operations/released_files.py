@@ -16,14 +16,15 @@ import shutil
 import sys
 import time
 from itertools import product
+from pathlib import Path
 
-import harness
-from harness import print_log, run_reproduction, wait_until
-
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from geltrun.model import events
 from geltrun.storage.event_log import MAGIC, read_events
+from harness.circuit_cluster import LINKS, CircuitCluster, write_scenario
+from harness.workspace import GELTRUN, print_log, run_reproduction, wait_until
 
-NEW_GELTRUN = harness.GELTRUN
+NEW_GELTRUN = GELTRUN
 # By key of report.json, the relative tolerance. The evaluation of restarts has changed.
 REPORT_TOLERANCES = {
     "cycle_count": 0.0,
@@ -50,9 +51,9 @@ def write_cluster(cluster):
         key_path.write_text(secrets.token_hex(32))
     for node in cluster.nodes:
         cluster.start_node(node)
-    cluster.wait_for_cycle(0.5)
-    links = [*harness.LINKS, ("LON-FRA", "lon", "fra", 100)]
-    harness.write_scenario(cluster.root / "second-scenario", links=links)
+    cluster.sleep_until_cycle(0.5)
+    links = [*LINKS, ("LON-FRA", "lon", "fra", 100)]
+    write_scenario(cluster.root / "second-scenario", links=links)
     cluster.require_success("provision", "second-scenario", "second", "--from=first")
     cluster.run_migration("second")
     cluster.require_success("drain", "cluster", "--link", 1)
@@ -134,16 +135,16 @@ def check_report(cluster, directory):
             yield f"{name} of {directory.name} is now violated: {verdict['detail']}"
 
 
-def run_test(cluster, _):
+def run_test(cluster):
     os.environ["XDG_STATE_HOME"] = str(cluster.root / "state")
-    old_geltrun = harness.GELTRUN = sys.argv[1]
+    old_geltrun = cluster.workspace.program = sys.argv[1]
     write_simulation(cluster)
     intent = write_cluster(cluster)
-    harness.GELTRUN = NEW_GELTRUN
+    cluster.workspace.program = NEW_GELTRUN
     failures = list(check_stores(cluster, intent))
-    harness.GELTRUN = old_geltrun
+    cluster.workspace.program = old_geltrun
     cluster.run_command("report", "stopped")
-    harness.GELTRUN = NEW_GELTRUN
+    cluster.workspace.program = NEW_GELTRUN
     for name in "simulation", "stopped":
         failures += [*check_logs(cluster.root / name), *check_report(cluster, cluster.root / name)]
     for arguments in (
@@ -159,4 +160,4 @@ def run_test(cluster, _):
 
 
 if __name__ == "__main__":
-    run_reproduction(run_test)
+    run_reproduction(run_test, CircuitCluster)

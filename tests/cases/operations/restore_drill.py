@@ -12,10 +12,12 @@ import shutil
 import subprocess
 import sys
 import time
+from pathlib import Path
 
-import harness
-from harness import LINKS, SITES, print_log, run_reproduction, wait_until
-from rolling_upgrade import NEW_GELTRUN, collect_logs, print_node_messages
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import print_log, run_program, run_reproduction, wait_until
+from operations.rolling_upgrade import NEW_GELTRUN, collect_logs, print_node_messages
 
 DRAINABLE_LINKS = ["AMS-FRA-2", "FRA-PAR"]
 
@@ -47,7 +49,7 @@ class Drill:
             if method != "overwrite":
                 shutil.rmtree(target, ignore_errors=True)
             source = cluster.directory if method == "wipe" else source
-            harness.run_program("cp", "-aT", source, target)
+            run_program("cp", "-aT", source, target)
             cluster.start_node(node)
 
     def restart_nodes(self):
@@ -85,7 +87,7 @@ class Drill:
         cluster.provision_next("added", sites=[*SITES, "vie"], links=links)
         inventory = cluster.write_inventory([*cluster.nodes, "router-6"], "added.csv")
         cluster.run_step("prepare", "added", f"--inventory={inventory}", "--force")
-        if harness.GELTRUN != NEW_GELTRUN or len(sys.argv) > 3:
+        if cluster.workspace.program != NEW_GELTRUN or len(sys.argv) > 3:
             cluster.distribute_inventory()
         cluster.run_step("commit", "added")
         cluster.nodes.append("router-6")
@@ -113,15 +115,15 @@ class Drill:
         return [text for text, is_met in checks.items() if not is_met]
 
 
-def run_test(cluster, _):
+def run_test(cluster):
     os.environ["XDG_STATE_HOME"] = str(cluster.root / "state")
-    harness.GELTRUN = sys.argv[3] if len(sys.argv) > 3 else NEW_GELTRUN
+    cluster.workspace.program = sys.argv[3] if len(sys.argv) > 3 else NEW_GELTRUN
     cluster.start_cluster(cycle_s=20)
     drill, end_s = Drill(cluster, int(sys.argv[1])), time.monotonic() + float(sys.argv[2])
     drill.back_up_machines()
     drill.resize_circuit()
     drill.back_up_machines()
-    harness.GELTRUN = NEW_GELTRUN
+    cluster.workspace.program = NEW_GELTRUN
     actions = [drill.restore_machines] * 4 + [drill.toggle_drain] * 2 + [drill.back_up_machines]
     actions += [drill.restart_nodes, drill.toggle_freeze, drill.resize_circuit, drill.add_site]
     violations = []
@@ -138,4 +140,4 @@ def run_test(cluster, _):
 
 
 if __name__ == "__main__":
-    run_reproduction(run_test)
+    run_reproduction(run_test, CircuitCluster)

@@ -18,17 +18,25 @@ import threading
 import time
 from collections import Counter
 from itertools import product
+from pathlib import Path
 
-import harness
-from harness import Cluster, HarnessError, print_log, run_reproduction, wait_until
-
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 from geltrun.model.codec import compute_digest
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import (
+    GELTRUN,
+    IS_CONTROL,
+    HarnessError,
+    print_log,
+    run_reproduction,
+    wait_until,
+)
 
-NEW_GELTRUN = harness.GELTRUN
+NEW_GELTRUN = GELTRUN
 FROZEN_SLICE, DRAINED_LINK, DRAINED_SITE = 1, 8, "sao-paulo"
 
 
-def start_demo(cluster: Cluster, cycle_s=30, has_tls=False):
+def start_demo(cluster, cycle_s=30, has_tls=False):
     os.environ["XDG_STATE_HOME"] = str(cluster.root / "state")
     cluster.require_success(
         "generate", "demo", "scenario", "--classes", "--cycles=60", "--load=0.8"
@@ -99,7 +107,7 @@ def read_frozen_paths(cluster):
 def print_node_messages(cluster):
     counts = Counter()
     for node in cluster.nodes:
-        for line in cluster.read_node_output(node).splitlines():
+        for line in cluster.read_output(node).splitlines():
             entry = json.loads(line) if line.startswith("{") else {"message": line}
             if entry.get("level", "").lower() != "info":
                 message = "".join(c for c in entry["message"][:130] if not c.isdigit())
@@ -114,17 +122,19 @@ def collect_logs(cluster):
         shutil.copytree(source, cluster.directory / "logs", dirs_exist_ok=True)
 
 
-def run_test(cluster, is_control):
-    old_geltrun = harness.GELTRUN = sys.argv[1]
+def run_test(cluster):
+    old_geltrun = cluster.workspace.program = sys.argv[1]
     start_demo(cluster, has_tls="--tls" in sys.argv)
     cluster.require_success("circuit", "resize", "cluster", "6", "--capacity-gbps=800")
     cluster.require_success("drain", "cluster", "--link", DRAINED_LINK, "--force")
     cluster.require_success("drain", "cluster", "--site", DRAINED_SITE, "--force")
     cluster.require_success("freeze", "cluster", "--slice", FROZEN_SLICE)
     if "--dynamic" not in sys.argv:
-        harness.GELTRUN = old_geltrun if is_control or "--from-0.3.0" in sys.argv else NEW_GELTRUN
+        cluster.workspace.program = (
+            old_geltrun if IS_CONTROL or "--from-0.3.0" in sys.argv else NEW_GELTRUN
+        )
         cluster.require_success("shares", "cluster", "static")
-        harness.GELTRUN = old_geltrun
+        cluster.workspace.program = old_geltrun
     if "--open-migration" in sys.argv:
         cluster.require_success("provision", "scenario", "new", "--from=cluster")
         cluster.run_step("prepare", "new", "--force")
@@ -138,8 +148,8 @@ def run_test(cluster, is_control):
     intent, paths, monitor = cluster.read_intent(), read_frozen_paths(cluster), Monitor(cluster)
     monitor.start()
     nodes = cluster.nodes if "--controllers-first" in sys.argv else cluster.nodes[::-1]
-    executables = [old_geltrun if is_control else NEW_GELTRUN]
-    for harness.GELTRUN in executables + [old_geltrun] * ("--downgrade" in sys.argv):
+    executables = [old_geltrun if IS_CONTROL else NEW_GELTRUN]
+    for cluster.workspace.program in executables + [old_geltrun] * ("--downgrade" in sys.argv):
         for node in nodes:
             restart_node(cluster, node)
             time.sleep(3)
@@ -151,7 +161,7 @@ def run_test(cluster, is_control):
         monitor.violations[f"the intent changed to {cluster.read_intent()}"] += 1
     if read_frozen_paths(cluster) != paths:
         monitor.violations["the frozen paths changed"] += 1
-    harness.GELTRUN = NEW_GELTRUN
+    cluster.workspace.program = NEW_GELTRUN
     cluster.require_success("shares", "cluster", "dynamic")
     if "--open-migration" in sys.argv:
         cluster.run_step("commit", "new")
@@ -180,4 +190,4 @@ def run_test(cluster, is_control):
 
 
 if __name__ == "__main__":
-    run_reproduction(run_test)
+    run_reproduction(run_test, CircuitCluster)

@@ -3,8 +3,9 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import IS_CONTROL, run_test, wait_until, write_scenario
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.machine_cluster import MachineCluster, write_scenario
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 EVENT = '[[events]]\nkind = "controller_kill"\nslice = 0\nstart_cycle = 1\n'
 
@@ -16,10 +17,10 @@ def test_compared_inputs(cluster):
             root / name, [80] * 6, f"controllers_per_slice = {count}\n{EVENT}", noise=0.4
         )
         if name == "first":
-            cluster.run_command(
+            cluster.run_geltrun(
                 "provision", root / name, root / "deployment", "--training-samples", 8
             )
-        cluster.run_command(
+        cluster.run_geltrun(
             "simulate",
             root / name,
             "--deployment",
@@ -29,7 +30,9 @@ def test_compared_inputs(cluster):
             expected_statuses=(0, 1),
         )
     cluster.start_web(root / "first-run", "--compare", root / "second-run")
-    runs = wait_until(lambda: cluster.fetch_page_state()["context"], 60, "figures")["compared_runs"]
+    runs = require_condition(lambda: cluster.fetch_page_state()["context"], 60, "figures")[
+        "compared_runs"
+    ]
     # The page says "Runs with different inputs" only if these digests differ.
     is_reported = runs[0]["input_digests"] != runs[1]["input_digests"]
     rates_gbps = [round(run["report"]["delivered_gbps"]) for run in runs]
@@ -39,4 +42,4 @@ def test_compared_inputs(cluster):
     )
 
 
-run_test(test_compared_inputs)
+run_reproduction(test_compared_inputs, MachineCluster)

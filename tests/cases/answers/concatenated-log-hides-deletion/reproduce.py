@@ -7,8 +7,9 @@ import shutil
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import HOST_A, HOST_B, IS_CONTROL, run_test, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.machine_cluster import HOST_A, HOST_B, MachineCluster
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 
 def get_segment_index(path):
@@ -30,21 +31,23 @@ def test_concatenated_log(cluster):
         cluster.get_machine_directory(HOST_B) / "logs",
         cluster.root / "old",
     )
-    wait_until((log_directory / "router-1.events.17").exists, 600, "retention deletes a segment")
+    require_condition(
+        (log_directory / "router-1.events.17").exists, 600, "retention deletes a segment"
+    )
     cluster.stop_machine(HOST_B)
     log_directory.rename(
         old_directory
     )  # The next machine has the store and the address, but no log.
     cluster.start_machine(HOST_B)
-    wait_until(
+    require_condition(
         lambda: not cluster.read_json("status")["unreachable_nodes"], 60, "router-1 responds"
     )
-    cluster.wait_for_cycle(cluster.get_cycle() + 3)
-    for host in cluster.hosts:
+    cluster.sleep_until_cycle(cluster.get_cycle() + 3)
+    for host in cluster.machines:
         cluster.stop_machine(host)
     cluster.collect_logs()
     old_paths = sorted(old_directory.glob("router-1.events*"), key=get_segment_index)
-    path = cluster.operator_directory / "logs" / "router-1.events"
+    path = cluster.directory / "logs" / "router-1.events"
     if IS_CONTROL:  # The same records, with the old segments kept as files.
         path.rename(f"{path}.{get_segment_index(old_paths[-1]) + 1}")
         for old_path in old_paths:
@@ -63,4 +66,4 @@ def test_concatenated_log(cluster):
     )
 
 
-run_test(test_concatenated_log)
+run_reproduction(test_concatenated_log, MachineCluster)

@@ -6,14 +6,15 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import HOST_B, IS_CONTROL, run_test, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.machine_cluster import HOST_B, MachineCluster
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 
 def test_pause_ends_at_restart(cluster):
     cluster.configure({"controller-0": HOST_B})
     cluster.start_machines()
-    cluster.wait_for_cycle(2.3)
+    cluster.sleep_until_cycle(2.3)
     cluster.signal_node("controller-0", signal.SIGSTOP)
     time.sleep(2)
     if IS_CONTROL:
@@ -21,24 +22,22 @@ def test_pause_ends_at_restart(cluster):
     time.sleep(1)
     cluster.stop_machine(HOST_B)
     cluster.start_machine(HOST_B)
-    wait_until(
+    require_condition(
         lambda: cluster.read_json("status")["slices"][0]["controller"] == "up", 60, "restart"
     )
     first_cycle = int(cluster.get_cycle()) + 2
-    cluster.wait_for_cycle(first_cycle + 2.5)
+    cluster.sleep_until_cycle(first_cycle + 2.5)
     live = cluster.read_json("status")
     assert (live["slices"][0]["controller"], live["slices"][0]["plan_age_cycles"] <= 1) == (
         "up",
         True,
     )
-    cluster.wait_for_cycle(cluster.get_cycle() + 1.5)
+    cluster.sleep_until_cycle(cluster.get_cycle() + 1.5)
     cluster.collect_logs()
     past_state = cluster.read_json("status", "--time", live["time"])["slices"][0]["controller"]
     open_kinds = [e["kind"] for e in cluster.read_json("events")["events"] if e["end"] is None]
     print(cluster.run_operator_command("report", expected_statuses=(0, 1)).stdout)
-    cycles = json.loads((cluster.operator_directory / "report.json").read_text())["cycles"][
-        first_cycle:
-    ]
+    cycles = json.loads((cluster.directory / "report.json").read_text())["cycles"][first_cycle:]
     excluded_count = sum(not cycle["are_controllers_up"] for cycle in cycles)
     return past_state != "up" or "controller_pause" in open_kinds or excluded_count, (
         f"expected: controller up as polled, no open pause, 0 of {len(cycles)} later cycles "
@@ -47,4 +46,4 @@ def test_pause_ends_at_restart(cluster):
     )
 
 
-run_test(test_pause_ends_at_restart)
+run_reproduction(test_pause_ends_at_restart, MachineCluster)

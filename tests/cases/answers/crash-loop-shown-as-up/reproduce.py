@@ -5,11 +5,11 @@ retrying.
 import signal
 import socket
 import sys
-import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import HOST_B, IS_CONTROL, run_test
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.machine_cluster import HOST_B, MachineCluster
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 
 def test_router_that_cannot_start(cluster):
@@ -18,7 +18,7 @@ def test_router_that_cannot_start(cluster):
     port = next(
         line for line in (cluster.root / "inventory.csv").open() if "router-5" in line
     ).split(",")[2]
-    cluster.wait_for_cycle(2.5)
+    cluster.sleep_until_cycle(2.5)
     with socket.socket() as occupant:
         if IS_CONTROL:  # The router is down for the same time, without retries.
             cluster.stop_machine(HOST_B)
@@ -26,13 +26,13 @@ def test_router_that_cannot_start(cluster):
             # The supervisor is stopped only so that the bind precedes its first retry.
             cluster.processes[HOST_B].send_signal(signal.SIGSTOP)
             cluster.signal_node("router-5", signal.SIGKILL)
-            time.sleep(0.3)
             occupant.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-            occupant.bind((HOST_B, int(port)))
+            address = HOST_B, int(port)  # The killed router holds it until its process has exited.
+            require_condition(lambda: occupant.bind(address) is None, 10, "a free port")
             occupant.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 0)
             cluster.processes[HOST_B].send_signal(signal.SIGCONT)
         for cycle in 5, 15, 26:
-            cluster.wait_for_cycle(cycle)
+            cluster.sleep_until_cycle(cycle)
             nodes = [each["node"] for each in cluster.read_json("status")["unreachable_nodes"]]
             assert nodes == ["router-5"], nodes
         cluster.collect_logs()
@@ -50,4 +50,4 @@ def test_router_that_cannot_start(cluster):
     )
 
 
-run_test(test_router_that_cannot_start)
+run_reproduction(test_router_that_cannot_start, MachineCluster)

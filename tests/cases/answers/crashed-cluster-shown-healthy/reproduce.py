@@ -3,32 +3,35 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import HOST_B, IS_CONTROL, run_test, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.machine_cluster import HOST_B, MachineCluster
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 
 def test_status_of_crashed_cluster(cluster):
     nodes = ["router-0", "router-1", "router-2", "controller-0", "replayer-0"]
     cluster.configure(dict.fromkeys(nodes, HOST_B))
     cluster.start_machines()
-    cluster.wait_for_cycle(1.5)
-    for host in [] if IS_CONTROL else cluster.hosts:
+    cluster.sleep_until_cycle(1.5)
+    for host in [] if IS_CONTROL else cluster.machines:
         cluster.stop_machine(host)
         cluster.start_machine(host)
-        wait_until(lambda: not cluster.read_json("status")["unreachable_nodes"], 60, "restart")
-    cluster.wait_for_cycle(cluster.get_cycle() + 4)
+        require_condition(
+            lambda: not cluster.read_json("status")["unreachable_nodes"], 60, "restart"
+        )
+    cluster.sleep_until_cycle(cluster.get_cycle() + 4)
     cluster.collect_logs()
     cluster.start_web()
-    wait_until(lambda: cluster.fetch_page_state()["phase"] == "live", 60, "the page is live")
-    for host in cluster.hosts:
+    require_condition(lambda: cluster.fetch_page_state()["phase"] == "live", 60, "the page is live")
+    for host in cluster.machines:
         cluster.kill_machine(host)
-    cluster.wait_for_cycle(cluster.get_cycle() + 2)
+    cluster.sleep_until_cycle(cluster.get_cycle() + 2)
     result = cluster.run_operator_command("status", expected_statuses=None)
     print(result.stdout)
     router = cluster.run_operator_command("show", "router", "ams", expected_statuses=None)
     cluster.collect_logs()
-    cluster.wait_for_cycle(cluster.get_cycle() + 1)
-    phase = wait_until(
+    cluster.sleep_until_cycle(cluster.get_cycle() + 1)
+    phase = require_condition(
         lambda: cluster.fetch_page_state()["phase"].replace("waiting", ""), 60, "a badge"
     )
     observed = result.returncode, router.returncode, phase
@@ -39,4 +42,4 @@ def test_status_of_crashed_cluster(cluster):
     )
 
 
-run_test(test_status_of_crashed_cluster)
+run_reproduction(test_status_of_crashed_cluster, MachineCluster)

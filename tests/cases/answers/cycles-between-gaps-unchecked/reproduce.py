@@ -7,21 +7,22 @@ import os
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import HOST_B, IS_CONTROL, run_test, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.machine_cluster import HOST_B, MachineCluster
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 PEAK_CYCLES = range(13, 16)
 
 
 def cut_power(cluster, cycle):
-    cluster.wait_for_cycle(cycle)
+    cluster.sleep_until_cycle(cycle)
     cluster.kill_machine(HOST_B)
     if not IS_CONTROL:
         path = cluster.get_machine_directory(HOST_B) / "logs" / "router-5.events"
         os.truncate(path, path.stat().st_size - 7)
-    cluster.wait_for_cycle(cycle + 1)
+    cluster.sleep_until_cycle(cycle + 1)
     cluster.start_machine(HOST_B)
-    wait_until(
+    require_condition(
         lambda: not cluster.read_json("status")["unreachable_nodes"], 60, "router-5 responds"
     )
 
@@ -33,12 +34,12 @@ def test_overload_between_gaps(cluster):
     )
     cluster.start_machines()
     cut_power(cluster, 3.5)
-    cluster.wait_for_cycle(14.4)
+    cluster.sleep_until_cycle(14.4)
     live = cluster.read_json("status")
     assert live["max_utilization"] > 1.05 and not live["unreachable_nodes"], live
     cut_power(cluster, 18.5)
-    cluster.wait_for_cycle(cluster.get_cycle() + 4)
-    for host in cluster.hosts:
+    cluster.sleep_until_cycle(cluster.get_cycle() + 4)
+    for host in cluster.machines:
         cluster.stop_machine(host)
     cluster.collect_logs()
     result = cluster.run_operator_command("verify", expected_statuses=(0, 1))
@@ -57,4 +58,4 @@ def test_overload_between_gaps(cluster):
     )
 
 
-run_test(test_overload_between_gaps)
+run_reproduction(test_overload_between_gaps, MachineCluster)

@@ -12,9 +12,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "clients"))
-import device_driver
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from clients import device_driver
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, HarnessError, print_log, run_reproduction
 
 LINKS = [("a", "b", 100), ("a", "b", 100), ("b", "c", 100)]
 DETECTION_DELAY_S = 1.7
@@ -32,10 +33,10 @@ def measure_overload(workspace, failed_at_s):
 
 
 def check_promise(workspace):
-    cluster = harness.Cluster(
+    cluster = MonitoredCluster(
         workspace, LINKS, [{("a", "b"): 150.0}] * 10, options=["--gnmi-reads"]
     )
-    first_s = math.ceil(cluster.epoch_s) - cluster.epoch_s + (0.9 if harness.IS_CONTROL else 0.05)
+    first_s = math.ceil(cluster.epoch_s) - cluster.epoch_s + (0.9 if IS_CONTROL else 0.05)
     failures = [(first_s + start_s, first_s + start_s + 4, 0) for start_s in (14, 34)]
     device_driver.start_devices(
         cluster,
@@ -45,12 +46,12 @@ def check_promise(workspace):
     )
     durations_s = [measure_overload(workspace, cluster.epoch_s + each[0]) for each in failures]
     if min(durations_s) < 1.5:
-        raise harness.HarnessError(f"the overloads lasted only {durations_s} s")
+        raise HarnessError(f"the overloads lasted only {durations_s} s")
     cluster.sleep_until(42)
     for name in "controller-0", *cluster.routers:
-        cluster.stop_node(name, signal.SIGTERM)
+        cluster.kill_node(name, signal.SIGTERM)
     output = workspace.run_geltrun("verify", "cluster", check=False).stdout
-    harness.log(output, workspace.run_geltrun("events", "cluster").stdout)
+    print_log(output, workspace.run_geltrun("events", "cluster").stdout)
     verdict = re.search(r"^overload +(\w+) +(.*)", output, re.MULTILINE)
     return verdict[1] == "held", (
         f"the bundle was at 150% for {durations_s} s after its member failed;"
@@ -58,4 +59,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -3,8 +3,9 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import HOST_B, IS_CONTROL, run_test, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.machine_cluster import HOST_B, MachineCluster
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 
 def test_link_state(cluster):
@@ -12,13 +13,15 @@ def test_link_state(cluster):
         dict.fromkeys(["router-0"] if IS_CONTROL else ["router-0", "router-1"], HOST_B)
     )
     cluster.start_machines()
-    cluster.wait_for_cycle(2.3)
+    cluster.sleep_until_cycle(2.3)
     cluster.kill_machine(HOST_B)
-    wait_until(lambda: cluster.read_json("status")["down_links"], 60, "neighbours detect the crash")
-    cluster.wait_for_cycle(cluster.get_cycle() + 10)
+    require_condition(
+        lambda: cluster.read_json("status")["down_links"], 60, "neighbours detect the crash"
+    )
+    cluster.sleep_until_cycle(cluster.get_cycle() + 10)
     time_text = cluster.read_json("status")["time"]
     live = cluster.read_json("show", "link", "ams", "ber")
-    cluster.wait_for_cycle(cluster.get_cycle() + 1)
+    cluster.sleep_until_cycle(cluster.get_cycle() + 1)
     cluster.collect_logs()
     past = cluster.read_json("show", "link", "ams", "ber", "--time", time_text)
     observed, expected = (
@@ -31,4 +34,4 @@ def test_link_state(cluster):
     )
 
 
-run_test(test_link_state)
+run_reproduction(test_link_state, MachineCluster)

@@ -7,25 +7,28 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import HOST_A, HOST_B, IS_CONTROL, parse_time, run_test
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from datetime import datetime
+
+from harness.machine_cluster import HOST_A, HOST_B, MachineCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
 def test_logs_are_read_to_their_end(cluster):
     cluster.configure(dict.fromkeys(["router-0", "router-1", "controller-0"], HOST_B))
     cluster.start_machines()
-    cluster.wait_for_cycle(2.5)
+    cluster.sleep_until_cycle(2.5)
     if not IS_CONTROL:
         cluster.kill_machine(HOST_A)
-    cluster.wait_for_cycle(11)
+    cluster.sleep_until_cycle(11)
     cluster.signal_node("router-1", signal.SIGKILL)
-    cluster.wait_for_cycle(13)
+    cluster.sleep_until_cycle(13)
     live = cluster.read_json("status")
-    cluster.wait_for_cycle(cluster.get_cycle() + 2)
+    cluster.sleep_until_cycle(cluster.get_cycle() + 2)
     collected_at_s = time.time()
     cluster.collect_logs()
     timeline = cluster.read_json("events")
-    omitted_s = collected_at_s - parse_time(timeline["until"])
+    omitted_s = collected_at_s - datetime.fromisoformat(timeline["until"]).timestamp()
     is_listed = any(
         e["kind"] == "router_restart" and e["sites"] == ["ber"] for e in timeline["events"]
     )
@@ -38,4 +41,4 @@ def test_logs_are_read_to_their_end(cluster):
     )
 
 
-run_test(test_logs_are_read_to_their_end)
+run_reproduction(test_logs_are_read_to_their_end, MachineCluster)

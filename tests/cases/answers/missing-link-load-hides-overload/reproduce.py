@@ -10,9 +10,10 @@ import signal
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "clients"))
-import device_driver
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from clients import device_driver
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, HarnessError, print_log, run_reproduction
 
 LINKS = [("a", "b", 100), ("a", "b", 100), ("b", "c", 100)]
 DRIVER = """
@@ -29,14 +30,14 @@ class IncompleteDevice(Device):
 
 def check_promise(workspace):
     traffic = [{("a", "b"): 150.0}] * 10
-    cluster = harness.Cluster(workspace, LINKS, traffic, options=["--gnmi-reads"])
+    cluster = MonitoredCluster(workspace, LINKS, traffic, options=["--gnmi-reads"])
     schedule = {
         "traffic": [(-1000, 1000, 0, 1, 150.0)],
         "failures": [(14, 21, 0)],
         "detection_delay_s": 4,
     }
     (workspace.root / "schedule.json").write_text(json.dumps(schedule))
-    (workspace.root / "incomplete.py").write_text(DRIVER % ("0" if harness.IS_CONTROL else "nan"))
+    (workspace.root / "incomplete.py").write_text(DRIVER % ("0" if IS_CONTROL else "nan"))
     paths = f"{Path(device_driver.__file__).parent}:{workspace.root}"
     environment = {"PYTHONPATH": paths, "PYTHONDONTWRITEBYTECODE": "1"}
     cluster.start_node("controller-0")
@@ -47,12 +48,12 @@ def check_promise(workspace):
     cluster.sleep_until(17)
     load_gbps = max(json.loads((workspace.root / "flows-0.json").read_text())[0])
     if load_gbps < 110:
-        raise harness.HarnessError(f"the member of 100 Gbps carried only {load_gbps} Gbps")
+        raise HarnessError(f"the member of 100 Gbps carried only {load_gbps} Gbps")
     cluster.sleep_until(26)
     for name in "controller-0", *cluster.routers:
-        cluster.stop_node(name, signal.SIGTERM)
+        cluster.kill_node(name, signal.SIGTERM)
     result = workspace.run_geltrun("verify", "cluster", check=False)
-    harness.log(result.stdout, result.stderr)
+    print_log(result.stdout, result.stderr)
     verdict = re.search(r"^overload +(\w+) +(.*)", result.stdout, re.MULTILINE)
     return verdict[1] == "held", (
         f"3 s after a failure, 100 Gbps of capacity carried {load_gbps:.0f} Gbps;"
@@ -60,4 +61,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

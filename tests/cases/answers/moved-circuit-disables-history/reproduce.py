@@ -5,14 +5,15 @@ ID.
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import IS_CONTROL, run_test, write_scenario
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.machine_cluster import MachineCluster, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
 def test_history_after_moved_circuit(cluster):
     cluster.configure()
     cluster.start_machines()
-    cluster.wait_for_cycle(2.3)
+    cluster.sleep_until_cycle(2.3)
     cluster.run_operator_command("circuit retire", "ams-ber-1")
     scenario, target = cluster.root / "new-scenario", cluster.root / "new-deployment"
     write_scenario(scenario)
@@ -20,12 +21,12 @@ def test_history_after_moved_circuit(cluster):
     links.write_text(
         links.read_text().replace("ams,ber,100,5,ams-ber-1", f"ams,cph,100,5,{circuit_id}")
     )
-    result = cluster.run_command(
+    result = cluster.run_geltrun(
         "provision",
         scenario,
         target,
         "--from",
-        cluster.operator_directory,
+        cluster.directory,
         "--training-samples",
         8,
         "--workers",
@@ -34,7 +35,7 @@ def test_history_after_moved_circuit(cluster):
     print(result.stdout)
     for step in "prepare", "commit", "finish":
         cluster.run_operator_command(f"migrate {step}", "--to", target)
-    cluster.wait_for_cycle(cluster.get_cycle() + 2)
+    cluster.sleep_until_cycle(cluster.get_cycle() + 2)
     assert not cluster.read_json("status")["unreachable_nodes"]
     cluster.collect_logs()
     statuses = {}
@@ -47,4 +48,4 @@ def test_history_after_moved_circuit(cluster):
     ) > 1, f"expected an answer from each command; observed exit statuses {statuses}"
 
 
-run_test(test_history_after_moved_circuit)
+run_reproduction(test_history_after_moved_circuit, MachineCluster)

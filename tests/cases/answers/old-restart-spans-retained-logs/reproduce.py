@@ -7,8 +7,9 @@ import signal
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import HOST_A, HOST_B, IS_CONTROL, run_test, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.machine_cluster import HOST_A, HOST_B, MachineCluster
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 
 def summarize_status(status):
@@ -29,16 +30,20 @@ def test_state_between_restarts(cluster):
     cluster.start_machine(HOST_A)
     cluster.start_machine(HOST_B, "--retained-log-mib", 1)
     log_directory = cluster.get_machine_directory(HOST_B) / "logs"
-    wait_until((log_directory / "router-1.events.1").exists, 200, "the second segment starts")
+    require_condition(
+        (log_directory / "router-1.events.1").exists, 200, "the second segment starts"
+    )
     if not IS_CONTROL:
         cluster.signal_node("router-1", signal.SIGKILL)
-    wait_until((log_directory / "router-1.events.10").exists, 600, "segment 10 starts")
+    require_condition((log_directory / "router-1.events.10").exists, 600, "segment 10 starts")
     live = cluster.read_json("status", "--timeout", 10)
     assert not live["unreachable_nodes"], live
-    wait_until((log_directory / "router-1.events.17").exists, 600, "retention deletes segment 1")
+    require_condition(
+        (log_directory / "router-1.events.17").exists, 600, "retention deletes segment 1"
+    )
     cluster.signal_node("router-1", signal.SIGKILL)
-    cluster.wait_for_cycle(cluster.get_cycle() + 4)
-    for host in cluster.hosts:
+    cluster.sleep_until_cycle(cluster.get_cycle() + 4)
+    for host in cluster.machines:
         cluster.stop_machine(host)
     cluster.collect_logs()
     events = cluster.read_json("events")["events"]
@@ -60,4 +65,4 @@ def test_state_between_restarts(cluster):
     )
 
 
-run_test(test_state_between_restarts)
+run_reproduction(test_state_between_restarts, MachineCluster)

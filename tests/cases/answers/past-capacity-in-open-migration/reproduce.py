@@ -3,8 +3,9 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import IS_CONTROL, run_test, write_scenario
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.machine_cluster import MachineCluster, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
 def test_past_utilization(cluster):
@@ -14,26 +15,26 @@ def test_past_utilization(cluster):
     write_scenario(scenario, row_gbps=(110, 110))
     links = scenario / "links.csv"
     links.write_text(links.read_text().replace("ams,ber,100,", "ams,ber,400,"))
-    cluster.run_command(
+    cluster.run_geltrun(
         "provision",
         scenario,
         target,
         "--from",
-        cluster.operator_directory,
+        cluster.directory,
         "--training-samples",
         8,
         "--workers",
         1,
     )
-    cluster.wait_for_cycle(1.5)
-    cluster.run_operator_command("migrate prepare", "--to", target)
+    cluster.sleep_until_cycle(1.5)
+    cluster.run_operator_command("migrate prepare", "--to", target, "--force")
     cluster.run_operator_command(
         "migrate commit", "--to", target, *([] if IS_CONTROL else ["--slice", 0])
     )
-    cluster.wait_for_cycle(int(cluster.get_cycle()) + 4.4)
+    cluster.sleep_until_cycle(int(cluster.get_cycle()) + 4.4)
     live = cluster.read_json("status")
     assert live["max_utilization"] <= 1.000001, live
-    cluster.wait_for_cycle(cluster.get_cycle() + 2)
+    cluster.sleep_until_cycle(cluster.get_cycle() + 2)
     cluster.collect_logs()
     past = cluster.read_json("status", "--time", live["time"])
     print(
@@ -49,4 +50,4 @@ def test_past_utilization(cluster):
     ] > 1.05, f"expected as polled: {expected}; observed from the logs: {observed}"
 
 
-run_test(test_past_utilization)
+run_reproduction(test_past_utilization, MachineCluster)

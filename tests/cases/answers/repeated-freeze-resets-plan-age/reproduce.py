@@ -3,19 +3,20 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import IS_CONTROL, run_test
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.machine_cluster import MachineCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
 def test_plan_age(cluster):
     cluster.configure()
     cluster.start_machines()
     for cycle in [1.2] if IS_CONTROL else [1.2, 9.2]:
-        cluster.wait_for_cycle(cycle)
+        cluster.sleep_until_cycle(cycle)
         cluster.run_operator_command("freeze", "--slice", 0)
-    cluster.wait_for_cycle(10.3)
+    cluster.sleep_until_cycle(10.3)
     live = cluster.read_json("status")
-    cluster.wait_for_cycle(cluster.get_cycle() + 1)
+    cluster.sleep_until_cycle(cluster.get_cycle() + 1)
     cluster.collect_logs()
     past = cluster.read_json("status", "--time", live["time"])
     expected, observed = (each["slices"][0]["plan_age_cycles"] for each in (past, live))
@@ -25,4 +26,4 @@ def test_plan_age(cluster):
     )
 
 
-run_test(test_plan_age)
+run_reproduction(test_plan_age, MachineCluster)

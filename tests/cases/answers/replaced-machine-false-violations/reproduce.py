@@ -4,28 +4,29 @@ import shutil
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import HOST_B, IS_CONTROL, run_test
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.machine_cluster import HOST_B, MachineCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
 def test_cycles_before_replacement(cluster):
     cluster.configure({"router-5": HOST_B}, row_gbps=(60, 60), noise=0.5)
     cluster.start_machines()
-    cluster.wait_for_cycle(4.4)
+    cluster.sleep_until_cycle(4.4)
     live = cluster.read_json("status")
     assert live["delivered_gbps"] > 0.97 * live["offered_gbps"], live
-    cluster.wait_for_cycle(6.5)
+    cluster.sleep_until_cycle(6.5)
     cluster.kill_machine(HOST_B)
     directory = cluster.get_machine_directory(HOST_B)
     old_log = (directory / "logs" / "router-5.events").read_bytes()
     shutil.rmtree(directory)
-    shutil.copytree(cluster.operator_directory, directory)
+    shutil.copytree(cluster.directory, directory)
     cluster.start_machine(HOST_B)
-    cluster.wait_for_cycle(12.5)
-    for host in cluster.hosts:
+    cluster.sleep_until_cycle(12.5)
+    for host in cluster.machines:
         cluster.stop_machine(host)
     cluster.collect_logs()
-    path = cluster.operator_directory / "logs" / "router-5.events"
+    path = cluster.directory / "logs" / "router-5.events"
     path.write_bytes((old_log if IS_CONTROL else b"") + path.read_bytes())
     print(cluster.run_operator_command("verify", expected_statuses=(0, 1)).stdout)
     result = cluster.run_operator_command(
@@ -41,4 +42,4 @@ def test_cycles_before_replacement(cluster):
     )
 
 
-run_test(test_cycles_before_replacement)
+run_reproduction(test_cycles_before_replacement, MachineCluster)

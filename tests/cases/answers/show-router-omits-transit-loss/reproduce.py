@@ -3,8 +3,9 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import IS_CONTROL, SITES, run_test
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.machine_cluster import SITES, MachineCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
 def get_drops(view):
@@ -16,10 +17,10 @@ def get_drops(view):
 def test_transit_loss(cluster):
     cluster.configure(row_gbps=[20, 20 if IS_CONTROL else 130], options=["--mode", "lp"])
     cluster.start_machines()
-    cluster.wait_for_cycle(2.3)
+    cluster.sleep_until_cycle(2.3)
     for index in 0, 1:  # This keeps the figures constant from one command to the next.
         cluster.run_operator_command("freeze", "--slice", index)
-    cluster.wait_for_cycle(cluster.get_cycle() + 3)
+    cluster.sleep_until_cycle(cluster.get_cycle() + 3)
     expected = get_drops(cluster.read_json("status", "--top", 50))
     observed = {}
     for site in SITES:
@@ -35,4 +36,4 @@ def test_transit_loss(cluster):
     )
 
 
-run_test(test_transit_loss)
+run_reproduction(test_transit_loss, MachineCluster)

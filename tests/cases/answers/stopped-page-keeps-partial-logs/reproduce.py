@@ -4,8 +4,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import HOST_A, HOST_B, IS_CONTROL, run_test, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.machine_cluster import HOST_A, HOST_B, MachineCluster
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 
 def summarize_status(status):
@@ -19,8 +20,8 @@ def test_page_of_stopped_cluster(cluster):
         cluster.start_web()
     for stop_cycle in 3.5, 11.5:
         cluster.start_machines()
-        cluster.wait_for_cycle(stop_cycle)
-        for host in cluster.hosts:
+        cluster.sleep_until_cycle(stop_cycle)
+        for host in cluster.machines:
             cluster.stop_machine(host)
         for host in HOST_A, HOST_B:
             cluster.collect_logs(host)
@@ -28,7 +29,7 @@ def test_page_of_stopped_cluster(cluster):
     if IS_CONTROL:
         cluster.start_web()
     time.sleep(30)
-    state = wait_until(
+    state = require_condition(
         lambda: (each := cluster.fetch_page_state())["overview"] and each, 60, "figures"
     )
     expected = summarize_status(cluster.read_json("status"))
@@ -40,4 +41,4 @@ def test_page_of_stopped_cluster(cluster):
     )
 
 
-run_test(test_page_of_stopped_cluster)
+run_reproduction(test_page_of_stopped_cluster, MachineCluster)

@@ -7,8 +7,10 @@ import signal
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import HOST_A, HOST_B, IS_CONTROL, build_clock_environment, run_test
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.faults import build_clock_variables
+from harness.machine_cluster import HOST_A, HOST_B, MachineCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
 def summarize_status(status):
@@ -18,15 +20,15 @@ def summarize_status(status):
 def test_state_before_the_fault(cluster):
     cluster.configure({"router-5": HOST_B})
     cluster.start_machine(HOST_A)
-    cluster.start_machine(HOST_B, environment=build_clock_environment(0 if IS_CONTROL else -3600))
-    cluster.wait_for_cycle(5.4)
+    cluster.start_machine(HOST_B, environment=build_clock_variables(0 if IS_CONTROL else -3600))
+    cluster.sleep_until_cycle(5.4)
     live = cluster.read_json("status")
     assert not live["unreachable_nodes"] and live["delivered_gbps"] > 0.99 * live["offered_gbps"], (
         live
     )
-    cluster.wait_for_cycle(8.5)
+    cluster.sleep_until_cycle(8.5)
     cluster.signal_node("router-5", signal.SIGKILL)
-    cluster.wait_for_cycle(12.5)
+    cluster.sleep_until_cycle(12.5)
     cluster.collect_logs()
     print(cluster.run_operator_command("events").stdout)
     print(cluster.run_operator_command("report", expected_statuses=(0, 1)).stdout)
@@ -39,4 +41,4 @@ def test_state_before_the_fault(cluster):
     )
 
 
-run_test(test_state_before_the_fault)
+run_reproduction(test_state_before_the_fault, MachineCluster)

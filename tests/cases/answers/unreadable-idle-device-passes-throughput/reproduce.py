@@ -10,9 +10,10 @@ import signal
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "clients"))
-import device_driver
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from clients import device_driver
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, HarnessError, print_log, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
 TRAFFIC = [(-1000, 1000, 0, 1, 10.0), (20, 1000, 1, 2, 150.0)]
@@ -27,8 +28,10 @@ class UnreadableDevice(Device):
 
 
 def check_promise(workspace):
-    cluster = harness.Cluster(workspace, LINKS, [{("a", "b"): 10.0}] * 10, options=["--gnmi-reads"])
-    traffic = TRAFFIC + [(-1000, 20, 1, 2, 5.0)] * harness.IS_CONTROL
+    cluster = MonitoredCluster(
+        workspace, LINKS, [{("a", "b"): 10.0}] * 10, options=["--gnmi-reads"]
+    )
+    traffic = TRAFFIC + [(-1000, 20, 1, 2, 5.0)] * IS_CONTROL
     (workspace.root / "schedule.json").write_text(json.dumps({"traffic": traffic}))
     (workspace.root / "unreadable.py").write_text(DRIVER)
     paths = f"{Path(device_driver.__file__).parent}:{workspace.root}"
@@ -41,12 +44,12 @@ def check_promise(workspace):
     cluster.sleep_until(35)
     carried_gbps = sum(json.loads((workspace.root / "flows-1.json").read_text())[1])
     if carried_gbps > 120:
-        raise harness.HarnessError(f"site b carried {carried_gbps} Gbps, so nothing was lost")
+        raise HarnessError(f"site b carried {carried_gbps} Gbps, so nothing was lost")
     cluster.sleep_until(52)
     for name in "controller-0", *cluster.routers:
-        cluster.stop_node(name, signal.SIGTERM)
+        cluster.kill_node(name, signal.SIGTERM)
     output = workspace.run_geltrun("verify", "cluster", check=False).stdout
-    harness.log(output)
+    print_log(output)
     verdict = re.search(r"^throughput +(\w+) +(.*)", output, re.MULTILINE)
     return verdict[1] == "held" and "unknown" not in verdict[2], (
         f"site b was unreadable for 37 s and carried {carried_gbps:.0f} of 150 Gbps;"
@@ -54,4 +57,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -5,17 +5,9 @@ import sys
 import urllib.error
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).parent.parent))
-from harness import (
-    BUNDLES,
-    HOST_A,
-    IS_CONTROL,
-    SITES,
-    find_free_ports,
-    run_test,
-    wait_until,
-    write_scenario,
-)
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.machine_cluster import BUNDLES, HOST_A, SITES, MachineCluster, write_scenario
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 
 def test_page_after_added_site(cluster):
@@ -25,38 +17,36 @@ def test_page_after_added_site(cluster):
         cluster.start_web()
     root, target = cluster.root, cluster.root / "new-deployment"
     write_scenario(root / "new-scenario", sites=[*SITES, "gva"], bundles=[*BUNDLES, (6, 0), (6, 3)])
-    cluster.run_command(
+    cluster.run_geltrun(
         "provision",
         root / "new-scenario",
         target,
         "--from",
-        cluster.operator_directory,
+        cluster.directory,
         "--training-samples",
         8,
         "--workers",
         1,
     )
-    cluster.wait_for_cycle(1.5)
+    cluster.sleep_until_cycle(1.5)
     with (root / "inventory.csv").open("a") as file:
-        file.write(f"router-6,{HOST_A},{find_free_ports(1)[0]},nodes/router-6\n")
+        file.write(f"router-6,{HOST_A},{cluster.workspace.allocate_port()},nodes/router-6\n")
     # The first attempt writes inventory.json. Routers refuse the step until they have a copy of it.
     arguments = "migrate prepare", "--to", target, "--inventory", root / "inventory.csv"
     cluster.run_operator_command(*arguments, expected_statuses=(0, 2))
-    shutil.copy(
-        cluster.operator_directory / "inventory.json", cluster.get_machine_directory(HOST_A)
-    )
+    shutil.copy(cluster.directory / "inventory.json", cluster.get_machine_directory(HOST_A))
     cluster.run_operator_command(*arguments)
     cluster.run_operator_command("migrate commit", "--to", target)
-    shutil.copytree(cluster.operator_directory, root / "added")
+    shutil.copytree(cluster.directory, root / "added")
     cluster.start_process("router-6", "node", root / "added", "router-6")
-    wait_until(
+    require_condition(
         lambda: not cluster.read_json("status")["unreachable_nodes"], 60, "router-6 responds"
     )
-    cluster.wait_for_cycle(cluster.get_cycle() + 3)
+    cluster.sleep_until_cycle(cluster.get_cycle() + 3)
     cluster.run_operator_command("migrate finish", "--to", target)
     if IS_CONTROL:
         cluster.start_web()
-    cluster.wait_for_cycle(cluster.get_cycle() + 7)
+    cluster.sleep_until_cycle(cluster.get_cycle() + 7)
     expected = cluster.read_json("show", "router", "gva")["lease_state"]
     state = cluster.fetch_page_state()
     print(state["phase"], state["overview"]["problems"], state["promises"])
@@ -72,4 +62,4 @@ def test_page_after_added_site(cluster):
     )
 
 
-run_test(test_page_after_added_site)
+run_reproduction(test_page_after_added_site, MachineCluster)

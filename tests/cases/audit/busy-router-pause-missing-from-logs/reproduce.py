@@ -9,8 +9,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, run_geltrun, run_reproduction, write_workload
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.generated_cluster import GeneratedCluster, write_workload
+from harness.workspace import IS_CONTROL, run_reproduction
 
 SITE_COUNT = 14
 
@@ -24,21 +25,21 @@ def wait_for_state(process_id, state):
         time.sleep(0.001)
 
 
-def reproduce(directory, is_control):
+def reproduce(workspace):
     network = write_workload(
-        directory, seed=1, cycle_s=300, cycle_count=2, site_count=SITE_COUNT, slice_count=3
+        workspace, seed=1, cycle_s=300, cycle_count=2, site_count=SITE_COUNT, slice_count=3
     )
-    with Cluster(directory, network) as cluster:
+    with GeneratedCluster(workspace, network) as cluster:
         cluster.configure(20)
         cluster.start_nodes()
         for index, node in enumerate(cluster.routers):
             cluster.sleep_until(5 + 6.5 * index)
-            wait_for_state(cluster.processes[node].pid, "S" if is_control else "R")
-            cluster.send_signal(node, signal.SIGSTOP)
+            wait_for_state(cluster.processes[node].pid, "S" if IS_CONTROL else "R")
+            cluster.signal_node(node, signal.SIGSTOP)
             time.sleep(5.5)
-            cluster.send_signal(node, signal.SIGCONT)
+            cluster.signal_node(node, signal.SIGCONT)
         time.sleep(6)
-    events = json.loads(run_geltrun("events", cluster.root, "--json"))["events"]
+    events = json.loads(cluster.run_geltrun("events", cluster.directory, "--json").stdout)["events"]
     print(
         *(
             line

@@ -14,11 +14,11 @@ import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
-import machine_faults
-
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from geltrun.router.shares.view import sort_relay_candidates
+from harness.faults import FaultLibrary
+from harness.generated_cluster import GeneratedCluster, write_workload
+from harness.workspace import Workspace
 
 parser = argparse.ArgumentParser(description=__doc__)
 parser.add_argument("output_directory", type=Path)
@@ -62,6 +62,7 @@ options = parser.parse_args()
 rng = random.Random(options.seed)
 directory = options.output_directory.resolve()
 directory.mkdir(parents=True)
+workspace = Workspace(directory)
 record_file = (directory / "record.pickle").open("wb")
 busy_nodes, backups, leaders = set(), {}, {}
 
@@ -115,7 +116,7 @@ async def call_method(kind, node, method, request, timeout_s=2.0):
 def scrape_metrics(node):
     context = None
     if options.tls:
-        certificates = cluster.root / "certificates"
+        certificates = cluster.directory / "certificates"
         context = ssl.create_default_context(cafile=certificates / "authority.pem")
         context.check_hostname = False
         context.load_cert_chain(certificates / "observer.pem", certificates / "observer.key")
@@ -351,12 +352,12 @@ async def inject_fault(role, duration_s, killed_node=None):
         )
         offset_s = rng.choice([0.4, 0.9, 1.5, 2.1, 5, 60, 3600]) * rng.choice([-1, 1])
         record("clock_step", node=node, offset_s=offset_s)
-        cluster.set_clock_offset(node, offset_s)
+        cluster.faults.set_faults(node, offset_s)
         if rng.random() < 0.4:
             await inject_fault(node.split("-")[0], 1.5, node)
         await asyncio.sleep(duration_s + 4)
         record("clock_step", node=node, offset_s=0)
-        cluster.set_clock_offset(node, 0)
+        cluster.faults.set_faults(node, 0)
         return
     if role == "bundle":
         arc = rng.randrange(topology.arc_count)
@@ -460,9 +461,9 @@ async def inject_fault(role, duration_s, killed_node=None):
             )
         cluster.start_node(node)
     elif action == "pause":
-        cluster.send_signal(node, signal.SIGSTOP)
+        cluster.signal_node(node, signal.SIGSTOP)
         await asyncio.sleep(duration_s)
-        cluster.send_signal(node, signal.SIGCONT)
+        cluster.signal_node(node, signal.SIGCONT)
     else:
         await asyncio.to_thread(cluster.set_blackholes, pairs, True, is_port_only)
         await asyncio.sleep(duration_s)
@@ -550,8 +551,8 @@ async def run_load():
 
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
 scenario_cycle_s = 300 if options.compressed else options.cycle_s
-network = harness.write_workload(
-    directory,
+network = write_workload(
+    workspace,
     options.seed,
     scenario_cycle_s,
     int(options.duration_s // options.cycle_s) + 2,
@@ -562,8 +563,8 @@ network = harness.write_workload(
     has_second_deployment=True,
 )
 topology = network.topology
-with machine_faults.Cluster(
-    directory, network, options.controllers, has_namespaces=True, has_tls=options.tls
+with GeneratedCluster(
+    workspace, network, options.controllers, has_namespaces=True, has_tls=options.tls
 ) as cluster:
     arguments = ["--cycle-seconds", options.cycle_s, *["--gnmi-reads"] * options.gnmi_reads]
     if options.retained_log_mib:
@@ -573,12 +574,12 @@ with machine_faults.Cluster(
     record(
         "start",
         options=json.loads(json.dumps(vars(options), default=str)),
-        settings=cluster.settings,
+        settings=json.loads((cluster.directory / "run.json").read_text())["settings"],
     )
     if options.latency:
         cluster.enable_latency(options.packet_loss)
     if "clock" in options.roles:
-        cluster.enable_clock_offsets()
+        cluster.faults = FaultLibrary(cluster.root, cluster.nodes)
     cluster.start_nodes()
     asyncio.run(run_load())
     record("end")

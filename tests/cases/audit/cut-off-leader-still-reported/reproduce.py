@@ -8,18 +8,23 @@ import json
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, run_geltrun, run_reproduction, write_workload
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.generated_cluster import GeneratedCluster, write_workload
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def reproduce(directory, is_control):
+def reproduce(workspace):
     def read_leader():
-        return json.loads(run_geltrun("status", cluster.root, "--json"))["slices"][0]["leader"]
+        return json.loads(cluster.run_geltrun("status", cluster.directory, "--json").stdout)[
+            "slices"
+        ][0]["leader"]
 
     network = write_workload(
-        directory, seed=1, cycle_s=10, cycle_count=10, site_count=6, slice_count=2, load=0.7
+        workspace, seed=1, cycle_s=10, cycle_count=10, site_count=6, slice_count=2, load=0.7
     )
-    with Cluster(directory, network, controllers_per_slice=2, has_namespaces=True) as cluster:
+    with GeneratedCluster(
+        workspace, network, controllers_per_slice=2, has_namespaces=True
+    ) as cluster:
         cluster.configure(15)
         cluster.start_nodes()
         instances, time_s = {"controller-0", "controller-0-1"}, 5
@@ -29,12 +34,12 @@ def reproduce(directory, is_control):
             assert time_s < 60, f"the leader is {leader!r}; expected one instance"
             cluster.sleep_until(time_s)
         (standby,) = instances - {leader}
-        if is_control:
+        if IS_CONTROL:
             cluster.kill_node(leader)
         else:
             cluster.set_blackholes([(leader, router) for router in cluster.routers], True)
         cluster.sleep_until(time_s + 50)  # The last lease that the old leader granted has ended.
-        states = cluster.read_states(network.find_slice_routers(0))
+        states = cluster.read_router_states(network.find_slice_routers(0), timeout_s=2.0)
         assert states and all(each.status.kind == "plan" for each in states.values()), (
             "the standby sends no plans"
         )

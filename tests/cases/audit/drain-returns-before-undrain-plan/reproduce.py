@@ -11,8 +11,9 @@ from pathlib import Path
 
 import numpy as np
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import Cluster, run_reproduction, write_workload
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.generated_cluster import GeneratedCluster, write_workload
+from harness.workspace import IS_CONTROL, run_reproduction
 
 CONTROLLER = "controller-0"
 
@@ -20,7 +21,7 @@ CONTROLLER = "controller-0"
 def measure_bundle_gbps(cluster, sites):
     """Return the traffic that the policies of sites send through each bundle."""
     load_gbps = np.zeros(cluster.network.topology.arc_count)
-    for state in cluster.read_states(sites).values():
+    for state in cluster.read_router_states(sites, timeout_s=2.0).values():
         paths, flow_gbps = (
             state.policies.paths,
             state.policies.compute_path_flow(state.offered_gbps),
@@ -39,11 +40,11 @@ def run_command(cluster, *arguments):
     return result.returncode
 
 
-def reproduce(directory, is_control):
+def reproduce(workspace):
     network = write_workload(
-        directory, seed=1, cycle_s=300, cycle_count=3, site_count=8, slice_count=2, load=0.3
+        workspace, seed=1, cycle_s=300, cycle_count=3, site_count=8, slice_count=2, load=0.3
     )
-    with Cluster(directory, network, has_namespaces=True) as cluster:
+    with GeneratedCluster(workspace, network, has_namespaces=True) as cluster:
         cluster.configure(15)
         cluster.start_nodes()
         cluster.sleep_until(12)
@@ -58,13 +59,13 @@ def reproduce(directory, is_control):
 
         pairs = [(CONTROLLER, f"router-{site}") for site in sites]
         cluster.set_blackholes(pairs, True)
-        if not is_control and run_command(cluster, "undrain", "cluster", "--link", *links):
+        if not IS_CONTROL and run_command(cluster, "undrain", "cluster", "--link", *links):
             raise RuntimeError("undrain failed")
         options = []
         if "--pause" in sys.argv:
             options = ["--force"]  # The prediction refuses the drain without a controller.
             time.sleep(1)
-            cluster.send_signal(CONTROLLER, signal.SIGSTOP)
+            cluster.signal_node(CONTROLLER, signal.SIGSTOP)
         exit_status = run_command(cluster, "drain", "cluster", *options, "--link", *links)
         returned_at_s, samples_gbps = time.monotonic(), {}
         cluster.set_blackholes(pairs, False)

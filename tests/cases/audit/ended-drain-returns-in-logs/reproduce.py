@@ -8,35 +8,40 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, run_geltrun, run_reproduction, write_workload
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.generated_cluster import GeneratedCluster, write_workload
+from harness.workspace import IS_CONTROL, run_reproduction
 
 CYCLE_S = 10
 
 
-def reproduce(directory, is_control):
+def reproduce(workspace):
     network = write_workload(
-        directory, seed=1, cycle_s=CYCLE_S, cycle_count=20, site_count=6, slice_count=2, load=0.7
+        workspace, seed=1, cycle_s=CYCLE_S, cycle_count=20, site_count=6, slice_count=2, load=0.7
     )
-    with Cluster(directory, network) as cluster:
+    with GeneratedCluster(workspace, network) as cluster:
         cluster.configure(15)
         cluster.start_nodes()
         cluster.sleep_until(3)
-        run_geltrun("drain", cluster.root, "--link", 0, "--force")
-        run_geltrun("freeze", cluster.root, "--slice", 0)
+        cluster.run_geltrun("drain", cluster.directory, "--link", 0, "--force")
+        cluster.run_geltrun("freeze", cluster.directory, "--slice", 0)
         backup = cluster.back_up_disk("router-3")
-        run_geltrun("unfreeze", cluster.root, "--slice", 0)
-        run_geltrun("undrain", cluster.root, "--link", 0)
+        cluster.run_geltrun("unfreeze", cluster.directory, "--slice", 0)
+        cluster.run_geltrun("undrain", cluster.directory, "--link", 0)
         time.sleep(CYCLE_S)
         cluster.kill_node("router-3")
-        if not is_control:
+        if not IS_CONTROL:
             cluster.replace_disk("router-3", backup)
         cluster.start_node("router-3")
         cycle = int((time.time() - cluster.epoch_s) // CYCLE_S) + 2
         cluster.sleep_until((cycle + 1) * CYCLE_S + 6)
-        live = json.loads(run_geltrun("status", cluster.root, "--json"))
-        past = json.loads(run_geltrun("status", cluster.root, "--json", "--cycle", cycle))
-        events = json.loads(run_geltrun("events", cluster.root, "--json"))["events"]
+        live = json.loads(cluster.run_geltrun("status", cluster.directory, "--json").stdout)
+        past = json.loads(
+            cluster.run_geltrun("status", cluster.directory, "--json", "--cycle", cycle).stdout
+        )
+        events = json.loads(cluster.run_geltrun("events", cluster.directory, "--json").stdout)[
+            "events"
+        ]
     assert not live["drained_links"] and not live["frozen_slices"], (
         "the live cluster still has the drain or the freeze"
     )

@@ -9,10 +9,10 @@ import time
 from itertools import product
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import GELTRUN, Cluster, run_reproduction, write_workload
-
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from geltrun.model.intent import Intent, IntentRecord
+from harness.generated_cluster import GeneratedCluster, write_workload
+from harness.workspace import GELTRUN, IS_CONTROL, run_reproduction
 
 
 def require_success(cluster, *arguments, clock_offset_s=0):
@@ -20,9 +20,7 @@ def require_success(cluster, *arguments, clock_offset_s=0):
         ["faketime", "--exclude-monotonic", "-f", f"{clock_offset_s:+d}"] if clock_offset_s else []
     )
     command = [*cluster.get_prefix("operator"), *prefix, GELTRUN, *arguments]
-    result = subprocess.run(
-        command, cwd=cluster.directory, capture_output=True, text=True, timeout=90
-    )
+    result = subprocess.run(command, cwd=cluster.root, capture_output=True, text=True, timeout=90)
     print(
         f"[{time.strftime('%T')}] clock {clock_offset_s:+d} s: {' '.join(arguments)}: exit "
         f"{result.returncode}",
@@ -37,7 +35,7 @@ def require_success(cluster, *arguments, clock_offset_s=0):
 def read_intents(cluster):
     """Return (frozen slices, share mode) by site."""
     intents = {}
-    for site, state in cluster.read_states().items():
+    for site, state in cluster.read_router_states(timeout_s=2.0).items():
         intent = Intent.from_records(
             e for e in state.status.advertisements if isinstance(e, IntentRecord)
         )
@@ -49,11 +47,11 @@ def list_pairs(first_nodes, second_nodes):
     return [*product(first_nodes, second_nodes), *product(second_nodes, first_nodes)]
 
 
-def reproduce(directory, is_control):
+def reproduce(workspace):
     network = write_workload(
-        directory, seed=1, cycle_s=30, cycle_count=12, site_count=8, slice_count=2
+        workspace, seed=1, cycle_s=30, cycle_count=12, site_count=8, slice_count=2
     )
-    with Cluster(directory, network, has_namespaces=True) as cluster:
+    with GeneratedCluster(workspace, network, has_namespaces=True) as cluster:
         cluster.configure(15)
         cluster.start_nodes()
         cluster.sleep_until(8)
@@ -63,7 +61,7 @@ def reproduce(directory, is_control):
         ]
         west, east = routers[::2], routers[1::2]
         require_success(
-            cluster, "undrain", "cluster", "--link=row:5", clock_offset_s=0 if is_control else 3600
+            cluster, "undrain", "cluster", "--link=row:5", clock_offset_s=0 if IS_CONTROL else 3600
         )
 
         partition = list_pairs(west, east)

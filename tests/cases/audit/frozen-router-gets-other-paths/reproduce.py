@@ -9,34 +9,36 @@ from pathlib import Path
 
 import numpy as np
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, compute_admitted_gbps, run_geltrun, run_reproduction, write_workload
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import compute_admitted_gbps
+from harness.generated_cluster import GeneratedCluster, write_workload
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def reproduce(directory, is_control):
+def reproduce(workspace):
     network = write_workload(
-        directory, seed=1, cycle_s=300, cycle_count=2, site_count=8, slice_count=2
+        workspace, seed=1, cycle_s=300, cycle_count=2, site_count=8, slice_count=2
     )
     sites = network.find_slice_routers(index := int(np.bincount(network.site_slice).argmax()))
-    with Cluster(directory, network, controllers_per_slice=2) as cluster:
+    with GeneratedCluster(workspace, network, controllers_per_slice=2) as cluster:
         cluster.configure(20)
         cluster.start_nodes()
         cluster.sleep_until(5)
-        run_geltrun("freeze", cluster.root, "--slice", index)
-        leader = json.loads(run_geltrun("status", cluster.root, "--json"))["slices"][index][
-            "leader"
-        ]
+        cluster.run_geltrun("freeze", cluster.directory, "--slice", index)
+        leader = json.loads(cluster.run_geltrun("status", cluster.directory, "--json").stdout)[
+            "slices"
+        ][index]["leader"]
         cluster.sleep_until(14)
         site = sites[0]
-        before = cluster.read_states([site])[site]
-        nodes = [leader] if is_control else [leader, f"router-{site}"]
+        before = cluster.read_router_states([site], timeout_s=2.0)[site]
+        nodes = [leader] if IS_CONTROL else [leader, f"router-{site}"]
         for node in nodes:
             cluster.kill_node(node)
         cluster.sleep_until(26)
         for node in nodes:
             cluster.start_node(node)
         cluster.sleep_until(45)
-        after = cluster.read_states([site])[site]
+        after = cluster.read_router_states([site], timeout_s=2.0)[site]
     assert (
         before.status.kind == after.status.kind == "plan"
         and after.status.version > before.status.version

@@ -7,27 +7,28 @@ import json
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import write_links
+from harness.workspace import IS_CONTROL, print_log, run_reproduction
 
 START_S, POLL_COUNT, RATE_GBPS = 1_767_600_000, 48, 80
 
 
 def generate_rows():
     for poll in range(POLL_COUNT):
-        host = 0 if harness.IS_CONTROL else poll % 2
+        host = 0 if IS_CONTROL else poll % 2
         yield f"{START_S + 300 * poll},a,b,poller-{host},{RATE_GBPS}"
 
 
 def check_promise(workspace):
-    harness.write_links(workspace.root / "links.csv", [("a", "b", 100)])
+    write_links(workspace.root / "links.csv", [("a", "b", 100)])
     rows = ["time,source,target,host,rate_gbps", *generate_rows()]
     (workspace.root / "traffic.csv").write_text("\n".join(rows))
     result = workspace.run_geltrun(
         "plan", "links.csv", "--traffic", "traffic.csv", "--json", check=False
     )
-    harness.log(result.stderr)
-    if result.returncode == 2 and " --" in result.stderr and not harness.IS_CONTROL:
+    print_log(result.stderr)
+    if result.returncode == 2 and " --" in result.stderr and not IS_CONTROL:
         return False, "the file is refused until an option says what it means"
     offered_gbps = json.loads(result.stdout)["summary"]["offered_gbps"]
     return (
@@ -36,4 +37,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

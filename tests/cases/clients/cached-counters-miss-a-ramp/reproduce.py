@@ -9,9 +9,10 @@ from pathlib import Path
 
 import numpy as np
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
-import polling_device
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from clients import polling_device
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import BYTES_PER_GIGABIT, IS_CONTROL, print_log, run_reproduction
 
 TOTAL_GBPS, RAMP_GBPS, RAMP_S, END_S = 80, (5, 75), (60, 200), 220
 
@@ -23,7 +24,7 @@ def compute_rates(elapsed_s):
 
 
 def check_promise(workspace):
-    cluster = harness.Cluster(
+    cluster = MonitoredCluster(
         workspace,
         [("a", "b", 100), ("b", "c", 100)],
         [dict(zip([("a", "c"), ("b", "c")], compute_rates(0), strict=True))] * 4,
@@ -35,15 +36,15 @@ def check_promise(workspace):
     polling_device.start_devices(
         cluster,
         traffic=[(*s, site, 2, compute_rates(s[0])[site]) for s in spans_s for site in (0, 1)],
-        refresh_interval_s=5 if harness.IS_CONTROL else 4,
+        refresh_interval_s=5 if IS_CONTROL else 4,
         update_interval_s=0,
     )
     byte_counts = []
     for elapsed_s in range(RAMP_S[0], END_S + 1, 20):
         cluster.sleep_until(elapsed_s)
         byte_counts.append(cluster.fetch_byte_counts()[1])
-    fractions = np.diff(byte_counts) / (20 * TOTAL_GBPS * harness.BYTES_PER_GIGABIT)
-    harness.log("admitted of offered, per 20 s:", fractions.round(2))
+    fractions = np.diff(byte_counts) / (20 * TOTAL_GBPS * BYTES_PER_GIGABIT)
+    print_log("admitted of offered, per 20 s:", fractions.round(2))
     cycle_fraction = 1 - (1 - fractions).sum() * 20 / 300
     return (
         cycle_fraction < 0.95,
@@ -51,4 +52,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

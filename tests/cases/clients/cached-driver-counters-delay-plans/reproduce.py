@@ -11,15 +11,16 @@ from pathlib import Path
 import numpy as np
 
 CASE_DIRECTORY = Path(__file__).resolve().parent
-sys.path.insert(0, str(CASE_DIRECTORY.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, print_log, run_reproduction
 
 CYCLE_S, STEP_AT_S, SAMPLE_INTERVAL_S = 300, 340, 20
 BEFORE_GBPS, AFTER_GBPS = (60, 35), (35, 60)  # from sites a and b to c, over one link of 100 Gbps
 
 
 def check_promise(workspace):
-    cluster = harness.Cluster(
+    cluster = MonitoredCluster(
         workspace,
         [("a", "b", 100), ("b", "c", 100)],
         [dict(zip([("a", "c"), ("b", "c")], BEFORE_GBPS, strict=True))] * 4,
@@ -30,7 +31,7 @@ def check_promise(workspace):
     periods = (-1e9, STEP_AT_S, BEFORE_GBPS), (STEP_AT_S, 1e9, AFTER_GBPS)
     schedule = {
         "traffic": [(*span, site, 2, rates[site]) for *span, rates in periods for site in (0, 1)],
-        "is_cached": not harness.IS_CONTROL,
+        "is_cached": not IS_CONTROL,
         "has_short_readings": "--short-readings" in sys.argv,
     }
     (workspace.root / "schedule.json").write_text(json.dumps(schedule))
@@ -48,9 +49,9 @@ def check_promise(workspace):
         cluster.sleep_until(elapsed_s)
         byte_counts.append(cluster.fetch_byte_counts())
     offered, admitted = np.diff(byte_counts, axis=0).T
-    harness.log(f"admitted of offered, per {SAMPLE_INTERVAL_S} s:", (admitted / offered).round(2))
+    print_log(f"admitted of offered, per {SAMPLE_INTERVAL_S} s:", (admitted / offered).round(2))
     cluster.sleep_until(2 * CYCLE_S + 6)
-    harness.log(workspace.run_geltrun("verify", "cluster", check=False).stdout)
+    print_log(workspace.run_geltrun("verify", "cluster", check=False).stdout)
     fraction = admitted.sum() / offered.sum()
     return (
         fraction < 0.95,
@@ -58,4 +59,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -9,16 +9,23 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "connectors"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import (
+    BYTES_PER_GIGABIT,
+    IS_CONTROL,
+    HarnessError,
+    require_condition,
+    run_reproduction,
+)
 
 RATE_GBPS, INITIAL_GIGABITS, LEAD_GIGABITS, OVERTAKING_GBPS = 20, 60_000, 15, 1
-EXPORTER_OFFSET_GIGABITS = 1e15 / harness.BYTES_PER_GIGABIT
+EXPORTER_OFFSET_GIGABITS = 1e15 / BYTES_PER_GIGABIT
 OPTIONS = "--sum-label", "instance"
 
 
 def check_promise(workspace):
-    started_at_s, overtaking_at_s = time.monotonic(), -math.inf if harness.IS_CONTROL else math.inf
+    started_at_s, overtaking_at_s = time.monotonic(), -math.inf if IS_CONTROL else math.inf
 
     def list_series(router_index):
         now_s = time.monotonic()
@@ -35,20 +42,20 @@ def check_promise(workspace):
         return statistics.median(rates_gbps)
 
     exporters = [
-        harness.Exporter(workspace, lambda _: list_series(0)),
-        harness.Exporter(workspace, lambda _: list_series(1)),
+        Exporter(workspace, lambda _: list_series(0)),
+        Exporter(workspace, lambda _: list_series(1)),
     ]
     targets = [{"targets": [f"127.0.0.1:{each.port}" for each in exporters]}]
-    prometheus = harness.Prometheus(workspace, [{"job_name": "routers", "static_configs": targets}])
+    prometheus = Prometheus(workspace, [{"job_name": "routers", "static_configs": targets}])
     query = "count_over_time(up[1m]) > 5"
-    harness.wait_until(lambda: len(prometheus.run_query(query)) == 2, 60, "6 scrapes")
-    shadow = harness.Shadow(workspace, [("a", "b", 100)], prometheus, options=OPTIONS)
+    require_condition(lambda: len(prometheus.run_query(query)) == 2, 60, "6 scrapes")
+    shadow = Shadow(workspace, [("a", "b", 100)], prometheus, options=OPTIONS)
     if (rate_gbps := measure_rate()) < 1.8 * RATE_GBPS:
-        raise harness.HarnessError(f"the initial rate is {rate_gbps} Gbps")
+        raise HarnessError(f"the initial rate is {rate_gbps} Gbps")
     overtaking_at_s = min(overtaking_at_s, time.monotonic())
     time.sleep(2 * LEAD_GIGABITS / OVERTAKING_GBPS + 25)
     rate_gbps = measure_rate()
     return rate_gbps < 1.8 * RATE_GBPS, f"expected {2 * RATE_GBPS} Gbps; observed {rate_gbps:.1f}"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -8,8 +8,15 @@ import threading
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import (
+    IS_CONTROL,
+    HarnessError,
+    print_log,
+    require_condition,
+    run_reproduction,
+)
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
 TRAFFIC = [{("a", "b"): 40.0, ("c", "a"): 20.0}] * 20
@@ -36,7 +43,7 @@ async def serve_proxies(port_pairs, is_cut):
 
 
 def check_promise(workspace):
-    cluster = harness.Cluster(workspace, LINKS, TRAFFIC, standbys=[STANDBY])
+    cluster = MonitoredCluster(workspace, LINKS, TRAFFIC, standbys=[STANDBY])
     directory = shutil.copytree(cluster.directory, workspace.root / "standby")
     inventory, port_pairs = json.loads((directory / "inventory.json").read_text()), []
     for name in cluster.routers:
@@ -45,24 +52,24 @@ def check_promise(workspace):
     (directory / "inventory.json").write_text(json.dumps(inventory))
     proxies = serve_proxies(port_pairs, is_cut := threading.Event())
     threading.Thread(target=asyncio.run, args=[proxies], daemon=True).start()
-    cluster.start_all(excluded=[STANDBY])
+    cluster.start_nodes(excluded=[STANDBY])
     cluster.wait_for_plans()
     cluster.start_node(STANDBY, directory=directory)
-    harness.wait_until(
+    require_condition(
         lambda: cluster.fetch_metrics(STANDBY)["geltrun_controller_standby"], 60, STANDBY
     )
     workspace.run_geltrun("freeze", "cluster", "--slice", 0)
     time.sleep(5)
-    if not harness.IS_CONTROL:
+    if not IS_CONTROL:
         is_cut.set()
-    harness.log(workspace.run_geltrun("unfreeze", "cluster", "--slice", 0).stdout)
+    print_log(workspace.run_geltrun("unfreeze", "cluster", "--slice", 0).stdout)
     time.sleep(45)  # longer than one lease
     status = json.loads(workspace.run_geltrun("status", "cluster", "--json").stdout)
     if any("is_frozen" in name for name in cluster.fetch_metrics("controller-0")):
-        raise harness.HarnessError("the leader is still frozen")
+        raise HarnessError("the leader is still frozen")
     return status["frozen_slices"], (
         f"expected no frozen slice; observed {status['frozen_slices']} and {status['slices'][0]}"
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

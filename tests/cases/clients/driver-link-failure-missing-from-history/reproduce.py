@@ -8,17 +8,18 @@ import sys
 from datetime import UTC, datetime
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import device_driver
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from clients import device_driver
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, HarnessError, print_log, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
-CYCLE_S = 10 if harness.IS_CONTROL else 300
+CYCLE_S = 10 if IS_CONTROL else 300
 DOWN_S = 9
 
 
 def check_promise(workspace):
-    cluster = harness.Cluster(
+    cluster = MonitoredCluster(
         workspace, LINKS, [{("a", "b"): 50.0}] * 10, cycle_s=CYCLE_S, options=["--gnmi-reads"]
     )
     # The failure starts 1 s after a multiple of 6 s on the node clock.
@@ -33,14 +34,14 @@ def check_promise(workspace):
     moment = datetime.fromtimestamp(cluster.epoch_s + start_s + 4, UTC).isoformat()
     past = json.loads(workspace.run_geltrun(*show_link, "--time", moment).stdout)
     events = workspace.run_geltrun("events", "cluster").stdout
-    harness.log(live, past, events)
+    print_log(live, past, events)
     states = [each["members"][0]["state"] for each in (live, past)]
     if states[0] != "down":
-        raise harness.HarnessError(f"the live state of the link is {states[0]}; expected down")
+        raise HarnessError(f"the live state of the link is {states[0]}; expected down")
     return states[1] != "down" or "link_down" not in events, (
         f"expected a link_down event, and the past state down; observed"
         f" {events.count('link_down')} such events, and the past state {states[1]}"
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

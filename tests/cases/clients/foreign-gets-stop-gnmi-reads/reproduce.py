@@ -11,19 +11,20 @@ import json
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import grpc
-import harness
 from pygnmi.spec.v080 import gnmi_pb2, gnmi_pb2_grpc
 
 from geltrun.model.node import NodeId
 from geltrun.node.transport import Connector
 from geltrun.storage.run_directory import RunDirectory
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
 RATES = {(a, b, name): 5.0 for a in "abc" for b in "abc" if a != b for name in ("default", "bulk")}
 # Both are within the documented limits.
-CALL_COUNT, PATH_COUNT = 3 if harness.IS_CONTROL else 60, 32
+CALL_COUNT, PATH_COUNT = 3 if IS_CONTROL else 60, 32
 DURATION_S = 65
 
 
@@ -51,15 +52,15 @@ async def send_gets(cluster):
 
 
 def check_promise(workspace):
-    cluster = harness.Cluster(
+    cluster = MonitoredCluster(
         workspace, LINKS, [RATES] * 20, slice_count=2, cycle_s=16, options=["--gnmi-reads"]
     )
     if "--plaintext" not in sys.argv:
         workspace.run_geltrun("certify", "cluster", "authority")
-    cluster.start_all()
+    cluster.start_nodes()
     cluster.sleep_until(10)
     if any(cluster.fetch_state(name).status.kind != "plan" for name in cluster.routers):
-        raise harness.HarnessError("a router has no plan before the trigger")
+        raise HarnessError("a router has no plan before the trigger")
     outcomes = asyncio.run(send_gets(cluster))
     cluster.sleep_until(10 + DURATION_S + 8)
     events = json.loads(workspace.run_geltrun("events", "cluster", "--json").stdout)["events"]
@@ -70,4 +71,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

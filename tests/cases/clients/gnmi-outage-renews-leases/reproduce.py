@@ -7,16 +7,19 @@ import json
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import device_driver
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from clients import device_driver
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
 
 
 def check_promise(workspace):
-    cluster = harness.Cluster(workspace, LINKS, [{("a", "b"): 10.0}] * 10, options=["--gnmi-reads"])
-    periods_s = [] if harness.IS_CONTROL else [(15, 75)]
+    cluster = MonitoredCluster(
+        workspace, LINKS, [{("a", "b"): 10.0}] * 10, options=["--gnmi-reads"]
+    )
+    periods_s = [] if IS_CONTROL else [(15, 75)]
     traffic = [(-1000, 1000, 0, 1, 10.0)]
     device_driver.start_devices(cluster, traffic=traffic, unreadable_periods=periods_s)
     cluster.sleep_until(77)
@@ -31,4 +34,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -6,8 +6,9 @@ With --restart the controller is restarted instead, and --replayer omits --gnmi-
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, HarnessError, print_log, run_reproduction
 
 LINKS = [("a", "b", 100), ("c", "a", 400), ("c", "d", 100)]
 # The pair a > b is in the history, but stops after the first 20 s.
@@ -18,7 +19,7 @@ FAULT_S = 305
 
 
 def check_promise(workspace):
-    cluster = harness.Cluster(
+    cluster = MonitoredCluster(
         workspace,
         LINKS,
         TRAFFIC,
@@ -27,7 +28,7 @@ def check_promise(workspace):
         options=[] if "--replayer" in sys.argv else ["--gnmi-reads"],
         scenario_text=f"cycle_s = {CYCLE_S}\n",
     )
-    cluster.start_all()
+    cluster.start_nodes()
     cluster.wait_for_plans()
     cluster.sleep_until(CYCLE_S + 2)
     first_counts = last_counts = cluster.fetch_byte_counts()
@@ -35,23 +36,23 @@ def check_promise(workspace):
         cluster.sleep_until(elapsed_s)
         previous_counts, last_counts = last_counts, cluster.fetch_byte_counts()
         offered, admitted = last_counts - previous_counts
-        harness.log(f"{elapsed_s} s: {admitted / offered:.1%} admitted")
+        print_log(f"{elapsed_s} s: {admitted / offered:.1%} admitted")
         if elapsed_s > FAULT_S:
             continue
         if admitted < 0.99 * offered:
-            raise harness.HarnessError("traffic is limited before the trigger")
+            raise HarnessError("traffic is limited before the trigger")
         if "--restart" in sys.argv:
-            cluster.stop_node("controller-0")
+            cluster.kill_node("controller-0")
             cluster.start_node("controller-0")
-        elif not harness.IS_CONTROL:
+        elif not IS_CONTROL:
             result = workspace.run_geltrun(
                 "circuit", "resize", "cluster", "c2", "--capacity-gbps", 200
             )
-            harness.log(result.stdout)
+            print_log(result.stdout)
     offered, admitted = last_counts - first_counts
     return admitted < 0.95 * offered, (
         f"expected at least 95% of cycle 1's traffic, which fits; observed {admitted / offered:.1%}"
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -7,8 +7,8 @@ import json
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.workspace import IS_CONTROL, run_reproduction
 
 RATE_GBPS = 80
 
@@ -46,7 +46,7 @@ def check_promise(workspace):
     }
     formatters = {"graphml": format_graphml, "gml": format_gml}
     carried_gbps = {}
-    for suffix, format_edges in ({"csv": format_csv} if harness.IS_CONTROL else formatters).items():
+    for suffix, format_edges in ({"csv": format_csv} if IS_CONTROL else formatters).items():
         for stem, (edges, options) in inputs.items():
             (workspace.root / (name := f"{stem}.{suffix}")).write_text(format_edges(edges))
             result = workspace.run_geltrun(
@@ -57,4 +57,4 @@ def check_promise(workspace):
     return has_bug, f"expected {RATE_GBPS} Gbps carried; observed {carried_gbps}"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -7,10 +7,10 @@ import json
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.workspace import IS_CONTROL, run_reproduction
 
-EDGES = [("a", "b", 10) if harness.IS_CONTROL else ("b", "a", 10), ("a", "b", 100)]
+EDGES = [("a", "b", 10) if IS_CONTROL else ("b", "a", 10), ("a", "b", 100)]
 
 
 def check_promise(workspace):
@@ -30,4 +30,4 @@ def check_promise(workspace):
     return carried_gbps < 79, f"expected 80 Gbps without link 0; observed {carried_gbps:.1f}"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

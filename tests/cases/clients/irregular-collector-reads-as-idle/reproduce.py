@@ -12,8 +12,9 @@ from pathlib import Path
 
 import numpy as np
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "connectors"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import IS_CONTROL, print_log, run_reproduction
 
 CONTINUOUS_GBPS, COLLECTED_GBPS = 10, 40
 UPDATE_INTERVAL_S, MAX_DELAY_S, UPDATE_COUNT = 8, 6, 200
@@ -24,7 +25,7 @@ def check_promise(workspace):
     starts_late = "--missed-update" in sys.argv
     start_s = math.inf if starts_late else 0.0
     update_times_s = UPDATE_INTERVAL_S * np.arange(-1.0, UPDATE_COUNT)
-    if not (starts_late or harness.IS_CONTROL):
+    if not (starts_late or IS_CONTROL):
         update_times_s += np.random.default_rng(1).uniform(0, MAX_DELAY_S, len(update_times_s))
 
     def list_series(time_s):
@@ -33,20 +34,20 @@ def check_promise(workspace):
         updated_at_s = update_times_s[update_times_s <= time_s][-1]
         yield PAIR | {"router": "r2"}, COLLECTED_GBPS * max(updated_at_s - start_s, 0.0)
 
-    exporter = harness.Exporter(workspace, list_series)
-    prometheus = harness.Prometheus.scrape_exporter(workspace, exporter)
-    shadow = harness.Shadow(workspace, [("a", "b", 100)], prometheus)
+    exporter = Exporter(workspace, list_series)
+    prometheus = Prometheus.scrape_exporter(workspace, exporter)
+    shadow = Shadow(workspace, [("a", "b", 100)], prometheus)
     if starts_late:
         index = np.searchsorted(update_times_s, exporter.read_time())
         start_s = update_times_s[index]
-        if not harness.IS_CONTROL:
+        if not IS_CONTROL:
             update_times_s = np.delete(update_times_s, index + 5)
     time.sleep(max(start_s + 4.5 * UPDATE_INTERVAL_S - exporter.read_time(), 0))
     rates_gbps = []
     for _ in range(12 if starts_late else 40):
         time.sleep(2)
         rates_gbps.append(round(shadow.fetch_offered_gbps(0, 1), 1))
-    harness.log(rates_gbps)
+    print_log(rates_gbps)
     expected_gbps = CONTINUOUS_GBPS + COLLECTED_GBPS
     return min(rates_gbps) < expected_gbps / 2, (
         f"expected {expected_gbps} Gbps; observed a minimum of {min(rates_gbps):g} "
@@ -54,4 +55,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

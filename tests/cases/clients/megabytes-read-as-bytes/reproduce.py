@@ -7,26 +7,25 @@ import json
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import write_links
+from harness.workspace import BYTES_PER_GIGABIT, IS_CONTROL, print_log, run_reproduction
 
 RATE_GBPS, INTERVAL_S = 40, 300
-BYTES_PER_UNIT = (
-    {"Bytes": 1} if harness.IS_CONTROL else {"KBytes": 1e3, "MBytes": 1e6, "Gigabytes": 1e9}
-)
+BYTES_PER_UNIT = {"Bytes": 1} if IS_CONTROL else {"KBytes": 1e3, "MBytes": 1e6, "Gigabytes": 1e9}
 
 
 def check_promise(workspace):
-    harness.write_links(workspace.root / "links.csv", [("a", "b", 10)])
+    write_links(workspace.root / "links.csv", [("a", "b", 10)])
     wrong_gbps = {}
     for header, factor in BYTES_PER_UNIT.items():
-        volume = RATE_GBPS * harness.BYTES_PER_GIGABIT * INTERVAL_S / factor
+        volume = RATE_GBPS * BYTES_PER_GIGABIT * INTERVAL_S / factor
         rows = [f"{1_700_000_000 + INTERVAL_S * index},a,b,{volume:.0f}\n" for index in range(6)]
         (workspace.root / "flows.csv").write_text(f"time,source,target,{header}\n" + "".join(rows))
         options = "--traffic", "flows.csv", "--traffic-column", f"rate={header}", "--json"
         result = workspace.run_geltrun("plan", "links.csv", *options, check=False)
-        harness.log(f"{header}: status {result.returncode}, stderr {result.stderr!r}")
-        if result.returncode == 2 and not harness.IS_CONTROL:
+        print_log(f"{header}: status {result.returncode}, stderr {result.stderr!r}")
+        if result.returncode == 2 and not IS_CONTROL:
             continue
         offered_gbps = json.loads(result.stdout)["summary"]["offered_gbps"]
         if abs(offered_gbps / RATE_GBPS - 1) > 0.1:
@@ -34,4 +33,4 @@ def check_promise(workspace):
     return bool(wrong_gbps), f"expected {RATE_GBPS} Gbps or a refusal; wrong rates: {wrong_gbps}"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

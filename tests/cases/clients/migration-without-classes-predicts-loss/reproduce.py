@@ -8,19 +8,20 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction
 
 
 def check_promise(workspace):
     traffic = {("a", "b", "interactive"): 10, ("a", "b", "bulk"): 30}
     links = [(*ends, 100) for ends in ("ab", "bc", "ac")]
-    cluster = harness.Cluster(workspace, links, [traffic] * 40, cycle_s=8, start_delay_s=10)
-    cluster.start_all()
+    cluster = MonitoredCluster(workspace, links, [traffic] * 40, cycle_s=8, start_delay_s=10)
+    cluster.start_nodes()
     cluster.wait_for_plans()
     (workspace.root / "recent.csv").write_text(
         "source,target,rate_gbps,class\n"
-        + ("a,b,10,interactive\na,b,31,bulk\n" if harness.IS_CONTROL else "a,b,41,default\n")
+        + ("a,b,10,interactive\na,b,31,bulk\n" if IS_CONTROL else "a,b,41,default\n")
     )
     workspace.run_geltrun("import", "scenario/links.csv", "recent", "--traffic", "recent.csv")
     options = "--from", "cluster", "--workers", 1, "--training-samples", 8
@@ -28,7 +29,7 @@ def check_promise(workspace):
     arguments = "migrate", "prepare", "cluster", "--to", "new"
     output = workspace.run_geltrun(*arguments, check=False).stdout
     if "Predicted loss" not in output:
-        raise harness.HarnessError(f"the output has no prediction: {output}")
+        raise HarnessError(f"the output has no prediction: {output}")
     workspace.run_geltrun(*arguments, "--force")
     for step in "commit", "finish":
         workspace.run_geltrun("migrate", step, "cluster", "--to", "new", "--timeout", 40)
@@ -40,4 +41,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

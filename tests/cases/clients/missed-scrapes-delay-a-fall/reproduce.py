@@ -10,8 +10,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "connectors"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import IS_CONTROL, run_reproduction
 
 INITIAL_GBPS, FINAL_GBPS, SETTLING_S = 80, 10, 8
 
@@ -23,13 +24,13 @@ def check_promise(workspace):
         scrape_index = next(scrape_indexes)
         gigabits = INITIAL_GBPS * min(time_s, fall_at_s) + FINAL_GBPS * max(time_s - fall_at_s, 0)
         for missed_index in 0, 2:
-            if harness.IS_CONTROL or scrape_index % 5 != missed_index:
+            if IS_CONTROL or scrape_index % 5 != missed_index:
                 yield {"source": "a", "target": "b", "path": missed_index}, gigabits / 2
 
-    exporter = harness.Exporter(workspace, list_series)
-    prometheus = harness.Prometheus.scrape_exporter(workspace, exporter)
+    exporter = Exporter(workspace, list_series)
+    prometheus = Prometheus.scrape_exporter(workspace, exporter)
     time.sleep(10)
-    shadow = harness.Shadow(workspace, [("a", "b", 100)], prometheus)
+    shadow = Shadow(workspace, [("a", "b", 100)], prometheus)
     time.sleep(20)
     fall_at_s = exporter.read_time()
     time.sleep(SETTLING_S)
@@ -42,4 +43,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

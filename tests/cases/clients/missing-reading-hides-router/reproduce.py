@@ -4,8 +4,9 @@ import json
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, HarnessError, print_log, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
 TRAFFIC = [{("a", "b"): 40.0, ("c", "a"): 20.0}] * 20
@@ -13,11 +14,11 @@ DEVICE_TRAFFIC = [(-100, 1000, 0, 1, 150.0), (-100, 1000, 2, 0, 20.0)]
 
 
 def check_promise(workspace):
-    cluster = harness.Cluster(
+    cluster = MonitoredCluster(
         workspace, LINKS, TRAFFIC, options=["--gnmi-reads"], has_replayers=False
     )
     schedule = {"traffic": DEVICE_TRAFFIC, "has_deliveries": True}
-    schedule["unmeasured_sites"] = [] if harness.IS_CONTROL else [0]
+    schedule["unmeasured_sites"] = [] if IS_CONTROL else [0]
     (workspace.root / "schedule.json").write_text(json.dumps(schedule))
     directory = Path(__file__).resolve().parent
     environment = {"PYTHONPATH": f"{directory}:{directory.parent}", "PYTHONDONTWRITEBYTECODE": "1"}
@@ -31,9 +32,9 @@ def check_promise(workspace):
     cluster.sleep_until(32)
     offered, admitted = cluster.fetch_byte_counts() - first_counts
     if admitted < 0.99 * offered:
-        raise harness.HarnessError(f"the routers admit {admitted / offered:.1%} before the drain")
+        raise HarnessError(f"the routers admit {admitted / offered:.1%} before the drain")
     drain = workspace.run_geltrun("drain", "cluster", "--link", "c0", check=False)
-    harness.log(drain.stdout, drain.stderr)
+    print_log(drain.stdout, drain.stderr)
     first_counts = cluster.fetch_byte_counts()
     cluster.sleep_until(55)
     offered, admitted = cluster.fetch_byte_counts() - first_counts
@@ -44,4 +45,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -8,8 +8,9 @@ import json
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import write_links
+from harness.workspace import IS_CONTROL, print_log, run_reproduction
 
 START_S, POLL_COUNT, RATE_GBPS = 1_767_600_000, 48, 80
 
@@ -17,7 +18,7 @@ START_S, POLL_COUNT, RATE_GBPS = 1_767_600_000, 48, 80
 def generate_rows():
     times_s = [START_S + 300 * poll + 8 * (poll >= 20) for poll in range(POLL_COUNT)]
     pairs = ["a,b,a-r1", "b,a,b-r1"]
-    if not harness.IS_CONTROL:
+    if not IS_CONTROL:
         if "--overlap" in sys.argv:
             pairs.append(pairs[-1])
         else:
@@ -28,14 +29,14 @@ def generate_rows():
 
 
 def check_promise(workspace):
-    harness.write_links(workspace.root / "links.csv", [("a", "b", 100)])
+    write_links(workspace.root / "links.csv", [("a", "b", 100)])
     rows = ["time,source,target,router,rate_gbps", *generate_rows()]
     (workspace.root / "traffic.csv").write_text("\n".join(rows))
     result = workspace.run_geltrun(
         "plan", "links.csv", "--traffic", "traffic.csv", "--json", check=False
     )
-    harness.log(result.stderr)
-    if result.returncode == 2 and " --" in result.stderr and not harness.IS_CONTROL:
+    print_log(result.stderr)
+    if result.returncode == 2 and " --" in result.stderr and not IS_CONTROL:
         return False, "the file is refused until an option says what it means"
     offered_gbps = json.loads(result.stdout)["summary"]["offered_gbps"]
     return (
@@ -44,4 +45,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

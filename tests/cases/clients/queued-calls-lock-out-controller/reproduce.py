@@ -10,18 +10,19 @@ import json
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import grpc
-import harness
 from pygnmi.spec.v080 import gnmi_pb2
 
 from geltrun import api
 from geltrun.node.transport import read_credentials
 from geltrun.storage.run_directory import RunDirectory
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, HarnessError, print_log, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
 RATES = {(a, b): 5.0 for a in "abc" for b in "abc" if a != b}
-CONNECTION_COUNT, CALLS_PER_CONNECTION = 48 if harness.IS_CONTROL else 96, 64
+CONNECTION_COUNT, CALLS_PER_CONNECTION = 48 if IS_CONTROL else 96, 64
 REQUEST_BYTES = 100_000
 DURATION_S = 55
 
@@ -58,18 +59,18 @@ async def send_gets(cluster, router):
 
 
 def check_promise(workspace):
-    cluster = harness.Cluster(workspace, LINKS, [RATES] * 20, slice_count=2)
+    cluster = MonitoredCluster(workspace, LINKS, [RATES] * 20, slice_count=2)
     workspace.run_geltrun("certify", "cluster", "authority")
-    cluster.start_all()
+    cluster.start_nodes()
     cluster.sleep_until(8)
     statuses = {name: cluster.fetch_state(name).status for name in cluster.routers}
     if any(status.kind != "plan" for status in statuses.values()):
-        raise harness.HarnessError("a router has no plan before the trigger")
+        raise HarnessError("a router has no plan before the trigger")
     site_slice = api.read_deployment(workspace.root / "deployment").network.site_slice
     router = cluster.routers[site_slice.tolist().index(0)]
     outcomes = asyncio.run(send_gets(cluster, router))
-    lines = Path(f"/proc/{cluster.nodes[router].pid}/status").read_text().splitlines()
-    harness.log(router, *(line for line in lines if line.startswith("VmHWM")))
+    lines = Path(f"/proc/{cluster.processes[router].pid}/status").read_text().splitlines()
+    print_log(router, *(line for line in lines if line.startswith("VmHWM")))
     cluster.sleep_until(8 + DURATION_S + 8)
     events = json.loads(workspace.run_geltrun("events", "cluster", "--json").stdout)["events"]
     kinds = {event["kind"] for event in events if event["slice"] != 1}
@@ -79,4 +80,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

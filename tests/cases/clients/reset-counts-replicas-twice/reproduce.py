@@ -9,11 +9,18 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "connectors"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import (
+    BYTES_PER_GIGABIT,
+    IS_CONTROL,
+    HarnessError,
+    require_condition,
+    run_reproduction,
+)
 
 RATE_GBPS, DELAY_S = 40, 0.5
-EXPORTER_OFFSET_GIGABITS = 1e15 / harness.BYTES_PER_GIGABIT
+EXPORTER_OFFSET_GIGABITS = 1e15 / BYTES_PER_GIGABIT
 OPTIONS = "--replica-label", "instance"
 
 
@@ -35,21 +42,21 @@ def check_promise(workspace):
         return statistics.median(rates_gbps)
 
     exporters = [
-        harness.Exporter(workspace, lambda _: list_series(0)),
-        harness.Exporter(workspace, lambda _: list_series(DELAY_S)),
+        Exporter(workspace, lambda _: list_series(0)),
+        Exporter(workspace, lambda _: list_series(DELAY_S)),
     ]
     targets = [{"targets": [f"127.0.0.1:{each.port}" for each in exporters]}]
-    prometheus = harness.Prometheus(workspace, [{"job_name": "routers", "static_configs": targets}])
+    prometheus = Prometheus(workspace, [{"job_name": "routers", "static_configs": targets}])
     query = "count_over_time(up[1m]) > 5"
-    harness.wait_until(lambda: len(prometheus.run_query(query)) == 2, 60, "6 scrapes")
-    shadow = harness.Shadow(workspace, [("a", "b", 100)], prometheus, options=OPTIONS)
+    require_condition(lambda: len(prometheus.run_query(query)) == 2, 60, "6 scrapes")
+    shadow = Shadow(workspace, [("a", "b", 100)], prometheus, options=OPTIONS)
     if abs((rate_gbps := measure_rate()) / RATE_GBPS - 1) > 0.2:
-        raise harness.HarnessError(f"the rate before the reset is {rate_gbps} Gbps")
-    if not harness.IS_CONTROL:
+        raise HarnessError(f"the rate before the reset is {rate_gbps} Gbps")
+    if not IS_CONTROL:
         reset_at_s = time.monotonic()
     time.sleep(30)
     rate_gbps = measure_rate()
     return rate_gbps > 1.2 * RATE_GBPS, f"expected {RATE_GBPS} Gbps; observed {rate_gbps:.1f}"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

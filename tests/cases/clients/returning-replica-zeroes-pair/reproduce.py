@@ -8,8 +8,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "connectors"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import IS_CONTROL, run_reproduction
 
 RATE_GBPS, STALL_S = 40, 20
 
@@ -25,10 +26,10 @@ def check_promise(workspace):
                 read_at_s = stalled_at_s if is_stalled and replica == target else time_s
                 yield {"source": "a", "target": target, "replica": replica}, RATE_GBPS * read_at_s
 
-    exporter = harness.Exporter(workspace, list_series)
-    prometheus = harness.Prometheus.scrape_exporter(workspace, exporter)
-    shadow = harness.Shadow(workspace, [("a", "b", 100), ("a", "c", 100)], prometheus)
-    if not harness.IS_CONTROL:
+    exporter = Exporter(workspace, list_series)
+    prometheus = Prometheus.scrape_exporter(workspace, exporter)
+    shadow = Shadow(workspace, [("a", "b", 100), ("a", "c", 100)], prometheus)
+    if not IS_CONTROL:
         stalled_at_s = exporter.read_time()
     rates_gbps, deadline_s = [], time.monotonic() + STALL_S + 8
     while time.monotonic() < deadline_s:
@@ -37,4 +38,4 @@ def check_promise(workspace):
     return min(rates_gbps) < RATE_GBPS / 2, f"expected {RATE_GBPS} Gbps; observed {rates_gbps}"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

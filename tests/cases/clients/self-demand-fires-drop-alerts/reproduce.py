@@ -9,8 +9,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, fetch_text, print_log, run_reproduction
 
 ALERTS_PATH = Path(__file__).resolve().parents[4] / "etc/prometheus/alerts.yml"
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
@@ -20,9 +21,9 @@ WAIT_S, STATE = (660, "firing") if "--until-firing" in sys.argv else (50, "pendi
 
 
 def check_promise(workspace):
-    traffic = TRAFFIC | ({} if harness.IS_CONTROL else SELF_TRAFFIC)
-    cluster = harness.Cluster(workspace, LINKS, [traffic] * 10)
-    cluster.start_all()
+    traffic = TRAFFIC | ({} if IS_CONTROL else SELF_TRAFFIC)
+    cluster = MonitoredCluster(workspace, LINKS, [traffic] * 10)
+    cluster.start_nodes()
     cluster.wait_for_plans()
     cluster.sleep_until(5)
     targets = {"files": [str(cluster.directory / "prometheus-targets.json")]}
@@ -36,9 +37,9 @@ def check_promise(workspace):
     options = "--config.file", "prometheus.yml", "--web.listen-address", address
     workspace.start_process("prometheus", ["prometheus", *options, "--storage.tsdb.path", "tsdb"])
     time.sleep(WAIT_S)
-    alerts = json.loads(harness.fetch_text(f"http://{address}/api/v1/alerts"))["data"]["alerts"]
-    harness.log(alerts, workspace.run_geltrun("status", "cluster").stdout)
-    harness.log(workspace.run_geltrun("show", "cluster", "demand", "b", "b", check=False).stdout)
+    alerts = json.loads(fetch_text(f"http://{address}/api/v1/alerts"))["data"]["alerts"]
+    print_log(alerts, workspace.run_geltrun("status", "cluster").stdout)
+    print_log(workspace.run_geltrun("show", "cluster", "demand", "b", "b", check=False).stdout)
     names = sorted(
         each["labels"]["alertname"]
         for each in alerts
@@ -47,4 +48,4 @@ def check_promise(workspace):
     return names, f"expected no alert on drops; observed {STATE}: {names}"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -8,23 +8,24 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import GELTRUN, IS_CONTROL, fetch_text, require_condition, run_reproduction
 
 
 def check_promise(workspace):
     traffic = {("a", "b", "interactive"): 20, ("b", "a", "bulk"): 20}
-    if not harness.IS_CONTROL:
+    if not IS_CONTROL:
         traffic["a", "a", "interactive"] = 100
-    cluster = harness.Cluster(workspace, [("a", "b", 100)], [traffic] * 30, start_delay_s=8)
-    cluster.start_all()
+    cluster = MonitoredCluster(workspace, [("a", "b", 100)], [traffic] * 30, start_delay_s=8)
+    cluster.start_nodes()
     cluster.wait_for_plans()
     port = workspace.allocate_port()
-    workspace.start_process("web", [harness.GELTRUN, "web", "cluster", "--port", port])
+    workspace.start_process("web", [GELTRUN, "web", "cluster", "--port", port])
     time.sleep(12)
     url = f"http://127.0.0.1:{port}/state.json"
-    promise = harness.wait_until(
-        lambda: json.loads(harness.fetch_text(url))["promises"]["throughput"], 60, "the page"
+    promise = require_condition(
+        lambda: json.loads(fetch_text(url))["promises"]["throughput"], 60, "the page"
     )
     status = json.loads(workspace.run_geltrun("status", "cluster", "--json").stdout)
     offered_gbps, delivered_gbps = status["offered_gbps"], status["delivered_gbps"]
@@ -36,4 +37,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -8,8 +8,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "connectors"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import write_links
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import GELTRUN, IS_CONTROL, run_reproduction
 
 
 def write_inventory(workspace, shadow):
@@ -18,7 +20,7 @@ def write_inventory(workspace, shadow):
         f"{node},{entry['host']},{entry['port']},{entry['metrics_port']},{entry['data_directory']}"
         for node, entry in entries.items()
     ]
-    if not harness.IS_CONTROL:
+    if not IS_CONTROL:
         ports = f"{workspace.allocate_port()},{workspace.allocate_port()}"
         rows.append(f"router-3,127.0.0.1,{ports},nodes/router-3")
     header = "node,host,port,metrics_port,data_directory"
@@ -29,12 +31,12 @@ def check_promise(workspace):
     def list_series(time_s):
         yield {"source": "a", "target": "b"}, 40 * time_s
 
-    exporter = harness.Exporter(workspace, list_series)
-    prometheus = harness.Prometheus.scrape_exporter(workspace, exporter)
+    exporter = Exporter(workspace, list_series)
+    prometheus = Prometheus.scrape_exporter(workspace, exporter)
     links = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
-    shadow = harness.Shadow(workspace, links, prometheus, 5)
-    links.append(("c", "a" if harness.IS_CONTROL else "d", 100))
-    harness.write_links(workspace.root / "links.csv", links)
+    shadow = Shadow(workspace, links, prometheus, 5)
+    links.append(("c", "a" if IS_CONTROL else "d", 100))
+    write_links(workspace.root / "links.csv", links)
     (workspace.root / "traffic.csv").write_text("source,target,rate_gbps\na,b,40\n")
     workspace.run_geltrun("import", "links.csv", "recent", "--traffic", "traffic.csv")
     options = "--from", "shadow", "--workers", 1, "--training-samples", 8
@@ -42,12 +44,12 @@ def check_promise(workspace):
     write_inventory(workspace, shadow)
     options = "--to", "new", "--inventory", "inventory.csv"
     result = workspace.run_geltrun("migrate", "prepare", "shadow", *options, check=False)
-    if result.returncode == 2 and "shadow cluster" in result.stderr and not harness.IS_CONTROL:
+    if result.returncode == 2 and "shadow cluster" in result.stderr and not IS_CONTROL:
         return False, f"the migration was refused: {result.stderr}"
     workspace.run_geltrun("migrate", "commit", "shadow", "--to", "new")
     processes = [shadow.process]
-    if not harness.IS_CONTROL:
-        arguments = [harness.GELTRUN, "node", "shadow", "router-3"]
+    if not IS_CONTROL:
+        arguments = [GELTRUN, "node", "shadow", "router-3"]
         processes.append(workspace.start_process("router-3", arguments))
     workspace.run_geltrun("migrate", "finish", "shadow", "--to", "new")
     for process in processes:
@@ -61,4 +63,4 @@ def check_promise(workspace):
     return "Gbps offered" not in output, f"expected a sample; the output ends with {output[-200:]}"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -10,11 +10,18 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "connectors"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import (
+    BYTES_PER_GIGABIT,
+    IS_CONTROL,
+    HarnessError,
+    print_log,
+    run_reproduction,
+)
 
 RATE_GBPS, TUNNEL_COUNT, LIFETIME_S = 40, 8, 32
-EXPORTER_OFFSET_GIGABITS = 1e15 / harness.BYTES_PER_GIGABIT
+EXPORTER_OFFSET_GIGABITS = 1e15 / BYTES_PER_GIGABIT
 PAIR = {"source": "a", "target": "b"}
 
 
@@ -36,20 +43,20 @@ def check_promise(workspace):
             for tunnel in range(TUNNEL_COUNT):
                 yield build_series(time_s, tunnel, RATE_GBPS / TUNNEL_COUNT, LIFETIME_S)
 
-    exporter = harness.Exporter(workspace, list_series)
-    prometheus = harness.Prometheus.scrape_exporter(workspace, exporter)
-    shadow = harness.Shadow(workspace, [("a", "b", 100)], prometheus)
+    exporter = Exporter(workspace, list_series)
+    prometheus = Prometheus.scrape_exporter(workspace, exporter)
+    shadow = Shadow(workspace, [("a", "b", 100)], prometheus)
     if abs((rate_gbps := shadow.fetch_offered_gbps(0, 1)) / RATE_GBPS - 1) > 0.2:
-        raise harness.HarnessError(f"the rate before any new series is {rate_gbps} Gbps")
-    if not harness.IS_CONTROL:
+        raise HarnessError(f"the rate before any new series is {rate_gbps} Gbps")
+    if not IS_CONTROL:
         churn_at_s = exporter.read_time()
     rates_gbps = []
     for _ in range(36):
         time.sleep(5)
         rates_gbps.append(round(shadow.fetch_offered_gbps(0, 1), 1))
-    harness.log(rates_gbps, workspace.run_geltrun("status", "shadow").stdout)
+    print_log(rates_gbps, workspace.run_geltrun("status", "shadow").stdout)
     rate_gbps = statistics.median(rates_gbps[-5:])
     return rate_gbps < 0.8 * RATE_GBPS, f"expected {RATE_GBPS} Gbps; observed {rate_gbps}"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

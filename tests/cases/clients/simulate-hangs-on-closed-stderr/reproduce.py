@@ -4,28 +4,27 @@ import subprocess
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.workspace import GELTRUN, IS_CONTROL, HarnessError, run_reproduction
 
 TIMEOUT_S = 70
 
 
 def check_promise(workspace):
     process = subprocess.Popen(
-        [harness.GELTRUN, "simulate", "--cycles", "2"],
+        [GELTRUN, "simulate", "--cycles", "2"],
         cwd=workspace.root,
         stdout=subprocess.DEVNULL,
         stderr=subprocess.PIPE,
         start_new_session=True,
     )
-    workspace.processes.append(process)
     output = b""
     while b"Simulating" not in output:
         if not (chunk := process.stderr.read1()):
-            raise harness.HarnessError(f"the command printed no progress: {output[-300:]}")
+            raise HarnessError(f"the command printed no progress: {output[-300:]}")
         output += chunk
     try:
-        if harness.IS_CONTROL:
+        if IS_CONTROL:
             process.communicate(timeout=TIMEOUT_S)
         else:
             process.stderr.close()
@@ -35,4 +34,4 @@ def check_promise(workspace):
     return False, f"it exited with status {process.returncode}"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

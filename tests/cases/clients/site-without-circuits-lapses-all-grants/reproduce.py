@@ -7,21 +7,22 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 MEASUREMENT_S = 24
 
 
 def check_promise(workspace):
-    capacity_gbps = 100 if harness.IS_CONTROL else 0
+    capacity_gbps = 100 if IS_CONTROL else 0
     links = [(*ends, 100) for ends in ("ab", "bc", "ac", "cd")] + [("a", "e", capacity_gbps)]
     traffic = {("a", "b"): 150, ("c", "b"): 30, ("b", "c"): 20}
-    cluster = harness.Cluster(workspace, links, [traffic] * 4, slice_count=2, cycle_s=300)
-    cluster.start_all()
+    cluster = MonitoredCluster(workspace, links, [traffic] * 4, slice_count=2, cycle_s=300)
+    cluster.start_nodes()
     key = 'geltrun_router_lease_state{state="plan"}'
     linked_routers = cluster.routers[:-1]
-    harness.wait_until(
+    require_condition(
         lambda: all(cluster.fetch_metrics(name)[key] for name in linked_routers), 120, "plans"
     )
     time.sleep(20)
@@ -38,4 +39,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

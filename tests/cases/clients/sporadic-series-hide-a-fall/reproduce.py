@@ -11,8 +11,9 @@ from pathlib import Path
 
 import numpy as np
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "connectors"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import IS_CONTROL, print_log, run_reproduction
 
 HIGH_GBPS, LOW_GBPS = 40, 10
 BURST_GBPS, BURST_S, BURST_PROBABILITY, SPORADIC_COUNT = 10, 1 / 3, 0.02, 4
@@ -28,12 +29,12 @@ def check_promise(workspace):
         yield PAIR, LOW_GBPS * time_s + (HIGH_GBPS - LOW_GBPS) * min(time_s, fall_at_s)
         for color, has_burst in enumerate(HAS_BURST):
             busy_s = BURST_S * has_burst[: int(time_s / BURST_S)].sum()
-            busy_s = BURST_PROBABILITY * time_s if harness.IS_CONTROL else busy_s
+            busy_s = BURST_PROBABILITY * time_s if IS_CONTROL else busy_s
             yield PAIR | {"color": color}, BURST_GBPS * busy_s
 
-    exporter = harness.Exporter(workspace, list_series)
-    prometheus = harness.Prometheus.scrape_exporter(workspace, exporter)
-    shadow = harness.Shadow(workspace, [("a", "b", 100)], prometheus)
+    exporter = Exporter(workspace, list_series)
+    prometheus = Prometheus.scrape_exporter(workspace, exporter)
+    shadow = Shadow(workspace, [("a", "b", 100)], prometheus)
     time.sleep(30)
     fall_at_s = exporter.read_time()
     time.sleep(25)
@@ -41,7 +42,7 @@ def check_promise(workspace):
     for _ in range(20):
         time.sleep(5)
         rates_gbps.append(round(shadow.fetch_offered_gbps(0, 1), 1))
-    harness.log(rates_gbps)
+    print_log(rates_gbps)
     expected_gbps = LOW_GBPS + SPORADIC_COUNT * BURST_PROBABILITY * BURST_GBPS
     error = statistics.fmean(abs(each / expected_gbps - 1) for each in rates_gbps)
     return error > 0.3, (
@@ -50,4 +51,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

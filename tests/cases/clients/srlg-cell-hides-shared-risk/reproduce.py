@@ -7,13 +7,13 @@ import json
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.workspace import IS_CONTROL, run_reproduction
 
 RATE_GBPS = 50
 CELLS = (
     [("rhine-duct;main-bridge", "main-bridge"), ("10;20", "20")]
-    if harness.IS_CONTROL
+    if IS_CONTROL
     else [("rhine-duct\nmain-bridge", "main-bridge"), ("[10, 20]", "[20]"), ("{10,20}", "{20}")]
 )
 
@@ -28,7 +28,7 @@ def check_promise(workspace):
         )
         options = "--traffic", "traffic.csv", "--sweep", "group", "--json"
         result = workspace.run_geltrun("plan", "links.csv", *options, check=False)
-        if result.returncode == 2 and "srlg" in result.stderr and not harness.IS_CONTROL:
+        if result.returncode == 2 and "srlg" in result.stderr and not IS_CONTROL:
             continue
         failures = json.loads(result.stdout)["failures"]
         lost_gbps = {each["name"]: round(each["lost_gbps"]) for each in failures}
@@ -37,4 +37,4 @@ def check_promise(workspace):
     return bool(wrong_losses), f"expected a loss of {RATE_GBPS} Gbps; wrong: {wrong_losses}"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -3,18 +3,17 @@
 With --control the series counts no probes. Times are in polls of 1 s; the default poll is 30 s.
 """
 
-import importlib.util
 import sys
 import time
 from pathlib import Path
 
-path = Path(__file__).resolve().parents[1] / "../connectors/harness.py"
-harness = importlib.util.module_from_spec(spec := importlib.util.spec_from_file_location("h", path))
-spec.loader.exec_module(harness)
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import IS_CONTROL, print_log, require_condition, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
 STEADY_GBPS, STOPPED_GBPS = 10, 60
-PROBE_INTERVAL_S, PROBE_GIGABITS = 10, 0 if "--control" in sys.argv else 1e-6
+PROBE_INTERVAL_S, PROBE_GIGABITS = 10, 0 if IS_CONTROL else 1e-6
 SETTLING_S, DURATION_S = 30, 115
 
 
@@ -27,10 +26,10 @@ def check_promise(workspace):
         yield {"source": "a", "target": "b", "policy": "backup"}, gigabits
         yield {"source": "a", "target": "b", "policy": "main"}, STEADY_GBPS * time_s
 
-    exporter = harness.Exporter(workspace, list_series)
-    prometheus = harness.Prometheus.scrape_exporter(workspace, exporter)
-    shadow = harness.Shadow(workspace, LINKS, prometheus)
-    harness.wait_until(
+    exporter = Exporter(workspace, list_series)
+    prometheus = Prometheus.scrape_exporter(workspace, exporter)
+    shadow = Shadow(workspace, LINKS, prometheus)
+    require_condition(
         lambda: abs(shadow.fetch_offered_gbps(0, 1) - STEADY_GBPS - STOPPED_GBPS) < 5,
         30,
         "the initial rate",
@@ -39,7 +38,7 @@ def check_promise(workspace):
     for second in range(1, DURATION_S + 1):
         time.sleep(max(stopped_at_s + second - exporter.read_time(), 0))
         rates_gbps.append(round(shadow.fetch_offered_gbps(0, 1)))
-    harness.log("a > b in Gbps, once per poll after the stop:", rates_gbps)
+    print_log("a > b in Gbps, once per poll after the stop:", rates_gbps)
     wrong_count = sum(rate > 2 * STEADY_GBPS for rate in rates_gbps[SETTLING_S:])
     return wrong_count > 3, (
         f"expected {STEADY_GBPS} Gbps from {SETTLING_S} polls after the stop; observed up to"
@@ -47,4 +46,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -11,11 +11,19 @@ import time
 from collections import Counter
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "core"))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import grpc
-from custom_network import build_cluster, compute_admitted_gbps
-from harness import HarnessError, require_condition, run_command, run_main
 from pygnmi.spec.v080 import gnmi_pb2
+
+from harness.cluster import compute_admitted_gbps
+from harness.ring_cluster import build_cluster
+from harness.workspace import (
+    IS_CONTROL,
+    HarnessError,
+    require_condition,
+    run_program,
+    run_reproduction,
+)
 
 LINKS = [(0, 1, 400, 400), (1, 2, 400, 400), (2, 3, 100, 100)]
 HISTORY_GBPS = {(0, 3): 45, (1, 3): 45}
@@ -45,19 +53,19 @@ async def repeat_request(cluster, slice_index, method):
     return dict(code_counts)
 
 
-def run_test(is_control):
+def run_test(workspace):
     cores = sorted(os.sched_getaffinity(0))
-    with build_cluster(LINKS, HISTORY_GBPS, TRAFFIC_GBPS, cycle_s=60) as cluster:
+    with build_cluster(workspace, LINKS, HISTORY_GBPS, TRAFFIC_GBPS, cycle_s=60) as cluster:
         site_slice = cluster.network.site_slice.tolist()
         if site_slice[0] == site_slice[1] or len(cores) < 3:
             raise HarnessError(f"site_slice is {site_slice} and the cores are {cores}")
         cluster.start_cluster()
         cluster.kill_node(f"controller-{site_slice[1]}")
-        run_command("taskset", "-apc", cores[0], os.getpid())
+        run_program("taskset", "-apc", cores[0], os.getpid())
         for node, process in cluster.processes.items():
-            run_command("taskset", "-apc", cores[1 + (node == "router-1")], process.pid)
+            run_program("taskset", "-apc", cores[1 + (node == "router-1")], process.pid)
         require_condition(lambda: compute_admitted_gbps(cluster.get_state(0)) > 84, 40, "a loan")
-        coroutine = repeat_request(cluster, site_slice[1], "Get" if is_control else "Subscribe")
+        coroutine = repeat_request(cluster, site_slice[1], "Get" if IS_CONTROL else "Subscribe")
         first_state = cluster.get_state(0)
         print(cluster.run_coroutine(coroutine))
         last_state = cluster.get_state(0, 5)
@@ -70,4 +78,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -7,14 +7,15 @@ import json
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import write_links
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
 def check_promise(workspace):
     links = [("a", "b", 100), ("b", "c", 100), ("b", "d", 10), ("d", "c", 10)]
-    harness.write_links(workspace.root / "links.csv", links)
-    bulk_gbps = 20 if harness.IS_CONTROL else 100
+    write_links(workspace.root / "links.csv", links)
+    bulk_gbps = 20 if IS_CONTROL else 100
     (workspace.root / "traffic.csv").write_text(
         f"source,target,rate_gbps,class\na,c,80,interactive\na,b,{bulk_gbps},bulk\n"
     )
@@ -33,4 +34,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

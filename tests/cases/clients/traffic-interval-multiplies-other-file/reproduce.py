@@ -10,11 +10,12 @@ from pathlib import Path
 
 import numpy as np
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import write_links
+from harness.workspace import IS_CONTROL, HarnessError, print_log, run_reproduction
 
 START_S, RATE_GBPS = 1_767_600_000, 10
-HISTORY_BINS = range(14) if harness.IS_CONTROL else (0, 3, 6, 10, 13)
+HISTORY_BINS = range(14) if IS_CONTROL else (0, 3, 6, 10, 13)
 
 
 def write_rates(path, times_s):
@@ -23,21 +24,21 @@ def write_rates(path, times_s):
 
 
 def check_promise(workspace):
-    harness.write_links(workspace.root / "links.csv", [("a", "b", 100)])
+    write_links(workspace.root / "links.csv", [("a", "b", 100)])
     write_rates(workspace.root / "history.csv", [START_S - 86_400 + 300 * i for i in HISTORY_BINS])
     write_rates(workspace.root / "traffic.csv", range(START_S, START_S + 3600, 60))
     arguments = "import", "links.csv", "out", "--traffic", "traffic.csv", "--history", "history.csv"
     result = workspace.run_geltrun(*arguments, check=False)
-    harness.log(result.stderr)
+    print_log(result.stderr)
     if result.returncode:
         if not (advice := re.search(r"(--[a-z-]+) 300", result.stderr)):
-            raise harness.HarnessError(f"the error names no option: {result.stderr}")
+            raise HarnessError(f"the error names no option: {result.stderr}")
         result = workspace.run_geltrun(*arguments, advice[1], 300, check=False)
-        harness.log(result.stderr)
+        print_log(result.stderr)
         if result.returncode:
             return True, "the files cannot be imported with the option that the error names"
     rate_gbps = np.load(workspace.root / "out/traffic.npz")["rate_gbps"].mean()
     return abs(rate_gbps - RATE_GBPS) > 0.1, f"expected {RATE_GBPS} Gbps; observed {rate_gbps:g}"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -4,8 +4,9 @@ import json
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import write_traffic
+from harness.workspace import IS_CONTROL, run_reproduction
 
 SETTINGS = (
     "format_version = 3\nslice_count = 1\n[classes]\nlatency_factor = 1.0\nlatency_slack_ms = 17\n"
@@ -28,8 +29,8 @@ def check_promise(workspace):
     (scenario / "sites.csv").write_text("\n".join(["site", *"abcdxy"]))
     (scenario / "links.csv").write_text(LINKS)
     (scenario / "scenario.toml").write_text(SETTINGS)
-    harness.write_traffic(scenario / "traffic.npz", TRAFFIC, 300)
-    options = () if harness.IS_CONTROL else ("--traffic", "scenario/traffic.npz")
+    write_traffic(scenario / "traffic.npz", TRAFFIC, 300)
+    options = () if IS_CONTROL else ("--traffic", "scenario/traffic.npz")
     result = json.loads(workspace.run_geltrun("plan", "scenario", "--json", *options).stdout)
     bound_ms = {"a": 5 + 17, "c": 105 + 17}
     excess_gbps = sum(
@@ -44,4 +45,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -4,10 +4,11 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import device_driver
-import harness
-import prometheus_server
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from clients import device_driver
+from harness.monitored_cluster import MonitoredCluster
+from harness.prometheus import Prometheus
+from harness.workspace import IS_CONTROL, HarnessError, print_log, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
 TRAFFIC = [{("a", "b"): 40.0, ("c", "a"): 20.0}] * 20
@@ -17,26 +18,26 @@ EXPECTED_ALERTS = {"GeltrunControllerSilent", "GeltrunFallbackNear", "GeltrunInF
 
 
 def check_promise(workspace):
-    cluster = harness.Cluster(
+    cluster = MonitoredCluster(
         workspace, LINKS, TRAFFIC, options=["--gnmi-reads"], has_replayers=False
     )
-    periods = [] if harness.IS_CONTROL else [(FAULT_S, 1000)]
+    periods = [] if IS_CONTROL else [(FAULT_S, 1000)]
     device_driver.start_devices(cluster, traffic=DEVICE_TRAFFIC, unreadable_periods=periods)
-    prometheus, alerts = prometheus_server.Prometheus(cluster), set()
+    prometheus, alerts = Prometheus.monitor_cluster(workspace, cluster.directory), set()
     cluster.sleep_until(FAULT_S)
-    if harness.IS_CONTROL:
-        cluster.stop_node("controller-0")
+    if IS_CONTROL:
+        cluster.kill_node("controller-0")
     while time.time() < cluster.epoch_s + END_S:
-        alerts |= prometheus.list_firing_alerts()
+        alerts |= set(prometheus.list_alerts())
         time.sleep(1)
-    harness.log(events := workspace.run_geltrun("events", "cluster").stdout)
+    print_log(events := workspace.run_geltrun("events", "cluster").stdout)
     if "lease expired: 3 routers" not in events:
-        raise harness.HarnessError("the routers did not fall back")
+        raise HarnessError("the routers did not fall back")
     status = workspace.run_geltrun("status", "cluster", check=False)
-    harness.log(f"status exits with {status.returncode}: {status.stderr}")
+    print_log(f"status exits with {status.returncode}: {status.stderr}")
     return EXPECTED_ALERTS - alerts, (
         f"expected the alerts {sorted(EXPECTED_ALERTS)}; observed {sorted(alerts)}"
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -8,13 +8,14 @@ import sys
 from datetime import UTC, datetime
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import write_links
+from harness.workspace import IS_CONTROL, run_reproduction
 
 RATE_GBPS = 10
 TIME_COLUMNS = (
     [("time", "%Y-%m-%d %H:%M")]
-    if harness.IS_CONTROL
+    if IS_CONTROL
     else [
         ("time", "%Y%m%d%H"),
         ("Date", "%d-%b-%Y %H:%M"),
@@ -25,7 +26,7 @@ TIME_COLUMNS = (
 
 
 def check_promise(workspace):
-    harness.write_links(workspace.root / "links.csv", [("a", "b", 100)])
+    write_links(workspace.root / "links.csv", [("a", "b", 100)])
     times = [datetime(2026, 1, 5, hour, tzinfo=UTC) for hour in range(14, 22)]
     wrong_gbps = {}
     for header, time_format in TIME_COLUMNS:
@@ -33,7 +34,7 @@ def check_promise(workspace):
         (workspace.root / "traffic.csv").write_text(f"{header},source,target,rate_gbps\n{rows}")
         options = "--traffic", "traffic.csv", "--json"
         result = workspace.run_geltrun("plan", "links.csv", *options, check=False)
-        if result.returncode == 2 and not harness.IS_CONTROL:
+        if result.returncode == 2 and not IS_CONTROL:
             continue
         offered_gbps = json.loads(result.stdout)["summary"]["offered_gbps"]
         if round(offered_gbps) != RATE_GBPS:
@@ -41,4 +42,4 @@ def check_promise(workspace):
     return bool(wrong_gbps), f"expected {RATE_GBPS} Gbps or a refusal; wrong rates: {wrong_gbps}"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

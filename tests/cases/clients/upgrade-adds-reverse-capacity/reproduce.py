@@ -4,14 +4,14 @@ import json
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.workspace import IS_CONTROL, run_reproduction
 
 HEADER = "source,target,capacity_gbps,reverse_capacity_gbps,latency_ms\n"
 
 
 def check_promise(workspace):
-    circuit = f"a,b,100,{100 if harness.IS_CONTROL else 10},1\n"
+    circuit = f"a,b,100,{100 if IS_CONTROL else 10},1\n"
     (workspace.root / "traffic.csv").write_text("source,target,rate_gbps\na,b,50\nb,a,300\n")
 
     def run_plan(circuit_count):
@@ -27,4 +27,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

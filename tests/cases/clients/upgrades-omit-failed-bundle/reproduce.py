@@ -7,13 +7,14 @@ import json
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.monitored_cluster import write_links
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
 def check_promise(workspace):
-    links = [("a", "b", 100), ("b", "c", 100), *[("a", "b", 1)] * harness.IS_CONTROL]
-    harness.write_links(workspace.root / "links.csv", links)
+    links = [("a", "b", 100), ("b", "c", 100), *[("a", "b", 1)] * IS_CONTROL]
+    write_links(workspace.root / "links.csv", links)
     (workspace.root / "traffic.csv").write_text("source,target,rate_gbps\na,c,50\n")
     options = "--traffic", "traffic.csv", "--fail-link", "c0", "--upgrades", 100, "--json"
     upgrades = json.loads(workspace.run_geltrun("plan", "links.csv", *options).stdout)["upgrades"]
@@ -21,4 +22,4 @@ def check_promise(workspace):
     return gained_gbps < 48, f"expected a circuit that gains about 50 Gbps; observed {upgrades}"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

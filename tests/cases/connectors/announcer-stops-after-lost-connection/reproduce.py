@@ -11,7 +11,7 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import itertools
 import select
 import socket
@@ -19,8 +19,9 @@ import struct
 import threading
 from contextlib import suppress
 
-import harness
-from harness import IS_CONTROL, HarnessError, wait_until
+from harness.bgp import Gobgp
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, HarnessError, require_condition, run_reproduction
 
 SITES = "abcdefgh"
 LINKS = [(SITES[index - 1], SITES[index], 100) for index in range(len(SITES))]
@@ -29,7 +30,7 @@ ORIGIN_ATTRIBUTE = bytes([0x40, 1, 1, 0])  # occurs only in an announcement
 
 
 def check_promise(workspace):
-    daemon, proxy_port = harness.Gobgp(workspace), workspace.allocate_port()
+    daemon, proxy_port = Gobgp(workspace), workspace.allocate_port()
     listener, is_resetting, reset_times_s = (
         socket.create_server(("127.0.0.1", proxy_port)),
         not IS_CONTROL,
@@ -64,10 +65,10 @@ def check_promise(workspace):
 
     threading.Thread(target=accept_connections, daemon=True).start()
     options = "--gobgp-port", proxy_port, "--gnmi-reads", "--shares", "static"
-    cluster = harness.Cluster(
+    cluster = MonitoredCluster(
         workspace, LINKS, TRAFFIC, slice_count=8, cycle_s=15, options=options, start_delay_s=30
     )
-    cluster.start_all()
+    cluster.start_nodes()
     cluster.wait_for_plans()
     counts = count_warnings()
     for _ in range(40):  # Stop early once a controller no longer retries.
@@ -77,10 +78,10 @@ def check_promise(workspace):
             break
     is_resetting = False
     with suppress(HarnessError):
-        wait_until(lambda: len(daemon.peer.routes) == 56, 45, "56 policies")
+        require_condition(lambda: len(daemon.peer.routes) == 56, 45, "56 policies")
     cluster.wait_for_plans(1)
     if not daemon.peer.is_established or any(
-        node.poll() is not None for node in cluster.nodes.values()
+        node.poll() is not None for node in cluster.processes.values()
     ):
         raise HarnessError("a process has exited, or the BGP session is down")
     missing_headends = sorted(set(range(8)) - {key[0] for key in daemon.peer.routes})
@@ -91,4 +92,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

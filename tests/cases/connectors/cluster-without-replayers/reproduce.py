@@ -9,12 +9,13 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import itertools
 import shutil
 
-import harness
-from harness import IS_CONTROL, HarnessError, log
+from harness.monitored_cluster import MonitoredCluster
+from harness.prometheus import Prometheus
+from harness.workspace import IS_CONTROL, HarnessError, print_log, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
 TRAFFIC = [dict.fromkeys(itertools.permutations("abc", 2), 10.0)] * 20
@@ -23,21 +24,21 @@ TRAFFIC = [dict.fromkeys(itertools.permutations("abc", 2), 10.0)] * 20
 def check_promise(workspace):
     problems = []
     try:
-        cluster = harness.Cluster(
+        cluster = MonitoredCluster(
             workspace, LINKS, TRAFFIC, options=["--gnmi-reads"], has_replayers=IS_CONTROL
         )
     except HarnessError as error:
         if "replayer" not in str(error):
             raise
-        log(str(error).strip().rpartition("error: ")[2])
+        print_log(str(error).strip().rpartition("error: ")[2])
         problems.append("configure refuses the inventory")
         for name in ("scenario", "deployment", "cluster"):
             shutil.rmtree(workspace.root / name, ignore_errors=True)
-        cluster = harness.Cluster(workspace, LINKS, TRAFFIC, options=["--gnmi-reads"])
-    cluster.start_all(excluded=cluster.routers + ["replayer-0"] * (not IS_CONTROL))
+        cluster = MonitoredCluster(workspace, LINKS, TRAFFIC, options=["--gnmi-reads"])
+    cluster.start_nodes(excluded=cluster.routers + ["replayer-0"] * (not IS_CONTROL))
     for name in cluster.routers:
         cluster.start_node(name, "--data-plane", "geltrun.router.data_plane:DataPlane")
-    prometheus = harness.Prometheus.monitor_cluster(workspace, cluster.directory)
+    prometheus = Prometheus.monitor_cluster(workspace, cluster.directory)
     cluster.wait_for_plans()
     time.sleep(75)
     problems += prometheus.list_alerts()
@@ -46,4 +47,4 @@ def check_promise(workspace):
     return problems, f"expected a healthy cluster without alerts; observed {problems or 'that'}"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

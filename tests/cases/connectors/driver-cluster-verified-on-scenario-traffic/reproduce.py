@@ -10,13 +10,13 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import itertools
 import json
 import re
 
-import harness
-from harness import IS_CONTROL, log
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, print_log, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
 TRAFFIC = [dict.fromkeys(itertools.permutations("abc", 2), 3.0)] * 20
@@ -51,7 +51,7 @@ class Device(DataPlane):
 
 def check_promise(workspace):
     (workspace.root / "device.py").write_text(DRIVER)
-    cluster = harness.Cluster(workspace, LINKS, TRAFFIC, options=["--gnmi-reads"])
+    cluster = MonitoredCluster(workspace, LINKS, TRAFFIC, options=["--gnmi-reads"])
     cluster.start_node("controller-0")
     for name in cluster.routers:
         cluster.start_node(
@@ -66,7 +66,7 @@ def check_promise(workspace):
     )
     past = {} if result.returncode else json.loads(result.stdout)
     verdicts = workspace.run_geltrun("verify", "cluster", check=False).stdout
-    log(verdicts)
+    print_log(verdicts)
     is_held = bool(re.search(r"^overload +held", verdicts, re.MULTILINE))
     figures = [(each.get("offered_gbps"), each.get("max_utilization")) for each in (live, past)]
     is_past_wrong = figures[1][0] is not None and abs(figures[1][0] - figures[0][0]) > 1
@@ -77,4 +77,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

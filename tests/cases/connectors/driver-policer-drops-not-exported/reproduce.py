@@ -10,11 +10,12 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import itertools
 
-import harness
-from harness import IS_CONTROL, log, wait_until
+from harness.monitored_cluster import MonitoredCluster
+from harness.prometheus import Prometheus
+from harness.workspace import IS_CONTROL, print_log, require_condition, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
 TRAFFIC = [dict.fromkeys(itertools.permutations("abc", 2), 10.0)] * 20
@@ -34,18 +35,20 @@ class PolicingDevice(DataPlane):
 
 def check_promise(workspace):
     (workspace.root / "device.py").write_text(DRIVER)
-    cluster = harness.Cluster(workspace, LINKS, TRAFFIC, options=["--gnmi-reads"])
-    cluster.start_all(excluded=() if IS_CONTROL else [*cluster.routers, "replayer-0"])
+    cluster = MonitoredCluster(workspace, LINKS, TRAFFIC, options=["--gnmi-reads"])
+    cluster.start_nodes(excluded=() if IS_CONTROL else [*cluster.routers, "replayer-0"])
     for name in () if IS_CONTROL else cluster.routers:
         environment = {"PYTHONPATH": str(workspace.root)}
         cluster.start_node(name, "--data-plane", "device:PolicingDevice", environment=environment)
-    prometheus = harness.Prometheus.monitor_cluster(workspace, cluster.directory)
+    prometheus = Prometheus.monitor_cluster(workspace, cluster.directory)
     cluster.wait_for_plans()
-    wait_until(lambda: len(prometheus.run_query('up{role="router"} == 1')) == 3, 40, "scrapes")
+    require_condition(
+        lambda: len(prometheus.run_query('up{role="router"} == 1')) == 3, 40, "scrapes"
+    )
     time.sleep(10 if IS_CONTROL else 150)
     series_count, alerts = len(prometheus.run_query(METRIC)), prometheus.list_alerts()
     drop_gbps = sum(cluster.fetch_state(name).policer_drop_gbps.sum() for name in cluster.routers)
-    log(workspace.run_geltrun("status", "cluster", check=False).stdout)
+    print_log(workspace.run_geltrun("status", "cluster", check=False).stdout)
     is_alert_missing = drop_gbps > 0 and "GeltrunSlicePolicerDrops" not in alerts
     return series_count < 3 or is_alert_missing, (
         f"expected 3 series of {METRIC}, and an alert if GetState reports drops ({drop_gbps:g} "
@@ -54,4 +57,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -10,9 +10,9 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
-from harness import IS_CONTROL, log
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import IS_CONTROL, print_log, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
 RATE_GBPS, FAILOVER_DURATION_S = 70, 5
@@ -26,17 +26,15 @@ def check_promise(workspace):
         yield {"source": "a", "target": "b", "path": "primary"}, RATE_GBPS * (time_s - backup_s)
         yield {"source": "a", "target": "b", "path": "backup"}, RATE_GBPS * backup_s
 
-    exporter = harness.Exporter(workspace, list_series)
-    shadow = harness.Shadow(
-        workspace, LINKS, harness.Prometheus.scrape_exporter(workspace, exporter)
-    )
+    exporter = Exporter(workspace, list_series)
+    shadow = Shadow(workspace, LINKS, Prometheus.scrape_exporter(workspace, exporter))
     time.sleep(max(40 - exporter.read_time(), 0))
     failover_at_s, rates_gbps = exporter.read_time(), []
     for _ in range(25):
         time.sleep(1)
         rates_gbps.append(round(shadow.fetch_offered_gbps(0, 1)))
-    log("a > b in Gbps, once a second:", rates_gbps)
-    log(workspace.run_geltrun("report", "shadow").stdout)
+    print_log("a > b in Gbps, once a second:", rates_gbps)
+    print_log(workspace.run_geltrun("report", "shadow").stdout)
     wrong_count = sum(abs(rate - RATE_GBPS) > 0.15 * RATE_GBPS for rate in rates_gbps)
     return wrong_count > 1, (
         f"expected {RATE_GBPS} Gbps from a to b in 25 samples; observed {wrong_count} wrong "
@@ -45,4 +43,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -9,10 +9,11 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import numpy as np
-from harness import IS_CONTROL, log
+
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, print_log, run_reproduction
 
 LINKS = [("a", "b", 100), ("a", "c", 100)]
 HISTORY = [{("c", "b"): 80.0, ("a", "b"): 10.0, ("b", "a"): 1.0}] * 4
@@ -21,10 +22,10 @@ HISTORY = [{("c", "b"): 80.0, ("a", "b"): 10.0, ("b", "a"): 1.0}] * 4
 def check_promise(workspace):
     traffic = {("a", "b"): 90.0, ("b", "a"): 1.0, ("c", "b"): 0.0, ("c", "a"): 0.001 * IS_CONTROL}
     options = () if "--without-gnmi-reads" in sys.argv else ["--gnmi-reads"]
-    cluster = harness.Cluster(
+    cluster = MonitoredCluster(
         workspace, LINKS, [traffic] * 20, HISTORY, interval_s=50, options=options
     )
-    cluster.start_all()
+    cluster.start_nodes()
     cluster.wait_for_plans()
     for cycle in range(8):  # with 5 reads per cycle
         time.sleep(max(cluster.epoch_s + 10 * cycle + 9 - time.time(), 0))
@@ -32,7 +33,7 @@ def check_promise(workspace):
         estimated_gbps = metrics["geltrun_controller_estimated_demand_bytes_per_second"] * 8e-9
         offered_gbps = state.offered_gbps[state.policies.endpoint]
         admitted_gbps = np.minimum(offered_gbps, state.policies.rate_limit_gbps).sum()
-        log(
+        print_log(
             f"cycle {cycle}: estimate {estimated_gbps:.1f} Gbps; a admits {admitted_gbps:.1f} of "
             "90 Gbps"
         )
@@ -42,4 +43,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

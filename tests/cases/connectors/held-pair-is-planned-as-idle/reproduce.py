@@ -9,11 +9,12 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import json
 
-import harness
-from harness import IS_CONTROL, log, wait_until
+from harness.cluster import fetch_metrics
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import IS_CONTROL, print_log, require_condition, run_reproduction
 
 LINKS = [("a", "b", 100), ("a", "c", 100)]
 CYCLE_S = 15
@@ -29,23 +30,24 @@ def check_promise(workspace):
         if not (is_missing and IS_CONTROL):
             yield {"source": "a", "target": "c"}, 5 * time_s
 
-    def fetch_metrics(node):
+    def fetch_node_metrics(node):
         entries = json.loads((shadow.directory / "inventory.json").read_text())["entries"]
-        return harness.fetch_metrics(entries[node]["metrics_port"])
+        return fetch_metrics(entries[node]["metrics_port"])
 
-    exporter = harness.Exporter(workspace, list_series)
-    shadow = harness.Shadow(
-        workspace, LINKS, harness.Prometheus.scrape_exporter(workspace, exporter), CYCLE_S
-    )
+    exporter = Exporter(workspace, list_series)
+    shadow = Shadow(workspace, LINKS, Prometheus.scrape_exporter(workspace, exporter), CYCLE_S)
     time.sleep(5)
     is_missing = True
-    wait_until(lambda: fetch_metrics("replayer-0")["geltrun_shadow_held_pairs"], 30, "a held pair")
+    require_condition(
+        lambda: fetch_node_metrics("replayer-0")["geltrun_shadow_held_pairs"], 30, "a held pair"
+    )
     time.sleep(2.3 * CYCLE_S)
     estimated_gbps = (
-        fetch_metrics("controller-0")["geltrun_controller_estimated_demand_bytes_per_second"] * 8e-9
+        fetch_node_metrics("controller-0")["geltrun_controller_estimated_demand_bytes_per_second"]
+        * 8e-9
     )
     status = json.loads(workspace.run_geltrun("status", "shadow", "--json").stdout)
-    log(workspace.run_geltrun("report", "shadow").stdout)
+    print_log(workspace.run_geltrun("report", "shadow").stdout)
     return estimated_gbps < 0.9 * status["offered_gbps"] or status["limited_gbps"] > 2, (
         f"expected an estimate of the {status['offered_gbps']:.0f} Gbps offered, and no loss;"
         f" observed an estimate of {estimated_gbps:.0f} Gbps, and {status['limited_gbps']:.1f} "
@@ -53,4 +55,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -9,12 +9,12 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import itertools
 import json
 
-import harness
-from harness import IS_CONTROL, wait_until
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 LINKS = [("a", "b", 100)]
 DRIVER = f"""
@@ -32,17 +32,17 @@ class Device(DataPlane):
 
 def check_promise(workspace):
     (workspace.root / "device.py").write_text(DRIVER)
-    cluster = harness.Cluster(
+    cluster = MonitoredCluster(
         workspace, LINKS, [dict.fromkeys(itertools.permutations("ab", 2), 3.0)] * 5
     )
     cluster.start_node(
         "router-0", "--data-plane", "device:Device", environment={"PYTHONPATH": str(workspace.root)}
     )
     output = workspace.root / "router-0.out"
-    wait_until(lambda: "RouterStarted" in output.read_text(), 60, "the router's start")
+    require_condition(lambda: "RouterStarted" in output.read_text(), 60, "the router's start")
     time.sleep(6)
-    cluster.nodes["router-0"].terminate()
-    cluster.nodes["router-0"].wait(20)
+    cluster.processes["router-0"].terminate()
+    cluster.processes["router-0"].wait(20)
     lines = output.read_text().splitlines()
     records = [json.loads(line) for line in lines if line.startswith("{")]
     exception_count = sum("exception" in record for record in records)
@@ -53,4 +53,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -5,9 +5,9 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
-from harness import IS_CONTROL, log, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import IS_CONTROL, print_log, require_condition, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
 CYCLE_S = 3
@@ -38,17 +38,19 @@ def check_promise(workspace):
             )
         return samples
 
-    exporter = harness.Exporter(workspace, list_series)
-    prometheus = harness.Prometheus.scrape_exporter(workspace, exporter)
-    shadow = harness.Shadow(workspace, LINKS, prometheus, CYCLE_S)
-    wait_until(lambda: sample_rates(1) == [(80, 70)], 30, "the initial rates")
+    exporter = Exporter(workspace, list_series)
+    prometheus = Prometheus.scrape_exporter(workspace, exporter)
+    shadow = Shadow(workspace, LINKS, prometheus, CYCLE_S)
+    require_condition(lambda: sample_rates(1) == [(80, 70)], 30, "the initial rates")
     removed_at_s = exporter.read_time()
-    wait_until(lambda: sample_rates(1) == [(0, 20)], 28, "the removed series to expire")
+    require_condition(lambda: sample_rates(1) == [(0, 20)], 28, "the removed series to expire")
     time.sleep(max(removed_at_s + 12 + 3 * CYCLE_S + 3 - exporter.read_time(), 0))
-    log(f"{exporter.read_time() - removed_at_s:.0f} polls after the removal:", sample_rates(1))
+    print_log(
+        f"{exporter.read_time() - removed_at_s:.0f} polls after the removal:", sample_rates(1)
+    )
     repeat_count = 0 if IS_CONTROL else 1  # b > c repeats its value in one scrape
     samples = sample_rates(15)
-    log("(a > b, a > c) in Gbps, once a second:", samples)
+    print_log("(a > b, a > c) in Gbps, once a second:", samples)
     wrong = [sample for sample in samples if sample[0] > 1 or abs(sample[1] - 20) > 2]
     return wrong, (
         f"expected (a > b, a > c) = (0, 20) Gbps in 15 samples; observed {len(wrong)} wrong "
@@ -57,4 +59,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

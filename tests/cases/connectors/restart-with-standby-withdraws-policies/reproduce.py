@@ -7,22 +7,23 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import itertools
 import json
 import shutil
 
-import harness
-from harness import IS_CONTROL, log, wait_until
+from harness.bgp import Gobgp
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, print_log, require_condition, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("c", "d", 100), ("d", "a", 100)]
 TRAFFIC = [dict.fromkeys(itertools.permutations("abcd", 2), 10.0)] * 20
 
 
 def check_promise(workspace):
-    daemons = [harness.Gobgp(workspace, index) for index in (1, 2)]
+    daemons = [Gobgp(workspace, index) for index in (1, 2)]
     standbys = () if IS_CONTROL else ("controller-0-1",)
-    cluster = harness.Cluster(
+    cluster = MonitoredCluster(
         workspace,
         LINKS,
         TRAFFIC,
@@ -36,7 +37,7 @@ def check_promise(workspace):
     manifest = json.loads((cluster.directory / "run.json").read_text())
     manifest["settings"]["gobgp_port"] = daemons[1].api_port
     (directories["controller-0-1"] / "run.json").write_text(json.dumps(manifest))
-    for name in cluster.names:
+    for name in cluster.nodes:
         cluster.start_node(name, directory=directories.get(name))
 
     def count_policies():
@@ -50,7 +51,7 @@ def check_promise(workspace):
 
     def restart_leader(leader):
         """Return the seconds during which the peers lacked policies, and the lowest count."""
-        cluster.stop_node(leader)
+        cluster.kill_node(leader)
         cluster.start_node(leader, directory=directories[leader])
         counts = []
         for _ in range(400):
@@ -60,20 +61,20 @@ def check_promise(workspace):
         return round(0.05 * sum(count < 12 for count in counts), 2), min(counts)
 
     cluster.wait_for_plans()
-    wait_until(
+    require_condition(
         lambda: count_policies() == 12 and all(d.peer.is_established for d in daemons),
         60,
         "12 policies",
     )
     results = []
     for _ in range(3):
-        results.append(restart_leader(wait_until(find_leader, 30, "a leader")))
-        log("restart: (seconds without all policies, fewest policies) =", results[-1])
-    leader = wait_until(find_leader, 30, "a leader")
+        results.append(restart_leader(require_condition(find_leader, 30, "a leader")))
+        print_log("restart: (seconds without all policies, fewest policies) =", results[-1])
+    leader = require_condition(find_leader, 30, "a leader")
     for name in {"controller-0", *standbys} - {leader}:
-        cluster.stop_node(name)
+        cluster.kill_node(name)
     results.append(restart_leader(leader))
-    log("restart with no other instance running:", results[-1])
+    print_log("restart with no other instance running:", results[-1])
     gaps = [result for result in results if result[0]]
     return gaps, (
         f"expected 12 policies at the BGP peers throughout 4 restarts; observed {len(gaps)} "
@@ -82,4 +83,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -9,36 +9,32 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import signal
 
-import harness
-from harness import IS_CONTROL, log, wait_until
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import IS_CONTROL, print_log, require_condition, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
 
 
 def check_promise(workspace):
     remote_labels = []
-    remote_exporter = harness.Exporter(
-        workspace, lambda time_s: [(x, 90 * time_s) for x in remote_labels]
-    )
-    remote = harness.Prometheus.scrape_exporter(workspace, remote_exporter, name="remote")
-    exporter = harness.Exporter(
-        workspace, lambda time_s: [({"source": "b", "target": "c"}, 10 * time_s)]
-    )
+    remote_exporter = Exporter(workspace, lambda time_s: [(x, 90 * time_s) for x in remote_labels])
+    remote = Prometheus.scrape_exporter(workspace, remote_exporter, name="remote")
+    exporter = Exporter(workspace, lambda time_s: [({"source": "b", "target": "c"}, 10 * time_s)])
     remote_read = [{"url": f"{remote.url}/api/v1/read", "read_recent": True}]
-    prometheus = harness.Prometheus.scrape_exporter(workspace, exporter, remote_read=remote_read)
-    shadow = harness.Shadow(workspace, LINKS, prometheus)
+    prometheus = Prometheus.scrape_exporter(workspace, exporter, remote_read=remote_read)
+    shadow = Shadow(workspace, LINKS, prometheus)
 
     def read_last_line():
         return (workspace.root / "shadow.out").read_text().splitlines()[-1]
 
     remote_labels.append({"source": "a", "target": "b"})
-    wait_until(lambda: shadow.fetch_offered_gbps(0, 1) > 80, 30, "the remote series")
+    require_condition(lambda: shadow.fetch_offered_gbps(0, 1) > 80, 30, "the remote series")
     remote.process.kill()
-    wait_until(lambda: "no sample" in read_last_line(), 30, "a failed poll")
-    log(read_last_line()[:150])
+    require_condition(lambda: "no sample" in read_last_line(), 30, "a failed poll")
+    print_log(read_last_line()[:150])
     if not IS_CONTROL:
         shadow.process.send_signal(signal.SIGTERM)
         shadow.process.wait(30)
@@ -50,4 +46,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -8,22 +8,18 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import json
 
-import harness
-from harness import IS_CONTROL, log
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import IS_CONTROL, print_log, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100)]
 
 
 def check_promise(workspace):
-    exporter = harness.Exporter(
-        workspace, lambda time_s: [({"source": "a", "target": "c"}, 80 * time_s)]
-    )
-    shadow = harness.Shadow(
-        workspace, LINKS, harness.Prometheus.scrape_exporter(workspace, exporter), 10
-    )
+    exporter = Exporter(workspace, lambda time_s: [({"source": "a", "target": "c"}, 80 * time_s)])
+    shadow = Shadow(workspace, LINKS, Prometheus.scrape_exporter(workspace, exporter), 10)
     for _ in range(3):
         time.sleep(12)
         if not IS_CONTROL:
@@ -31,7 +27,7 @@ def check_promise(workspace):
             shadow.process.wait(30)
             shadow.start()
     time.sleep(12)
-    log(workspace.run_geltrun("report", "shadow").stdout)
+    print_log(workspace.run_geltrun("report", "shadow").stdout)
     report = json.loads((shadow.directory / "shadow-report.json").read_text())
     worst = min(cycle["geltrun"]["throughput_vs_offered"] for cycle in report["cycles"])
     return worst < 0.99, (
@@ -42,4 +38,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

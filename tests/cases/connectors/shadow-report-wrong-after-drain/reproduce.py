@@ -10,11 +10,11 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import json
 
-import harness
-from harness import IS_CONTROL, log
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import IS_CONTROL, print_log, run_reproduction
 
 
 def check_promise(workspace):
@@ -24,15 +24,13 @@ def check_promise(workspace):
 
     links = [(source, target, 100) for source, target in ("ab", "bx", "xy", "yz", "zc", "bm")]
     links += [] if IS_CONTROL else [("a", "b", 100), ("m", "c", 100)]
-    exporter = harness.Exporter(workspace, list_series)
-    shadow = harness.Shadow(
-        workspace, links, harness.Prometheus.scrape_exporter(workspace, exporter), 5
-    )
+    exporter = Exporter(workspace, list_series)
+    shadow = Shadow(workspace, links, Prometheus.scrape_exporter(workspace, exporter), 5)
     if not IS_CONTROL:
         workspace.run_geltrun("drain", "shadow", "--link", "c6")
         workspace.run_geltrun("drain", "shadow", "--site", "m")
     time.sleep(18)
-    log(workspace.run_geltrun("report", "shadow", "--since", "8s").stdout)
+    print_log(workspace.run_geltrun("report", "shadow", "--since", "8s").stdout)
     workspace.run_geltrun("report", "shadow")
     cycle = json.loads((shadow.directory / "shadow-report.json").read_text())["cycles"][-1]
     utilization, stretch = (
@@ -45,4 +43,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -10,11 +10,11 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import itertools
 
-import harness
-from harness import IS_CONTROL, HarnessError, log
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import IS_CONTROL, HarnessError, print_log, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("c", "d", 100), ("d", "a", 100)]
 DEMANDS = [
@@ -41,14 +41,14 @@ def check_promise(workspace):
         rows = "".join(f"{','.join(demand)},5\n" for demand in DEMANDS)
         (workspace.root / "traffic.csv").write_text("source,target,class,rate_gbps\n" + rows)
         options += ["--traffic", "traffic.csv"]
-    exporter = harness.Exporter(workspace, list_series)
-    prometheus = harness.Prometheus.scrape_exporter(workspace, exporter)
+    exporter = Exporter(workspace, list_series)
+    prometheus = Prometheus.scrape_exporter(workspace, exporter)
     try:
-        shadow = harness.Shadow(workspace, LINKS, prometheus, 5, options)
+        shadow = Shadow(workspace, LINKS, prometheus, 5, options)
     except HarnessError as error:
         if "shadow exited" not in str(error):
             raise
-        log(error)
+        print_log(error)
         return (
             True,
             f"expected 4 routers on a plan; observed exit with {str(error).splitlines()[-1]!r}",
@@ -56,11 +56,11 @@ def check_promise(workspace):
     surge_at_s = exporter.read_time()
     time.sleep(30)
     kinds = [shadow.fetch_state(f"router-{index}").status.kind.value for index in range(4)]
-    log((shadow.directory / "nodes/controller-0/node.log").read_text().splitlines()[-1][:300])
+    print_log((shadow.directory / "nodes/controller-0/node.log").read_text().splitlines()[-1][:300])
     last_line = (workspace.root / "shadow.out").read_text().splitlines()[-1]
     return set(kinds) != {
         "plan"
     }, f"expected 4 routers on a plan after 6 cycles; observed {kinds}, and {last_line!r}"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -5,9 +5,9 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
-from harness import IS_CONTROL, log, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.prometheus import Exporter, Prometheus, Shadow
+from harness.workspace import IS_CONTROL, print_log, require_condition, run_reproduction
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("a", "c", 100)]
 RATE_GBPS = 60
@@ -22,19 +22,19 @@ def check_promise(workspace):
         for replica in "01":
             yield {"source": "b", "target": "c", "replica": replica}, 10 * time_s
 
-    exporter = harness.Exporter(workspace, list_series)
-    shadow = harness.Shadow(
-        workspace, LINKS, harness.Prometheus.scrape_exporter(workspace, exporter)
+    exporter = Exporter(workspace, list_series)
+    shadow = Shadow(workspace, LINKS, Prometheus.scrape_exporter(workspace, exporter))
+    require_condition(
+        lambda: abs(shadow.fetch_offered_gbps(0, 1) - RATE_GBPS) < 3, 30, "the initial rate"
     )
-    wait_until(lambda: abs(shadow.fetch_offered_gbps(0, 1) - RATE_GBPS) < 3, 30, "the initial rate")
     if not IS_CONTROL:
         stalled_at_s = exporter.read_time()
     rates_gbps = []
     for _ in range(30):
         time.sleep(1)
         rates_gbps.append(round(shadow.fetch_offered_gbps(0, 1), 1))
-    log("a > b in Gbps, once a second:", rates_gbps)
-    log((workspace.root / "shadow.out").read_text().splitlines()[-1])
+    print_log("a > b in Gbps, once a second:", rates_gbps)
+    print_log((workspace.root / "shadow.out").read_text().splitlines()[-1])
     wrong_count = sum(abs(rate - RATE_GBPS) > 0.1 * RATE_GBPS for rate in rates_gbps)
     return wrong_count > 3, (
         f"expected {RATE_GBPS} Gbps from a to b in 30 samples; observed {wrong_count} wrong "
@@ -43,4 +43,4 @@ def check_promise(workspace):
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -8,12 +8,19 @@ import time
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import itertools
 import subprocess
 
-import harness
-from harness import IS_CONTROL, HarnessError, log, wait_until
+from harness.monitored_cluster import MonitoredCluster
+from harness.prometheus import Prometheus
+from harness.workspace import (
+    IS_CONTROL,
+    HarnessError,
+    print_log,
+    require_condition,
+    run_reproduction,
+)
 
 LINKS = [("a", "b", 100), ("b", "c", 100), ("c", "d", 100), ("d", "a", 100)]
 TRAFFIC = [dict.fromkeys(itertools.permutations("abcd", 2), 10.0)] * 20
@@ -22,15 +29,17 @@ TRAFFIC = [dict.fromkeys(itertools.permutations("abcd", 2), 10.0)] * 20
 def check_promise(workspace):
     (disk := workspace.root / "data/router-2").mkdir(parents=True)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m", "tmpfs", disk], check=True)
-    workspace.cleanups.append(lambda: subprocess.run(["umount", disk]))
-    cluster = harness.Cluster(workspace, LINKS, TRAFFIC)
-    cluster.start_all()
-    prometheus = harness.Prometheus.monitor_cluster(workspace, cluster.directory)
+    workspace.cleanup_callbacks.append(lambda: subprocess.run(["umount", disk]))
+    cluster = MonitoredCluster(workspace, LINKS, TRAFFIC)
+    cluster.start_nodes()
+    prometheus = Prometheus.monitor_cluster(workspace, cluster.directory)
     cluster.wait_for_plans()
-    wait_until(lambda: len(prometheus.run_query("up == 1")) == len(cluster.names), 40, "scrapes")
+    require_condition(
+        lambda: len(prometheus.run_query("up == 1")) == len(cluster.nodes), 40, "scrapes"
+    )
     time.sleep(5)
     if not IS_CONTROL:
-        cluster.stop_node("controller-0")
+        cluster.kill_node("controller-0")
     subprocess.run(
         ["dd", "if=/dev/zero", f"of={disk}/filler", "bs=4k", "count=2048"], capture_output=True
     )
@@ -46,12 +55,14 @@ def check_promise(workspace):
     ]
     if not errors:
         raise HarnessError("no save of router-2 failed")
-    log(errors[-1])
-    log({k: v for k, v in metrics.items() if "store_failed" in k or ("lease_state" in k and v)})
+    print_log(errors[-1])
+    print_log(
+        {k: v for k, v in metrics.items() if "store_failed" in k or ("lease_state" in k and v)}
+    )
     return "GeltrunStoreFailing" not in alerts, (
         f"expected GeltrunStoreFailing after {len(errors)} failed saves in 7 cycles;"
         f" observed the alerts {sorted(alerts)}"
     )
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

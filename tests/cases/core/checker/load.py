@@ -5,7 +5,6 @@ import pickle
 import random
 import shutil
 import signal
-import struct
 import subprocess
 import sys
 import threading
@@ -14,17 +13,16 @@ from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import grpc
-import harness
 import numpy as np
-from custom_network import build_cluster, format_link_failure, send_request
 
 from geltrun.model.messages import Fence
 from geltrun.model.plan import Allowance, Plan, Routing
-
-sys.path.append(str(Path(__file__).resolve().parents[2] / "audit/checker"))
-from machine_faults import CLOCK_LIBRARY_SOURCE
+from harness.faults import FaultLibrary
+from harness.ring_cluster import build_cluster
+from harness.scenario_files import format_link_failure
+from harness.workspace import Workspace, run_program
 
 CYCLE_S = 20
 FIRST_FAULT_CYCLE, FAULT_CYCLES, EPISODE_CYCLES = 1, 2, 3
@@ -70,22 +68,6 @@ def generate_events(links):
                 link_failures.append((index, start_cycle, start_cycle + FAULT_CYCLES))
 
 
-def start_node(node):
-    clock_path = cluster.root / f"{node}.clock"
-    if not clock_path.exists():
-        clock_path.write_bytes(bytes(8))
-    prefix = "env", f"LD_PRELOAD={cluster.root}/clock.so", f"CLOCK_OFFSET_PATH={clock_path}"
-    directory = cluster.node_directories.get(node, cluster.directory)
-    with (cluster.root / f"{node}.log").open("ab") as log_file:
-        command = [*prefix, harness.GELTRUN, "node", directory, node]
-        cluster.processes[node] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
-
-
-def set_clock_offset(node, offset_s):
-    with (cluster.root / f"{node}.clock").open("r+b") as file:
-        file.write(struct.pack("<q", int(offset_s * 1e9)))
-
-
 def send_faulty_plan(site):
     """Replace random fields of the router's plan by extreme values."""
     generator = np.random.default_rng(rng.randrange(2**32))
@@ -100,7 +82,7 @@ def send_faulty_plan(site):
     fields = status.deployment_id, index, site, status.election_id
     generation = status.find_generation(index)
     fence = Fence(*fields, generation=generation if generation.generation_id else None)
-    if not (routing := routings.get(site) or send_request(cluster, fence).routing):
+    if not (routing := routings.get(site) or cluster.send_request(fence).routing):
         return
     routings[site], policies, allowance = routing, routing.policies, routing.allowance
     policies = replace(
@@ -113,7 +95,7 @@ def send_faulty_plan(site):
     lease = cycle, rng.choice([status.safe_at_s, -1e308, 0.0]), status.safe_at_s
     routing = Routing(policies, Allowance(allowance.arc, fraction))
     plan = Plan(*fields, status.version + 1, *lease, status.boot_nonce, routing)
-    reply = send_request(cluster, plan)
+    reply = cluster.send_request(plan)
     write_record("plan", site=site, version=plan.version, refusal=reply.refusal)
 
 
@@ -132,28 +114,28 @@ def run_fault(action, router, end_cycle):
     disk, offset_s = cluster.root / f"disk-{router}", rng.choice([0.9, 5, 3e8, -0.9, -5, -1.7e9])
     write_record("start", action=action, nodes=nodes, offset_s=offset_s * (action == "clock"))
     if action == "clock":
-        set_clock_offset(nodes[0], offset_s)
+        cluster.faults.set_faults(nodes[0], offset_s)
     elif action == "power":  # The file system stops without writing its cache.
-        harness.run_command("xfs_io", "-x", "-c", "shutdown", disk)
+        run_program("xfs_io", "-x", "-c", "shutdown", disk)
     if action == "pause":
         cluster.signal_node(router, signal.SIGSTOP)
     elif action == "stall":
-        harness.run_command("fsfreeze", "--freeze", disk)
+        run_program("fsfreeze", "--freeze", disk)
     elif action == "fill":
         subprocess.run(["dd", "if=/dev/zero", f"of={disk}/filler", "bs=4k"], capture_output=True)
     else:
         for node in nodes:
             cluster.kill_node(node)
     if action == "power":
-        harness.run_command("umount", disk)
+        run_program("umount", disk)
         # Another mount namespace can keep the stopped file system, so the image gets a new inode.
         image_path = cluster.root / f"{router}.img"
         shutil.copyfile(image_path, image_path.with_suffix(".copy")).replace(image_path)
-        harness.run_command("mount", "-o", "loop", image_path, disk)
+        run_program("mount", "-o", "loop", image_path, disk)
     elif action == "wipe":
         shutil.rmtree(cluster.get_data_directory(router))
     if action in ("restart", "clock", "power"):
-        start_node(nodes[0])
+        cluster.start_node(nodes[0])
     while action == "plans" and cluster.get_cycle() < end_cycle:
         with suppress(grpc.aio.AioRpcError):
             send_faulty_plan(rng.choice(cluster.network.find_slice_routers(index)))
@@ -162,13 +144,13 @@ def run_fault(action, router, end_cycle):
     if action == "pause":
         cluster.signal_node(router, signal.SIGCONT)
     elif action == "stall":
-        harness.run_command("fsfreeze", "--unfreeze", disk)
+        run_program("fsfreeze", "--unfreeze", disk)
     elif action == "fill":
         (disk / "filler").unlink()
     elif action == "clock":
-        set_clock_offset(nodes[0], 0)
+        cluster.faults.set_faults(nodes[0], 0)
     for node in set(nodes) - cluster.processes.keys():
-        start_node(node)
+        cluster.start_node(node)
     write_record("end", action=action, nodes=nodes)
     busy_nodes.difference_update(nodes)
 
@@ -189,22 +171,24 @@ history_gbps = {pair: rng.uniform(20, 70) / len(classes) for pair in pairs}
 site_factors = [rng.choice([0.3, 1, 1.6]) for _ in sites]
 traffic_gbps = {pair: gbps * site_factors[pair[0]] for pair, gbps in history_gbps.items()}
 signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-with build_cluster(
-    links,
-    history_gbps,
-    traffic_gbps,
-    cycle_s=CYCLE_S,
-    standby_count=1,
-    slice_count=rng.randint(2, 3),
-    events="".join(generate_events(links)),
-    start_delay_s=25,
-) as cluster:
-    command = "cc", "-shared", "-fPIC", "-O2", "-xc", "-o", cluster.root / "clock.so", "-"
-    harness.run_command(*command, input=CLOCK_LIBRARY_SOURCE)
+with (
+    Workspace() as workspace,
+    build_cluster(
+        workspace,
+        links,
+        history_gbps,
+        traffic_gbps,
+        cycle_s=CYCLE_S,
+        standby_count=1,
+        slice_count=rng.randint(2, 3),
+        events="".join(generate_events(links)),
+        start_delay_s=25,
+    ) as cluster,
+):
+    cluster.faults = FaultLibrary(cluster.root, cluster.nodes)
     mounted_routers = rng.sample(cluster.routers, 2)
     for router in mounted_routers:
-        harness.run_command("sync", "--file-system", cluster.mount_disk(router))
-    cluster.start_node = start_node
+        run_program("sync", "--file-system", cluster.mount_disk(router))
     cluster.start_cluster()
     write_record(
         "setup",
@@ -231,4 +215,4 @@ with build_cluster(
     time.sleep(CYCLE_S)
     is_finished.set()
     poller.join()
-    write_record("logs", logs={node: cluster.read_log(node) for node in cluster.nodes})
+    write_record("logs", logs={node: cluster.read_output(node) for node in cluster.nodes})

@@ -9,9 +9,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from custom_network import build_cluster, compute_admitted_gbps, start_nodes_with_clock_offsets
-from harness import HarnessError, run_main
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import compute_admitted_gbps
+from harness.ring_cluster import build_cluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction
 
 CLOCK_ERROR_S = 1.8
 CAPACITY_GBPS = 100
@@ -22,13 +23,15 @@ HISTORY_GBPS = {(0, TARGET): 46, (1, TARGET): 42, (2, TARGET): 3}
 TRAFFIC_GBPS = dict.fromkeys(HISTORY_GBPS, 45)
 
 
-def run_test(is_control):
-    with build_cluster(LINKS, HISTORY_GBPS, TRAFFIC_GBPS, cycle_s=20, start_delay_s=30) as cluster:
+def run_test(workspace):
+    with build_cluster(
+        workspace, LINKS, HISTORY_GBPS, TRAFFIC_GBPS, cycle_s=20, start_delay_s=30
+    ) as cluster:
         slice_index = cluster.network.site_slice[1]
         if cluster.network.site_slice[2] != slice_index:
             raise HarnessError(f"site_slice is {cluster.network.site_slice}")
-        offsets_s = {} if is_control else {"router-1": CLOCK_ERROR_S, "router-2": -CLOCK_ERROR_S}
-        start_nodes_with_clock_offsets(cluster, offsets_s)
+        offsets_s = {} if IS_CONTROL else {"router-1": CLOCK_ERROR_S, "router-2": -CLOCK_ERROR_S}
+        cluster.start_cluster(offsets_s, timeout_s=120)
         cluster.sleep_until_cycle(1.5)
         cluster.kill_node(f"controller-{slice_index}")
         safe_at_s = cluster.get_state(0).status.safe_at_s
@@ -53,4 +56,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -8,23 +8,25 @@ Here the router already runs by then, as on a machine that starts it at boot.
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, format_state, run_main
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import format_state
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 SITE = 3
 CYCLE_COUNT = 7
 
 
-def run_test(is_control):
-    with Cluster(site_count=4) as cluster:
+def run_test(workspace):
+    with RingCluster(workspace, site_count=4) as cluster:
         node = f"router-{SITE}"
         cluster.start_cluster()
         cluster.sleep_until_cycle(deletion_cycle := int(cluster.get_cycle()) + 1.5)
-        if is_control:
+        if IS_CONTROL:
             cluster.kill_node(node)
         for path in cluster.get_data_directory(node).glob("store.sqlite-marker-*"):
             path.unlink()
-        if is_control:
+        if IS_CONTROL:
             cluster.start_node(node)
         for index in range(1, CYCLE_COUNT + 1):
             cluster.sleep_until_cycle(deletion_cycle + index)
@@ -37,4 +39,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

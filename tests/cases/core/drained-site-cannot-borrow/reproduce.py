@@ -7,8 +7,10 @@ With --restart its traffic is constant, and its router restarts during the drain
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "traffic"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import compute_policy_gbps
+from harness.scenario_cluster import ScenarioCluster, measure_cycles, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [
     ("a", "s", 100, 5),
@@ -25,28 +27,28 @@ TRAFFIC["s", "t"] = [190] * 8 if HAS_RESTART else [10] * 2 + [190] * 6
 
 
 def measure_states(states):
-    admitted_gbps = sum(harness.compute_admitted_gbps(state).sum() for state in states)
+    admitted_gbps = sum(compute_policy_gbps(state).sum() for state in states)
     return admitted_gbps, sum(state.offered_gbps.sum() for state in states)
 
 
-def reproduce_bug(work_directory):
-    scenario = work_directory / "scenario"
-    harness.write_scenario(scenario, LINKS, TRAFFIC, HISTORY, settings="slice_count = 2")
-    with harness.Cluster(work_directory, 12, start_delay_s=20) as cluster:
+def reproduce_bug(workspace):
+    scenario = workspace.root / "scenario"
+    write_scenario(scenario, LINKS, TRAFFIC, HISTORY, settings="slice_count = 2")
+    with ScenarioCluster(workspace, 12, start_delay_s=20) as cluster:
         names, site = cluster.topology.site_names, cluster.topology.site_names.index("s")
         print(dict(zip(names, cluster.site_slice.tolist(), strict=True)))
         cluster.start_nodes()
         cluster.sleep_until_cycle(1)
-        if not harness.IS_CONTROL:
-            print(harness.run_geltrun("drain", cluster.directory, "--site", "s"))
+        if not IS_CONTROL:
+            print(workspace.run_geltrun("drain", cluster.directory, "--site", "s").stdout)
         if HAS_RESTART:
             cluster.kill_node(f"router-{site}")
             cluster.start_node(f"router-{site}")
-        admitted_gbps, offered_gbps = harness.measure_cycles(cluster, 3, 6, measure_states).T
+        admitted_gbps, offered_gbps = measure_cycles(cluster, 3, 6, measure_states).T
     return bool((admitted_gbps < 0.95 * offered_gbps).all()), (
         f"expected: at least 95% of {offered_gbps[0]:.0f} Gbps, which all fit; "
         f"observed in cycles 3 to 5: {admitted_gbps.round(1).tolist()} Gbps"
     )
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

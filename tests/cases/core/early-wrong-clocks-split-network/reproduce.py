@@ -10,21 +10,24 @@ import time
 from pathlib import Path
 from unittest.mock import patch
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from custom_network import build_cluster, compute_admitted_gbps
-from harness import HarnessError, run_main
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import compute_admitted_gbps
+from harness.ring_cluster import build_cluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction
 
 OFFSETS_S = {"router-1": 1.8, "router-2": -1.8}
 LINKS = [*((site, 3, 400, 400) for site in (0, 1, 2, 5)), (2, 4, 100, 100)]
 TRAFFIC_GBPS = {(0, 4): 46, (1, 4): 42, (2, 4): 3}
 
 
-def run_test(is_control):
+def run_test(workspace):
     library_path = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"))
     environment = {"LD_PRELOAD": str(library_path), "DONT_FAKE_MONOTONIC": "1"}
-    with build_cluster(LINKS, TRAFFIC_GBPS, TRAFFIC_GBPS, cycle_s=20, start_delay_s=15) as cluster:
+    with build_cluster(
+        workspace, LINKS, TRAFFIC_GBPS, TRAFFIC_GBPS, cycle_s=20, start_delay_s=15
+    ) as cluster:
         for node, offset_s in OFFSETS_S.items():
-            with patch.dict(os.environ, environment, FAKETIME=f"{0 if is_control else offset_s:+}"):
+            with patch.dict(os.environ, environment, FAKETIME=f"{0 if IS_CONTROL else offset_s:+}"):
                 cluster.start_node(node)
         for node in cluster.nodes:
             if node in cluster.routers:
@@ -39,4 +42,4 @@ def run_test(is_control):
         return ratio < 0.5, f"expected: most of the traffic is admitted; observed: {ratio:.0%}"
 
 
-run_main(run_test)
+run_reproduction(run_test)

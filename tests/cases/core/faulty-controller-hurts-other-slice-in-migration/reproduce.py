@@ -12,13 +12,20 @@ import time
 from dataclasses import replace
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import numpy as np
-from custom_network import build_cluster, send_request
-from harness import GELTRUN, HarnessError, require_condition, run_command, run_main
 
 from geltrun.model.plan import Allowance, Plan, Routing
 from geltrun.storage.deployment import read_controller_config
+from harness.ring_cluster import build_cluster
+from harness.workspace import (
+    GELTRUN,
+    IS_CONTROL,
+    HarnessError,
+    require_condition,
+    run_program,
+    run_reproduction,
+)
 
 FAULTY_SOURCES, HEALTHY_SOURCE, HUB, FAULTY_TARGET, HEALTHY_TARGET = range(3), 3, 4, 5, 6
 HEALTHY_GBPS = 70
@@ -36,7 +43,7 @@ def provision_target(root):
     history["rate_gbps"][:] = NEXT_HISTORY_GBPS
     np.savez(scenario / "history.npz", **history)
     options = "--from=cluster", "--training-samples=20", "--workers=1"
-    run_command(GELTRUN, "provision", scenario, "target", *options, cwd=root)
+    run_program(GELTRUN, "provision", scenario, "target", *options, cwd=root)
 
 
 def send_faulty_plan(cluster, site, config):
@@ -55,14 +62,14 @@ def send_faulty_plan(cluster, site, config):
         boot_nonce=status.boot_nonce,
         routing=Routing(policies, Allowance.from_dense(config.share)),
     )
-    if (reply := send_request(cluster, plan)).refusal:
+    if (reply := cluster.send_request(plan)).refusal:
         raise HarnessError(f"router-{site} refused the plan: {reply.detail}")
 
 
-def run_test(is_control):
-    is_canary = "--canary" in sys.argv and not is_control
+def run_test(workspace):
+    is_canary = "--canary" in sys.argv and not IS_CONTROL
     options = {"cycle_s": 30, "configure_options": ["--shares=static"], "start_delay_s": 20}
-    with build_cluster(LINKS, HISTORY_GBPS, TRAFFIC_GBPS, **options) as cluster:
+    with build_cluster(workspace, LINKS, HISTORY_GBPS, TRAFFIC_GBPS, **options) as cluster:
 
         def read_delivered_gbps():
             return cluster.get_state(HEALTHY_TARGET, 5).delivered_gbps
@@ -71,11 +78,11 @@ def run_test(is_control):
             raise HarnessError(f"site_slice is {cluster.network.site_slice}")
         cluster.start_cluster()
         provision_target(cluster.root)
-        for step in "prepare", "commit", *["finish"] * is_control:
+        for step in "prepare", "commit", *["finish"] * IS_CONTROL:
             # The link is full, so prepare and commit predict that slice 1 loses traffic.
             arguments = "cluster", "--to=target", *["--force"] * (step != "finish")
             arguments += ("--slice=0",) * (is_canary and step == "commit")
-            run_command(GELTRUN, "migrate", step, *arguments, cwd=cluster.root)
+            run_program(GELTRUN, "migrate", step, *arguments, cwd=cluster.root)
         require_condition(
             lambda: read_delivered_gbps() > 0.999 * HEALTHY_GBPS, 30, "slice 0 loses nothing"
         )
@@ -100,4 +107,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -8,25 +8,31 @@ import math
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "traffic"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.scenario_cluster import (
+    IS_REAL_TIME,
+    ScenarioCluster,
+    check_central_throughput,
+    write_scenario,
+)
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [("a", "p", 400, 5), ("b", "p", 400, 5), ("p", "c", 100, 5)]
-MEAN_GBPS, AMPLITUDE_GBPS, ROWS_PER_CYCLE = 49, 0 if harness.IS_CONTROL else 40, 30
+MEAN_GBPS, AMPLITUDE_GBPS, ROWS_PER_CYCLE = 49, 0 if IS_CONTROL else 40, 30
 SHIFTS_GBPS = [AMPLITUDE_GBPS * math.sin(math.tau * row / ROWS_PER_CYCLE) for row in range(180)]
 TRAFFIC = {
     ("a", "c"): [MEAN_GBPS + shift_gbps for shift_gbps in SHIFTS_GBPS],
     ("b", "c"): [MEAN_GBPS - shift_gbps for shift_gbps in SHIFTS_GBPS],
 }
 SETTINGS = "slice_count = 1\ncycle_s = 300"
-CYCLE_S, CYCLES = (None, (0, 1)) if harness.IS_REAL_TIME else (30, (1, 3))
+CYCLE_S, CYCLES = (None, (0, 1)) if IS_REAL_TIME else (30, (1, 3))
 
 
-def reproduce_bug(work_directory):
-    harness.write_scenario(work_directory / "scenario", LINKS, TRAFFIC, None, 10.0, SETTINGS)
-    with harness.Cluster(work_directory, CYCLE_S, start_delay_s=20) as cluster:
+def reproduce_bug(workspace):
+    write_scenario(workspace.root / "scenario", LINKS, TRAFFIC, None, 10.0, SETTINGS)
+    with ScenarioCluster(workspace, CYCLE_S, start_delay_s=20) as cluster:
         cluster.start_nodes()
-        return harness.check_central_throughput(cluster, *CYCLES)
+        return check_central_throughput(cluster, *CYCLES)
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

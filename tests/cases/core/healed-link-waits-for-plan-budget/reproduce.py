@@ -8,8 +8,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "traffic"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import compute_policy_gbps
+from harness.scenario_cluster import IS_REAL_TIME, ScenarioCluster, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 CYCLE_S, HEAL_OFFSET_S, MAX_DELAY_S, OBSERVATION_S = 300, 110, 15, 60
 # Without link 0, pair a to b has only the 100 Gbps over c. Sites d to g carry none of its traffic.
@@ -33,7 +35,7 @@ def get_option(name, default):
 
 
 def measure_admitted_gbps(cluster):
-    return sum(harness.compute_admitted_gbps(e).sum() for e in cluster.read_states() if e)
+    return sum(compute_policy_gbps(e).sum() for e in cluster.get_states(2.0) if e)
 
 
 def shorten_first_cycle(cluster):
@@ -44,16 +46,16 @@ def shorten_first_cycle(cluster):
     path.write_text(json.dumps(manifest))
 
 
-def reproduce_bug(work_directory):
-    harness.GELTRUN = get_option("program", harness.GELTRUN)
-    harness.write_scenario(work_directory / "scenario", LINKS, TRAFFIC, settings=SETTINGS)
-    with harness.Cluster(work_directory) as cluster:
-        if not harness.IS_REAL_TIME:
+def reproduce_bug(workspace):
+    workspace.program = get_option("program", workspace.program)
+    write_scenario(workspace.root / "scenario", LINKS, TRAFFIC, settings=SETTINGS)
+    with ScenarioCluster(workspace) as cluster:
+        if not IS_REAL_TIME:
             shorten_first_cycle(cluster)
         cluster.start_nodes()
         cluster.sleep_until_cycle(1 + 2 / CYCLE_S)
         restart_count = 0
-        while not harness.IS_CONTROL and cluster.get_cycle() < 1 + (HEAL_OFFSET_S - 20) / CYCLE_S:
+        while not IS_CONTROL and cluster.get_cycle() < 1 + (HEAL_OFFSET_S - 20) / CYCLE_S:
             node = f"router-{3 + restart_count % 4}"
             cluster.kill_node(node)
             time.sleep(2.5)
@@ -71,7 +73,7 @@ def reproduce_bug(work_directory):
             if admitted_gbps > 0.95 * OFFERED_GBPS or delay_s > timeout_s:
                 break
             time.sleep(0.5)
-        plan_count = cluster.get_log_path("router-0").read_text().count('"PlanAccepted')
+        plan_count = cluster.read_output("router-0").count('"PlanAccepted')
     return delay_s > MAX_DELAY_S, (
         f"expected: {OFFERED_GBPS} Gbps are admitted within {MAX_DELAY_S} s of the heal; "
         f"observed: {admitted_gbps:.0f} Gbps after {delay_s:.1f} s, with {restart_count} restarts "
@@ -79,4 +81,4 @@ def reproduce_bug(work_directory):
     )
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

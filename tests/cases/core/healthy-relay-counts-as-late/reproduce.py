@@ -9,9 +9,12 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "traffic"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import numpy as np
+
+from harness.cluster import compute_policy_gbps
+from harness.scenario_cluster import IS_REAL_TIME, ScenarioCluster, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [
     ("a", "s", 100, 5),
@@ -21,23 +24,23 @@ LINKS = [
     ("s", "x", 400, 5),
 ]
 HISTORY = {("a", "t"): 80, ("t", "a"): 80, ("s", "t"): 10, ("s", "x"): 150}
-RATES = HISTORY | {("s", "t"): 80 if harness.IS_CONTROL else 190}
+RATES = HISTORY | {("s", "t"): 80 if IS_CONTROL else 190}
 TRAFFIC = {pair: [rate_gbps] * 12 for pair, rate_gbps in RATES.items()}
 RESTART_AT_S, SETTLING_S = 15, 10
-CYCLE_S, DURATION_S = (None, 300) if harness.IS_REAL_TIME else (20, 100)
+CYCLE_S, DURATION_S = (None, 300) if IS_REAL_TIME else (20, 100)
 SAMPLE_INTERVAL_S = 0.25
 
 
 def read_admitted_fraction(cluster):
-    states = cluster.read_states()
-    admitted_gbps = sum(harness.compute_admitted_gbps(state).sum() for state in states)
+    states = cluster.get_states(2.0)
+    admitted_gbps = sum(compute_policy_gbps(state).sum() for state in states)
     return admitted_gbps / sum(state.offered_gbps.sum() for state in states)
 
 
-def reproduce_bug(work_directory):
-    scenario = work_directory / "scenario"
-    harness.write_scenario(scenario, LINKS, TRAFFIC, HISTORY, settings="slice_count = 2")
-    with harness.Cluster(work_directory, CYCLE_S, start_delay_s=20) as cluster:
+def reproduce_bug(workspace):
+    scenario = workspace.root / "scenario"
+    write_scenario(scenario, LINKS, TRAFFIC, HISTORY, settings="slice_count = 2")
+    with ScenarioCluster(workspace, CYCLE_S, start_delay_s=20) as cluster:
         router = f"router-{cluster.topology.site_names.index('s')}"
         cluster.start_nodes()
         cluster.sleep_until_cycle(RESTART_AT_S / cluster.cycle_s)
@@ -59,4 +62,4 @@ def reproduce_bug(work_directory):
     )
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

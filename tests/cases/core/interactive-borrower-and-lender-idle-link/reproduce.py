@@ -6,19 +6,20 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "traffic"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.scenario_cluster import check_bottleneck_throughput, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [("a", "p", 400, 5), ("b", "p", 400, 5), ("e", "p", 400, 5), ("p", "c", 100, 5)]
-CLASS_NAME = "bulk" if harness.IS_CONTROL else "interactive"
+CLASS_NAME = "bulk" if IS_CONTROL else "interactive"
 HISTORY = {("a", "c", "bulk"): 5, ("b", "c", CLASS_NAME): 5, ("e", "c", "default"): 85}
 TRAFFIC = dict(zip(HISTORY, ([150] * 240, [60] * 240, [20] * 240), strict=True))
 
 
-def reproduce_bug(work_directory):
+def reproduce_bug(workspace):
     settings = "slice_count = 3\ncycle_s = 300\n"
-    harness.write_scenario(work_directory / "scenario", LINKS, TRAFFIC, HISTORY, 10, settings)
-    return harness.check_bottleneck_throughput(work_directory, 100, 1, 7, cycle_s=20)
+    write_scenario(workspace.root / "scenario", LINKS, TRAFFIC, HISTORY, 10, settings)
+    return check_bottleneck_throughput(workspace, 100, 1, 7, cycle_s=20)
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

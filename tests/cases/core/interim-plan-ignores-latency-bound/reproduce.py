@@ -9,8 +9,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "traffic"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.scenario_cluster import ScenarioCluster, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [("a", "b", 400, 5), ("a", "c", 400, 40), ("c", "b", 400, 40), ("c", "d", 400, 5)]
 BOUND_MS = 1.2 * 5 + 5
@@ -24,7 +25,7 @@ TRAFFIC = {key: [18] * 8 for key in HISTORY}
 
 def compute_unbounded_fraction(cluster):
     """Return the fraction of a's admitted interactive traffic on paths above ``BOUND_MS``."""
-    state = cluster.read_states()[0]
+    state = cluster.get_states(2.0)[0]
     policies, paths = state.policies, state.policies.paths
     is_interactive = policies.policy_class[paths.path_demand] == 0
     flow_gbps = policies.compute_path_flow(state.offered_gbps) * is_interactive
@@ -34,19 +35,19 @@ def compute_unbounded_fraction(cluster):
     return float(flow_gbps @ is_unbounded / flow_gbps.sum())
 
 
-def reproduce_bug(work_directory):
-    scenario = work_directory / "scenario"
-    harness.write_scenario(scenario, LINKS, TRAFFIC, HISTORY, settings="slice_count = 2")
-    with harness.Cluster(work_directory, 12, start_delay_s=20) as cluster:
+def reproduce_bug(workspace):
+    scenario = workspace.root / "scenario"
+    write_scenario(scenario, LINKS, TRAFFIC, HISTORY, settings="slice_count = 2")
+    with ScenarioCluster(workspace, 12, start_delay_s=20) as cluster:
         slice_index = cluster.site_slice[0]
         nodes = "router-0", f"controller-{slice_index}"
         cluster.start_nodes()
         cluster.sleep_until_cycle(0.8)
-        harness.run_geltrun("freeze", cluster.directory, "--slice", slice_index)
+        workspace.run_geltrun("freeze", cluster.directory, "--slice", slice_index)
         initial_fraction = compute_unbounded_fraction(cluster)
         for node in nodes:
             cluster.kill_node(node)
-        if not harness.IS_CONTROL:
+        if not IS_CONTROL:
             shutil.rmtree(cluster.directory / "nodes/router-0")
         cluster.start_nodes()
         fractions = []
@@ -59,4 +60,4 @@ def reproduce_bug(work_directory):
     )
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

@@ -4,29 +4,28 @@ The first run has a `router_disk_loss` event. --control has a `router_restart` i
 """
 
 import os
-import subprocess
 import sys
-import tempfile
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import GELTRUN, run_command, run_main, write_scenario
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.ring_cluster import write_ring
+from harness.scenario_files import write_settings
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(is_control):
-    kind = "router_restart" if is_control else "router_disk_loss"
+def run_test(workspace):
+    kind = "router_restart" if IS_CONTROL else "router_disk_loss"
     events = f'[[events]]\nkind = "{kind}"\nsite = "site1"\nstart_cycle = 1\n'
-    with tempfile.TemporaryDirectory() as name:
-        root = Path(name)
-        os.environ["XDG_STATE_HOME"] = str(root / "state")
-        write_scenario(root / "scenario", 4, 2, 300, 10.0, events, 0.1)
-        run_command(GELTRUN, "run", "scenario", "--cycles=3", "--cycle-seconds=5", cwd=root)
-        command = [GELTRUN, "simulate", "scenario", "--cycles=1"]
-        run_command(*command, cwd=root)
-        print("remaining files:", *(root / "geltrun-output").glob("nodes/*/*"))
-        result = subprocess.run(command, cwd=root, capture_output=True, text=True)
+    root = workspace.root
+    os.environ["XDG_STATE_HOME"] = str(root / "state")
+    write_ring(root / "scenario", site_count=4, cycle_s=300, pair_gbps=10.0, log_deviation=0.1)
+    write_settings(root / "scenario", 2, events)
+    workspace.run_geltrun("run", "scenario", "--cycles=3", "--cycle-seconds=5")
+    workspace.run_geltrun("simulate", "scenario", "--cycles=1")
+    print("remaining files:", *(root / "geltrun-output").glob("nodes/*/*"))
+    result = workspace.run_geltrun("simulate", "scenario", "--cycles=1", check=False)
     error = result.stderr.strip() if result.returncode else ""
     return result.returncode != 0, f"expected: exit status 0; observed: {result.returncode} {error}"
 
 
-run_main(run_test)
+run_reproduction(run_test)

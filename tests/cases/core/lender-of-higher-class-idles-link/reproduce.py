@@ -6,21 +6,20 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "traffic"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.scenario_cluster import check_bottleneck_throughput, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [("a", "p", 400, 5), ("b", "p", 400, 5), ("p", "q", 100, 5)]
 HISTORY = {("a", "q", "default"): 70, ("b", "q", "bulk"): 2}
-if harness.IS_CONTROL:
+if IS_CONTROL:
     HISTORY = {pair[:2]: rate_gbps for pair, rate_gbps in HISTORY.items()}
 TRAFFIC = dict(zip(HISTORY, ([70] * 6, [120] * 6), strict=True))
 
 
-def reproduce_bug(work_directory):
-    harness.write_scenario(
-        work_directory / "scenario", LINKS, TRAFFIC, HISTORY, settings="slice_count = 2"
-    )
-    return harness.check_bottleneck_throughput(work_directory, 100, 1, 3, 20)
+def reproduce_bug(workspace):
+    write_scenario(workspace.root / "scenario", LINKS, TRAFFIC, HISTORY, settings="slice_count = 2")
+    return check_bottleneck_throughput(workspace, 100, 1, 3, 20)
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

@@ -8,14 +8,12 @@ No link or node fails. --control has the latency without the packet loss. It nee
 import sys
 from pathlib import Path
 
-sys.path[:0] = [
-    str(Path(__file__).resolve().parents[2] / name) for name in ("audit", "audit/checker")
-]
-import harness
-import machine_faults
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import numpy as np
 
 from geltrun.storage.deployment import read_network
+from harness.generated_cluster import GeneratedCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LATENCY_MS = 100
 LOSS_PROBABILITY = 0.03
@@ -45,18 +43,18 @@ def write_scenario(directory):
 
 
 def count_admitted_gigabits(cluster):
-    states = cluster.read_states()
+    states = cluster.read_router_states(timeout_s=2.0)
     return 8e-9 * sum(int(states[source].admitted_byte_count.sum()) for source, _ in PAIRS)
 
 
-def reproduce(directory, is_control):
-    write_scenario(directory / "scenario")
+def reproduce(workspace):
+    write_scenario(workspace.root / "scenario")
     options = "--workers=1", "--training-samples=20"
-    harness.run_geltrun("provision", "scenario", "deployment", *options, cwd=directory)
-    network = read_network(directory / "deployment")
-    with machine_faults.Cluster(directory, network, has_namespaces=True) as cluster:
+    workspace.run_geltrun("provision", "scenario", "deployment", *options)
+    network = read_network(workspace.root / "deployment")
+    with GeneratedCluster(workspace, network, has_namespaces=True) as cluster:
         cluster.configure(25)
-        cluster.enable_latency(0.0 if is_control else LOSS_PROBABILITY)
+        cluster.enable_latency(0.0 if IS_CONTROL else LOSS_PROBABILITY)
         cluster.start_nodes()
         cluster.sleep_until(10)
         lost_gigabits, previous = 0.0, count_admitted_gigabits(cluster)
@@ -68,7 +66,7 @@ def reproduce(directory, is_control):
             lost_gigabits += 10 * (offered_gbps - admitted_gbps)
             print(f"{offset_s} s: {admitted_gbps:.0f} of {offered_gbps} Gbps", flush=True)
         for node in cluster.routers:
-            log = Path(f"{cluster.get_node_root(node)}.log").read_text()
+            log = cluster.read_output(node)
             print(f"{node}: {log.count('LinkStatusChanged')} changes of a link's status")
             if "short of CPU time" in log:
                 print(f"{node} was short of CPU time")
@@ -77,4 +75,4 @@ def reproduce(directory, is_control):
     return ratio < 0.95, f"expected: cycle 0 carries at least 95%; observed: at most {ratio:.1%}"
 
 
-harness.run_reproduction(reproduce)
+run_reproduction(reproduce)

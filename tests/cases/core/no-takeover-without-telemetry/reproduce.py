@@ -8,8 +8,10 @@ import signal
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, format_state, require_condition, run_main, sum_rate_limits, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import format_state, sum_rate_limits
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, measure_delay, require_condition, run_reproduction
 
 CONTROLLERS = "controller-0", "controller-0-1"
 TIMEOUT_S = 40
@@ -20,8 +22,10 @@ def list_leaders(cluster):
     return [node for node, state in states.items() if state and not state.is_standby]
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=20, standby_count=1, site_count=6, start_delay_s=20) as cluster:
+def run_test(workspace):
+    with RingCluster(
+        workspace, cycle_s=20, standby_count=1, site_count=6, start_delay_s=20
+    ) as cluster:
         site = cluster.network.find_slice_routers(0)[-1]
         cluster.start_cluster()
         cluster.kill_node("replayer-0")
@@ -31,11 +35,11 @@ def run_test(is_control):
         require_condition(
             lambda: cluster.read_log_entries(leader, "RoutersRevoked"), 30, "a revocation"
         )
-        if not is_control:
+        if not IS_CONTROL:
             cluster.kill_node(leader)
         cluster.signal_node(f"router-{site}", signal.SIGCONT)
         cluster.sleep_until_cycle(cluster.get_cycle() + 0.2)
-        duration_s = wait_until(lambda: sum_rate_limits(cluster.get_state(site)) > 0, TIMEOUT_S)
+        duration_s = measure_delay(lambda: sum_rate_limits(cluster.get_state(site)) > 0, TIMEOUT_S)
         state = cluster.print_states()[site]
         return duration_s is None, (
             f"expected: router-{site} admits traffic within {TIMEOUT_S} s; "
@@ -43,4 +47,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

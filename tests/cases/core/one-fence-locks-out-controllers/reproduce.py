@@ -7,11 +7,12 @@ the highest accepted version instead. --control uses half of that increment.
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, HarnessError, RouterClient, run_main
-
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from geltrun.model.messages import Fence
 from geltrun.model.plan import Plan
+from geltrun.protocols.rpc.clients import RouterClient
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction
 
 CONTROLLERS = "controller-0", "controller-0-1"
 
@@ -39,15 +40,15 @@ def send_faulty_request(cluster, site, increment):
     )
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=5, standby_count=1) as cluster:
+def run_test(workspace):
+    with RingCluster(workspace, cycle_s=5, standby_count=1) as cluster:
         cluster.start_cluster()
         cluster.sleep_until_cycle(max(cluster.get_cycle(), 0) + 0.5)
         for node in CONTROLLERS:
             cluster.kill_node(node)
         sites = cluster.network.find_slice_routers(0)
         site = max(sites, key=lambda each: cluster.get_state(each).status.version)
-        reply = send_faulty_request(cluster, site, 2**51 if is_control else 2**52)
+        reply = send_faulty_request(cluster, site, 2**51 if IS_CONTROL else 2**52)
         print(f"slice 0 has the sites {sites}; the refusal of router-{site} is {reply.refusal}")
         for node in CONTROLLERS:
             cluster.start_node(node)
@@ -61,4 +62,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -9,8 +9,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, require_condition, run_main
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 CLOCK_ERROR_S = 3.4
 MAX_OFFSET_S = 1.0  # clock_error_s, and the threshold of GeltrunWallClockWrong
@@ -22,10 +23,12 @@ def list_clock_steps(cluster, node):
     return [float(each["message"].split()[-2]) for each in entries]
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=30, site_count=4, slice_count=1, start_delay_s=35) as cluster:
+def run_test(workspace):
+    with RingCluster(
+        workspace, cycle_s=30, site_count=4, slice_count=1, start_delay_s=35
+    ) as cluster:
         cluster.start_node(CONTROLLER)
-        if not is_control:
+        if not IS_CONTROL:
             library_path = next(Path("/usr/lib").glob("*/faketime/libfaketime.so.1"))
             os.environ["LD_PRELOAD"] = str(library_path)
             os.environ.update(FAKETIME=f"{CLOCK_ERROR_S:+}", DONT_FAKE_MONOTONIC="1")
@@ -48,4 +51,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -7,8 +7,14 @@ a can move to a-q-c and lend p-c to b. b also offers 35 Gbps to s, whose link ha
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "traffic"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.scenario_cluster import (
+    IS_REAL_TIME,
+    ScenarioCluster,
+    check_central_throughput,
+    write_scenario,
+)
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [
     ("a", "p", 400, 5, 0),
@@ -19,18 +25,16 @@ LINKS = [
     ("b", "s", 10, 5),
 ]
 HISTORY = {("a", "c"): 60, ("b", "c"): 40, ("b", "s"): 5}
-STUB_GBPS = 20 if harness.IS_CONTROL else 35
+STUB_GBPS = 20 if IS_CONTROL else 35
 TRAFFIC = {("a", "c"): [60] * 6, ("b", "c"): [95] * 6, ("b", "s"): [STUB_GBPS] * 6}
-CYCLE_S = None if harness.IS_REAL_TIME else 20
+CYCLE_S = None if IS_REAL_TIME else 20
 
 
-def reproduce_bug(work_directory):
-    harness.write_scenario(
-        work_directory / "scenario", LINKS, TRAFFIC, HISTORY, settings="slice_count = 2"
-    )
-    with harness.Cluster(work_directory, CYCLE_S, start_delay_s=20) as cluster:
+def reproduce_bug(workspace):
+    write_scenario(workspace.root / "scenario", LINKS, TRAFFIC, HISTORY, settings="slice_count = 2")
+    with ScenarioCluster(workspace, CYCLE_S, start_delay_s=20) as cluster:
         cluster.start_nodes()
-        return harness.check_central_throughput(cluster, 2, 4)
+        return check_central_throughput(cluster, 2, 4)
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

@@ -11,11 +11,12 @@ from pathlib import Path
 
 import numpy as np
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction
 
 
-def write_scenario(directory, *_):
+def write_scenario(directory):
     directory.mkdir()
     (directory / "sites.csv").write_text("site,latitude,longitude\na,,\nb,,\nhub,,\nz,,\n")
     (directory / "links.csv").write_text(
@@ -37,11 +38,11 @@ def write_scenario(directory, *_):
     (directory / "scenario.toml").write_text("format_version = 3\nslice_count = 2\ncycle_s = 300\n")
 
 
-def run_test(is_control):
-    harness.write_scenario = write_scenario
+def run_test(workspace):
+    write_scenario(workspace.root / "scenario")
     cycle_s = 300 if "--real-time" in sys.argv else 60
-    options = [f"--cycle-seconds={cycle_s}", f"--shares={'static' if is_control else 'dynamic'}"]
-    with harness.Cluster(cycle_s=cycle_s, site_count=4, configure_options=options) as cluster:
+    options = [f"--cycle-seconds={cycle_s}", f"--shares={'static' if IS_CONTROL else 'dynamic'}"]
+    with RingCluster(workspace, configure_options=options) as cluster:
         cluster.start_cluster()
         cluster.sleep_until_cycle(0.5)  # The first burst is not measured.
         samples = []
@@ -51,8 +52,8 @@ def run_test(is_control):
             admitted_gbps = np.minimum(offered_gbps, state.policies.rate_limit_gbps)
             samples.append((admitted_gbps.sum(), state.offered_gbps.sum()))
             time.sleep(0.1)
-        if any("short of CPU time" in cluster.read_log(node) for node in cluster.nodes):
-            raise harness.HarnessError("a node logged a lack of CPU time")
+        if any("short of CPU time" in cluster.read_output(node) for node in cluster.nodes):
+            raise HarnessError("a node logged a lack of CPU time")
     admitted_gbps, offered_gbps = np.mean(samples, axis=0)
     return bool(admitted_gbps < 0.9 * offered_gbps), (
         f"expected: b admits its mean of {offered_gbps:.2f} Gbps; "
@@ -60,4 +61,4 @@ def run_test(is_control):
     )
 
 
-harness.run_main(run_test)
+run_reproduction(run_test)

@@ -12,26 +12,27 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import GELTRUN, Cluster, run_command, run_main, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.ring_cluster import RingCluster
+from harness.workspace import GELTRUN, IS_CONTROL, measure_delay, run_program, run_reproduction
 
 FS_IOC_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=300, site_count=4) as cluster:
+def run_test(workspace):
+    with RingCluster(workspace, cycle_s=300, site_count=4) as cluster:
         mount_point = cluster.mount_disk("machine", "xfs" if "--xfs" in sys.argv else "ext4", 320)
-        run_command("sync", "--file-system", mount_point)
+        run_program("sync", "--file-system", mount_point)
         cluster.directory = mount_point / "configured"
         options = "--deployment=deployment", "--inventory=inventory.csv", "--start-delay=10"
         output = f"--output={cluster.directory}"
-        run_command(GELTRUN, "configure", "scenario", *options, output, cwd=cluster.root)
+        run_program(GELTRUN, "configure", "scenario", *options, output, cwd=cluster.root)
         if "--copy" in sys.argv:
-            run_command("cp", "-r", cluster.directory, mount_point / "copy")
+            run_program("cp", "-r", cluster.directory, mount_point / "copy")
             cluster.directory = mount_point / "copy"
         configured_at_s = time.monotonic()
-        if is_control:
-            run_command("sync", "--file-system", mount_point)
+        if IS_CONTROL:
+            run_program("sync", "--file-system", mount_point)
         cluster.start_cluster()
         version = cluster.get_state(0).status.version
 
@@ -41,20 +42,20 @@ def run_test(is_control):
         print(f"power loss {time.monotonic() - configured_at_s:.0f} s after configure")
         for node in cluster.nodes:
             cluster.kill_node(node)
-        run_command("umount", mount_point)
-        run_command("mount", "-o", "loop", cluster.root / "machine.img", mount_point)
+        run_program("umount", mount_point)
+        run_program("mount", "-o", "loop", cluster.root / "machine.img", mount_point)
         paths = [*cluster.directory.glob("*.*"), *cluster.directory.glob("deployment/*")]
         print("empty files:", *(path.name for path in paths if not path.stat().st_size))
 
         for node in cluster.routers:
             cluster.start_node(node)
-        has_plan = wait_until(lambda: cluster.has_plan(0), 10) is not None
+        has_plan = measure_delay(lambda: cluster.has_plan(0), 10) is not None
         recovered_version = cluster.get_state(0).status.version if has_plan else 0
-        print(cluster.read_log("router-0")[-300:])
+        print(cluster.read_output("router-0")[-300:])
         return recovered_version < version, (
             f"expected: router-0 forwards by plan {version}; observed: plan {recovered_version}, "
             f"exit statuses {[process.poll() for process in cluster.processes.values()]}"
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -10,8 +10,15 @@ import sys
 from pathlib import Path
 from unittest import mock
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, require_condition, run_command, run_main, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.ring_cluster import RingCluster
+from harness.workspace import (
+    IS_CONTROL,
+    measure_delay,
+    require_condition,
+    run_program,
+    run_reproduction,
+)
 
 SITE = 3
 ROUTER = f"router-{SITE}"
@@ -46,19 +53,19 @@ def restart_router(cluster, **environment):
     require_condition(
         lambda: process.poll() is not None or cluster.get_state(SITE), 30, f"{ROUTER} starts"
     )
-    wait_until(lambda: process.poll() is not None or cluster.has_plan(SITE), 6)
+    measure_delay(lambda: process.poll() is not None or cluster.has_plan(SITE), 6)
     return cluster.get_state(SITE)
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=120) as cluster:
+def run_test(workspace):
+    with RingCluster(workspace, cycle_s=120) as cluster:
         library_path = cluster.root / "failed_read.so"
         compiler_options = "-shared", "-fPIC", "-x", "c", "-", "-o", library_path, "-ldl"
-        run_command("cc", *compiler_options, input=LIBRARY_SOURCE)
+        run_program("cc", *compiler_options, input=LIBRARY_SOURCE)
         cluster.start_cluster()
         cluster.kill_node(f"controller-{cluster.network.site_slice[SITE]}")
         expected_version = restart_router(cluster).status.version
-        for read_index in [-1] * 3 if is_control else range(READ_COUNT):
+        for read_index in [-1] * 3 if IS_CONTROL else range(READ_COUNT):
             restart_router(cluster, LD_PRELOAD=str(library_path), FAILED_READ_INDEX=str(read_index))
             status = restart_router(cluster).status
             print(f"read {read_index} failed; then {status.kind}, version {status.version}")
@@ -71,4 +78,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -6,17 +6,17 @@ Site 0 has only an inbound link. --control gives that link both directions.
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from custom_network import build_cluster
-from harness import run_main
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.ring_cluster import build_cluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [(1, 2, 100, 100), (2, 3, 100, 100)]
 TRAFFIC_GBPS = {(1, 0): 40, (1, 3): 40, (2, 0): 40, (3, 1): 40}
 
 
-def run_test(is_control):
-    links = [(1, 0, 100, 100 * is_control), *LINKS]
-    cluster = build_cluster(links, TRAFFIC_GBPS, TRAFFIC_GBPS, standby_count=1)
+def run_test(workspace):
+    links = [(1, 0, 100, 100 * IS_CONTROL), *LINKS]
+    cluster = build_cluster(workspace, links, TRAFFIC_GBPS, TRAFFIC_GBPS, standby_count=1)
     cluster.nodes.append("controller-1-1")
     with cluster:
         for node in cluster.nodes:
@@ -28,4 +28,4 @@ def run_test(is_control):
         return len(leaders) < 2, f"expected: a leader in each of 2 slices; observed: {leaders}"
 
 
-run_main(run_test)
+run_reproduction(run_test)

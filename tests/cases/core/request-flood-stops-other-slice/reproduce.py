@@ -12,15 +12,22 @@ from collections import Counter
 from dataclasses import replace
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import grpc
 import numpy as np
-from custom_network import build_cluster, compute_admitted_gbps, send_request
-from harness import HarnessError, require_condition, run_command, run_main
 
 from geltrun.model.messages import Fence
 from geltrun.model.plan import Allowance, Plan
 from geltrun.protocols.rpc.control_messages import encode_request
+from harness.cluster import compute_admitted_gbps
+from harness.ring_cluster import build_cluster
+from harness.workspace import (
+    IS_CONTROL,
+    HarnessError,
+    require_condition,
+    run_program,
+    run_reproduction,
+)
 
 LINKS = [(0, 1, 400, 400), (1, 2, 400, 400), (2, 3, 100, 100)]
 HISTORY_GBPS = {(0, 3): 45, (1, 3): 45}
@@ -48,26 +55,26 @@ async def repeat_request(cluster, request, call_count):
     return dict(code_counts)
 
 
-def run_test(is_control):
+def run_test(workspace):
     cores = sorted(os.sched_getaffinity(0))
-    with build_cluster(LINKS, HISTORY_GBPS, TRAFFIC_GBPS, cycle_s=60) as cluster:
+    with build_cluster(workspace, LINKS, HISTORY_GBPS, TRAFFIC_GBPS, cycle_s=60) as cluster:
         site_slice = cluster.network.site_slice.tolist()
         if site_slice[0] == site_slice[1] or len(cores) < 3:
             raise HarnessError(f"site_slice is {site_slice} and the cores are {cores}")
         cluster.start_cluster()
         cluster.kill_node(f"controller-{site_slice[1]}")
-        run_command("taskset", "-apc", cores[0], os.getpid())
+        run_program("taskset", "-apc", cores[0], os.getpid())
         for node, process in cluster.processes.items():
-            run_command("taskset", "-apc", cores[1 + (node == "router-1")], process.pid)
+            run_program("taskset", "-apc", cores[1 + (node == "router-1")], process.pid)
         require_condition(lambda: compute_admitted_gbps(cluster.get_state(0)) > 84, 40, "a loan")
         status = cluster.get_state(1).status
         fields = status.deployment_id, site_slice[1], 1, status.election_id
-        routing = send_request(cluster, Fence(*fields)).routing
+        routing = cluster.send_request(Fence(*fields)).routing
         lease = 0, status.bridge_at_s, status.safe_at_s
         allowance = Allowance(np.zeros(ARC_COUNT, np.int32), np.zeros(ARC_COUNT))
         routing = replace(routing, allowance=allowance)
         plan = Plan(*fields, status.version + 1, *lease, status.boot_nonce, routing)
-        coroutine = repeat_request(cluster, plan, 1 if is_control else CALL_COUNT)
+        coroutine = repeat_request(cluster, plan, 1 if IS_CONTROL else CALL_COUNT)
         first_state = cluster.get_state(0)
         print(cluster.run_coroutine(coroutine))
         last_state = cluster.get_state(0, 5)
@@ -80,4 +87,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

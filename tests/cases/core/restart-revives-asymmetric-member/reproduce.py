@@ -7,12 +7,13 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "traffic"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.scenario_cluster import ScenarioCluster, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LIVE_CAPACITY_GBPS = 100  # from p to c; link 0, which has 400 Gbps in that direction, is down
 LINKS = [
-    ("c", "p", 400 if harness.IS_CONTROL else 100, 5, 400),
+    ("c", "p", 400 if IS_CONTROL else 100, 5, 400),
     ("c", "p", 100, 5, LIVE_CAPACITY_GBPS),
     ("a", "p", 800, 5),
 ]
@@ -23,15 +24,15 @@ POLL_COUNT = 15
 
 
 def read_utilization(cluster):
-    if (state := cluster.read_states()[SITE_P]) is None:
+    if (state := cluster.get_states(2.0)[SITE_P]) is None:
         return 0.0
     is_to_c = cluster.topology.arc_head[state.outgoing_arc] == SITE_C
     return state.slice_load_gbps[:, is_to_c].sum() / LIVE_CAPACITY_GBPS
 
 
-def reproduce_bug(work_directory):
-    harness.write_scenario(work_directory / "scenario", LINKS, TRAFFIC, settings=SETTINGS)
-    with harness.Cluster(work_directory, 30, start_delay_s=20) as cluster:
+def reproduce_bug(workspace):
+    write_scenario(workspace.root / "scenario", LINKS, TRAFFIC, settings=SETTINGS)
+    with ScenarioCluster(workspace, 30, start_delay_s=20) as cluster:
         cluster.start_nodes()
         cluster.sleep_until_cycle(0.3)
         for site in SITE_C, SITE_P:
@@ -52,4 +53,4 @@ def reproduce_bug(work_directory):
     )
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

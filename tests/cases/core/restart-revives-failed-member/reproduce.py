@@ -7,8 +7,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, require_condition, run_main
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 EVENTS = '[[events]]\nkind = "link_down"\nlink = 0\nstart_cycle = 0\n'
 LIVE_CAPACITY_GBPS = 100  # of arcs 0 and 1, between sites 0 and 1
@@ -20,10 +21,10 @@ def read_utilization(cluster):
     return max(loads_gbps, default=0) / LIVE_CAPACITY_GBPS
 
 
-def run_test(is_control):
-    routers = ["router-0"] if is_control else ["router-0", "router-1"]
+def run_test(workspace):
+    routers = ["router-0"] if IS_CONTROL else ["router-0", "router-1"]
     replayers = ["replayer-0", "replayer-1"]
-    with Cluster(cycle_s=30, events=EVENTS, pair_gbps=60) as cluster:
+    with RingCluster(workspace, cycle_s=30, events=EVENTS, pair_gbps=60) as cluster:
         cluster.start_cluster()
         peaks = []
         for _ in range(2):
@@ -48,4 +49,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -9,8 +9,15 @@ from pathlib import Path
 
 import numpy as np
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "traffic"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import compute_policy_gbps
+from harness.scenario_cluster import (
+    ScenarioCluster,
+    check_bottleneck_throughput,
+    measure_cycles,
+    write_scenario,
+)
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [("a", "p", 400, 5), ("b", "p", 400, 5), ("p", "c", 100, 5)]
 HISTORY = {("a", "c"): 47, ("b", "c"): 47}
@@ -19,21 +26,21 @@ MIN_ADMITTED_FRACTION = 0.85  # release 0.4.0 admits 92%
 
 
 def measure_lender(states):
-    return harness.compute_admitted_gbps(states[1]).sum(), states[1].offered_gbps.sum()
+    return compute_policy_gbps(states[1]).sum(), states[1].offered_gbps.sum()
 
 
-def reproduce_bug(work_directory):
+def reproduce_bug(workspace):
     rates_gbps = np.linspace(22, 45, 15).tolist()[:: -1 if IS_REVERSED else 1]
-    if harness.IS_CONTROL:
+    if IS_CONTROL:
         rates_gbps = rates_gbps[::2] + rates_gbps[-2::-2]
     traffic = {("a", "c"): [100] * 600, ("b", "c"): rates_gbps * 40}
     settings = "slice_count = 2\ncycle_s = 300"
-    harness.write_scenario(work_directory / "scenario", LINKS, traffic, HISTORY, 1.0, settings)
+    write_scenario(workspace.root / "scenario", LINKS, traffic, HISTORY, 1.0, settings)
     if IS_REVERSED:
-        return harness.check_bottleneck_throughput(work_directory, 100, 0, 1, None)
-    with harness.Cluster(work_directory, start_delay_s=30) as cluster:
+        return check_bottleneck_throughput(workspace, 100, 0, 1, None)
+    with ScenarioCluster(workspace, start_delay_s=30) as cluster:
         cluster.start_nodes()
-        [(admitted_gbps, offered_gbps)] = harness.measure_cycles(cluster, 0, 1, measure_lender)
+        [(admitted_gbps, offered_gbps)] = measure_cycles(cluster, 0, 1, measure_lender)
         cluster.require_enough_cpu()
     return bool(admitted_gbps < MIN_ADMITTED_FRACTION * offered_gbps), (
         f"expected: at least {MIN_ADMITTED_FRACTION:.0%} of the lender's {offered_gbps:.1f} Gbps; "
@@ -41,4 +48,4 @@ def reproduce_bug(work_directory):
     )
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

@@ -7,8 +7,10 @@ a and e are one slice. b, of the other, raises its traffic over p-c once their c
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "traffic"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import compute_policy_gbps
+from harness.scenario_cluster import ScenarioCluster, measure_cycles, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [
     ("a", "p", 400, 5),
@@ -29,21 +31,21 @@ TRAFFIC = {
 
 
 def measure_states(states):
-    return [harness.compute_admitted_gbps(state).sum() for state in states[:2]]
+    return [compute_policy_gbps(state).sum() for state in states[:2]]
 
 
-def reproduce_bug(work_directory):
-    harness.write_scenario(work_directory / "scenario", LINKS, TRAFFIC, settings="slice_count = 2")
-    options = ["--shares", "static"] if harness.IS_CONTROL else []
-    with harness.Cluster(work_directory, 12, start_delay_s=20, options=options) as cluster:
+def reproduce_bug(workspace):
+    write_scenario(workspace.root / "scenario", LINKS, TRAFFIC, settings="slice_count = 2")
+    options = ["--shares", "static"] if IS_CONTROL else []
+    with ScenarioCluster(workspace, 12, start_delay_s=20, options=options) as cluster:
         if cluster.site_slice[0] == cluster.site_slice[1]:
             raise RuntimeError(f"a and b share a slice: site_slice is {cluster.site_slice}")
         cluster.start_nodes()
         cluster.sleep_until_cycle(1.5)
         if "--controller-up" not in sys.argv:
             cluster.kill_node(f"controller-{cluster.site_slice[0]}")
-        ((lender_gbps, borrower_gbps),) = harness.measure_cycles(cluster, 3, 4, measure_states)
-        kind = cluster.read_states()[0].status.kind
+        ((lender_gbps, borrower_gbps),) = measure_cycles(cluster, 3, 4, measure_states)
+        kind = cluster.get_states(2.0)[0].status.kind
         if kind != "plan":
             raise RuntimeError(f"the state of a is {kind}; expected plan")
     return bool(lender_gbps < 0.95 * LENDER_GBPS), (
@@ -52,4 +54,4 @@ def reproduce_bug(work_directory):
     )
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

@@ -7,29 +7,31 @@ the same link of 100 Gbps. --control keeps the interactive traffic at 50 Gbps.
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "traffic"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import compute_policy_gbps
+from harness.scenario_cluster import ScenarioCluster, measure_cycles, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [("a", "p", 400, 5), ("b", "p", 400, 5), ("p", "c", 100, 5)]
-RATES_GBPS = [50] * 60 if harness.IS_CONTROL else [20 * 1.05 ** min(row, 29) for row in range(60)]
+RATES_GBPS = [50] * 60 if IS_CONTROL else [20 * 1.05 ** min(row, 29) for row in range(60)]
 TRAFFIC = {("a", "c", "interactive"): RATES_GBPS, ("b", "c", "bulk"): [100] * 60}
 SETTINGS = "slice_count = 1\ncycle_s = 300"
 MAX_LOSS_FRACTION = 0.04  # what the known issues state for constant traffic
 
 
 def measure_states(states):
-    return harness.compute_admitted_gbps(states[0]).sum(), states[0].offered_gbps.sum()
+    return compute_policy_gbps(states[0]).sum(), states[0].offered_gbps.sum()
 
 
-def reproduce_bug(work_directory):
-    harness.write_scenario(work_directory / "scenario", LINKS, TRAFFIC, None, 10.0, SETTINGS)
-    with harness.Cluster(work_directory, start_delay_s=20) as cluster:
+def reproduce_bug(workspace):
+    write_scenario(workspace.root / "scenario", LINKS, TRAFFIC, None, 10.0, SETTINGS)
+    with ScenarioCluster(workspace, start_delay_s=20) as cluster:
         cluster.start_nodes()
-        ((admitted_gbps, offered_gbps),) = harness.measure_cycles(cluster, 0, 1, measure_states)
+        ((admitted_gbps, offered_gbps),) = measure_cycles(cluster, 0, 1, measure_states)
     loss_fraction = 1 - admitted_gbps / offered_gbps
     return bool(loss_fraction > MAX_LOSS_FRACTION), (
         f"expected: no interactive traffic is dropped; observed: {loss_fraction:.1%} of it"
     )
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

@@ -7,8 +7,14 @@ link of 800 Gbps that no other pair uses. --control sends a constant 400 Gbps to
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "traffic"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.scenario_cluster import (
+    IS_REAL_TIME,
+    ScenarioCluster,
+    check_central_throughput,
+    write_scenario,
+)
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [
     ("a", "p", 400, 5, 0),
@@ -19,17 +25,17 @@ LINKS = [
     ("a", "z", 800, 5),
 ]
 HISTORY = {("a", "c"): 60, ("b", "c"): 40, ("a", "z"): 100}
-PERIOD_GBPS = [400] * 2 + [400 if harness.IS_CONTROL else 10] * 10
+PERIOD_GBPS = [400] * 2 + [400 if IS_CONTROL else 10] * 10
 TRAFFIC = {("a", "c"): [60] * 120, ("b", "c"): [95] * 120, ("a", "z"): PERIOD_GBPS * 10}
 SETTINGS = "slice_count = 2\ncycle_s = 300"
-CYCLE_S = None if harness.IS_REAL_TIME else 30
+CYCLE_S = None if IS_REAL_TIME else 30
 
 
-def reproduce_bug(work_directory):
-    harness.write_scenario(work_directory / "scenario", LINKS, TRAFFIC, HISTORY, 10.0, SETTINGS)
-    with harness.Cluster(work_directory, CYCLE_S, start_delay_s=20) as cluster:
+def reproduce_bug(workspace):
+    write_scenario(workspace.root / "scenario", LINKS, TRAFFIC, HISTORY, 10.0, SETTINGS)
+    with ScenarioCluster(workspace, CYCLE_S, start_delay_s=20) as cluster:
         cluster.start_nodes()
-        return harness.check_central_throughput(cluster, 1, 3)
+        return check_central_throughput(cluster, 1, 3)
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

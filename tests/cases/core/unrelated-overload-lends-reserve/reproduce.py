@@ -7,29 +7,31 @@ overloads a-w, which b does not use. --control lowers that traffic to half of a-
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "traffic"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import compute_policy_gbps
+from harness.scenario_cluster import IS_REAL_TIME, ScenarioCluster, measure_cycles, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [("a", "hub", 400, 5, 1), ("b", "hub", 400, 5), ("hub", "z", 100, 10)]
 LINKS += [("a", "y", 400, 25), ("y", "z", 400, 25), ("a", "w", 100, 5)]
 HISTORY = {("a", "z"): 60, ("b", "z"): 60, ("a", "w"): 50}
-STUB_GBPS = 50 if harness.IS_CONTROL else 200
+STUB_GBPS = 50 if IS_CONTROL else 200
 TRAFFIC = dict(zip(HISTORY, ([150] * 120, [2, 2, 2, 45] * 30, [STUB_GBPS] * 120), strict=True))
-CYCLE_S = None if harness.IS_REAL_TIME else 60
+CYCLE_S = None if IS_REAL_TIME else 60
 
 
 def measure_states(states):
-    return harness.compute_admitted_gbps(states[1]).sum(), states[1].offered_gbps.sum()
+    return compute_policy_gbps(states[1]).sum(), states[1].offered_gbps.sum()
 
 
-def reproduce_bug(work_directory):
+def reproduce_bug(workspace):
     settings = "slice_count = 2\ncycle_s = 300\n"
-    harness.write_scenario(work_directory / "scenario", LINKS, TRAFFIC, HISTORY, 10, settings)
-    with harness.Cluster(work_directory, CYCLE_S, start_delay_s=20) as cluster:
+    write_scenario(workspace.root / "scenario", LINKS, TRAFFIC, HISTORY, 10, settings)
+    with ScenarioCluster(workspace, CYCLE_S, start_delay_s=20) as cluster:
         if cluster.site_slice[0] == cluster.site_slice[1]:
             raise RuntimeError(f"site_slice is {cluster.site_slice}")
         cluster.start_nodes()
-        ((admitted_gbps, offered_gbps),) = harness.measure_cycles(cluster, 1, 2, measure_states)
+        ((admitted_gbps, offered_gbps),) = measure_cycles(cluster, 1, 2, measure_states)
         cluster.require_enough_cpu()
     return bool(admitted_gbps < 0.95 * offered_gbps), (
         f"expected: b admits its mean of {offered_gbps:.2f} Gbps; "
@@ -37,4 +39,4 @@ def reproduce_bug(work_directory):
     )
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

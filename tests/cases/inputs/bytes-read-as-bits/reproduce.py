@@ -4,14 +4,15 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import IS_CONTROL, run_cases
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.oracles import run_plan
+from harness.workspace import IS_CONTROL, run_checks
 
 
 def check_rate(workspace, header, rows, *options):
     workspace.write_csv("links.csv", "source,target,capacity_gbps,latency_ms", [("A", "B", 100, 1)])
     workspace.write_csv("traffic.csv", header, rows)
-    plan, stderr = workspace.run_plan("links.csv", "--traffic", "traffic.csv", *options)
+    plan, stderr = run_plan(workspace, "links.csv", "--traffic", "traffic.csv", *options)
     observed = round(plan["summary"]["offered_gbps"], 3) if plan else "a refusal"
     return observed in (
         10,
@@ -58,13 +59,11 @@ def check_scaled_cell_with_bytes_option(workspace):
     return check_rate(workspace, "source,target,rate", rows, "--traffic-unit", "bytes_per_s")
 
 
-run_cases(
-    [
-        check_title_case_header,
-        check_snake_case_header,
-        check_header_in_words,
-        check_title_case_cell,
-        check_scaled_cell_under_bytes_header,
-        check_scaled_cell_with_bytes_option,
-    ]
+run_checks(
+    check_title_case_header,
+    check_snake_case_header,
+    check_header_in_words,
+    check_title_case_cell,
+    check_scaled_cell_under_bytes_header,
+    check_scaled_cell_with_bytes_option,
 )

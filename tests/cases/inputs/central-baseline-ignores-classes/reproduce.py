@@ -4,10 +4,11 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import json
 
-from harness import IS_CONTROL, run_reproduction, solve_max_throughput, sum_arc_capacity
+from harness.oracles import solve_max_throughput, sum_arc_capacity
+from harness.workspace import IS_CONTROL, run_checks
 
 LINKS = [("B", "D", 100, 1), ("B", "A", 400, 1), ("A", "D", 400, 1)]
 HEADER = "time,source,target,class,rate_gbps"
@@ -33,24 +34,25 @@ def check_verdict(workspace):
         for pair, rate in RATE_GBPS.items()
     ]
     workspace.write_csv("traffic.csv", HEADER, rows)
-    workspace.run_command(
-        "import",
-        "links.csv",
-        "scenario",
-        "--traffic",
-        "traffic.csv",
-        "--history",
-        "history.csv",
-        check=True,
+    workspace.run_geltrun(
+        "import", "links.csv", "scenario", "--traffic", "traffic.csv", "--history", "history.csv"
     )
     workspace.write_file("scenario/scenario.toml", f"format_version = 2\n{SETTINGS}")
-    result = workspace.run_command(
-        "run", "scenario", "--shares", "static", "--cycle-seconds", 10, "--output", "output"
+    result = workspace.run_geltrun(
+        "run",
+        "scenario",
+        "--shares",
+        "static",
+        "--cycle-seconds",
+        10,
+        "--output",
+        "output",
+        check=False,
     )
     if result.returncode > 1:
         raise RuntimeError(result.stderr)
-    report = json.loads((workspace.directory / "output/report.json").read_text())
-    verify_status = workspace.run_command("verify", "output").returncode
+    report = json.loads((workspace.root / "output/report.json").read_text())
+    verify_status = workspace.run_geltrun("verify", "output", check=False).returncode
     cycle, verdict = report["cycles"][1], report["promises"]["throughput"]
     central_gbps = solve_max_throughput(sum_arc_capacity(LINKS), RATE_GBPS)
     expected_status = "held" if cycle["delivered_gbps"] >= 0.95 * central_gbps else "violated"
@@ -62,4 +64,4 @@ def check_verdict(workspace):
     )
 
 
-run_reproduction(check_verdict)
+run_checks(check_verdict)

@@ -5,8 +5,9 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import IS_CONTROL, run_reproduction, solve_max_throughput, sum_arc_capacity
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.oracles import solve_max_throughput, sum_arc_capacity
+from harness.workspace import IS_CONTROL, run_checks
 
 LINKS = [
     ("s1", "s0", 400, 46.5),
@@ -57,12 +58,14 @@ def check_throughput(workspace):
     ]
     workspace.write_csv("links.csv", "source,target,capacity_gbps,latency_ms", LINKS)
     workspace.write_csv("traffic.csv", "time,source,target,class,rate_gbps", rows)
-    workspace.run_command("import", "links.csv", "scenario", "--traffic", "traffic.csv", check=True)
+    workspace.run_geltrun("import", "links.csv", "scenario", "--traffic", "traffic.csv")
     workspace.write_file("scenario/scenario.toml", SETTINGS)
-    result = workspace.run_command("run", "scenario", "--cycle-seconds", 20, "--output", "output")
+    result = workspace.run_geltrun(
+        "run", "scenario", "--cycle-seconds", 20, "--output", "output", check=False
+    )
     if result.returncode > 1:
         raise RuntimeError(result.stderr)
-    report = json.loads((workspace.directory / "output/report.json").read_text())
+    report = json.loads((workspace.root / "output/report.json").read_text())
     capacity_gbps = sum_arc_capacity(LINKS)
     central_gbps = solve_max_throughput(
         capacity_gbps, {pair: sum(rates) for pair, rates in RATE_GBPS.items()}
@@ -78,4 +81,4 @@ def check_throughput(workspace):
     )
 
 
-run_reproduction(check_throughput)
+run_checks(check_throughput)

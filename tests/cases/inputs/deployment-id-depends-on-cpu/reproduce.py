@@ -4,11 +4,12 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import os
 
 import numpy as np
-from harness import IS_CONTROL, run_reproduction
+
+from harness.workspace import IS_CONTROL, run_checks
 
 
 def check_deployment_ids(workspace):
@@ -16,18 +17,14 @@ def check_deployment_ids(workspace):
     features = [name for name in found if name == "X86_V4" or name.startswith("AVX512")]
     if not features:
         raise RuntimeError("this reproduction needs a CPU with AVX-512")
-    workspace.run_command("generate", "small", "scenario", check=True)
-    first_id = workspace.run_command("provision", "scenario", "first", check=True).stdout.split()[
-        -3
-    ]
+    workspace.run_geltrun("generate", "small", "scenario")
+    first_id = workspace.run_geltrun("provision", "scenario", "first").stdout.split()[-3]
     if not IS_CONTROL:
         os.environ["NPY_DISABLE_CPU_FEATURES"] = " ".join(
             features
         )  # numpy then uses its AVX2 kernels
-    second_id = workspace.run_command("provision", "scenario", "second", check=True).stdout.split()[
-        -3
-    ]
+    second_id = workspace.run_geltrun("provision", "scenario", "second").stdout.split()[-3]
     return first_id == second_id, f"expected {first_id} twice; observed {second_id} the second time"
 
 
-run_reproduction(check_deployment_ids)
+run_checks(check_deployment_ids)

@@ -4,9 +4,10 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import numpy as np
-from harness import IS_CONTROL, run_reproduction
+
+from harness.workspace import IS_CONTROL, run_checks
 
 
 def check_median(workspace):
@@ -20,21 +21,21 @@ def check_median(workspace):
     source, target = np.nonzero(~np.eye(len(names), dtype=bool))
     hourly_factor = 1 - 0.5 * np.cos(2 * np.pi * np.arange(24) / 24)
     np.savez(
-        workspace.directory / "day.npz",
+        workspace.root / "day.npz",
         source=names[source],
         target=names[target],
         rate_gbps=np.outer(hourly_factor, np.ones(len(source))),
         start_time=1767571200,
         interval_s=3600,
     )
-    workspace.run_command(
-        "import", "links.csv", "scenario", "--traffic", "day.npz", "--utilization", 0.8, check=True
+    workspace.run_geltrun(
+        "import", "links.csv", "scenario", "--traffic", "day.npz", "--utilization", 0.8
     )
-    arrays = np.load(workspace.directory / "scenario/traffic.npz")
+    arrays = np.load(workspace.root / "scenario/traffic.npz")
     median = np.median(arrays["rate_gbps"][:, arrays["source"] == names[0]].sum(axis=1)) / 400
     return abs(
         median - 0.8
     ) < 0.06, f"{len(source):,} pairs: expected a median utilization of 80%; observed {median:.1%}"
 
 
-run_reproduction(check_median)
+run_checks(check_median)

@@ -4,8 +4,9 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import IS_CONTROL, run_cases
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.oracles import run_plan
+from harness.workspace import IS_CONTROL, run_checks
 
 
 def check_classes(workspace, rows):
@@ -13,10 +14,8 @@ def check_classes(workspace, rows):
     workspace.write_csv("links.csv", "source,target,capacity_gbps,latency_ms", links)
     workspace.write_csv("traffic.csv", "source,target,class,rate_gbps", rows)
     options = [] if IS_CONTROL else ["--vary"]
-    workspace.run_command(
-        "import", "links.csv", "scenario", "--traffic", "traffic.csv", *options, check=True
-    )
-    plan, stderr = workspace.run_plan("scenario")
+    workspace.run_geltrun("import", "links.csv", "scenario", "--traffic", "traffic.csv", *options)
+    plan, stderr = run_plan(workspace, "scenario")
     observed = sorted(plan["classes"]) if plan else stderr
     return observed == [
         "bulk",
@@ -32,4 +31,4 @@ def check_one_class_per_pair(workspace):
     return check_classes(workspace, [("A", "B", "interactive", 10), ("A", "C", "bulk", 30)])
 
 
-run_cases([check_two_classes_of_one_pair, check_one_class_per_pair])
+run_checks(check_two_classes_of_one_pair, check_one_class_per_pair)

@@ -4,8 +4,9 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import IS_CONTROL, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.oracles import run_plan
+from harness.workspace import IS_CONTROL, run_checks
 
 
 def check_capacity(workspace):
@@ -23,7 +24,7 @@ def check_capacity(workspace):
     ]
     workspace.write_csv("links.csv", "source,target,capacity_gbps,latency_ms,status", rows)
     workspace.write_csv("traffic.csv", "source,target,rate_gbps", [("A", "B", 180)])
-    plan, stderr = workspace.run_plan("links.csv", "--traffic", "traffic.csv")
+    plan, stderr = run_plan(workspace, "links.csv", "--traffic", "traffic.csv")
     if plan is None:
         return True, f"expected 100 Gbps from A to B, or a refusal; observed {stderr!r}"
     capacity_gbps = next(link["capacity_gbps"] for link in plan["links"] if link["source"] == "A")
@@ -33,4 +34,4 @@ def check_capacity(workspace):
     )
 
 
-run_reproduction(check_capacity)
+run_checks(check_capacity)

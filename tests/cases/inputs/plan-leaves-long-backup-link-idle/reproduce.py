@@ -4,8 +4,9 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import IS_CONTROL, run_reproduction, solve_max_throughput, sum_arc_capacity
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.oracles import run_plan, solve_max_throughput, sum_arc_capacity
+from harness.workspace import IS_CONTROL, run_checks
 
 
 def check_backup_link(workspace):
@@ -16,8 +17,10 @@ def check_backup_link(workspace):
     workspace.write_csv("links.csv", "source,target,capacity_gbps,latency_ms", links)
     workspace.write_csv("traffic.csv", "source,target,rate_gbps", [("A", "C", 130)])
     expected_gbps = solve_max_throughput(sum_arc_capacity(links[1:]), {("A", "C"): 130})
-    plan, _ = workspace.run_plan("links.csv", "--traffic", "traffic.csv", "--fail-bundle", "A", "B")
-    sweep, _ = workspace.run_plan("links.csv", "--traffic", "traffic.csv", "--sweep", "bundle")
+    plan, _ = run_plan(
+        workspace, "links.csv", "--traffic", "traffic.csv", "--fail-bundle", "A", "B"
+    )
+    sweep, _ = run_plan(workspace, "links.csv", "--traffic", "traffic.csv", "--sweep", "bundle")
     carried_gbps, lost_gbps = plan["summary"]["carried_gbps"], sweep["failures"][0]["lost_gbps"]
     return carried_gbps >= 0.999 * expected_gbps and lost_gbps < 0.1, (
         f"expected {expected_gbps:.1f} Gbps carried and a worst sweep loss of 0.0; observed "
@@ -26,4 +29,4 @@ def check_backup_link(workspace):
     )
 
 
-run_reproduction(check_backup_link)
+run_checks(check_backup_link)

@@ -4,8 +4,9 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import IS_CONTROL, run_cases, solve_lowest_peak, sum_arc_capacity
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.oracles import run_plan, solve_lowest_peak, sum_arc_capacity
+from harness.workspace import IS_CONTROL, run_checks
 
 
 def check_carried(workspace, links, rows):
@@ -17,7 +18,7 @@ def check_carried(workspace, links, rows):
         rows = [(source, target, "default", rate_gbps) for source, target, _, rate_gbps in rows]
     workspace.write_csv("links.csv", "source,target,capacity_gbps,latency_ms", links)
     workspace.write_csv("traffic.csv", "source,target,class,rate_gbps", rows)
-    summary = workspace.run_plan("links.csv", "--traffic", "traffic.csv")[0]["summary"]
+    summary = run_plan(workspace, "links.csv", "--traffic", "traffic.csv")[0]["summary"]
     return summary["carried_gbps"] >= 0.999 * summary["offered_gbps"], (
         f"expected {summary['offered_gbps']:.1f} Gbps carried (HiGHS: it fits at {peak:.0%}); "
         f"observed {summary['carried_gbps']:.1f}, with an upper bound of "
@@ -53,4 +54,4 @@ def check_mesh(workspace):
     return check_carried(workspace, links, rows)
 
 
-run_cases([check_ring, check_mesh])
+run_checks(check_ring, check_mesh)

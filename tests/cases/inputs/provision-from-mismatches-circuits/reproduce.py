@@ -4,10 +4,9 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import IS_CONTROL, run_cases
-
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from geltrun import api
+from harness.workspace import IS_CONTROL, run_checks
 
 UNNAMED = ("A", "B", 10, 1, "CKT-9" if IS_CONTROL else "")
 
@@ -20,19 +19,17 @@ def provision_twice(workspace, old_links, new_links):
         workspace.write_csv(
             f"{name}.csv", "source,target,capacity_gbps,latency_ms,circuit_id", others + links
         )
-        workspace.run_command(
-            "import", f"{name}.csv", name, "--traffic", "traffic.csv", "--slices", 2, check=True
+        workspace.run_geltrun(
+            "import", f"{name}.csv", name, "--traffic", "traffic.csv", "--slices", 2
         )
-    workspace.run_command("provision", "old", "first", check=True)
-    stdout = workspace.run_command(
-        "provision", "new", "second", "--from", "first", check=True
-    ).stdout
+    workspace.run_geltrun("provision", "old", "first")
+    stdout = workspace.run_geltrun("provision", "new", "second", "--from", "first").stdout
     changes = [
         line.split(" between")[0]
         for line in stdout.splitlines()
         if line.startswith(("Added", "Retired"))
     ]
-    topology = api.read_deployment(workspace.directory / "second").network.topology
+    topology = api.read_deployment(workspace.root / "second").network.topology
     rows = [
         (topology.circuit_ids.get(row, ""), int(topology.link_capacity_gbps[row]))
         for row in range(topology.link_count)
@@ -57,4 +54,4 @@ def check_added_circuit_listed_first(workspace):
     return observed == expected, f"expected {expected}; observed {observed}"
 
 
-run_cases([check_replaced_circuit, check_added_circuit_listed_first])
+run_checks(check_replaced_circuit, check_added_circuit_listed_first)

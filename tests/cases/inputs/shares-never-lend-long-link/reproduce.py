@@ -4,10 +4,10 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import json
 
-from harness import IS_CONTROL, run_reproduction
+from harness.workspace import IS_CONTROL, run_checks
 
 
 def check_throughput(workspace):
@@ -21,15 +21,17 @@ def check_throughput(workspace):
     )
     rows = [(1767600000 + 300 * cycle, *pair, 170) for cycle in range(4) for pair in ("AC", "CA")]
     workspace.write_csv("traffic.csv", "time,source,target,rate_gbps", rows)
-    workspace.run_command(
-        "import", "links.csv", "scenario", "--traffic", "traffic.csv", "--slices", 2, check=True
+    workspace.run_geltrun(
+        "import", "links.csv", "scenario", "--traffic", "traffic.csv", "--slices", 2
     )
-    with (workspace.directory / "scenario/scenario.toml").open("a") as file:
+    with (workspace.root / "scenario/scenario.toml").open("a") as file:
         file.write('\n[[events]]\nkind = "link_down"\nlink = 0\nstart_cycle = 1\n')
-    result = workspace.run_command("run", "scenario", "--cycle-seconds", 30, "--output", "output")
+    result = workspace.run_geltrun(
+        "run", "scenario", "--cycle-seconds", 30, "--output", "output", check=False
+    )
     if result.returncode > 1:
         raise RuntimeError(result.stderr)
-    cycles = json.loads((workspace.directory / "output/report.json").read_text())["cycles"]
+    cycles = json.loads((workspace.root / "output/report.json").read_text())["cycles"]
     ratios = [round(cycle["delivered_gbps"] / cycle["central_gbps"], 3) for cycle in cycles]
     return (
         min(ratios[2:]) >= 0.95,
@@ -37,4 +39,4 @@ def check_throughput(workspace):
     )
 
 
-run_reproduction(check_throughput)
+run_checks(check_throughput)

@@ -4,8 +4,9 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import IS_CONTROL, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.oracles import run_plan
+from harness.workspace import IS_CONTROL, run_checks
 
 GRAPH = """NODES 3
 label x y
@@ -29,7 +30,8 @@ def check_demand_ends(workspace):
     )
     workspace.write_file("network.graph", GRAPH)
     workspace.write_file("network.demands", "DEMANDS 1\nlabel src dest bw\nd0 0 1 80000000\n")
-    plan, stderr = workspace.run_plan(
+    plan, stderr = run_plan(
+        workspace,
         "network.graph",
         "--latency-unit",
         "ms",
@@ -50,4 +52,4 @@ def check_demand_ends(workspace):
     )
 
 
-run_reproduction(check_demand_ends)
+run_checks(check_demand_ends)

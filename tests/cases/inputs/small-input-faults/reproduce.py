@@ -8,9 +8,11 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import numpy as np
-from harness import IS_CONTROL, run_cases
+
+from harness.oracles import run_plan
+from harness.workspace import IS_CONTROL, run_checks
 
 LINK_HEADER = "source,target,capacity_gbps,latency_ms"
 LINKS = [("A", "B", 100, 1), ("B", "C", 100, 1), ("C", "A", 100, 1)]
@@ -24,13 +26,13 @@ def write_defaults(workspace):
 
 def write_scenario(workspace):
     write_defaults(workspace)
-    workspace.run_command(
-        "import", "links.csv", "scenario", "--traffic", "traffic.csv", "--slices", 2, check=True
+    workspace.run_geltrun(
+        "import", "links.csv", "scenario", "--traffic", "traffic.csv", "--slices", 2
     )
 
 
 def check_carried(workspace, *options, network="links.csv", may_refuse=False):
-    plan, stderr = workspace.run_plan(network, "--traffic", "traffic.csv", *options)
+    plan, stderr = run_plan(workspace, network, "--traffic", "traffic.csv", *options)
     expected = "10 Gbps carried" + " or a refusal" * may_refuse
     if plan is None:
         return may_refuse, f"expected {expected}; observed {stderr.splitlines()[-1]!r}"
@@ -51,7 +53,7 @@ def run_api(workspace, expression):
     )
     command = [sys.executable, "-c", program]
     return subprocess.run(
-        command, cwd=workspace.directory, capture_output=True, text=True, check=True
+        command, cwd=workspace.root, capture_output=True, text=True, check=True
     ).stdout.strip()
 
 
@@ -77,7 +79,7 @@ def check_cumulative_octets(workspace):
     options = ["--traffic-column", f"rate={header}"]
     if (
         "does not state its unit"
-        in workspace.run_plan("links.csv", "--traffic", "traffic.csv", *options)[1]
+        in run_plan(workspace, "links.csv", "--traffic", "traffic.csv", *options)[1]
     ):
         options += ["--traffic-unit", "bytes"]
     return check_carried(workspace, *options, may_refuse=True)
@@ -168,7 +170,7 @@ def check_omitted_circuit_is_named(workspace):
         ("A", "B", 100, 1, "CKT-2", "active" if IS_CONTROL else "down"),
     ]
     workspace.write_csv("links.csv", f"{LINK_HEADER},circuit_id,status", rows)
-    plan, stderr = workspace.run_plan("links.csv", "--traffic", "traffic.csv")
+    plan, stderr = run_plan(workspace, "links.csv", "--traffic", "traffic.csv")
     is_correct = plan["links"][0]["capacity_gbps"] == 200 or "CKT-2" in stderr or "row 3" in stderr
     return is_correct, f"expected CKT-2 to be kept or named; observed {stderr!r}"
 
@@ -180,7 +182,7 @@ def check_estimated_latency_is_counted(workspace):
         (site, "", "") if IS_CONTROL else (site, 50, 10 * index) for index, site in enumerate("ABC")
     ]
     workspace.write_csv("sites.csv", "site,latitude,longitude", sites)
-    _, stderr = workspace.run_plan("links.csv", "--traffic", "traffic.csv", "--sites", "sites.csv")
+    _, stderr = run_plan(workspace, "links.csv", "--traffic", "traffic.csv", "--sites", "sites.csv")
     return (
         "latenc" in stderr,
         f"expected a warning that counts 1 filled latency; observed {stderr!r}",
@@ -189,13 +191,13 @@ def check_estimated_latency_is_counted(workspace):
 
 def check_unknown_array_in_scenario(workspace):
     write_scenario(workspace)
-    path = workspace.directory / "scenario/traffic.npz"
+    path = workspace.root / "scenario/traffic.npz"
     np.savez(
         path,
         **dict(np.load(path)),
         **{"traffic_class" if IS_CONTROL else "class": np.array(["bulk"])},
     )
-    plan, stderr = workspace.run_plan("scenario")
+    plan, stderr = run_plan(workspace, "scenario")
     observed = list(plan["classes"]) if plan else "a refusal"
     return observed != [
         "default"
@@ -241,10 +243,10 @@ def check_api_error_types(workspace):
 
 def check_api_deployment_of_reordered_export(workspace):
     write_scenario(workspace)
-    workspace.run_command("provision", "scenario", "deployment", check=True)
+    workspace.run_geltrun("provision", "scenario", "deployment")
     workspace.write_csv("links.csv", LINK_HEADER, LINKS if IS_CONTROL else LINKS[::-1])
-    workspace.run_command(
-        "plan", "links.csv", "--traffic", "traffic.csv", "--deployment", "deployment", check=True
+    workspace.run_geltrun(
+        "plan", "links.csv", "--traffic", "traffic.csv", "--deployment", "deployment"
     )
     expression = (
         "round(api.plan_traffic(topology, demands, "
@@ -254,22 +256,20 @@ def check_api_deployment_of_reordered_export(workspace):
     return observed == "10", f"expected 10 Gbps carried, as by the command; observed {observed}"
 
 
-run_cases(
-    [
-        check_no_directed_option,
-        check_cumulative_octets,
-        check_bins_of_two_lengths,
-        check_blank_rate_of_one_router,
-        check_numbered_groups_with_semicolons,
-        check_decimal_comma_with_unit,
-        check_line_break_in_header,
-        check_signed_nan_rate,
-        check_repeated_header_row,
-        check_omitted_circuit_is_named,
-        check_estimated_latency_is_counted,
-        check_unknown_array_in_scenario,
-        check_api_string_of_down_links,
-        check_api_error_types,
-        check_api_deployment_of_reordered_export,
-    ]
+run_checks(
+    check_no_directed_option,
+    check_cumulative_octets,
+    check_bins_of_two_lengths,
+    check_blank_rate_of_one_router,
+    check_numbered_groups_with_semicolons,
+    check_decimal_comma_with_unit,
+    check_line_break_in_header,
+    check_signed_nan_rate,
+    check_repeated_header_row,
+    check_omitted_circuit_is_named,
+    check_estimated_latency_is_counted,
+    check_unknown_array_in_scenario,
+    check_api_string_of_down_links,
+    check_api_error_types,
+    check_api_deployment_of_reordered_export,
 )

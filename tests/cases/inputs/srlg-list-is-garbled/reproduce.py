@@ -4,10 +4,11 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import json
 
-from harness import IS_CONTROL, run_cases
+from harness.oracles import run_plan
+from harness.workspace import IS_CONTROL, run_checks
 
 # Both links of site A are in group 7, so its failure disconnects A.
 EDGES = [("A", "B", [3, 7]), ("A", "C", [7, 9]), ("B", "C", [])]
@@ -15,7 +16,7 @@ EDGES = [("A", "B", [3, 7]), ("A", "C", [7, 9]), ("B", "C", [])]
 
 def check_sweep(workspace, name):
     workspace.write_csv("traffic.csv", "source,target,rate_gbps", [("A", "B", 50)])
-    plan, stderr = workspace.run_plan(name, "--traffic", "traffic.csv", "--sweep", "group")
+    plan, stderr = run_plan(workspace, name, "--traffic", "traffic.csv", "--sweep", "group")
     observed = (
         {each["name"]: round(each["lost_gbps"]) for each in plan["failures"]} if plan else None
     )
@@ -58,4 +59,4 @@ def check_gml(workspace):
     return check_sweep(workspace, workspace.write_file("network.gml", "\n".join([*lines, "]\n"])))
 
 
-run_cases([check_node_link_json, check_gml])
+run_checks(check_node_link_json, check_gml)

@@ -4,8 +4,9 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import IS_CONTROL, run_cases
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.oracles import run_plan
+from harness.workspace import IS_CONTROL, run_checks
 
 SITES = "ABCDEF"
 START_TIME_S = 1767600000
@@ -23,7 +24,7 @@ def check_total(workspace, polls, rate_gbps=10, may_refuse=False):
     ]
     workspace.write_csv("links.csv", "source,target,capacity_gbps,latency_ms", links)
     workspace.write_csv("traffic.csv", "time,source,target,rate_gbps", rows)
-    plan, stderr = workspace.run_plan("links.csv", "--traffic", "traffic.csv")
+    plan, stderr = run_plan(workspace, "links.csv", "--traffic", "traffic.csv")
     if plan is None:
         return may_refuse, f"expected {TOTAL_GBPS} Gbps offered; observed {stderr!r}"
     offered_gbps = plan["summary"]["offered_gbps"]
@@ -93,13 +94,11 @@ def check_jitter_within_a_quarter(workspace):
     )
 
 
-run_cases(
-    [
-        check_one_late_poll,
-        check_changed_offset,
-        check_single_poll,
-        check_two_routers_per_site_in_one_poll,
-        check_two_routers_per_site_in_a_series,
-        check_jitter_within_a_quarter,
-    ]
+run_checks(
+    check_one_late_poll,
+    check_changed_offset,
+    check_single_poll,
+    check_two_routers_per_site_in_one_poll,
+    check_two_routers_per_site_in_a_series,
+    check_jitter_within_a_quarter,
 )

@@ -4,20 +4,22 @@ import sys
 from pathlib import Path
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import csv
 
 import numpy as np
-from harness import IS_CONTROL, run_reproduction
+
+from harness.oracles import run_plan
+from harness.workspace import IS_CONTROL, run_checks
 
 
 def check_upgrades(workspace):
     """The backbone preset, plus one site with a single link of 100 Gbps."""
     rate_gbps = 190 if IS_CONTROL else 150
-    workspace.run_command("generate", "backbone", "base", "--cycles", 1, check=True)
-    with (workspace.directory / "base/links.csv").open() as file:
+    workspace.run_geltrun("generate", "backbone", "base", "--cycles", 1)
+    with (workspace.root / "base/links.csv").open() as file:
         links = [row[:4] for row in csv.reader(file)][1:]
-    arrays = np.load(workspace.directory / "base/traffic.npz")
+    arrays = np.load(workspace.root / "base/traffic.npz")
     rates = list(
         zip(arrays["source"], arrays["target"], arrays["rate_gbps"][0].tolist(), strict=False)
     )
@@ -28,7 +30,7 @@ def check_upgrades(workspace):
     workspace.write_csv(
         "traffic.csv", "source,target,rate_gbps", [*rates, ("spur", neighbour, rate_gbps)]
     )
-    plan, _ = workspace.run_plan("links.csv", "--traffic", "traffic.csv", "--upgrades")
+    plan, _ = run_plan(workspace, "links.csv", "--traffic", "traffic.csv", "--upgrades")
     gained_gbps = sum(
         each["gained_gbps"]
         for each in plan["upgrades"]
@@ -40,4 +42,4 @@ def check_upgrades(workspace):
     )
 
 
-run_reproduction(check_upgrades)
+run_checks(check_upgrades)

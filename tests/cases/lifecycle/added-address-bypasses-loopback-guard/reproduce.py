@@ -18,9 +18,10 @@ if "IN_NETWORK_NAMESPACE" not in os.environ:
     options = ["--net", *["--map-root-user"] * bool(os.geteuid())]
     os.execvp("unshare", ["unshare", *options, sys.executable, *sys.argv])
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import grpc
-from harness import BUNDLES, SITE_NAMES, run_experiment, write_links_csv
+
+from harness.installed_cluster import BUNDLES, SITE_NAMES, run_experiment, write_links_csv
 
 HOST, PORT = "192.0.2.1", 25500
 
@@ -59,7 +60,7 @@ def check_guard(cluster, arguments):
             file.write(f"router-6,{HOST},{PORT},,data\n")
         prepare = "migrate", "prepare", "cluster", "--to", "new", "--inventory", "inventory.csv"
         cluster.run_geltrun(*prepare, check=False)
-        shutil.copy(cluster.operator_directory / "inventory.json", path)
+        shutil.copy(cluster.directory / "inventory.json", path)
         cluster.run_geltrun(*prepare, check=False)
     time.sleep(8)
     return recorder.callers, (

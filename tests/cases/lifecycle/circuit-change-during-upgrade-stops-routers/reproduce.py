@@ -7,8 +7,9 @@ import shutil
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import GELTRUN, run_experiment
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.installed_cluster import run_experiment
+from harness.workspace import GELTRUN
 
 
 def check_upgrade(cluster, arguments):
@@ -16,7 +17,7 @@ def check_upgrade(cluster, arguments):
         command = "circuit", "resize", "cluster", "C0-0", "--capacity-gbps", 400
         return cluster.run_geltrun(*command, check=False).returncode
 
-    cluster.program = cluster.install_version_3()
+    cluster.workspace.program = cluster.install_version_3()
     cluster.provision()
     cluster.configure(start_delay_s=25)
     for node in cluster.list_nodes():
@@ -24,19 +25,19 @@ def check_upgrade(cluster, arguments):
     cluster.start_observer()
     cluster.wait_for_plans()
     cluster.run_geltrun("shares", "cluster", "static")
-    cluster.program = GELTRUN
+    cluster.workspace.program = GELTRUN
     circuit_status = resize_circuit() if arguments.control else None
-    for path in cluster.operator_directory.rglob("share-*"):
+    for path in cluster.directory.rglob("share-*"):
         for site in cluster.samples:
             directory = cluster.get_machine_directory(cluster.machine_by_node[f"router-{site}"])
-            shutil.copy(path, directory / path.relative_to(cluster.operator_directory))
+            shutil.copy(path, directory / path.relative_to(cluster.directory))
     expected = "expected: every router upgrades, whether `circuit` is refused or not; observed:"
     for site in cluster.samples:
         node = f"router-{site}"
         cluster.stop_process(node)
         process = cluster.start_node(node)
         if not cluster.wait_for_plans(timeout_s=30, is_required=False):
-            print(cluster.read_output(node, 1))
+            print(cluster.read_last_lines(node, 1))
             return (
                 True,
                 f"{expected} `circuit` exited with {circuit_status}, and {node} with "

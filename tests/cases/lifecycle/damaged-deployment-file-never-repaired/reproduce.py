@@ -8,8 +8,8 @@ import shutil
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import run_experiment
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.installed_cluster import run_experiment
 
 OBSERVATION_S = 20
 
@@ -42,8 +42,8 @@ def check_repair(cluster, arguments):
     has_fetched = has_plan = cluster.wait_for_plans([site], OBSERVATION_S, is_required=False)
     statuses = []
     if not has_fetched:
-        print(cluster.read_output(node, 1))
-        target = cluster.operator_directory / "migration" / path.parent.name
+        print(cluster.read_last_lines(node, 1))
+        target = cluster.directory / "migration" / path.parent.name
         for step in (["prepare", "cluster", "--to", target], ["status", "cluster"]):
             statuses.append(
                 cluster.run_geltrun("migrate", *step, "--timeout", 8, check=False).returncode

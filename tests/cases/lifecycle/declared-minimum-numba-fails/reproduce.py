@@ -8,10 +8,9 @@ import subprocess
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import run_experiment
-
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import geltrun
+from harness.installed_cluster import run_experiment
 
 
 def check_installation(cluster, arguments):

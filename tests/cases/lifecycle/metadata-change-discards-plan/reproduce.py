@@ -8,8 +8,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import HarnessError, run_experiment, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.installed_cluster import run_experiment
+from harness.workspace import HarnessError, require_condition
 
 CYCLE_S, OBSERVATION_S = 20, 25
 
@@ -42,7 +43,9 @@ def check_restart(cluster, arguments):
     cluster.stop_process(node)
     cluster.start_node(node)
     old_nonces = None, before.boot_nonce
-    wait_until(lambda: cluster.get_sample(site).boot_nonce not in old_nonces, 30, "no restart")
+    require_condition(
+        lambda: cluster.get_sample(site).boot_nonce not in old_nonces, 30, "no restart"
+    )
     has_resumed = cluster.wait_for_plans([site], OBSERVATION_S, is_required=False)
     cluster.print_states("after the restart")
     if time.time() > before.state.status.bridge_at_s:

@@ -8,8 +8,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import HarnessError, run_experiment, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.installed_cluster import run_experiment
+from harness.workspace import HarnessError, require_condition
 
 CYCLE_S = 40
 
@@ -45,7 +46,9 @@ def check_restore(cluster, arguments):
         shutil.rmtree(cluster.get_data_directory(node))
         (cluster.root / f"{node}.old").rename(cluster.get_data_directory(node))
         cluster.start_node(node)
-    wait_until(lambda: all(cluster.get_sample(site).state for site in sites), 40, "no restart")
+    require_condition(
+        lambda: all(cluster.get_sample(site).state for site in sites), 40, "no restart"
+    )
     time.sleep(12)
     cluster.print_states("after the restore")
     if time.time() > cluster.epoch_s + 4 * CYCLE_S - 3:

@@ -10,8 +10,8 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import run_experiment
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.installed_cluster import run_experiment
 
 OBSERVATION_S = 35
 
@@ -37,7 +37,7 @@ def check_new_cluster(cluster, arguments):
     for node in nodes:
         cluster.stop_process(node)
 
-    cluster.operator_directory.rename(cluster.root / "old-cluster")
+    cluster.directory.rename(cluster.root / "old-cluster")
     (cluster.root / "data").rename(cluster.root / "old-data")
     new_nodes = ["controller-0", *(f"router-{site}" for site in cluster.list_slice_sites(0))]
     for node in nodes:

@@ -11,8 +11,8 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import run_experiment
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.installed_cluster import run_experiment
 
 OBSERVATION_S = 30
 
@@ -39,7 +39,7 @@ def check_machine_restart(cluster, arguments):
     if trigger == "port":
         entry = json.loads((directory / "inventory.json").read_text())["entries"]["controller-0"]
         listener = socket.create_server((entry["host"], entry["port"]))
-        cluster.cleanup_callbacks.append(listener.close)
+        cluster.workspace.cleanup_callbacks.append(listener.close)
     elif trigger == "key":
         (directory / "certificates" / "controller-0.key").unlink()
     elif trigger == "data":
@@ -49,7 +49,7 @@ def check_machine_restart(cluster, arguments):
     supervisor = cluster.start_machine(0)
     has_plans = cluster.wait_for_plans(sites, OBSERVATION_S, is_required=False)
     cluster.print_states("after the restart of machine 0")
-    print(cluster.read_output(0, 1))
+    print(cluster.read_last_lines(0, 1))
     running_count = sum(cluster.get_sample(site).state is not None for site in sites)
     return not has_plans, (
         f"expected: the {len(sites)} routers of slice 1 start, and only controller-0 is retried; "

@@ -10,8 +10,9 @@ from pathlib import Path
 
 import psutil
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import SITE_NAMES, is_alive, run_experiment, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.installed_cluster import SITE_NAMES, run_experiment
+from harness.workspace import is_alive, require_condition
 
 
 def check_survivors(cluster, arguments):
@@ -26,19 +27,13 @@ def check_survivors(cluster, arguments):
                 text += f"start_cycle = {cycle}\n"
         file.seek(0)
         file.write(text)
-    command = [
-        cluster.program,
-        "run",
-        "scenario",
-        "--deployment",
-        "deployment",
-        "--cycle-seconds",
-        3,
-    ]
-    process = cluster.start_process("run", command)
-    wait_until(lambda: "cycle   2" in cluster.read_output("run", 100), 120, "no line for cycle 2")
+    options = "--deployment=deployment", "--cycle-seconds=3"
+    process = cluster.start_process("run", "run", "scenario", *options)
+    require_condition(
+        lambda: "cycle   2" in cluster.read_last_lines("run", 100), 120, "no line for cycle 2"
+    )
     children = psutil.Process(process.pid).children(recursive=True)
-    cluster.known_processes += children
+    cluster.workspace.known_processes += children
     process.terminate()
     process.wait(30)
     time.sleep(5)

@@ -9,16 +9,16 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import GELTRUN, HarnessError, run_experiment, wait_until
-
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from geltrun.storage.deployment import read_deployment
+from harness.installed_cluster import run_experiment
+from harness.workspace import GELTRUN, HarnessError, require_condition
 
 CYCLE_S, OBSERVATION_S = 40, 8
 
 
 def check_restore(cluster, arguments):
-    cluster.program = cluster.install_version_3()
+    cluster.workspace.program = cluster.install_version_3()
     cluster.provision(utilization=1.1)
     cluster.configure(cycle_s=CYCLE_S, start_delay_s=25)
     for node in cluster.list_nodes():
@@ -26,7 +26,7 @@ def check_restore(cluster, arguments):
     cluster.start_observer()
     cluster.wait_for_plans()
     cluster.run_geltrun("shares", "cluster", "static")
-    cluster.program = GELTRUN
+    cluster.workspace.program = GELTRUN
     sites, controllers = list(cluster.samples), ["controller-0", "controller-1"]
     routers = [f"router-{site}" for site in sites]
 
@@ -53,7 +53,7 @@ def check_restore(cluster, arguments):
     upgraded_versions = {site: cluster.get_sample(site).version for site in sites}
     for node in ["replayer-0", "replayer-1", *controllers]:
         restart_node(node, makes_backup=False)
-    wait_until(
+    require_condition(
         lambda: all((cluster.get_sample(s).version or 0) > upgraded_versions[s] for s in sites),
         60,
         "the upgraded controllers send no plans",
@@ -73,7 +73,7 @@ def check_restore(cluster, arguments):
     restored_at_s = time.time()
     for node in routers:
         cluster.start_node(node)
-    wait_until(
+    require_condition(
         lambda: all(
             any(s.state for s in cluster.list_samples(site, restored_at_s)) for site in sites
         ),

@@ -6,8 +6,9 @@ The lock file is left by an earlier run (`--trigger run`), or by a refused comma
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import HarnessError, run_experiment
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.installed_cluster import run_experiment
+from harness.workspace import HarnessError
 
 USER_FILES = ["migration/runbook.md", "reference/contract.txt", "logs/syslog", "trace/capture.pcap"]
 

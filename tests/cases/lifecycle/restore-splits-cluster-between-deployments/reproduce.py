@@ -10,8 +10,8 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import run_experiment
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.installed_cluster import run_experiment
 
 OBSERVATION_S, SETTLED_S = 60, 15
 

@@ -9,10 +9,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import BUNDLES, SITE_NAMES, run_experiment, write_links_csv
-
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from geltrun.storage.deployment import read_network
+from harness.installed_cluster import BUNDLES, SITE_NAMES, run_experiment, write_links_csv
 
 ADDED_SITE, ADDED_NODE, NEIGHBOURS = 6, "router-6", (2, 5)
 
@@ -46,15 +45,13 @@ def check_restore(cluster, arguments):
         *prepare, check=False
     )  # It writes inventory.json, which the nodes need first.
     for machine in machines:
-        shutil.copy(
-            cluster.operator_directory / "inventory.json", cluster.get_machine_directory(machine)
-        )
+        shutil.copy(cluster.directory / "inventory.json", cluster.get_machine_directory(machine))
     cluster.run_geltrun(*prepare)
     cluster.run_geltrun("certify", "cluster", "authority")
     cluster.run_geltrun("migrate", "commit", "cluster", "--to", "new")
     cluster.copy_node_files(ADDED_NODE)
     target = cluster.get_machine_directory(len(machines)) / "migration"
-    shutil.copytree(cluster.operator_directory / "migration", target)
+    shutil.copytree(cluster.directory / "migration", target)
     cluster.start_node(ADDED_NODE)
     cluster.run_geltrun("migrate", "finish", "cluster", "--to", "new")
     cluster.wait_for_plans()
@@ -70,7 +67,7 @@ def check_restore(cluster, arguments):
             process = cluster.start_node(node)
             time.sleep(15)
             statuses[node].append(process.poll())
-        print(cluster.read_output(node, 3)[-400:])
+        print(cluster.read_last_lines(node, 3)[-400:])
         cluster.print_states(f"after the restore of {node}")
     has_failed = any(None not in each for each in statuses.values())
     return (

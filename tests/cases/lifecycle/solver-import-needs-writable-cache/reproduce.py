@@ -13,10 +13,10 @@ if "IN_MOUNT_NAMESPACE" not in os.environ:
     options = ["--mount", "--propagation=private", *["--map-root-user"] * bool(os.geteuid())]
     os.execvp("unshare", ["unshare", *options, sys.executable, *sys.argv])
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import CHILD_ENVIRONMENT, run_experiment, wait_until
-
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import geltrun
+from harness.installed_cluster import run_experiment
+from harness.workspace import build_environment, wait_until
 
 
 def check_controller_start(cluster, arguments):
@@ -26,12 +26,14 @@ def check_controller_start(cluster, arguments):
     home.mkdir()
     for path in [Path(geltrun.__file__).parent, *[home] * (not arguments.control)]:
         subprocess.run(["mount", "--bind", "-o", "ro", path, path], check=True)
-        cluster.cleanup_callbacks.append(lambda path=path: subprocess.run(["umount", "-l", path]))
+        cluster.workspace.cleanup_callbacks.append(
+            lambda path=path: subprocess.run(["umount", "-l", path])
+        )
     names = "NUMBA_CACHE_DIR", "XDG_CACHE_HOME"
-    environment = {name: value for name, value in CHILD_ENVIRONMENT.items() if name not in names}
+    environment = {name: value for name, value in build_environment().items() if name not in names}
     process = cluster.start_node("controller-0", env=environment | {"HOME": str(home)})
     has_exited = wait_until(lambda: process.poll() is not None, 10)
-    detail = cluster.read_output("controller-0", 1)[:70] if has_exited else "it runs"
+    detail = cluster.read_last_lines("controller-0", 1)[:70] if has_exited else "it runs"
     return (
         has_exited,
         f"expected: the controller runs; observed: exit status {process.poll()}, {detail}",

@@ -8,8 +8,8 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import BUNDLES, SITE_NAMES, run_experiment, write_links_csv
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.installed_cluster import BUNDLES, SITE_NAMES, run_experiment, write_links_csv
 
 ADDED_SITE, ADDED_NODE = 6, "router-6"
 
@@ -34,15 +34,13 @@ def check_machine_restart(cluster, arguments):
         *prepare, check=False
     )  # It writes inventory.json, which the nodes need first.
     for index in (0, 1):
-        shutil.copy(
-            cluster.operator_directory / "inventory.json", cluster.get_machine_directory(index)
-        )
+        shutil.copy(cluster.directory / "inventory.json", cluster.get_machine_directory(index))
     cluster.run_geltrun(*prepare)
     cluster.run_geltrun("certify", "cluster", "authority")
     cluster.run_geltrun("migrate", "commit", "cluster", "--to", "new")
     cluster.copy_node_files(ADDED_NODE)
     target = cluster.get_machine_directory(machine) / "migration"
-    shutil.copytree(cluster.operator_directory / "migration", target, dirs_exist_ok=True)
+    shutil.copytree(cluster.directory / "migration", target, dirs_exist_ok=True)
     cluster.start_node(ADDED_NODE)
     cluster.start_observer([ADDED_SITE])
     cluster.run_geltrun("migrate", "finish", "cluster", "--to", "new")
@@ -57,7 +55,7 @@ def check_machine_restart(cluster, arguments):
     time.sleep(15)
     has_plans = cluster.wait_for_plans([0, 3], 15, is_required=False)
     cluster.print_states("after the restart of machine 0")
-    print(cluster.read_output(0, 3))
+    print(cluster.read_last_lines(0, 3))
     running_count = sum(cluster.get_sample(site).state is not None for site in (0, 3, ADDED_SITE))
     return not has_plans or running_count < 3, (
         "expected: routers 0, 3 and 6 run after the restart; "

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import psutil
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import run_experiment
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.installed_cluster import run_experiment
 
 
 def check_supervisor_crash(cluster, arguments):
@@ -20,7 +20,7 @@ def check_supervisor_crash(cluster, arguments):
     cluster.start_observer()
     cluster.wait_for_plans()
     nonces = {site: cluster.get_sample(site).boot_nonce for site in sites}
-    cluster.known_processes += psutil.Process(supervisor.pid).children(recursive=True)
+    cluster.workspace.known_processes += psutil.Process(supervisor.pid).children(recursive=True)
     if not arguments.control:
         supervisor.kill()
     time.sleep(8)

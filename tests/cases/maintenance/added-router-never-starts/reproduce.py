@@ -3,11 +3,12 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, run_reproduction, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction, wait_until
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster()
     links = [*LINKS, ("ROM-MIL", "rom", "mil", 400), ("ROM-PAR", "rom", "par", 400)]
     cluster.provision_next("new", sites=[*SITES, "rom"], links=links)
@@ -18,7 +19,7 @@ def run_test(cluster, is_control):
     cluster.require_success(*prepare)
     cluster.copy_directory("router-6")  # The new machine gets the whole operator's directory.
     cluster.run_step("commit", "new")
-    if is_control:
+    if IS_CONTROL:
         cluster.copy_directory("router-6")
     cluster.start_node("router-6")
 
@@ -29,7 +30,7 @@ def run_test(cluster, is_control):
         return bool(state and state.status.version)
 
     is_planned = wait_until(has_plan, 45, 3)
-    last_lines = cluster.read_node_output("router-6").splitlines()[-1:]
+    last_lines = cluster.read_output("router-6").splitlines()[-1:]
     return (
         not is_planned,
         "router-6 starts after commit and gets a plan",
@@ -38,4 +39,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -8,14 +8,15 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 CYCLE_S = next((int(each[8:]) for each in sys.argv if each.startswith("--cycle=")), 300)
 
 
-def run_test(cluster, is_control):
-    options = ["--shares=static"] if is_control else []
+def run_test(cluster):
+    options = ["--shares=static"] if IS_CONTROL else []
     cluster.start_cluster(has_own_directories=False, cycle_s=CYCLE_S, options=options)
     # Site rom joins the slice of osl. That slice's relay is ams, which is not adjacent to rom.
     links = [*LINKS, ("ROM-OSL", "rom", "osl", 400), ("ROM-MIL", "rom", "mil", 100)]
@@ -35,10 +36,10 @@ def run_test(cluster, is_control):
     exit_status = cluster.run_command(*prepare).returncode
     time.sleep(5)
     exited_nodes = cluster.list_exited_nodes()
-    outputs = map(cluster.read_node_output, cluster.nodes)
+    outputs = map(cluster.read_output, cluster.nodes)
     failure_count = sum(output.count("pricing failed") for output in outputs)
     for node in exited_nodes:
-        print(node, *cluster.read_node_output(node).splitlines()[-5:], sep="\n")
+        print(node, *cluster.read_output(node).splitlines()[-5:], sep="\n")
         cluster.start_node(node)
     repeat_status = cluster.run_command(*prepare).returncode
     return (
@@ -50,4 +51,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

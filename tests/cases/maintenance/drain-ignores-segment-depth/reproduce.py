@@ -4,16 +4,17 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import SITES, run_reproduction, write_scenario
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import SITES, CircuitCluster, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     # A ring has a diameter of 3 hops, and of 5 hops without one link. Site osl is small.
     links = [(f"RING-{i}", site, SITES[(i + 1) % 6], 400) for i, site in enumerate(SITES)]
     rates_gbps = {(a, b): 1.0 if "osl" in (a, b) else 15.0 for a in SITES for b in SITES if a != b}
     write_scenario(cluster.root / "scenario", links=links, rates_gbps=rates_gbps)
-    cluster.start_cluster(provision_options=[f"--max-segment-depth={5 if is_control else 4}"])
+    cluster.start_cluster(provision_options=[f"--max-segment-depth={5 if IS_CONTROL else 4}"])
     result = cluster.run_command("drain", "cluster", "--link", "RING-5")  # between osl and ams
     time.sleep(35)
     cluster.run_command("show", "cluster", "demand", "osl", "ams")
@@ -26,4 +27,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

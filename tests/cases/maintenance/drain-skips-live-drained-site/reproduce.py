@@ -8,8 +8,9 @@ import threading
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
 def serve_proxy(listener, target_port, is_cut):
@@ -28,12 +29,12 @@ def serve_proxy(listener, target_port, is_cut):
         threading.Thread(target=forward_connection, args=listener.accept()[:1], daemon=True).start()
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.configure_cluster(cycle_s=60)
     for node in [*cluster.nodes, "operator"]:
         cluster.copy_directory(node)
     # The operator and the controllers reach router-5 through a proxy. Its neighbours do not.
-    proxy_port, is_cut = cluster.allocate_port(), threading.Event()
+    proxy_port, is_cut = cluster.workspace.allocate_port(), threading.Event()
     arguments = socket.create_server(("127.0.0.1", proxy_port)), cluster.ports["router-5"], is_cut
     threading.Thread(target=serve_proxy, args=arguments, daemon=True).start()
     for node in "operator", "controller-0", "controller-1":
@@ -44,7 +45,7 @@ def run_test(cluster, is_control):
     for node in cluster.nodes:
         cluster.start_node(node)
     cluster.wait_for_plans()
-    if not is_control:
+    if not IS_CONTROL:
         cluster.require_success("drain", "machines/operator", "--site", "osl")
     time.sleep(5)
     is_cut.set()
@@ -62,4 +63,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -8,8 +8,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 ROUTER = "router-5"
 SHARE_TRIAL_COUNT = 3
@@ -48,13 +49,13 @@ def run_circuit_trial(cluster, is_control, capacities_gbps):
     )
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster()
-    modes = [run_share_trial(cluster, is_control) for _ in range(SHARE_TRIAL_COUNT)]
+    modes = [run_share_trial(cluster, IS_CONTROL) for _ in range(SHARE_TRIAL_COUNT)]
     # The circuit commands race, so the trials continue until the earlier one wins.
-    for trial_count in range(1, 3 if is_control else 9):
+    for trial_count in range(1, 3 if IS_CONTROL else 9):
         capacities_gbps = 800 + trial_count, 200 + trial_count
-        exit_statuses, capacity_gbps = run_circuit_trial(cluster, is_control, capacities_gbps)
+        exit_statuses, capacity_gbps = run_circuit_trial(cluster, IS_CONTROL, capacities_gbps)
         if has_earlier_won := capacity_gbps == capacities_gbps[0]:
             break
     return (
@@ -66,4 +67,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

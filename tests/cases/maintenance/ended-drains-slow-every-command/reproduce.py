@@ -13,11 +13,11 @@ from pathlib import Path
 
 import psutil
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import GELTRUN, HarnessError, run_reproduction
-
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from geltrun.model.events import GrantsChanged
 from geltrun.storage.event_log import read_events
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import GELTRUN, IS_CONTROL, HarnessError, run_reproduction
 
 STANDBYS = ["controller-0-1"] if "--standby" in sys.argv else []
 SLICE_COUNT = 1 if STANDBYS else 3
@@ -60,7 +60,7 @@ def read_switch_time(cluster):
     return max(times_s)
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     sites = [f"site-{index}" for index in range(SITE_COUNT)]
     ends = [
         (sites[i], sites[(i + step) % SITE_COUNT]) for i in range(SITE_COUNT) for step in (1, 5)
@@ -77,7 +77,7 @@ def run_test(cluster, is_control):
     try:
         cluster.wait_for_plans()
         if (
-            not is_control
+            not IS_CONTROL
         ):  # An undrain leaves the same two records per link as a drain and undrain.
             arguments = "undrain", "cluster", "--timeout=60", "--link", *(each[0] for each in links)
             if cluster.run_command(*arguments, is_quiet=True).returncode:
@@ -106,4 +106,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -4,18 +4,19 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=10, slice_count=3)
     # The circuit joins an existing bundle, so the arcs do not change.
     cluster.provision_next("new", links=[*LINKS, ("OSL-AMS-2", "osl", "ams", 400)], slice_count=3)
     cluster.run_step("prepare", "new")
     network = cluster.read_active_network()
     slices = sorted(range(3), key=lambda index: len(network.find_slice_routers(index)))
-    circuit, results, router_count = "OSL-AMS" if is_control else "OSL-AMS-2", {}, 0
+    circuit, results, router_count = "OSL-AMS" if IS_CONTROL else "OSL-AMS-2", {}, 0
     for slice_index in slices[0], slices[2]:
         cluster.run_step("commit", "new", f"--slice={slice_index}")
         router_count += len(network.find_slice_routers(slice_index))
@@ -35,4 +36,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

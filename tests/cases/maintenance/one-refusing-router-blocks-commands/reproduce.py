@@ -4,15 +4,16 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster()
     cluster.kill_node("router-5")
     if (
-        not is_control
+        not IS_CONTROL
     ):  # The machine returns with a wrong cluster.key. In the control it stays down.
         path = cluster.get_node_directory("router-5") / "cluster.key"
         path.write_text(path.read_text().strip()[::-1])
@@ -32,4 +33,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

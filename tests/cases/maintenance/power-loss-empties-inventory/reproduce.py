@@ -11,8 +11,9 @@ import sys
 from contextlib import ExitStack
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, HarnessError, print_log, run_reproduction, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, HarnessError, print_log, run_reproduction, wait_until
 
 SITE = 5
 ROUTER = f"router-{SITE}"
@@ -50,7 +51,7 @@ def read_plan_version(cluster):
     return state.status.version if state and state.status.kind == "plan" else 0
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster()
     configured_directory = shutil.copytree(cluster.directory, cluster.root / "configured")
     links = [*LINKS, ("ROM-MIL", "rom", "mil", 400), ("ROM-PAR", "rom", "par", 400)]
@@ -63,7 +64,7 @@ def run_test(cluster, is_control):
         # The operator's machine loses power after a confirmed prepare.
         operator_copy = shutil.copytree(cluster.directory, cluster.root / "operator-copy")
         mount_disk(stack, cluster.directory, operator_copy)
-        cluster.require_success(*(prepare[:-1] if is_control else prepare))
+        cluster.require_success(*(prepare[:-1] if IS_CONTROL else prepare))
         discard_page_cache(cluster.directory)
         operator_byte_count = (cluster.directory / "inventory.json").stat().st_size
         repeat_status = cluster.run_command(*prepare).returncode
@@ -76,7 +77,7 @@ def run_test(cluster, is_control):
 
         # A router is reinstalled from the configured files, gets a plan, and loses power.
         cluster.kill_node(ROUTER)
-        if is_control:
+        if IS_CONTROL:
             shutil.copy(cluster.directory / "inventory.json", configured_directory)
         mount_point = cluster.get_node_directory(ROUTER)
         mount_disk(stack, mount_point, configured_directory)
@@ -91,7 +92,7 @@ def run_test(cluster, is_control):
         process = cluster.processes[ROUTER]
         wait_until(lambda: process.poll() is not None or read_plan_version(cluster), 40)
         exit_status, recovered_version = process.poll(), read_plan_version(cluster)
-        print(cluster.read_node_output(ROUTER).splitlines()[-1][:300])
+        print(cluster.read_output(ROUTER).splitlines()[-1][:300])
         cluster.kill_node(ROUTER)
     return (
         recovered_version < version or repeat_status != 0,
@@ -103,4 +104,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

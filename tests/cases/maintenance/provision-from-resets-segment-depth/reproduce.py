@@ -6,8 +6,9 @@ from pathlib import Path
 
 import numpy as np
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import SITES, run_reproduction, write_scenario
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import SITES, CircuitCluster, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 MAX_SEGMENT_DEPTH = 4
 DEPTH_OPTION = f"--max-segment-depth={MAX_SEGMENT_DEPTH}"
@@ -24,14 +25,14 @@ def measure_paths(cluster):
     return int(depths.max()), int(is_too_deep.sum()), float(flows_gbps[is_too_deep].sum())
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     # In a ring of 6 sites, the second path between neighbours has 5 hops.
     links = [(f"RING-{i}", site, SITES[(i + 1) % 6], 400) for i, site in enumerate(SITES)]
     cluster.start_cluster(links=links, provision_options=[DEPTH_OPTION])
     depth_before = measure_paths(cluster)[0]
     rates_gbps = {(a, b): 22.0 for a in SITES for b in SITES if a != b}
     write_scenario(cluster.root / "recent-scenario", links=links, rates_gbps=rates_gbps)
-    options = [DEPTH_OPTION] if is_control else []
+    options = [DEPTH_OPTION] if IS_CONTROL else []
     result = cluster.run_command(
         "provision", "recent-scenario", "new", "--from", "cluster", *options
     )
@@ -48,4 +49,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

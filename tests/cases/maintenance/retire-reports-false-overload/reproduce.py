@@ -9,8 +9,9 @@ from pathlib import Path
 
 import numpy as np
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, print_log, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, print_log, run_reproduction
 
 TRIAL_COUNT = 5
 
@@ -37,7 +38,7 @@ def measure_utilization(cluster, outgoing_arcs):
     )
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     links = [LINKS[0], ("AMS-FRA-2", "ams", "fra", 100), *LINKS[2:]]
     rates_gbps = {(a, b): 20.0 for a in SITES for b in SITES if a != b}
     rates_gbps |= {("osl", "fra"): 150.0, ("mil", "ams"): 150.0}
@@ -46,7 +47,7 @@ def run_test(cluster, is_control):
     outgoing_arcs = [topology.find_outgoing_arcs(site) for site in range(len(SITES))]
     peaks = []
     for _ in range(TRIAL_COUNT):
-        if is_control:
+        if IS_CONTROL:
             cluster.require_success("drain", "cluster", "--link=AMS-FRA-1")
             time.sleep(5)
         command = cluster.start_command("circuit", "retire", "cluster", "AMS-FRA-1")
@@ -76,4 +77,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -3,18 +3,19 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
 def build_links(first_id, second_id):
     return [(first_id, "ams", "fra", 400), (second_id, "ams", "fra", 100), *LINKS[2:]]
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=10, links=build_links("", ""))
     cluster.require_success("drain", "cluster", "--link=0")
-    cluster.provision_next("new", links=build_links("AMS-FRA-1", "AMS-FRA-2" * is_control))
+    cluster.provision_next("new", links=build_links("AMS-FRA-1", "AMS-FRA-2" * IS_CONTROL))
     cluster.run_migration("new")
     topology = cluster.read_active_network().topology
     drained_links = sorted(cluster.read_intent().drained_links)
@@ -27,4 +28,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

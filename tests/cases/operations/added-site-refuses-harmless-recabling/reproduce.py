@@ -7,16 +7,17 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, print_log, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, print_log, run_reproduction
 
 ADDED_LINKS = [("MIL-ROM", "mil", "rom", 400)]
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=60, links=[each for each in LINKS if each[0] != "PAR-MIL"])
     sites, links, options = SITES, [each for each in LINKS if each[0] != "FRA-MIL"], []
-    if not is_control:
+    if not IS_CONTROL:
         sites, links = [*sites, "rom"], links + ADDED_LINKS
         options = ["--inventory", cluster.write_inventory([*cluster.nodes, "router-6"], "new.csv")]
     cluster.provision_next("new", sites=sites, links=links)
@@ -33,4 +34,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

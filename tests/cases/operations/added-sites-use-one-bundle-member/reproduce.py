@@ -3,8 +3,9 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 OLD_LINKS = LINKS[:-1]  # osl sends 180 Gbps, and has only OSL-AMS.
 ADDED_LINKS = [
@@ -16,14 +17,14 @@ ADDED_LINKS = [
 ADDED_NODES = ["router-6", "router-7"]
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     rates_gbps = {(a, b): 36.0 for a in SITES for b in SITES if a != b}
     scenario = {"rates_gbps": rates_gbps, "slice_count": 1}
     new_scenario = scenario | {
         "sites": [*SITES, "cph", "got"],
         "links": OLD_LINKS[:-1] + ADDED_LINKS,
     }
-    if is_control:
+    if IS_CONTROL:
         cluster.start_cluster(**new_scenario)
     else:
         cluster.start_cluster(links=OLD_LINKS, **scenario)
@@ -45,4 +46,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

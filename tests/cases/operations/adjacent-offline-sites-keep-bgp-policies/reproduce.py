@@ -8,8 +8,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "clients"))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.bgp import Gobgp
+from harness.monitored_cluster import MonitoredCluster
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 LINKS = [(*ends, 100) for ends in ("bc", "ab", "bd", "cd", "eb", "ae")]
 LINK_LABELS = {100_000, 100_001}  # of link 0
@@ -24,21 +26,21 @@ def check_promise(workspace):
             if any(LINK_LABELS.intersection(labels) for _, labels in route["paths"])
         }
 
-    daemon = harness.Gobgp(workspace)
+    daemon = Gobgp(workspace)
     options = "--gobgp-port", daemon.api_port
-    cluster = harness.Cluster(workspace, LINKS, TRAFFIC, cycle_s=60, options=options)
-    cluster.start_all()
+    cluster = MonitoredCluster(workspace, LINKS, TRAFFIC, cycle_s=60, options=options)
+    cluster.start_nodes()
     cluster.wait_for_plans()
-    harness.wait_until(lambda: {0, 4} <= find_crossing_sites(), 60, "policies over link 0")
+    require_condition(lambda: {0, 4} <= find_crossing_sites(), 60, "policies over link 0")
     workspace.run_geltrun("drain", "cluster", "--site", "a", "e")
-    cluster.nodes["router-0"].kill()
-    if harness.IS_CONTROL:
+    cluster.processes["router-0"].kill()
+    if IS_CONTROL:
         time.sleep(3)
-    cluster.stop_node("router-4")
+    cluster.kill_node("router-4")
     workspace.run_geltrun("circuit", "retire", "cluster", "c0")
     time.sleep(10)
     sites = sorted(find_crossing_sites())
     return bool(sites), f"expected: no policy crosses link 0; observed: those of sites {sites} do"
 
 
-harness.run_reproduction(check_promise)
+run_reproduction(check_promise)

@@ -11,13 +11,14 @@ from pathlib import Path
 
 import psutil
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import SITES, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 RATES_GBPS = {(a, b): 40.0 for a in SITES for b in SITES if a != b}
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     def start_supervisor():
         supervisor = cluster.start_command("start", "cluster", f"--host={cluster.host}")
         time.sleep(12)
@@ -36,10 +37,10 @@ def run_test(cluster, is_control):
         os.kill(router_pid, signal.SIGSTOP)
         paused_at_s = time.time()
         time.sleep(12)
-        if not is_control:
+        if not IS_CONTROL:
             supervisor = start_supervisor()
         os.kill(router_pid, signal.SIGCONT)
-        if is_control:
+        if IS_CONTROL:
             supervisor = start_supervisor()
         time.sleep(10)
         supervisor.terminate()
@@ -60,4 +61,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -7,13 +7,14 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 OUTAGE_S = 12
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     # The frozen plans reach site mil only over FRA-MIL.
     cluster.start_cluster(cycle_s=20, links=[each for each in LINKS if each[0] != "PAR-MIL"])
     slice_index = cluster.read_active_network().site_slice[4]
@@ -22,10 +23,10 @@ def run_test(cluster, is_control):
     arguments = "drain", "cluster", "--link=FRA-MIL"
     if "--retire" in sys.argv:
         arguments = "circuit", "retire", "cluster", "FRA-MIL"
-    if not is_control:
+    if not IS_CONTROL:
         cluster.kill_node(f"controller-{slice_index}")
     command = cluster.start_command(*arguments, "--timeout=100")
-    if not is_control:
+    if not IS_CONTROL:
         time.sleep(OUTAGE_S)
         cluster.start_node(f"controller-{slice_index}")
     exit_status = cluster.finish_command(command).returncode
@@ -37,4 +38,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

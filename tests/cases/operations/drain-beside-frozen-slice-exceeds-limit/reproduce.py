@@ -7,8 +7,9 @@ import random
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, print_log, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, print_log, run_reproduction
 
 
 def print_limited_traffic(cluster):
@@ -19,7 +20,7 @@ def print_limited_traffic(cluster):
         print_log(f"{SITES[site]} of slice {site_slice[site]} limits {limited_gbps:.1f} Gbps")
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     generator, is_retirement = random.Random(1), "--retire" in sys.argv
     links = [(*link[:3], generator.choice([100, 200, 400, 400])) for link in LINKS]
     links += [("LON-FRA", "lon", "fra", 200), ("OSL-MIL", "osl", "mil", 100)]
@@ -31,7 +32,7 @@ def run_test(cluster, is_control):
         if source != target
     }
     cluster.start_cluster(cycle_s=60, links=links, rates_gbps=rates_gbps, slice_count=3)
-    if not is_control:
+    if not IS_CONTROL:
         cluster.require_success("freeze", "cluster", "--slice=1")
     previous_fraction = min(cluster.measure_settled_fraction(5, 3), 1)
     command = ["circuit", "retire", "cluster", "AMS-PAR"]
@@ -48,4 +49,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

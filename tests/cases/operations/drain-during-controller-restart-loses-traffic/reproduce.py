@@ -4,12 +4,14 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import numpy as np
-from harness import LINKS, SITES, run_reproduction, write_scenario
+
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     rates_gbps = {(a, b): 2.0 for a in SITES for b in SITES if a != b} | {("mil", "osl"): 550.0}
     rates_gbps["fra", "par"] = 3000.0
     links = [(*link[:3], 4000) if link[0] == "FRA-PAR" else link for link in LINKS]
@@ -19,10 +21,10 @@ def run_test(cluster, is_control):
     history["rate_gbps"] = np.where(history["rate_gbps"] == 550, 0.1, history["rate_gbps"].clip(60))
     np.savez(directory / "history.npz", **history)
     cluster.start_cluster(cycle_s=20, slice_count=1)
-    if not is_control:
+    if not IS_CONTROL:
         cluster.kill_node("controller-0")
     process = cluster.start_command("drain", "cluster", "--link=OSL-LON", "--timeout=60")
-    if not is_control:
+    if not IS_CONTROL:
         time.sleep(15)
         cluster.start_node("controller-0")
     result = cluster.finish_command(process)
@@ -34,4 +36,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

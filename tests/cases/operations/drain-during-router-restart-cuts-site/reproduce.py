@@ -4,21 +4,22 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=20, slice_count=1)
     cluster.require_success("drain", "cluster", "--link=OSL-LON")
     command = ["drain", "cluster", "--link=OSL-AMS", "--timeout=60"]
     if "--retire" in sys.argv:
         command = ["circuit", "retire", "cluster", "OSL-AMS"]
-    if not is_control:
+    if not IS_CONTROL:
         cluster.kill_node("router-5")
         time.sleep(2)
     process = cluster.start_command(*command)
-    if not is_control:
+    if not IS_CONTROL:
         time.sleep(12)
         cluster.start_node("router-5")
     result = cluster.finish_command(process)
@@ -32,4 +33,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -3,15 +3,16 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import SITES, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     # Site osl sends 550 Gbps over two circuits of 400 Gbps.
     rates_gbps = {(a, b): 110.0 if a == "osl" else 5.0 for a in SITES for b in SITES if a != b}
     cluster.start_cluster(rates_gbps=rates_gbps)
-    directory = cluster.copy_with_unreachable_nodes([] if is_control else ["router-5"])
+    directory = cluster.copy_with_unreachable_nodes([] if IS_CONTROL else ["router-5"])
     exit_status = cluster.run_command("drain", directory, "--link", "OSL-AMS").returncode
     fraction = cluster.measure_settled_fraction(10)
     return (
@@ -21,4 +22,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -3,15 +3,16 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from frozen_spur import OSL_SITE, start_frozen_cluster
-from harness import HarnessError, run_reproduction, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction, wait_until
+from operations.frozen_spur import OSL_SITE, start_frozen_cluster
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     controller = f"controller-{start_frozen_cluster(cluster, cycle_s=12)}"
     cluster.kill_node(controller)
-    if not is_control and not wait_until(
+    if not IS_CONTROL and not wait_until(
         lambda: cluster.read_router_states()[OSL_SITE].status.kind == "safe", 70
     ):
         raise HarnessError("the router of osl has not fallen back after 70 s")
@@ -27,4 +28,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -4,8 +4,9 @@ import random
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 ALL_SITES = [*SITES, "rom", "waw"]
 ALL_LINKS = [
@@ -19,13 +20,13 @@ ALL_LINKS = [
 ]
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     generator = random.Random(2)
     pairs = [(a, b) for a in ALL_SITES for b in ALL_SITES if a != b]
     rates_gbps = {pair: generator.expovariate(1 / 22) for pair in pairs}
     cluster.start_cluster(sites=ALL_SITES, links=ALL_LINKS, rates_gbps=rates_gbps, slice_count=3)
     cluster.require_success("circuit", "retire", "cluster", "FRA-MIL")
-    if not is_control:
+    if not IS_CONTROL:
         cluster.require_success("drain", "cluster", "--site", "mil")
     exit_status = cluster.run_command("drain", "cluster", "--link", "PAR-MIL").returncode
     fraction = cluster.measure_settled_fraction(30)
@@ -36,4 +37,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

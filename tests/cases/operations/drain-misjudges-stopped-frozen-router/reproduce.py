@@ -3,17 +3,18 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from frozen_spur import OSL_SITE, start_frozen_cluster
-from harness import run_reproduction, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction, wait_until
+from operations.frozen_spur import OSL_SITE, start_frozen_cluster
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     start_frozen_cluster(cluster, cycle_s=30)
-    if not is_control:
+    if not IS_CONTROL:
         cluster.kill_node(f"router-{OSL_SITE}")
     process = cluster.start_command("drain", "cluster", "--link=OSL-AMS", "--timeout=60")
-    if not is_control:
+    if not IS_CONTROL:
         wait_until(lambda: process.poll() is not None or cluster.read_intent().drained_links, 20)
         cluster.start_node(f"router-{OSL_SITE}")
     result = cluster.finish_command(process)
@@ -25,4 +26,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

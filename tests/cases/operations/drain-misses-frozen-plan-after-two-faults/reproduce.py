@@ -10,14 +10,15 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from frozen_spur import OSL_SITE, RATES_GBPS, SPUR_LINKS
-from harness import HarnessError, run_reproduction, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction, wait_until
+from operations.frozen_spur import OSL_SITE, RATES_GBPS, SPUR_LINKS
 
 ROUTER = f"router-{OSL_SITE}"
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=20, links=SPUR_LINKS, rates_gbps=RATES_GBPS, slice_count=3)
     network = cluster.read_active_network()
     slice_index = int(network.site_slice[OSL_SITE])
@@ -28,13 +29,13 @@ def run_test(cluster, is_control):
     if "--lost-disk" in sys.argv:
         controller.send_signal(signal.SIGSTOP)
         cluster.kill_node(ROUTER)
-        if not is_control:
+        if not IS_CONTROL:
             shutil.rmtree(cluster.get_node_directory(ROUTER) / "data" / ROUTER)
         cluster.start_node(ROUTER)
         if not wait_until(lambda: OSL_SITE in cluster.read_router_states(), 30):
             raise HarnessError(f"{ROUTER} does not respond after 30 s")
     else:
-        for site in [OSL_SITE] if is_control else network.find_slice_routers(slice_index):
+        for site in [OSL_SITE] if IS_CONTROL else network.find_slice_routers(slice_index):
             cluster.kill_node(f"router-{site}")
     time.sleep(5)
     process = cluster.start_command("drain", "cluster", "--link=OSL-AMS", "--timeout=60")
@@ -51,4 +52,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -8,9 +8,11 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import numpy as np
-from harness import SITES, HarnessError, run_reproduction, write_scenario
+
+from harness.circuit_cluster import SITES, CircuitCluster, write_scenario
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction
 
 # A ring. The traffic from ams to fra has one detour, on which the history has only other sources.
 LINKS = [(f"{a}-{b}", a, b, 400) for a, b in zip(SITES, [*SITES[1:], SITES[0]], strict=True)]
@@ -19,9 +21,9 @@ HISTORY_GBPS = RATES_GBPS | {("mil", "par"): 380.0, ("par", "lon"): 380.0}
 MAX_LOST_S = 0.05  # of all traffic
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     is_static = "--static" in sys.argv
-    slice_count = 1 if is_control or is_static else 3
+    slice_count = 1 if IS_CONTROL or is_static else 3
     directory = write_scenario(cluster.root / "scenario", SITES, LINKS, HISTORY_GBPS, slice_count)
     traffic_directory = write_scenario(cluster.root / "traffic", SITES, LINKS, RATES_GBPS)
     (traffic_directory / "traffic.npz").replace(directory / "traffic.npz")
@@ -50,4 +52,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

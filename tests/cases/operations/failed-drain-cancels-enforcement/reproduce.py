@@ -7,8 +7,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import SITES, HarnessError, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction
 
 OSL, LON = SITES.index("osl"), SITES.index("lon")
 
@@ -21,7 +22,7 @@ def measure_link_load(cluster, topology):
     return state.slice_load_gbps[:, topology.arc_head[state.outgoing_arc] == LON].sum()
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     rates_gbps = {(a, b): 40.0 if a == "osl" else 8.0 for a in SITES for b in SITES if a != b}
     cluster.start_cluster(cycle_s=60, rates_gbps=rates_gbps)
     network = cluster.read_active_network()
@@ -35,7 +36,7 @@ def run_test(cluster, is_control):
     cluster.require_success("drain", "cluster", "--link=OSL-LON")
     # The other slice's controller is down, so a drain of AMS-FRA-1 cannot complete.
     cluster.kill_node(f"controller-{1 - index}")
-    links = ["AMS-FRA-1"] if is_control else ["AMS-FRA-1", "OSL-LON"]
+    links = ["AMS-FRA-1"] if IS_CONTROL else ["AMS-FRA-1", "OSL-LON"]
     result = cluster.run_command("drain", "cluster", "--link", *links, "--timeout=5")
     if result.returncode != 3:
         raise HarnessError(f"the second drain exited with {result.returncode}; expected 3")
@@ -53,4 +54,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

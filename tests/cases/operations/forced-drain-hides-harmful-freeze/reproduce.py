@@ -7,12 +7,13 @@ import signal
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from frozen_spur import OSL_SITE, RATES_GBPS, SPUR_LINKS
-from harness import HarnessError, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction
+from operations.frozen_spur import OSL_SITE, RATES_GBPS, SPUR_LINKS
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=30, links=SPUR_LINKS, rates_gbps=RATES_GBPS)
     index = int(cluster.read_active_network().site_slice[OSL_SITE])
     cluster.require_success("drain", "cluster", "--link=OSL-FRA")
@@ -20,7 +21,7 @@ def run_test(cluster, is_control):
     controller = cluster.processes[f"controller-{index}"]
     controller.send_signal(signal.SIGSTOP)
     cluster.require_success("undrain", "cluster", "--link=OSL-FRA")
-    links = ["OSL-AMS"] if is_control else ["OSL-AMS", "PAR-MIL", "FRA-MIL"]
+    links = ["OSL-AMS"] if IS_CONTROL else ["OSL-AMS", "PAR-MIL", "FRA-MIL"]
     result = cluster.run_command("drain", "cluster", "--link", *links, "--force", "--timeout=3")
     if result.returncode != 3:
         raise HarnessError(f"the drain exited with {result.returncode}; expected 3")
@@ -35,4 +36,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

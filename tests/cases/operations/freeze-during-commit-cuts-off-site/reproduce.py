@@ -3,11 +3,12 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, HarnessError, run_reproduction, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, CircuitCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction, wait_until
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     def has_first_commit():
         return len({e.status.deployment_id for e in cluster.read_router_states().values()}) > 1
 
@@ -21,7 +22,7 @@ def run_test(cluster, is_control):
     commit = cluster.start_command("migrate", "commit", "cluster", "--to=new")
     if not wait_until(has_first_commit, 60):
         raise HarnessError(f"no slice has committed: {cluster.finish_command(commit).stdout}")
-    command = "unfreeze" if is_control else "freeze"
+    command = "unfreeze" if IS_CONTROL else "freeze"
     exit_statuses = [cluster.run_command(command, "cluster", "--slice=1").returncode]
     cluster.start_node("replayer-0")
     exit_statuses.append(cluster.finish_command(commit).returncode)
@@ -33,4 +34,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

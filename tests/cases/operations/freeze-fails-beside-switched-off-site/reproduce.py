@@ -3,16 +3,17 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import SITES, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=10)
     site = SITES.index("osl")
     slice_index = int(cluster.read_active_network().site_slice[site])
     cluster.require_success("drain", "cluster", "--site=osl")
-    if not is_control:
+    if not IS_CONTROL:
         cluster.kill_node(f"router-{site}")
     cluster.kill_node(f"controller-{slice_index}")
     cluster.measure_settled_fraction(delay_s=4, sample_count=1)
@@ -27,4 +28,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -6,18 +6,19 @@ The slice follows the drain on its safe plans. With --control it is not frozen.
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import print_log, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, print_log, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=10)
     slice_index = cluster.read_active_network().site_slice[4]  # Site mil has two circuits.
     cluster.require_success("drain", "cluster", "--link=PAR-MIL")
     cluster.kill_node(f"controller-{slice_index}")
     cluster.require_success("undrain", "cluster", "--link=PAR-MIL")
     cluster.require_success("drain", "cluster", "--link=FRA-MIL", "--timeout=100")
-    command = "unfreeze" if is_control else "freeze"
+    command = "unfreeze" if IS_CONTROL else "freeze"
     exit_status = cluster.run_command(command, "cluster", f"--slice={slice_index}").returncode
     print_log(f"the safe plans deliver {cluster.measure_settled_fraction(2, 3):.1%}")
     cluster.start_node(f"controller-{slice_index}")
@@ -29,4 +30,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -4,13 +4,14 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=10)
-    for index in () if is_control else (0, 1):
+    for index in () if IS_CONTROL else (0, 1):
         cluster.require_success("freeze", "cluster", "--slice", index)
     cluster.require_success(
         "provision", "scenario", "new", "--from=cluster", "--max-segment-depth=3"
@@ -29,4 +30,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -7,11 +7,12 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     # Site mil only sends, and its frozen plan has only paths over FRA-MIL.
     rates_gbps = {(a, b): 20.0 for a in SITES for b in SITES if b not in (a, "mil")}
     links = [each for each in LINKS if each[0] != "PAR-MIL"]
@@ -20,11 +21,11 @@ def run_test(cluster, is_control):
     cluster.require_success("drain", "cluster", "--site=mil")
     cluster.require_success("freeze", "cluster", f"--slice={slice_index}")
     cluster.add_circuit("PAR-MIL", "par", "mil")
-    if not is_control:
+    if not IS_CONTROL:
         cluster.kill_node("router-4")
         time.sleep(5)
     exit_status = cluster.run_command("drain", "cluster", "--link=FRA-MIL").returncode
-    if not is_control:
+    if not IS_CONTROL:
         cluster.start_node("router-4")
     fraction = cluster.measure_settled_fraction(45, 5)
     return (
@@ -34,4 +35,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -3,17 +3,18 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import SITES, run_reproduction, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction, wait_until
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     rates_gbps = {(a, b): 2.0 for a in SITES for b in SITES if a != b} | {("osl", "ams"): 550.0}
     cluster.start_cluster(cycle_s=20, slice_count=1, rates_gbps=rates_gbps)
-    if not is_control:
+    if not IS_CONTROL:
         cluster.require_success("freeze", "cluster", "--slice=0")
     process = cluster.start_command("drain", "cluster", "--site=lon", "--timeout=60")
-    if not is_control:  # The manual says that such a drain completes only after `unfreeze`.
+    if not IS_CONTROL:  # The manual says that such a drain completes only after `unfreeze`.
         wait_until(lambda: process.poll() is not None or cluster.read_intent().drained_sites, 120)
         cluster.require_success("unfreeze", "cluster", "--slice=0")
     result = cluster.finish_command(process)
@@ -25,4 +26,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

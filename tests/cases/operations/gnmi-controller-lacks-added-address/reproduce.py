@@ -5,12 +5,13 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
-    cluster.start_cluster(options=["--shares=static", *([] if is_control else ["--gnmi-reads"])])
+def run_test(cluster):
+    cluster.start_cluster(options=["--shares=static", *([] if IS_CONTROL else ["--gnmi-reads"])])
     links = [*LINKS, ("ROM-MIL", "rom", "mil", 400), ("ROM-PAR", "rom", "par", 400)]
     cluster.provision_next("new", sites=[*SITES, "rom"], links=links)  # rom joins slice 1.
     option = f"--inventory={cluster.write_inventory([*cluster.nodes, 'router-6'])}"
@@ -24,4 +25,4 @@ def run_test(cluster, is_control):
     return bool(exited_nodes), "no node exits", f"the exit statuses are {exited_nodes}"
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -3,18 +3,19 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import SITES, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     rates_gbps = {(a, b): 2.0 for a in SITES for b in SITES if a != b} | {("osl", "ams"): 550.0}
     scenario = {"rates_gbps": rates_gbps, "slice_count": 1}
     cluster.start_cluster(cycle_s=10, **scenario)
     cluster.require_success("circuit", "retire", "cluster", "OSL-AMS", "--force")
     old_id = cluster.read_router_states()[0].status.deployment_id
     cluster.provision_next("new", **scenario)
-    for step in ("prepare", "commit", "finish") if is_control else ("prepare", "commit"):
+    for step in ("prepare", "commit", "finish") if IS_CONTROL else ("prepare", "commit"):
         cluster.run_step(step, "new")
     fraction_before = cluster.measure_settled_fraction(8, 3)
     result = cluster.run_command(
@@ -31,4 +32,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

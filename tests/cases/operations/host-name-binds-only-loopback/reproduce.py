@@ -3,15 +3,16 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import enter_private_namespaces, run_program, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, enter_private_namespaces, run_program, run_reproduction
 
 MACHINE_ADDRESS = "192.0.2.1"  # exists only in this script's network namespace
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     run_program("ip", "address", "add", f"{MACHINE_ADDRESS}/32", "dev", "lo")
-    own_address = MACHINE_ADDRESS if is_control else "127.0.1.1"
+    own_address = MACHINE_ADDRESS if IS_CONTROL else "127.0.1.1"
     hosts_path = cluster.root / "hosts"
     hosts_path.write_text(f"127.0.0.1 localhost\n{own_address} fra.example.net fra\n")
     run_program("mount", "--bind", hosts_path, "/etc/hosts")
@@ -27,4 +28,4 @@ def run_test(cluster, is_control):
 
 
 enter_private_namespaces()
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

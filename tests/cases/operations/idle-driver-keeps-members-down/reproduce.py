@@ -7,9 +7,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-import harness
-from harness import HarnessError, run_reproduction, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction, wait_until
 
 DRIVER = '''
 import asyncio
@@ -33,9 +33,9 @@ class ReportingDevice(DataPlane):
 '''
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     def start_router(site):
-        option = f"--data-plane=device:{'ReportingDevice' if is_control else 'IdleDevice'}"
+        option = f"--data-plane=device:{'ReportingDevice' if IS_CONTROL else 'IdleDevice'}"
         environment = {"PYTHONPATH": str(cluster.root)}
         return cluster.start_command(
             "node", "cluster", f"router-{site}", option, environment=environment
@@ -48,13 +48,13 @@ def run_test(cluster, is_control):
 
     for argument in sys.argv:
         if argument.startswith("--geltrun="):
-            harness.GELTRUN = argument.removeprefix("--geltrun=")
+            cluster.workspace.program = argument.removeprefix("--geltrun=")
     (cluster.root / "device.py").write_text(DRIVER)
     cluster.has_own_directories = False
     cluster.configure_cluster(cycle_s=10, slice_count=1, options=["--gnmi-reads"])
     routers = [start_router(site) for site in range(cluster.site_count)]
     cluster.start_node("controller-0")
-    cluster.wait_for_cycle(1)
+    cluster.sleep_until_cycle(1)
     first_gbps = read_capacity_gbps()
     for site in 0, 1:  # The two ends of AMS-FRA-1 and AMS-FRA-2, one at a time.
         routers[site].terminate()
@@ -71,4 +71,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

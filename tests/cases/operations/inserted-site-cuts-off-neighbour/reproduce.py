@@ -3,16 +3,17 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, print_log, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, print_log, run_reproduction
 
 OLD_LINKS = [each for each in LINKS if each[0] != "OSL-LON"]  # osl has only OSL-AMS.
 ADDED_LINKS = [("OSL-CPH", "osl", "cph", 400), ("CPH-AMS", "cph", "ams", 400)]
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=30, links=OLD_LINKS)
-    kept_links = [each for each in OLD_LINKS if is_control or each[0] != "OSL-AMS"]
+    kept_links = [each for each in OLD_LINKS if IS_CONTROL or each[0] != "OSL-AMS"]
     cluster.provision_next("new", sites=[*SITES, "cph"], links=kept_links + ADDED_LINKS)
     inventory = cluster.write_inventory([*cluster.nodes, "router-6"], "new.csv")
     other_slice = 1 - cluster.read_active_network().site_slice[0]  # cph joins the slice of ams.
@@ -37,4 +38,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -3,17 +3,18 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import enter_private_namespaces, run_program, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, enter_private_namespaces, run_program, run_reproduction
 
 
-def run_test(cluster, is_control):
-    cluster.host = ".".join(["a" * (20 if is_control else 45)] * 2) + ".example.net"
+def run_test(cluster):
+    cluster.host = ".".join(["a" * (20 if IS_CONTROL else 45)] * 2) + ".example.net"
     (cluster.root / "hosts").write_text(f"127.0.0.1 localhost {cluster.host}\n")
     run_program("mount", "--bind", cluster.root / "hosts", "/etc/hosts")
     cluster.configure_cluster(has_tls=True)
     command = cluster.start_command("start", "cluster", "--host", cluster.host)
-    cluster.wait_for_cycle(0.3)
+    cluster.sleep_until_cycle(0.3)
     fraction = cluster.measure_settled_fraction(0, 5)
     print((cluster.directory / "data/router-0/node.log").read_text()[-300:])
     return (
@@ -24,4 +25,4 @@ def run_test(cluster, is_control):
 
 
 enter_private_namespaces()
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -3,8 +3,9 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 SITES = ["ams", "fra", "lon", "par", "mil"]
 # From ams to fra: a narrow direct circuit, two hops through mil, and three through lon and par.
@@ -24,10 +25,10 @@ SCENARIO = {
 }
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=20, **SCENARIO)
     cluster.require_success("drain", "cluster", "--site=mil")
-    if not is_control:
+    if not IS_CONTROL:
         cluster.require_success("freeze", "cluster", "--slice=0")
     cluster.require_success("undrain", "cluster", "--site=mil")
     cluster.require_success(
@@ -45,4 +46,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

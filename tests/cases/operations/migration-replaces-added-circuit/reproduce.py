@@ -3,18 +3,19 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=10)
     planned_link, added_link = ("PAR-MIL-3", "par", "mil", 400), ("PAR-MIL-2", "par", "mil", 400)
-    if not is_control:
+    if not IS_CONTROL:
         cluster.provision_next("new", links=[*LINKS, planned_link])
     cluster.add_circuit(*added_link[:3])
     cluster.require_success("drain", "cluster", "--link=PAR-MIL-2")
-    if is_control:
+    if IS_CONTROL:
         cluster.provision_next("new", links=[*LINKS, planned_link, added_link])
     if cluster.run_command("migrate", "prepare", "cluster", "--to=new").returncode != 2:
         cluster.run_migration("new")
@@ -28,4 +29,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

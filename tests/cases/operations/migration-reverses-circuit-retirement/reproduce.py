@@ -4,18 +4,19 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=20, slice_count=1)
     rates_gbps = {("ams", "fra"): 300.0}
-    if not is_control:
+    if not IS_CONTROL:
         cluster.provision_next("new", rates_gbps=rates_gbps, slice_count=1)
     cluster.require_success("circuit", "retire", "cluster", "AMS-FRA-2")
     cluster.require_success("circuit", "resize", "cluster", "AMS-FRA-1", "--capacity-gbps=100")
-    if is_control:
+    if IS_CONTROL:
         links = [("AMS-FRA-1", "ams", "fra", 100), *LINKS[2:]]
         cluster.provision_next("new", links=links, rates_gbps=rates_gbps, slice_count=1)
     result = cluster.run_command("migrate", "prepare", "cluster", "--to=new")
@@ -31,4 +32,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -12,8 +12,9 @@ from pathlib import Path
 
 import psutil
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import GELTRUN, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import GELTRUN, IS_CONTROL, run_reproduction
 
 
 def start_supervisor(cluster):
@@ -27,7 +28,7 @@ def is_running(process):
     return False
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.configure_cluster()
     start_supervisor(cluster)
     processes = {}
@@ -39,8 +40,8 @@ def run_test(cluster, is_control):
         path = cluster.directory / "inventory.json"
         inventory = json.loads(path.read_text())
         inventory["entries"]["router-0"]["data_directory"] = "other-disk/router-0"
-        if is_control:
-            inventory["entries"]["router-0"]["port"] = cluster.allocate_port()
+        if IS_CONTROL:
+            inventory["entries"]["router-0"]["port"] = cluster.workspace.allocate_port()
         path.write_text(json.dumps(inventory))
         start_supervisor(cluster)
         time.sleep(20)
@@ -54,4 +55,4 @@ def run_test(cluster, is_control):
     return bool(nodes), "SIGTERM to start leaves no node", observed
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -13,8 +13,9 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import GELTRUN, HarnessError, run_reproduction, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import GELTRUN, IS_CONTROL, HarnessError, run_reproduction, wait_until
 
 
 def start_supervisor(cluster):
@@ -57,7 +58,7 @@ def replace_cluster(cluster, is_control, old_ids):
         raise HarnessError("router-0 of the new cluster does not respond")
     time.sleep(3)
     kill_processes(old_ids)
-    cluster.wait_for_cycle(6)  # Every quarantine has ended.
+    cluster.sleep_until_cycle(6)  # Every quarantine has ended.
     states, intent = cluster.read_router_states(), cluster.read_intent()
     if len(states) < cluster.site_count:
         raise HarnessError(f"only routers {sorted(states)} respond")
@@ -70,10 +71,10 @@ def replace_cluster(cluster, is_control, old_ids):
     )
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     old_ids = {}
     try:
-        return replace_cluster(cluster, is_control, old_ids)
+        return replace_cluster(cluster, IS_CONTROL, old_ids)
     finally:
         kill_processes(old_ids)
         if supervisor := cluster.processes.get("start"):
@@ -81,4 +82,4 @@ def run_test(cluster, is_control):
             supervisor.wait()
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -6,10 +6,10 @@ With --kill, an earlier command is killed during its turn. With --control they r
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import run_reproduction, wait_until
-
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from geltrun.model.intent import IntentRecord
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction, wait_until
 
 CAPACITIES_GBPS = {"FRA-PAR": 300, "LON-PAR": 500, "AMS-LON": 600}
 
@@ -19,7 +19,7 @@ def has_records(cluster):
     return any(isinstance(e, IntentRecord) for each in states for e in each.status.advertisements)
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster()
     if "--kill" in sys.argv:
         killed = cluster.start_command("drain", "cluster", "--link=OSL-AMS")
@@ -32,7 +32,7 @@ def run_test(cluster, is_control):
     processes = []
     for command in (*commands, ("drain", "cluster", "--link=AMS-FRA-1")):
         processes.append(cluster.start_command(*command))
-        if is_control:
+        if IS_CONTROL:
             processes[-1].wait()
     exit_statuses = [cluster.finish_command(each).returncode for each in processes]
     topology = cluster.read_active_network().topology
@@ -48,4 +48,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -3,18 +3,19 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import enter_private_namespaces, run_program, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, enter_private_namespaces, run_program, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     image_path, copy_path = cluster.root / "disk.img", cluster.root / "copy.img"
     run_program("truncate", "--size=300M", image_path)
     run_program("mkfs.xfs" if "--xfs" in sys.argv else "mkfs.ext4", "-q", image_path)
     run_program("mount", "--mkdir", "-o", "loop", image_path, cluster.directory)
     try:
         cluster.configure_cluster(has_tls=True)
-        if is_control:
+        if IS_CONTROL:
             run_program("sync", "--file-system", cluster.directory)
         # The copy has only the blocks that have reached the device.
         run_program("cp", "--sparse=always", image_path, copy_path)
@@ -31,4 +32,4 @@ def run_test(cluster, is_control):
 
 
 enter_private_namespaces()
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

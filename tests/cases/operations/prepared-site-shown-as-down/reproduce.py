@@ -4,15 +4,16 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=20, has_own_directories=False)
     links = [*LINKS, ("STO-OSL", "sto", "osl", 400)]
     cluster.provision_next("new", sites=[*SITES, "sto"], links=links)
-    if not is_control:
+    if not IS_CONTROL:
         inventory = cluster.write_inventory([*cluster.nodes, "router-6"], "new.csv")
         cluster.run_step("prepare", "new", f"--inventory={inventory}")
     time.sleep(40)  # above the hold time of a new connection
@@ -21,4 +22,4 @@ def run_test(cluster, is_control):
     return bool(outages), "no outage of sto, which never ran", outages
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

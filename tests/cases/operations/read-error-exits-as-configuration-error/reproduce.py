@@ -3,11 +3,18 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import enter_private_namespaces, run_program, run_reproduction, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import (
+    IS_CONTROL,
+    enter_private_namespaces,
+    run_program,
+    run_reproduction,
+    wait_until,
+)
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.configure_cluster()
     image_path, mount_point = cluster.root / "disk.img", cluster.get_node_directory("router-0")
     run_program("truncate", "--size=300M", image_path)
@@ -15,15 +22,15 @@ def run_test(cluster, is_control):
     run_program("mount", "--mkdir", "-o", "loop", image_path, mount_point)
     try:
         cluster.copy_directory("router-0")
-        if not is_control:  # Every access then fails with EIO, until the next mount.
+        if not IS_CONTROL:  # Every access then fails with EIO, until the next mount.
             run_program("xfs_io", "-x", "-c", "shutdown -f", mount_point)
         cluster.start_node("router-0")
         exit_status = wait_until(cluster.processes["router-0"].poll, 8)
-        print(cluster.read_node_output("router-0"))
+        print(cluster.read_output("router-0"))
     finally:
         run_program("umount", "--lazy", mount_point)
     return exit_status == 2, "the node runs or exits with 3", f"its exit status is {exit_status}"
 
 
 enter_private_namespaces()
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -4,16 +4,17 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=20, slice_count=1)
     cluster.add_circuit("OSL-MIL", "osl", "mil")
     cluster.require_success("drain", "cluster", "--link=OSL-MIL")
     cluster.run_migration("cluster/deployment")
-    if not is_control:
+    if not IS_CONTROL:
         cluster.add_circuit("LON-FRA", "lon", "fra")
     cluster.add_circuit("OSL-MIL", "osl", "mil")
     time.sleep(5)
@@ -27,4 +28,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -7,8 +7,9 @@ With --control it starts only after the second commit.
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, HarnessError, run_reproduction, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction, wait_until
 
 ADDED_SITE, ADDED_ROUTER = len(SITES), f"router-{len(SITES)}"
 
@@ -35,17 +36,17 @@ def add_site(cluster, slice_index):
     return wait_until(has_plan, 40, 1)
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=10)
     if not add_site(cluster, 0):
         raise HarnessError(f"{ADDED_ROUTER} has no plan after its first migration")
     cluster.kill_node(ADDED_ROUTER)
     cluster.run_migration("cluster/deployment")
-    if not is_control:
+    if not IS_CONTROL:
         cluster.start_node(ADDED_ROUTER)
     has_plan = add_site(cluster, 1)
     kind = cluster.read_router_states()[ADDED_SITE].status.kind
     return not has_plan, "the router gets a plan", f"after up to 4 cycles its state is {kind}"
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

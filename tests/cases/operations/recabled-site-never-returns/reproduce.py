@@ -4,19 +4,24 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import format_link_failures, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.scenario_files import format_link_failure
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
-    retired_ids = ["OSL-AMS"] if is_control else ["OSL-AMS", "OSL-LON"]
-    cluster.start_cluster(cycle_s=25, settings=format_link_failures(retired_ids, 1))
+def run_test(cluster):
+    retired_ids = ["OSL-AMS"] if IS_CONTROL else ["OSL-AMS", "OSL-LON"]
+    cluster.start_cluster(
+        cycle_s=25,
+        settings="".join(format_link_failure(circuit_id, 1) for circuit_id in retired_ids),
+    )
     cluster.require_success("drain", "cluster", "--site", "osl")
     cluster.kill_node("router-5")
     for circuit_id in retired_ids:
         options = ["--force"] if circuit_id == "OSL-LON" else []  # It is the site's last circuit.
         cluster.require_success("circuit", "retire", "cluster", circuit_id, *options)
-    cluster.wait_for_cycle(1.1)  # The retired circuits have been disconnected.
+    cluster.sleep_until_cycle(1.1)  # The retired circuits have been disconnected.
     cluster.add_circuit("OSL-MIL", "osl", "mil")
     cluster.start_node("router-5")
     time.sleep(5)
@@ -31,4 +36,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -3,20 +3,21 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, HarnessError, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=10, has_own_directories=False)
     links = [*LINKS, ("ROM-MIL", "rom", "mil", 400)]
     cluster.provision_next("new", sites=[*SITES, "rom"], links=links)
-    if not is_control:  # Without --inventory, the step is refused.
+    if not IS_CONTROL:  # Without --inventory, the step is refused.
         result = cluster.run_command("migrate", "prepare", "cluster", "--to=new")
         if result.returncode != 2:
             raise HarnessError(f"prepare exited with {result.returncode}; expected 2")
     cluster.add_circuit("PAR-MIL-2", "par", "mil")
-    cluster.wait_for_cycle(2)
+    cluster.sleep_until_cycle(2)
     commands = ["events"], ["status", "--cycle=0"], ["verify"], ["report"]
     exit_statuses = [cluster.run_command(*each, "cluster").returncode for each in commands]
     return (
@@ -26,4 +27,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -5,8 +5,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, run_program, run_reproduction, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, run_program, run_reproduction, wait_until
 
 MIRRORS = "router-0", "router-1"
 
@@ -22,12 +23,12 @@ def add_site(cluster):
     cluster.run_step("finish", "new")
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=20, slice_count=1)
-    if is_control:  # The backup then has the address, but lacks the next deployment.
+    if IS_CONTROL:  # The backup then has the address, but lacks the next deployment.
         add_site(cluster)
     shutil.copytree(cluster.root / "machines", cluster.root / "backup")
-    if is_control:
+    if IS_CONTROL:
         cluster.require_success("circuit", "resize", "cluster", "AMS-LON", "--capacity-gbps=500")
     else:
         add_site(cluster)
@@ -54,4 +55,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

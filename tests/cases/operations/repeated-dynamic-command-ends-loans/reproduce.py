@@ -4,16 +4,17 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from added_site import start_borrowing_cluster
-from harness import run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
+from operations.added_site import start_borrowing_cluster
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     start_borrowing_cluster(cluster)
     cluster.require_success("shares", "cluster", "dynamic")
     time.sleep(12)
-    if not is_control:
+    if not IS_CONTROL:
         cluster.require_success("shares", "cluster", "dynamic")
     fractions = [time.sleep(0.5) or cluster.measure_delivered_fraction() for _ in range(20)]
     low_count = sum(each < 0.9 for each in fractions)
@@ -24,4 +25,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -4,19 +4,20 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import run_reproduction, wait_until
-from rolling_upgrade import collect_logs, has_plans, restart_node, start_demo
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction, wait_until
+from operations.rolling_upgrade import collect_logs, has_plans, restart_node, start_demo
 
 DURATION_S = 240
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     start_demo(cluster)
     cluster.require_success("shares", "cluster", "static")
     end_s, restart_count = time.monotonic() + DURATION_S, 0
     while time.monotonic() < end_s:
-        if not is_control:
+        if not IS_CONTROL:
             restart_node(cluster, f"router-{restart_count % cluster.site_count}")
             restart_count += 1
         time.sleep(3)
@@ -28,4 +29,4 @@ def run_test(cluster, is_control):
     return "violated" in verdict, "overload held", f"after {restart_count} restarts: {verdict}"
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -7,13 +7,14 @@ import shutil
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 RETIRED_CIRCUIT = "FRA-PAR"
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(cycle_s=10)
     backup_directory = shutil.copytree(cluster.directory, cluster.root / "backup")
     cluster.add_circuit("LON-MIL", "lon", "mil")
@@ -21,7 +22,7 @@ def run_test(cluster, is_control):
     links = [*LINKS, ("LON-MIL", "lon", "mil", 400)]
     cluster.provision_next("next", links=links, rates_gbps=rates_gbps)
     cluster.require_success("circuit", "retire", "cluster", RETIRED_CIRCUIT)
-    if not is_control:
+    if not IS_CONTROL:
         shutil.rmtree(cluster.directory)
         backup_directory.rename(cluster.directory)
     status = cluster.run_command("migrate", "prepare", "cluster", "--to=next").returncode
@@ -37,4 +38,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -4,15 +4,16 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     # Site osl has one circuit, and 0.7% of all traffic.
     rates_gbps = {(a, b): 0.3 if "osl" in (a, b) else 20.0 for a in SITES for b in SITES if a != b}
     cluster.start_cluster(links=LINKS[:-1], rates_gbps=rates_gbps)
-    if not is_control:
+    if not IS_CONTROL:
         slice_index = cluster.read_active_network().site_slice[5]
         cluster.require_success("freeze", "cluster", "--slice", slice_index)
     cluster.add_circuit("OSL-LON", "osl", "lon")
@@ -32,4 +33,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -3,27 +3,25 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import (
-    LINKS,
-    enter_private_namespaces,
-    format_link_failures,
-    run_program,
-    run_reproduction,
-)
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, CircuitCluster
+from harness.scenario_files import format_link_failure
+from harness.workspace import IS_CONTROL, enter_private_namespaces, run_program, run_reproduction
 
 RETIRED_LINKS = [("OSL-MIL", "osl", "mil", 400), ("OSL-PAR", "osl", "par", 400)]
 
 
-def run_test(cluster, is_control):
-    links = [] if is_control else RETIRED_LINKS
+def run_test(cluster):
+    links = [] if IS_CONTROL else RETIRED_LINKS
     circuit_ids = [link[0] for link in links]
     cluster.start_cluster(
-        cycle_s=20, links=[*LINKS, *links], settings=format_link_failures(circuit_ids, 1)
+        cycle_s=20,
+        links=[*LINKS, *links],
+        settings="".join(format_link_failure(circuit_id, 1) for circuit_id in circuit_ids),
     )
     for circuit_id in circuit_ids:
         cluster.require_success("circuit", "retire", "cluster", circuit_id)
-    cluster.wait_for_cycle(1.3)  # The retired circuits have been disconnected.
+    cluster.sleep_until_cycle(1.3)  # The retired circuits have been disconnected.
     for node in "controller-0", "controller-1", "router-5":
         cluster.kill_node(node)
     # A router detects a reboot by the boot ID. The mount is private to this script's namespace.
@@ -40,4 +38,4 @@ def run_test(cluster, is_control):
 
 
 enter_private_namespaces()
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -8,8 +8,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import SITES, HarnessError, run_reproduction, write_scenario
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import SITES, CircuitCluster, write_scenario
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction
 
 
 def measure_link_load(cluster):
@@ -20,7 +21,7 @@ def measure_link_load(cluster):
     return state.slice_load_gbps[:, state.outgoing_arc == arc].sum()
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster()
     rates_gbps = {(a, b): 22.0 for a in SITES for b in SITES if a != b}
     write_scenario(cluster.root / "recent", rates_gbps=rates_gbps)
@@ -29,7 +30,7 @@ def run_test(cluster, is_control):
     else:
         cluster.require_success("provision", "recent", "new", "--from=cluster")
         cluster.run_step("prepare", "new")
-        if not is_control:
+        if not IS_CONTROL:
             cluster.run_step("commit", "new", "--slice=0")
         cluster.run_migration("cluster/deployment")
     cluster.require_success("circuit", "retire", "cluster", "FRA-PAR")
@@ -47,4 +48,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -4,8 +4,9 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import SITES, HarnessError, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction
 
 OSL, LON = SITES.index("osl"), SITES.index("lon")
 
@@ -18,7 +19,7 @@ def measure_link_load(cluster, topology):
     )
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     rates_gbps = {(a, b): 40.0 if a == "osl" else 8.0 for a in SITES for b in SITES if a != b}
     cluster.start_cluster(cycle_s=60, rates_gbps=rates_gbps)
     network = cluster.read_active_network()
@@ -28,7 +29,7 @@ def run_test(cluster, is_control):
     nodes = [f"router-{OSL}"] + [f"controller-{index}"] * ("--with-controller" not in sys.argv)
     cluster.require_success("drain", "cluster", "--site=osl")
     drain = "drain", "cluster", "--link=OSL-LON"
-    if is_control:
+    if IS_CONTROL:
         cluster.require_success(*drain)
     for node in nodes:
         cluster.kill_node(node)
@@ -46,4 +47,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -4,18 +4,19 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, HarnessError, run_reproduction, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, CircuitCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction, wait_until
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(standbys=["controller-0-1"])
     cluster.provision_next("new", links=[*LINKS, ("PAR-MIL-2", "par", "mil", 400)])
     cluster.kill_node("controller-0-1")  # The command waits 2 s for it before it sends the files.
     command = cluster.start_command("migrate", "prepare", "cluster", "--to=new")
     if not wait_until(lambda: list(cluster.directory.glob("migration/*/manifest.json")), 30, 0.02):
         raise HarnessError("prepare has not copied the deployment after 30 s")
-    if not is_control:
+    if not IS_CONTROL:
         cluster.kill_node("router-5")
         time.sleep(4)
         cluster.start_node("router-5")
@@ -27,4 +28,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

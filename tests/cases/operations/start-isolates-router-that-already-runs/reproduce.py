@@ -4,22 +4,22 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-import harness
-from harness import run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction, wait_until
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.has_own_directories = False
     cluster.configure_cluster(cycle_s=10)
-    if not is_control:
+    if not IS_CONTROL:
         cluster.start_node("router-5")
         time.sleep(5)
     supervisor = cluster.start_command("start", "cluster", f"--host={cluster.host}")
     try:
-        cluster.wait_for_cycle(2)
-        if not harness.wait_until(lambda: len(cluster.read_router_states()) == 6, 30):
-            raise harness.HarnessError(f"a router is down; start's status is {supervisor.poll()}")
+        cluster.sleep_until_cycle(2)
+        if not wait_until(lambda: len(cluster.read_router_states()) == 6, 30):
+            raise HarnessError(f"a router is down; start's status is {supervisor.poll()}")
         fraction = cluster.measure_settled_fraction(15, 10)
         state = cluster.read_router_states()[5]
         cluster.run_command("status", "cluster")
@@ -33,4 +33,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -4,16 +4,17 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(has_own_directories=False)
     cluster.require_success("drain", "cluster", "--site", "osl")
     cluster.kill_node("router-5")
     time.sleep(3)
-    if not is_control:
+    if not IS_CONTROL:
         cluster.require_success("circuit", "resize", "cluster", "PAR-MIL", "--capacity-gbps=800")
     cluster.start_node("router-5")
     cluster.wait_for_plans()
@@ -23,4 +24,4 @@ def run_test(cluster, is_control):
     return line.split()[1] != "held", "durability held", " ".join(line.split())
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

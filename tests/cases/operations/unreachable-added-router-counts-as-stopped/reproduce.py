@@ -4,11 +4,12 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-from harness import LINKS, SITES, HarnessError, run_reproduction
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import LINKS, SITES, CircuitCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction
 
 
-def run_test(cluster, is_control):
+def run_test(cluster):
     cluster.start_cluster(has_own_directories=False, options=["--shares=static"])
     links = [*LINKS, ("ROM-MIL", "rom", "mil", 400), ("ROM-PAR", "rom", "par", 400)]
     cluster.provision_next("new", sites=[*SITES, "rom"], links=links)
@@ -19,7 +20,7 @@ def run_test(cluster, is_control):
     time.sleep(5)
     cluster.run_step("finish", "new")
     cluster.run_step("prepare", "first", "--force")
-    directory = cluster.copy_with_unreachable_nodes([] if is_control else ["router-6"])
+    directory = cluster.copy_with_unreachable_nodes([] if IS_CONTROL else ["router-6"])
     result = cluster.run_command("migrate", "commit", directory, "--to=first", "--timeout=20")
     if 6 not in cluster.read_router_states():
         raise HarnessError("router-6 does not respond")
@@ -30,4 +31,4 @@ def run_test(cluster, is_control):
     )
 
 
-run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

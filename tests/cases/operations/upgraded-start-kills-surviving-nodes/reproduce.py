@@ -13,10 +13,11 @@ from pathlib import Path
 
 import psutil
 
-sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.circuit_cluster import CircuitCluster
+from harness.workspace import GELTRUN, IS_CONTROL, run_reproduction
 
-NEW_GELTRUN = harness.GELTRUN
+NEW_GELTRUN = GELTRUN
 OLD_GELTRUN = next((e.removeprefix("--old=") for e in sys.argv if e.startswith("--old=")), None)
 
 
@@ -31,17 +32,17 @@ def is_running(process):
     return False
 
 
-def run_test(cluster, is_control):
-    harness.GELTRUN = OLD_GELTRUN or NEW_GELTRUN
+def run_test(cluster):
+    cluster.workspace.program = OLD_GELTRUN or NEW_GELTRUN
     cluster.configure_cluster()
-    start_supervisor(cluster, harness.GELTRUN)
+    start_supervisor(cluster, cluster.workspace.program)
     processes, path = {}, cluster.directory / "processes.json"
     try:
         cluster.wait_for_plans()
         rows = json.loads(path.read_text())
         processes = {row["node"]: psutil.Process(row["pid"]) for row in rows}
         cluster.kill_node("start")
-        if not (OLD_GELTRUN or is_control):
+        if not (OLD_GELTRUN or IS_CONTROL):
             for row in rows:
                 del row["data_directory"]
             path.write_text(json.dumps(rows))
@@ -56,4 +57,4 @@ def run_test(cluster, is_control):
     return bool(nodes), "start adopts every node", f"it killed {len(nodes)} of {len(processes)}"
 
 
-harness.run_reproduction(run_test)
+run_reproduction(run_test, CircuitCluster)

@@ -9,15 +9,17 @@ import signal
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, format_state, run_main, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import format_state
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, measure_delay, run_reproduction
 
 SITE = 3
 ROUTER = f"router-{SITE}"
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=10) as cluster:
+def run_test(workspace):
+    with RingCluster(workspace, cycle_s=10) as cluster:
         cluster.start_cluster()
         cluster.kill_node(ROUTER, signal.SIGTERM)
         version = (
@@ -26,7 +28,7 @@ def run_test(is_control):
         store_path = cluster.get_data_directory(ROUTER) / "store.sqlite"
         with store_path.open("r+b") as file:
             header = bytearray(file.read(100))
-            header[18] ^= not is_control
+            header[18] ^= not IS_CONTROL
             file.seek(0)
             file.write(header)
 
@@ -35,10 +37,10 @@ def run_test(is_control):
             return bool(state and state.status.version > version and state.status.kind == "plan")
 
         cluster.start_node(ROUTER)
-        if (delay_s := wait_until(has_new_plan, 3 * cluster.cycle_s)) is None:
+        if (delay_s := measure_delay(has_new_plan, 3 * cluster.cycle_s)) is None:
             cluster.kill_node(ROUTER, signal.SIGTERM)
             cluster.start_node(ROUTER)
-            wait_until(has_new_plan, 3 * cluster.cycle_s)
+            measure_delay(has_new_plan, 3 * cluster.cycle_s)
         errors = cluster.read_log_entries(ROUTER, "cannot write store")
         print(*[entry["message"].rpartition(": ")[2] for entry in errors[-1:]])
         corrupt_names = [path.name for path in store_path.parent.glob("store.sqlite.corrupt-*")]
@@ -50,4 +52,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -10,18 +10,20 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, run_main, sum_rate_limits
-
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from geltrun.storage.deployment import read_router_config
+from harness.cluster import sum_rate_limits
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 SITE = 3
 ROUTER = f"router-{SITE}"
 WALL_OFFSET_S = -3600
 
 
-def run_test(is_control):
-    with Cluster(
+def run_test(workspace):
+    with RingCluster(
+        workspace,
         cycle_s=60,
         preloaded_nodes=[ROUTER],
         configure_options=["--shares=static"],
@@ -40,7 +42,7 @@ def run_test(is_control):
         )
         cluster.kill_node(ROUTER)
         shutil.rmtree(cluster.get_data_directory(ROUTER))
-        cluster.set_faults(ROUTER, wall_offset_s=0 if is_control else WALL_OFFSET_S)
+        cluster.faults.set_faults(ROUTER, wall_offset_s=0 if IS_CONTROL else WALL_OFFSET_S)
         cluster.start_node(ROUTER)
         times_s, max_excess, max_limit_gbps, end_s = [], 0.0, 0.0, time.monotonic() + 8
         while time.monotonic() < end_s:
@@ -62,4 +64,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

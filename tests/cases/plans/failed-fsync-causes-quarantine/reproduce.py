@@ -9,35 +9,37 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, format_state, require_condition, run_main, sum_rate_limits, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import format_state, sum_rate_limits
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, measure_delay, require_condition, run_reproduction
 
 SITE = 3
 ROUTER = f"router-{SITE}"
 DEADLINE_S = 5
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=10, preloaded_nodes=[ROUTER]) as cluster:
+def run_test(workspace):
+    with RingCluster(workspace, cycle_s=10, preloaded_nodes=[ROUTER]) as cluster:
         cluster.start_cluster()
         cycle = int(cluster.get_cycle()) + 1
         cluster.sleep_until_cycle(cycle - 0.02)
-        if not is_control:
-            cluster.set_faults(ROUTER, sync_errno=errno.EIO)
+        if not IS_CONTROL:
+            cluster.faults.set_faults(ROUTER, sync_errno=errno.EIO)
             require_condition(
                 lambda: cluster.read_log_entries(ROUTER, "PlanRefused"), 5, "a refusal"
             )
         cluster.sleep_until_cycle(cycle + 0.08)
         cluster.kill_node(f"controller-{cluster.network.site_slice[SITE]}")
         time.sleep(0.1)
-        cluster.set_faults(ROUTER)
+        cluster.faults.set_faults(ROUTER)
         version = cluster.print_states("before the restart")[SITE].status.version
         cluster.kill_node(ROUTER)
         cluster.start_node(ROUTER)
         require_condition(lambda: cluster.get_state(SITE), 20, f"{ROUTER} answers")
         time.sleep(1)
         state = cluster.get_state(SITE)
-        delay_s = wait_until(
+        delay_s = measure_delay(
             lambda: sum_rate_limits(cluster.get_state(SITE)) > 0, 5 * cluster.cycle_s
         )
         return delay_s is None or delay_s > DEADLINE_S, (
@@ -48,4 +50,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

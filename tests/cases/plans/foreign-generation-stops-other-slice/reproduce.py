@@ -12,20 +12,22 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import grpc
-from harness import Cluster, run_main, sum_rate_limits, wait_until
 
 from geltrun.model.messages import Fence, Generation
 from geltrun.protocols.rpc.clients import RouterClient
+from harness.cluster import sum_rate_limits
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, measure_delay, run_reproduction
 
 FAULTY_SLICE, HEALTHY_SLICE = 1, 0
 OBSERVED_CYCLES = 5
 GENERATION_ID = None if "--small-id" in sys.argv else 2**63 - 1
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=10, has_certificates=True) as cluster:
+def run_test(workspace):
+    with RingCluster(workspace, cycle_s=10, has_tls=True) as cluster:
         cluster.start_cluster()
         cluster.sleep_until_cycle(int(cluster.get_cycle()) + 1.4)
         site = cluster.network.find_slice_routers(FAULTY_SLICE)[0]
@@ -35,7 +37,7 @@ def run_test(is_control):
         if "--paused-controller" in sys.argv:
             cluster.signal_node(f"controller-{HEALTHY_SLICE}", signal.SIGSTOP)
         generation = Generation(
-            FAULTY_SLICE if is_control else HEALTHY_SLICE,
+            FAULTY_SLICE if IS_CONTROL else HEALTHY_SLICE,
             GENERATION_ID or status.election_id,
             cluster.settings.compute_lease_bound(time.time()),
         )
@@ -66,13 +68,15 @@ def run_test(is_control):
         controller, exit_statuses = f"controller-{HEALTHY_SLICE}", []
         while (
             len(exit_statuses) < 3
-            and wait_until(cluster.processes[controller].poll, 10) is not None
+            and measure_delay(cluster.processes[controller].poll, 10) is not None
         ):
             exit_statuses.append(cluster.processes[controller].returncode)
             print(
-                *[line for line in cluster.read_log(controller).splitlines() if "Error: " in line][
-                    -1:
-                ]
+                *[
+                    line
+                    for line in cluster.read_output(controller).splitlines()
+                    if "Error: " in line
+                ][-1:]
             )
             cluster.start_node(controller)
         return bool(last_stopped_s or exit_statuses), (
@@ -83,4 +87,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

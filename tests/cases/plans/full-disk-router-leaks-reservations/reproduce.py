@@ -9,11 +9,13 @@ known constant. With --dynamic they are dynamic, and the script only prints the 
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import numpy as np
-from harness import Cluster, HarnessError, fill_disk, run_main
 
 from geltrun.storage.deployment import read_router_config
+from harness.faults import fill_disk
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, HarnessError, run_reproduction
 
 SITE = 3
 ROUTER = f"router-{SITE}"
@@ -21,12 +23,13 @@ CYCLE_COUNT, JUDGED_CYCLE_COUNT = 32, 10
 MIN_ALLOCATED_FRACTION = 0.95
 
 
-def run_test(is_control):
+def run_test(workspace):
     is_dynamic = "--dynamic" in sys.argv
     options = [f"--shares={'dynamic' if is_dynamic else 'static'}", f"--cycles={CYCLE_COUNT}"]
-    with Cluster(
+    with RingCluster(
+        workspace,
         cycle_s=6,
-        preloaded_nodes=[ROUTER] * is_control,
+        preloaded_nodes=[ROUTER] * IS_CONTROL,
         configure_options=options,
         log_deviation=0.4,
         pair_gbps=38.0,
@@ -35,8 +38,8 @@ def run_test(is_control):
         cluster.start_cluster()
         sites = cluster.network.find_slice_routers(cluster.network.site_slice[SITE])
         share = read_router_config(cluster.root / "deployment", SITE).share
-        if is_control:
-            cluster.set_faults(ROUTER, sync_delay_s=1000)
+        if IS_CONTROL:
+            cluster.faults.set_faults(ROUTER, sync_delay_s=1000)
         else:
             fill_disk(mount_point)
         samples = []
@@ -67,4 +70,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -10,15 +10,16 @@ import shutil
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import grpc
 import numpy as np
-from harness import Cluster, find_free_port, run_main
 
 from geltrun.model.events import DemandEstimated
 from geltrun.protocols.rpc.generated import telemetry_pb2_grpc
 from geltrun.protocols.rpc.telemetry_messages import decode_telemetry, encode_telemetry
 from geltrun.storage.event_log import read_events
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 TIMESTAMP_ERROR_S = 240.0
 CHECKED_AT_S = 75.0
@@ -46,17 +47,17 @@ class TelemetryProxy:
         await self.server.start()
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=300, pair_gbps=42.0) as cluster:
+def run_test(workspace):
+    with RingCluster(workspace, cycle_s=300, pair_gbps=42.0) as cluster:
         site = cluster.network.find_slice_routers(0)[0]
         directory = shutil.copytree(cluster.directory, cluster.root / "controller-0")
         cluster.node_directories["controller-0"] = directory
         inventory = json.loads((directory / "inventory.json").read_text())
         entry = inventory["entries"]["replayer-0"]
         entry["host"] = entry["host"].rpartition(".")[0] + ".250"
-        entry["port"] = find_free_port(entry["host"])
+        entry["port"] = cluster.workspace.allocate_port()
         (directory / "inventory.json").write_text(json.dumps(inventory))
-        proxy = TelemetryProxy(cluster, site, 0.0 if is_control else TIMESTAMP_ERROR_S)
+        proxy = TelemetryProxy(cluster, site, 0.0 if IS_CONTROL else TIMESTAMP_ERROR_S)
         cluster.run_coroutine(proxy.start_server(f"{entry['host']}:{entry['port']}"))
         cluster.start_cluster()
         for offset_s in np.arange(5, CHECKED_AT_S + 1, 10):
@@ -81,4 +82,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

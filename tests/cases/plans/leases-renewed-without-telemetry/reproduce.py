@@ -9,12 +9,15 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, require_condition, run_main
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=15, site_count=4, slice_count=1, start_delay_s=18) as cluster:
+def run_test(workspace):
+    with RingCluster(
+        workspace, cycle_s=15, site_count=4, slice_count=1, start_delay_s=18
+    ) as cluster:
         cluster.start_cluster()
         *healthy_sites, restarted_site = cluster.network.find_slice_routers(0)
         last_cycle = int(cluster.get_cycle()) + 1
@@ -23,11 +26,11 @@ def run_test(is_control):
         states = cluster.print_states("telemetry stops")
         safe_at_s = max(state.status.safe_at_s for state in states)
         cluster.sleep_until_cycle(last_cycle + 2)
-        if not is_control:
+        if not IS_CONTROL:
             cluster.kill_node(f"router-{restarted_site}")
         time.sleep(5)
         cluster.kill_node("controller-0")
-        if not is_control:
+        if not IS_CONTROL:
             cluster.start_node(f"router-{restarted_site}")
             require_condition(lambda: cluster.get_state(restarted_site), 20, "the router answers")
         cluster.sleep_until_cycle(last_cycle + 3)
@@ -50,4 +53,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

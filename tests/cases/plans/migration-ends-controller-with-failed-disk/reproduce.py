@@ -11,15 +11,19 @@ import subprocess
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import GELTRUN, Cluster, fill_disk, run_command, run_main
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.faults import fill_disk
+from harness.ring_cluster import RingCluster
+from harness.workspace import GELTRUN, IS_CONTROL, run_program, run_reproduction
 
 CONTROLLER = "controller-0"
 IS_FULL = "--full" in sys.argv
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=10, site_count=4, pair_gbps=20, start_delay_s=18) as cluster:
+def run_test(workspace):
+    with RingCluster(
+        workspace, cycle_s=10, site_count=4, pair_gbps=20, start_delay_s=18
+    ) as cluster:
         mount_point = cluster.mount_disk(CONTROLLER, *(("xfs", 300) if IS_FULL else ("ext4", 32)))
         cluster.start_cluster()
         sites = cluster.network.find_slice_routers(0)
@@ -28,7 +32,7 @@ def run_test(is_control):
         (cluster.root / "new-scenario" / "links.csv").write_text(
             links_path.read_text().replace(",100,", ",400,", 1)
         )
-        run_command(
+        run_program(
             GELTRUN,
             "provision",
             "new-scenario",
@@ -38,11 +42,11 @@ def run_test(is_control):
             "--workers=1",
             cwd=cluster.root,
         )
-        run_command(GELTRUN, "migrate", "prepare", "cluster", "--to=new", cwd=cluster.root)
-        if IS_FULL and not is_control:
+        run_program(GELTRUN, "migrate", "prepare", "cluster", "--to=new", cwd=cluster.root)
+        if IS_FULL and not IS_CONTROL:
             fill_disk(mount_point)
-        elif not is_control:
-            run_command("mount", "-o", "remount,abort", mount_point)
+        elif not IS_CONTROL:
+            run_program("mount", "-o", "remount,abort", mount_point)
         cluster.sleep_until_cycle(int(cluster.get_cycle()) + 2.3)
         cluster.print_states(f"exit status {cluster.processes[CONTROLLER].poll()}")
         if "--no-commit" not in sys.argv:
@@ -58,7 +62,7 @@ def run_test(is_control):
         states = cluster.print_states("end")
         exit_status = cluster.processes[CONTROLLER].poll()
         if exit_status is not None:
-            print(cluster.read_log(CONTROLLER).splitlines()[-1])
+            print(cluster.read_output(CONTROLLER).splitlines()[-1])
         kinds = [str(states[site].status.kind) for site in sites]
         return exit_status is not None, (
             f"expected: {CONTROLLER} keeps running; observed: exit status {exit_status}, its "
@@ -66,4 +70,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -8,20 +8,17 @@ pairs switching on and off. The script stops early once a router has accepted a 
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
-from harness import GELTRUN, Cluster, run_command, run_main, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, measure_delay, run_reproduction
 
 MAX_PLAN_COUNT = 60
 
 
-def run_test(is_control):
-    def write_scenario(directory, *_):
-        options = [] if is_control else ["--rows-per-cycle=30", "--on-off=0.7", "--load=1.3"]
-        run_command(GELTRUN, "generate", "small", directory, "--cycles=2", *options)
-
-    harness.write_scenario = write_scenario
-    with Cluster(cycle_s=300, site_count=14, slice_count=3, start_delay_s=20) as cluster:
+def run_test(workspace):
+    options = [] if IS_CONTROL else ["--rows-per-cycle=30", "--on-off=0.7", "--load=1.3"]
+    workspace.run_geltrun("generate", "small", "scenario", "--cycles=2", *options)
+    with RingCluster(workspace, start_delay_s=20) as cluster:
 
         def count_plans():
             return max(
@@ -33,7 +30,7 @@ def run_test(is_control):
             )
 
         cluster.start_cluster()
-        wait_until(
+        measure_delay(
             lambda: count_plans() > MAX_PLAN_COUNT or cluster.get_cycle() > 1, cluster.cycle_s, 2
         )
         change_count = sum(
@@ -47,4 +44,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -10,15 +10,17 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, fill_disk, run_main, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.faults import fill_disk
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, measure_delay, run_reproduction
 
 SITE = 3
 CONTROLLER, ROUTER = "controller-0", f"router-{SITE}"
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=10) as cluster:
+def run_test(workspace):
+    with RingCluster(workspace, cycle_s=10) as cluster:
         mount_points = {node: cluster.mount_disk(node, "xfs", 300) for node in (CONTROLLER, ROUTER)}
         cluster.start_cluster()
         is_answering = {
@@ -27,17 +29,17 @@ def run_test(is_control):
         }
         exit_statuses = {}
         for node, _ in itertools.product(mount_points, range(2)):
-            if not is_control:
+            if not IS_CONTROL:
                 fill_disk(mount_points[node])
             cluster.kill_node(node, signal.SIGTERM)
-            if not is_control:
+            if not IS_CONTROL:
                 fill_disk(mount_points[node])  # The program that fills the disk keeps writing.
             cluster.start_node(node)
             process = cluster.processes[node]
-            wait_until(lambda: process.poll() is not None or is_answering[node](), 20)  # noqa: B023
-            if wait_until(lambda: process.poll() is not None, 3) is not None:  # noqa: B023
+            measure_delay(lambda: process.poll() is not None or is_answering[node](), 20)  # noqa: B023
+            if measure_delay(lambda: process.poll() is not None, 3) is not None:  # noqa: B023
                 exit_statuses.setdefault(node, []).append(process.returncode)
-                print(cluster.read_log(node).splitlines()[-1])
+                print(cluster.read_output(node).splitlines()[-1])
             print(node, sorted(path.name for path in cluster.get_data_directory(node).iterdir()))
         if CONTROLLER in exit_statuses:
             time.sleep(4 * cluster.cycle_s)
@@ -48,4 +50,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

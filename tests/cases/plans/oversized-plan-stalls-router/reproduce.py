@@ -10,17 +10,18 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from dataclasses import replace
 
 import grpc
 import numpy as np
-from harness import Cluster, run_main
 
 from geltrun.model.messages import Fence
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Plan, Routing
 from geltrun.protocols.rpc.clients import RouterClient
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 FAULTY_SLICE, HEALTHY_SLICE = 1, 0
 PATH_COUNT = int(next((each for each in sys.argv[1:] if each.isdigit()), 2_000_000))
@@ -41,8 +42,8 @@ def repeat_paths(policies, repeat_count):
     return replace(policies, paths=repeated, weight=policies.weight.repeat(repeat_count))
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=60, pair_gbps=25.0) as cluster:
+def run_test(workspace):
+    with RingCluster(workspace, cycle_s=60, pair_gbps=25.0) as cluster:
         cluster.start_cluster()
         time.sleep(8)
         controller, site = (
@@ -69,7 +70,7 @@ def run_test(is_control):
         address = status.deployment_id, FAULTY_SLICE, site, status.election_id
         routing = cluster.run_coroutine(send_request(Fence(*address))).routing
         policies = repeat_paths(
-            routing.policies, 1 if is_control else PATH_COUNT // routing.policies.paths.path_count
+            routing.policies, 1 if IS_CONTROL else PATH_COUNT // routing.policies.paths.path_count
         )
         plan = Plan(
             *address,
@@ -102,4 +103,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

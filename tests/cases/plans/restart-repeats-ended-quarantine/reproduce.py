@@ -11,20 +11,22 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, require_condition, run_main, sum_rate_limits, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import sum_rate_limits
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, measure_delay, require_condition, run_reproduction
 
 SITE = 3
 ROUTER = f"router-{SITE}"
 DEADLINE_S = 5
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=10) as cluster:
+def run_test(workspace):
+    with RingCluster(workspace, cycle_s=10) as cluster:
         cluster.start_cluster()
         cluster.kill_node(f"controller-{cluster.network.site_slice[SITE]}")
         cluster.kill_node(ROUTER)
-        if not is_control:
+        if not IS_CONTROL:
             shutil.rmtree(cluster.get_data_directory(ROUTER))
         cluster.start_node(ROUTER)
         require_condition(
@@ -38,7 +40,7 @@ def run_test(is_control):
         cluster.start_node(ROUTER)
         require_condition(lambda: cluster.get_state(SITE), 20, f"{ROUTER} answers")
         cluster.print_states("after the restart ")
-        delay_s = wait_until(
+        delay_s = measure_delay(
             lambda: sum_rate_limits(cluster.get_state(SITE)) > 0, 6 * cluster.cycle_s
         )
         return delay_s is None or delay_s > DEADLINE_S, (
@@ -47,4 +49,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

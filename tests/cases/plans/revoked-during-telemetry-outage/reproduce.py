@@ -9,18 +9,20 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, require_condition, run_main, sum_rate_limits, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import sum_rate_limits
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, measure_delay, require_condition, run_reproduction
 
 DEADLINE_S = 10
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=10) as cluster:
+def run_test(workspace):
+    with RingCluster(workspace, cycle_s=10) as cluster:
         cluster.start_cluster()
         site = cluster.network.find_slice_routers(0)[-1]
         router = f"router-{site}"
-        if not is_control:
+        if not IS_CONTROL:
             cluster.kill_node("replayer-0")
             if "--no-controller" in sys.argv:
                 cluster.kill_node("controller-0")
@@ -32,7 +34,7 @@ def run_test(is_control):
         cluster.start_node(router)
         require_condition(lambda: cluster.get_state(site), 20, f"{router} answers")
         cluster.print_states(f"{router} answers")
-        delay_s = wait_until(
+        delay_s = measure_delay(
             lambda: sum_rate_limits(cluster.get_state(site)) > 0, 6 * cluster.cycle_s
         )
         cluster.print_states("end")
@@ -47,4 +49,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -7,16 +7,18 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, fill_disk, require_condition, run_main
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.faults import fill_disk
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 SITE = 3
 ROUTER = f"router-{SITE}"
 DURATION_S = 20
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=60, pair_gbps=38.0) as cluster:
+def run_test(workspace):
+    with RingCluster(workspace, cycle_s=60, pair_gbps=38.0) as cluster:
         mount_point = cluster.mount_disk(ROUTER)
         cluster.start_cluster()
         controller = f"controller-{cluster.network.site_slice[SITE]}"
@@ -25,7 +27,7 @@ def run_test(is_control):
             lambda: cluster.read_log_entries(controller, "RoutersRevoked"), 40, "a revocation"
         )
         time.sleep(5)
-        if not is_control:
+        if not IS_CONTROL:
             fill_disk(mount_point)
         cluster.start_node(ROUTER)
         for _ in range(DURATION_S):
@@ -38,4 +40,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -9,8 +9,9 @@ With --control the early delay is left out.
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, require_condition, run_main
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, require_condition, run_reproduction
 
 SITE = 3
 ROUTER = f"router-{SITE}"
@@ -21,9 +22,13 @@ EVENTS = "".join(
 )
 
 
-def run_test(is_control):
-    with Cluster(
-        cycle_s=300, preloaded_nodes=[ROUTER], events=EVENTS, configure_options=["--shares=static"]
+def run_test(workspace):
+    with RingCluster(
+        workspace,
+        cycle_s=300,
+        preloaded_nodes=[ROUTER],
+        events=EVENTS,
+        configure_options=["--shares=static"],
     ) as cluster:
         cluster.start_cluster()
         slice_index = cluster.network.site_slice[SITE]
@@ -32,14 +37,14 @@ def run_test(is_control):
             cluster.network.find_slice_routers(slice_index),
         )
         cluster.kill_node(controller)
-        if not is_control:
-            cluster.set_faults(ROUTER, sync_delay_s=1.5)
+        if not IS_CONTROL:
+            cluster.faults.set_faults(ROUTER, sync_delay_s=1.5)
         cluster.start_node(controller)
         cluster.sleep_until_cycle(10 / cluster.cycle_s)
-        cluster.set_faults(ROUTER)
+        cluster.faults.set_faults(ROUTER)
         cluster.sleep_until_cycle((FAILURE_AT_S - 5) / cluster.cycle_s)
         require_condition(lambda: cluster.has_plan(SITE), 1, f"{ROUTER} holds a plan")
-        cluster.set_faults(ROUTER, sync_delay_s=1000)
+        cluster.faults.set_faults(ROUTER, sync_delay_s=1000)
         for offset_s in range(FAILURE_AT_S + 5, CHECKED_AT_S + 6, 10):
             cluster.sleep_until_cycle(offset_s / cluster.cycle_s)
             others = [cluster.get_state(site, 3) for site in sites if site != SITE]
@@ -50,10 +55,10 @@ def run_test(is_control):
         # A rollout that includes the silent router cannot finish, and is logged only when the next
         # one starts.
         rollouts = [
-            round(entry["time_s"] - cluster.settings.epoch_s)
+            round(entry["time_s"] - cluster.epoch_s)
             for entry in cluster.read_log_entries(controller, "RolloutFinished")
             if entry["trigger"] == "router_state"
-            and entry["planned_at_s"] > cluster.settings.epoch_s + FAILURE_AT_S
+            and entry["planned_at_s"] > cluster.epoch_s + FAILURE_AT_S
         ]
         return not rollouts, (
             f"expected: a replan without {ROUTER} at about {FAILURE_AT_S + RESPONSE_TIMEOUT_S} s; "
@@ -63,4 +68,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -10,9 +10,11 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import numpy as np
-from harness import Cluster, run_main
+
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 SITE = 3
 ROUTER = f"router-{SITE}"
@@ -33,11 +35,13 @@ def compute_max_utilization(state):
     ).max()
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=20, preloaded_nodes=[ROUTER], events=EVENTS, pair_gbps=45.0) as cluster:
+def run_test(workspace):
+    with RingCluster(
+        workspace, cycle_s=20, preloaded_nodes=[ROUTER], events=EVENTS, pair_gbps=45.0
+    ) as cluster:
         cluster.start_cluster()
         cluster.sleep_until_cycle(DELAY_START_S / cluster.cycle_s)
-        cluster.set_faults(ROUTER, write_delay_s=0 if is_control else WRITE_DELAY_S)
+        cluster.faults.set_faults(ROUTER, write_delay_s=0 if IS_CONTROL else WRITE_DELAY_S)
         results = []
         for cycle in FAILURE_CYCLES:
             cluster.sleep_until_cycle(cycle + FAILURE_AT_S / cluster.cycle_s)
@@ -67,4 +71,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -9,17 +9,19 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, run_command, run_main, sum_rate_limits
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import sum_rate_limits
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, run_program, run_reproduction
 
 SITE = 3
 ROUTER = f"router-{SITE}"
 MAX_LATENESS_S = 2.0
 
 
-def run_test(is_control):
+def run_test(workspace):
     has_controller = "--controller-up" in sys.argv
-    with Cluster(cycle_s=10) as cluster:
+    with RingCluster(workspace, cycle_s=10) as cluster:
         mount_point = cluster.mount_disk(ROUTER)
         cluster.start_cluster()
         if not has_controller:
@@ -28,14 +30,14 @@ def run_test(is_control):
         safe_at_s = cluster.get_state(SITE).status.safe_at_s
         time.sleep(safe_at_s - 5 - time.time())
         cluster.print_states("before")
-        if not is_control:
-            run_command("fsfreeze", "--freeze", mount_point)
-        is_frozen, lateness_s, down_times_s = not is_control, None, []
+        if not IS_CONTROL:
+            run_program("fsfreeze", "--freeze", mount_point)
+        is_frozen, lateness_s, down_times_s = not IS_CONTROL, None, []
         arc_head = cluster.network.topology.arc_head
         while (now_s := time.time()) < safe_at_s + 16:
             if is_frozen and now_s > safe_at_s + 10:
                 cluster.print_states("frozen")
-                run_command("fsfreeze", "--unfreeze", mount_point)
+                run_program("fsfreeze", "--unfreeze", mount_point)
                 is_frozen = False
             states = cluster.get_states(0.3)
             state = states[SITE]
@@ -68,4 +70,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

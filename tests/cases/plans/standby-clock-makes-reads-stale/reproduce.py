@@ -7,15 +7,17 @@ At 180 s the traffic of one source moves to another. With --control the standby'
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import numpy as np
+
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, run_reproduction
 
 CYCLE_S, ROW_S, CHANGE_AT_S = 300, 60, 180
 STANDBY = "controller-0-1"
 
 
-def write_scenario(directory, *_):
+def write_scenario(directory):
     """The sources a and b share one link of 100 Gbps. Their rates of 85 and 5 Gbps are swapped
     once.
     """
@@ -53,14 +55,12 @@ def sum_admitted_gbps(states):
     )
 
 
-def run_test(is_control):
-    harness.write_scenario = write_scenario
-    with harness.Cluster(
-        CYCLE_S, standby_count=1, preloaded_nodes=[STANDBY], site_count=3, slice_count=1
-    ) as cluster:
+def run_test(workspace):
+    write_scenario(workspace.root / "scenario")
+    with RingCluster(workspace, standby_count=1, preloaded_nodes=[STANDBY]) as cluster:
         cluster.start_cluster()
         cluster.kill_node(STANDBY)
-        cluster.set_faults(STANDBY, wall_offset_s=0 if is_control else 200)
+        cluster.faults.set_faults(STANDBY, wall_offset_s=0 if IS_CONTROL else 200)
         cluster.sleep_until_cycle(155 / CYCLE_S)
         cluster.start_node(STANDBY)
         admitted_gbps = {}
@@ -81,4 +81,4 @@ def run_test(is_control):
         )
 
 
-harness.run_main(run_test)
+run_reproduction(run_test)

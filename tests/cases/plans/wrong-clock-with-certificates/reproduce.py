@@ -9,8 +9,10 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import Cluster, require_condition, run_main, sum_rate_limits, wait_until
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import sum_rate_limits
+from harness.ring_cluster import RingCluster
+from harness.workspace import IS_CONTROL, measure_delay, require_condition, run_reproduction
 
 SITE, NEIGHBOURS = 3, (2, 4, 7)
 ROUTER = f"router-{SITE}"
@@ -18,12 +20,14 @@ WALL_OFFSET_S = -2 * 86400
 TIMEOUT_S = 60
 
 
-def run_test(is_control):
-    with Cluster(cycle_s=10, has_certificates=not is_control, preloaded_nodes=[ROUTER]) as cluster:
+def run_test(workspace):
+    with RingCluster(
+        workspace, cycle_s=10, has_tls=not IS_CONTROL, preloaded_nodes=[ROUTER]
+    ) as cluster:
         cluster.start_cluster()
         cluster.sleep_until_cycle(int(cluster.get_cycle()) + 1.3)
         before_gbps = cluster.print_states("before")[SITE].delivered_gbps
-        cluster.set_faults(ROUTER, wall_offset_s=WALL_OFFSET_S)
+        cluster.faults.set_faults(ROUTER, wall_offset_s=WALL_OFFSET_S)
         for site in NEIGHBOURS if "--step" in sys.argv else [SITE]:
             cluster.kill_node(f"router-{site}")
             cluster.start_node(f"router-{site}")
@@ -44,13 +48,13 @@ def run_test(is_control):
             ) and (states[SITE] is None or sum_rate_limits(states[SITE]) > 0)
 
         time.sleep(6)
-        delay_s = wait_until(carries_traffic, TIMEOUT_S, 0.5)
+        delay_s = measure_delay(carries_traffic, TIMEOUT_S, 0.5)
         cluster.print_states("after ")
         print(f"exit status of {ROUTER}: {cluster.processes[ROUTER].poll()}")
         print(
             *[
                 line[-200:]
-                for line in cluster.read_log(ROUTER).splitlines()
+                for line in cluster.read_output(ROUTER).splitlines()
                 if "certificate" in line.lower()
             ][-1:]
         )
@@ -66,4 +70,4 @@ def run_test(is_control):
         )
 
 
-run_main(run_test)
+run_reproduction(run_test)

@@ -8,31 +8,34 @@ import itertools
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import numpy as np
 
+from harness.cluster import compute_policy_gbps
+from harness.scenario_cluster import ScenarioCluster, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
+
 ARC_COUNT = 18
-FULL_ARC_COUNT = 8 if harness.IS_CONTROL else ARC_COUNT
+FULL_ARC_COUNT = 8 if IS_CONTROL else ARC_COUNT
 
 
-def reproduce_bug(work_directory):
+def reproduce_bug(workspace):
     sites = [f"s{index:02}" for index in range(ARC_COUNT + 1)]
     pairs = list(itertools.pairwise(sites))
     traffic = {(*pair, "bulk"): [100] for pair in pairs[:FULL_ARC_COUNT]}
     traffic[sites[0], sites[-1], "default"] = [50]
-    scenario = work_directory / "scenario"
-    harness.write_scenario(
+    scenario = workspace.root / "scenario"
+    write_scenario(
         scenario, [(*pair, 100, 2) for pair in pairs], traffic, settings="slice_count = 1\n"
     )
-    with harness.Cluster(work_directory, cycle_s=15, start_delay_s=25) as cluster:
+    with ScenarioCluster(workspace, cycle_s=15, start_delay_s=25) as cluster:
         cluster.start_nodes()
         samples_gbps = []
         for cycle in np.arange(1.05, 3, 0.1):
             cluster.sleep_until_cycle(cycle)
             samples_gbps.append(sum(
-                np.bincount(state.policies.policy_class, harness.compute_admitted_gbps(state), 3)
-                for state in cluster.read_states()
+                np.bincount(state.policies.policy_class, compute_policy_gbps(state), 3)
+                for state in cluster.get_states(2.0)
             ))  # fmt: skip
         cluster.require_enough_cpu()
     _, default_gbps, bulk_gbps = np.mean(samples_gbps, axis=0)
@@ -44,4 +47,4 @@ def reproduce_bug(work_directory):
     )
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

@@ -11,12 +11,14 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import grpc
-import harness
 import numpy as np
 
 from geltrun.protocols.rpc.generated import telemetry_pb2_grpc
+from harness.cluster import compute_policy_gbps
+from harness.scenario_cluster import ScenarioCluster, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 FAULT_TIME_S = 30.0
 FLIPS_BIT = "--bit-flip" in sys.argv
@@ -25,7 +27,7 @@ FLIPS_BIT = "--bit-flip" in sys.argv
 class TelemetryProxy:
     def __init__(self, port):
         self.stub = telemetry_pb2_grpc.TelemetryStub(grpc.insecure_channel(f"127.0.0.1:{port}"))
-        self.has_changed_read = harness.IS_CONTROL
+        self.has_changed_read = IS_CONTROL
 
     def Read(self, request, call):  # noqa: N802
         metadata = [each for each in call.invocation_metadata() if each.key.startswith("geltrun")]
@@ -53,35 +55,33 @@ def read_estimated_gbps(port):
     return float(line.split()[-1]) * 8e-9
 
 
-def reproduce_bug(work_directory):
+def reproduce_bug(workspace):
     links = [("a", "hub", 400, 5), ("b", "hub", 400, 5), ("hub", "z", 100, 10)]
     traffic = {("a", "z"): [55], ("b", "z"): [35]}
-    harness.write_scenario(
-        work_directory / "scenario", links, traffic, settings="slice_count = 1\n"
-    )
-    with harness.Cluster(work_directory, start_delay_s=20) as cluster:
+    write_scenario(workspace.root / "scenario", links, traffic, settings="slice_count = 1\n")
+    with ScenarioCluster(workspace, start_delay_s=20) as cluster:
         proxy, server = (
             TelemetryProxy(cluster.ports["replayer-0"]),
             grpc.server(ThreadPoolExecutor(4)),
         )
         telemetry_pb2_grpc.add_TelemetryServicer_to_server(proxy, server)
-        proxy_port, metrics_port = harness.find_free_ports(2)
+        proxy_port, metrics_port = workspace.allocate_port(), workspace.allocate_port()
         server.add_insecure_port(f"127.0.0.1:{proxy_port}")
         server.start()
-        controller_directory = shutil.copytree(cluster.directory, work_directory / "controller")
+        controller_directory = shutil.copytree(cluster.directory, workspace.root / "controller")
         inventory_path = controller_directory / "inventory.json"
         inventory = json.loads(inventory_path.read_text())
         inventory["entries"]["replayer-0"]["port"] = proxy_port
         inventory["entries"]["controller-0"]["metrics_port"] = metrics_port
         inventory_path.write_text(json.dumps(inventory))
-        cluster.start_node("controller-0", controller_directory)
+        cluster.start_node("controller-0", directory=controller_directory)
         cluster.start_nodes()
         admitted_gbps, estimated_gbps = [], []
         for time_s in range(20, 170):
             cluster.sleep_until_cycle(time_s / 300)
             estimated_gbps.append(read_estimated_gbps(metrics_port))
-            states = cluster.read_states()
-            admitted_gbps.append(sum(harness.compute_admitted_gbps(each).sum() for each in states))
+            states = cluster.get_states(2.0)
+            admitted_gbps.append(sum(compute_policy_gbps(each).sum() for each in states))
     if admitted_gbps[0] < 89 or not proxy.has_changed_read:
         raise RuntimeError("the cluster lost traffic before the fault, or no read was changed")
     error_duration_s = sum(abs(each - 90) > 0.3 * 90 for each in estimated_gbps)
@@ -94,4 +94,4 @@ def reproduce_bug(work_directory):
     )
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

@@ -8,31 +8,30 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import numpy as np
 
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, Plan, PolicyTable, Routing
 from geltrun.storage.deployment import read_router_config
+from harness.scenario_cluster import ScenarioCluster, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
-PATH_COUNT = 16 if harness.IS_CONTROL else 3_000_000
+PATH_COUNT = 16 if IS_CONTROL else 3_000_000
 
 
-def reproduce_bug(work_directory):
+def reproduce_bug(workspace):
     links = [("a", "hub", 400, 5), ("hub", "y", 400, 5), ("y", "z", 400, 5)]
     traffic = {("a", "z"): [50], ("hub", "y"): [50]}
-    harness.write_scenario(
-        work_directory / "scenario", links, traffic, settings="slice_count = 2\n"
-    )
-    with harness.Cluster(work_directory, cycle_s=15) as cluster:
+    write_scenario(workspace.root / "scenario", links, traffic, settings="slice_count = 2\n")
+    with ScenarioCluster(workspace, cycle_s=15) as cluster:
         source, hub, target, sink = map(cluster.topology.get_site_index, ["a", "hub", "y", "z"])
         faulty_slice = int(cluster.site_slice[hub])
         if cluster.site_slice[source] == faulty_slice:
             raise RuntimeError("the sites a and hub are in one slice")
         cluster.start_nodes()
         cluster.sleep_until_cycle(1.3)
-        states = cluster.read_states()
+        states = cluster.get_states(2.0)
         if states[sink].delivered_gbps < 49.9:
             raise RuntimeError("the healthy slice loses traffic before the fault")
         cluster.kill_node(f"controller-{faulty_slice}")
@@ -42,9 +41,9 @@ def reproduce_bug(work_directory):
             np.array([target]), np.array([50.0]), paths, np.ones(PATH_COUNT, int)
         )
         allowance = Allowance.from_dense(
-            read_router_config(work_directory / "deployment", hub).share
+            read_router_config(workspace.root / "deployment", hub).share
         )
-        status = cluster.read_states()[hub].status
+        status = cluster.get_states(2.0)[hub].status
         plan = Plan(
             status.deployment_id, faulty_slice, hub, status.election_id, status.version + 1, 1,
             status.bridge_at_s, status.safe_at_s, status.boot_nonce, Routing(policies, allowance),
@@ -53,11 +52,11 @@ def reproduce_bug(work_directory):
         delivered_gbps = []
         while cluster.get_cycle() < 4.5:
             time.sleep(2)
-            delivered_gbps.append(cluster.read_states(10)[sink].delivered_gbps)
+            delivered_gbps.append(cluster.get_states(10)[sink].delivered_gbps)
     return min(delivered_gbps) < 49.5, (
         "expected: the healthy slice delivers 50 Gbps from a to z throughout; observed: minimum "
         f"{min(delivered_gbps):.1f} Gbps, mean {np.mean(delivered_gbps):.1f} Gbps over 3 cycles"
     )
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

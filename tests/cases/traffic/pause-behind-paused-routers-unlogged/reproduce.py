@@ -12,10 +12,11 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.scenario_cluster import ScenarioCluster, write_scenario
+from harness.workspace import GELTRUN, IS_CONTROL, run_reproduction
 
-PAUSED_ROUTERS = ["router-2"] if harness.IS_CONTROL else ["router-0", "router-1", "router-2"]
+PAUSED_ROUTERS = ["router-2"] if IS_CONTROL else ["router-0", "router-1", "router-2"]
 PAUSE_S = 45
 
 
@@ -23,28 +24,22 @@ def measure_peak_load(cluster, site, duration_s):
     """Return the highest Gbps that ``site`` measures on an arc, and the bytes that it has
     dropped.
     """
-
-    async def fetch_state():
-        return await cluster.get_client(site).get_state(2.0)
-
     end_s, peak_gbps = time.monotonic() + duration_s, 0.0
     while time.monotonic() < end_s:
-        state = cluster.loop.run_until_complete(fetch_state())
+        state = cluster.get_state(site, 2.0)
         peak_gbps = max(peak_gbps, state.slice_load_gbps.sum(axis=0).max())
         time.sleep(0.02)
     return peak_gbps, int(state.dropped_byte_count.sum())
 
 
-def reproduce_bug(work_directory):
+def reproduce_bug(workspace):
     links = [
         (first, second, 100 if second == "f" else 400, 5)
         for first, second in itertools.pairwise("abcdef")
     ]
     traffic = {("a", "f"): [80], ("d", "f"): [100]}
-    harness.write_scenario(
-        work_directory / "scenario", links, traffic, settings="slice_count = 1\n"
-    )
-    with harness.Cluster(work_directory, start_delay_s=15) as cluster:
+    write_scenario(workspace.root / "scenario", links, traffic, settings="slice_count = 1\n")
+    with ScenarioCluster(workspace, start_delay_s=15) as cluster:
         owner = cluster.topology.get_site_index("e")
         cluster.start_nodes()
         cluster.sleep_until_cycle(8 / cluster.cycle_s)
@@ -59,9 +54,7 @@ def reproduce_bug(work_directory):
             process.terminate()
         for process in cluster.processes.values():
             process.wait(30)
-    result = subprocess.run(
-        [harness.GELTRUN, "verify", cluster.directory], capture_output=True, text=True
-    )
+    result = subprocess.run([GELTRUN, "verify", cluster.directory], capture_output=True, text=True)
     [verdict] = [line.split() for line in result.stdout.splitlines() if line.startswith("overload")]
     return verdict[1] == "violated", (
         f"expected: overload held, since e measured at most {peak_gbps:.1f} of 100 Gbps and "
@@ -70,4 +63,4 @@ def reproduce_bug(work_directory):
     )
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

@@ -6,25 +6,25 @@
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import compute_policy_gbps
+from harness.scenario_cluster import ScenarioCluster, measure_cycles, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 
 def measure_states(states):
-    return sum(harness.compute_admitted_gbps(state).sum() for state in states)
+    return sum(compute_policy_gbps(state).sum() for state in states)
 
 
-def reproduce_bug(work_directory):
+def reproduce_bug(workspace):
     links = [("a", "b", 100, 5), ("b", "c", 100, 5)]
     traffic = {("a", "b"): [110] * 3, ("b", "c"): [110] * 3}
-    if not harness.IS_CONTROL:
+    if not IS_CONTROL:
         traffic["a", "c"] = [100] * 3
-    harness.write_scenario(
-        work_directory / "scenario", links, traffic, settings="slice_count = 1\n"
-    )
-    with harness.Cluster(work_directory, cycle_s=20, start_delay_s=20) as cluster:
+    write_scenario(workspace.root / "scenario", links, traffic, settings="slice_count = 1\n")
+    with ScenarioCluster(workspace, cycle_s=20, start_delay_s=20) as cluster:
         cluster.start_nodes()
-        admitted_gbps = harness.measure_cycles(cluster, 1, 3, measure_states)
+        admitted_gbps = measure_cycles(cluster, 1, 3, measure_states)
         cluster.require_enough_cpu()
     # The maximum-throughput LP fills each link with its one-hop pair.
     return admitted_gbps.min() < 0.95 * 200, (
@@ -33,4 +33,4 @@ def reproduce_bug(work_directory):
     )
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

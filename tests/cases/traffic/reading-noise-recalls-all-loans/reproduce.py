@@ -7,8 +7,10 @@ loss starts: with seed 5, within 90 s. --control uses seed 4, with which it does
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.cluster import compute_policy_gbps
+from harness.scenario_cluster import ScenarioCluster, measure_cycles, write_scenario
+from harness.workspace import IS_CONTROL, run_reproduction
 
 LINKS = [
     ("b", "a", 100, 59), ("a", "d", 100, 17), ("a", "e", 100, 36), ("c", "b", 300, 25),
@@ -17,16 +19,16 @@ LINKS = [
 
 
 def measure_states(states):
-    return [harness.compute_admitted_gbps(state).sum() for state in states[1:3]]
+    return [compute_policy_gbps(state).sum() for state in states[1:3]]
 
 
-def reproduce_bug(work_directory):
+def reproduce_bug(workspace):
     traffic, history = {("c", "e"): [180], ("b", "a"): [25]}, {("c", "e"): 25, ("b", "a"): 290}
-    settings = f"slice_count = 3\nseed = {4 if harness.IS_CONTROL else 5}\n"
-    harness.write_scenario(work_directory / "scenario", LINKS, traffic, history, settings=settings)
-    with harness.Cluster(work_directory, start_delay_s=20) as cluster:
+    settings = f"slice_count = 3\nseed = {4 if IS_CONTROL else 5}\n"
+    write_scenario(workspace.root / "scenario", LINKS, traffic, history, settings=settings)
+    with ScenarioCluster(workspace, start_delay_s=20) as cluster:
         cluster.start_nodes()
-        lender_gbps, borrower_gbps = harness.measure_cycles(cluster, 0, 1, measure_states)[0]
+        lender_gbps, borrower_gbps = measure_cycles(cluster, 0, 1, measure_states)[0]
         cluster.require_enough_cpu()
     # All 205 Gbps fit. The central baseline delivers at least 200 of them.
     return lender_gbps + borrower_gbps < 0.95 * 200, (
@@ -36,4 +38,4 @@ def reproduce_bug(work_directory):
     )
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

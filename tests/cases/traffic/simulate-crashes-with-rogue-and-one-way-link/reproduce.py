@@ -7,12 +7,13 @@ import subprocess
 import sys
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.scenario_cluster import write_scenario
+from harness.workspace import GELTRUN, IS_CONTROL, run_reproduction
 
 
-def reproduce_bug(work_directory):
-    sites, reverse_gbps = "abcde", 100 if harness.IS_CONTROL else 0
+def reproduce_bug(workspace):
+    sites, reverse_gbps = "abcde", 100 if IS_CONTROL else 0
     links = [("a", "b", 100, 5), ("c", "b", 100, 5, reverse_gbps), ("c", "d", 400, 5)]
     links += [("d", "e", 400, 5), ("e", "a", 10, 5)]
     traffic = {
@@ -21,9 +22,9 @@ def reproduce_bug(work_directory):
     settings = (
         'slice_count = 1\n[[events]]\nkind = "controller_rogue"\nslice = 0\nstart_cycle = 1\n'
     )
-    harness.write_scenario(work_directory / "scenario", links, traffic, settings=settings)
-    command = [harness.GELTRUN, "simulate", "scenario"]
-    result = subprocess.run(command, cwd=work_directory, capture_output=True, text=True)
+    write_scenario(workspace.root / "scenario", links, traffic, settings=settings)
+    command = [GELTRUN, "simulate", "scenario"]
+    result = subprocess.run(command, cwd=workspace.root, capture_output=True, text=True)
     if result.returncode == 2:
         raise RuntimeError(result.stderr)
     has_crashed = result.returncode not in (0, 1)
@@ -31,4 +32,4 @@ def reproduce_bug(work_directory):
     return has_crashed, f"expected: a report; observed: exit status {result.returncode}, {detail}"
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

@@ -11,21 +11,18 @@ import sys
 import time
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-import harness
+sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+from harness.scenario_cluster import ScenarioCluster, write_scenario
+from harness.workspace import GELTRUN, IS_CONTROL, run_reproduction
 
 
 def measure_loads(cluster, site, duration_s):
     """Return (seconds since cycle 0, highest Gbps on an arc, dropped bytes) of each read of
     ``site``.
     """
-
-    async def fetch_state():
-        return await cluster.get_client(site).get_state(2.0)
-
     end_s, samples = time.monotonic() + duration_s, []
     while time.monotonic() < end_s:
-        state = cluster.loop.run_until_complete(fetch_state())
+        state = cluster.get_state(site, 2.0)
         load_gbps = state.slice_load_gbps.sum(axis=0).max()
         samples.append(
             (time.time() - cluster.epoch_s, load_gbps, int(state.dropped_byte_count.sum()))
@@ -34,22 +31,20 @@ def measure_loads(cluster, site, duration_s):
     return samples
 
 
-def reproduce_bug(work_directory):
+def reproduce_bug(workspace):
     links = [
         (first, second, 100 if second == "h" else 400, 5)
         for first, second in itertools.pairwise("abcdefgh")
     ]
     traffic = {("a", "h"): [80], ("g", "h"): [100]}
-    harness.write_scenario(
-        work_directory / "scenario", links, traffic, settings="slice_count = 1\n"
-    )
-    with harness.Cluster(work_directory, start_delay_s=15) as cluster:
+    write_scenario(workspace.root / "scenario", links, traffic, settings="slice_count = 1\n")
+    with ScenarioCluster(workspace, start_delay_s=15) as cluster:
         owner = cluster.topology.get_site_index("g")
         cluster.start_nodes()
         cluster.sleep_until_cycle(12.5 / cluster.cycle_s)
         if "--pause" in sys.argv:
             cluster.processes["router-0"].send_signal(signal.SIGSTOP)
-        elif not harness.IS_CONTROL:
+        elif not IS_CONTROL:
             cluster.kill_node("router-0")
         samples = measure_loads(cluster, owner, 20)
         if "--pause" in sys.argv:
@@ -60,9 +55,7 @@ def reproduce_bug(work_directory):
             process.terminate()
         for process in cluster.processes.values():
             process.wait(30)
-    result = subprocess.run(
-        [harness.GELTRUN, "verify", cluster.directory], capture_output=True, text=True
-    )
+    result = subprocess.run([GELTRUN, "verify", cluster.directory], capture_output=True, text=True)
     print(
         *[
             " ".join(line.split())
@@ -79,4 +72,4 @@ def reproduce_bug(work_directory):
     )
 
 
-harness.run_reproduction(reproduce_bug)
+run_reproduction(reproduce_bug)

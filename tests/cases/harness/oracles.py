@@ -1,91 +1,11 @@
-"""Shared code of the reproductions: a runner for the CLI, and linear programs as oracles."""
+"""``geltrun plan``, and linear programs over all paths that share no code with its solver."""
 
 import json
-import subprocess
-import sys
-import tempfile
-import traceback
 from collections import defaultdict
-from pathlib import Path
 
 import numpy as np
 from scipy.optimize import linprog
 from scipy.sparse import coo_array
-
-EXECUTABLE = str(Path(sys.executable).parent / "geltrun")
-IS_CONTROL = "--control" in sys.argv
-
-
-class Workspace:
-    """A temporary directory in which ``geltrun`` runs as a separate process."""
-
-    def __init__(self, directory):
-        self.directory = Path(directory)
-
-    def write_file(self, name, text):
-        path = self.directory / name
-        path.parent.mkdir(parents=True, exist_ok=True)
-        path.write_text(text, encoding="utf-8", newline="")
-        return name
-
-    def write_csv(self, name, header, rows, delimiter=","):
-        lines = [header, *(delimiter.join(map(str, row)) for row in rows)]
-        return self.write_file(name, "\n".join(lines) + "\n")
-
-    def run_command(self, *arguments, check=False, timeout_s=280):
-        result = subprocess.run(
-            [EXECUTABLE, *map(str, arguments)],
-            cwd=self.directory,
-            capture_output=True,
-            text=True,
-            timeout=timeout_s,
-        )
-        if check and result.returncode:
-            raise RuntimeError(f"{arguments} exited with {result.returncode}: {result.stderr}")
-        return result
-
-    def run_plan(self, *arguments):
-        """Return the JSON of ``plan``, or None if it exits with status 2, and its stderr."""
-        result = self.run_command("plan", *arguments, "--json")
-        if result.returncode not in (0, 2):
-            raise RuntimeError(f"plan exited with {result.returncode}: {result.stderr}")
-        return (
-            json.loads(result.stdout) if result.returncode == 0 else None
-        ), result.stderr.strip()
-
-
-def run_reproduction(check_promise):
-    """``check_promise(workspace)`` returns (is_correct, last line). Exit with 0, 1 or 2."""
-    try:
-        with tempfile.TemporaryDirectory() as directory:
-            is_correct, message = check_promise(Workspace(directory))
-    except Exception:  # noqa: BLE001
-        traceback.print_exc()
-        print("the harness failed")
-        sys.exit(2)
-    print(message)
-    sys.exit(0 if is_correct else 1)
-
-
-def run_cases(cases):
-    """Run each case in its own directory, and print a line for it. Arguments select cases."""
-    names = [each for each in sys.argv[1:] if not each.startswith("--")]
-    cases = [case for case in cases if not names or case.__name__ in names]
-
-    def check_cases(workspace):
-        failure_count = 0
-        for case in cases:
-            directory = workspace.directory / case.__name__
-            directory.mkdir()
-            is_correct, message = case(Workspace(directory))
-            failure_count += not is_correct
-            print(f"{'ok  ' if is_correct else 'FAIL'} {case.__name__}: {message}", flush=True)
-        return (
-            not failure_count,
-            f"expected 0 failing cases; observed {failure_count} of {len(cases)}",
-        )
-
-    run_reproduction(check_cases)
 
 
 def sum_arc_capacity(links):
@@ -164,3 +84,9 @@ def solve_lowest_peak(capacity_gbps, rate_gbps):
     if not result.success:
         raise RuntimeError(result.message)
     return result.fun
+
+
+def run_plan(workspace, *arguments):
+    """Return the JSON of ``plan``, or None if it exits with status 2, and its stderr."""
+    result = workspace.run_geltrun("plan", *arguments, "--json", expected_statuses=(0, 2))
+    return None if result.returncode else json.loads(result.stdout), result.stderr.strip()
