@@ -1,6 +1,9 @@
 """A relay's jobs in a real child process."""
 
 import asyncio
+import socket
+import subprocess
+import sys
 
 import numpy as np
 import psutil
@@ -84,3 +87,13 @@ def test_a_later_candidate_has_a_process_only_while_it_has_jobs(monkeypatch):
 
     monkeypatch.setattr(solver_process, "IDLE_TIMEOUT_S", 1.0)
     run_solver(2, use_solver)
+
+
+def test_a_solver_exits_silently_if_its_router_exits_with_an_unread_result():
+    router_end, solver_end = socket.socketpair()
+    with solver_end:
+        with router_end:
+            solver_end.sendall(b"an unread result")
+        command = sys.executable, "-m", "geltrun.te.shares.worker", ClassPriority.NETWORK
+        result = subprocess.run(command, stdin=solver_end, capture_output=True, text=True)
+    assert (result.returncode, result.stderr) == (0, "")

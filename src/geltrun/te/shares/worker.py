@@ -38,7 +38,7 @@ def load_kernels() -> None:
 def serve_jobs(priority: ClassPriority) -> None:
     solver, output = BidSolver(priority), sys.stdout.buffer
     load_kernels()
-    with suppress(EOFError, pickle.UnpicklingError, BrokenPipeError):  # The router has exited.
+    with suppress(EOFError, pickle.UnpicklingError, ConnectionError):  # The router has exited.
         while True:
             job, start_s = pickle.load(sys.stdin.buffer), time.process_time()
             result = solver.run_job(job)
