@@ -34,14 +34,16 @@ from geltrun.lab.simulation.processes import Process, RouterProcess
 from geltrun.lab.simulation.scheduler import Action
 from geltrun.model import events
 from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.classes import TrafficClass
 from geltrun.model.codec import decode_value
-from geltrun.model.deployment import Deployment
+from geltrun.model.deployment import Deployment, Network
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import NO_ALLOWANCE, Allowance, ForwardingKind, Plan, PolicyTable
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.router.lease import RouterRecord
+from geltrun.router.migration import select_network
 
 TOLERANCE = 1e-9
 TIMER_TOLERANCE_S = 1e-3
@@ -93,6 +95,7 @@ class CheckedCluster(SimulatedCluster):
         self._paused_until_s: dict[Process, float] = {}
         # By router, each plan on disk at its writer's crash, after how many accepted plans.
         self._stored_plans: dict[int, list[tuple[Plan, int]]] = defaultdict(list)
+        self._pathless_plans: set[tuple[int, int, int]] = set()  # (router, election, version)
         self._checked_steps: dict[RouterProcess, tuple[int, float]] = {}
         self.failed_at_s: dict[int, float] = {}  # by link
         self._topology = deployment.network.topology
@@ -174,10 +177,20 @@ class CheckedCluster(SimulatedCluster):
         if plan and router.status.kind is ForwardingKind.PLAN:
             is_loaded = any(each.deployment_id == plan.deployment_id for each in configs)
             is_entitled |= is_loaded and bool(plan.routing.allowance.fraction.any())
-            # Exclusions can leave a connected router without any permitted path.
-            if any(each.network.get_operator_policy().exclusions for each in configs):
-                is_entitled &= len(plan.routing.policies.endpoint) > 0
+            if is_entitled and not len(plan.routing.policies.endpoint):
+                is_entitled = not self._is_cut_off_by_exclusions(router, plan)
         return bool(core.allowance.fraction.any() if is_entitled else core.admits_traffic)
+
+    def _is_cut_off_by_exclusions(self, router: RouterProcess, plan: Plan) -> bool:
+        """Return whether ``router`` has had no permitted path at some time under ``plan``."""
+        key = plan.headend, plan.election_id, plan.version
+        link_state = router.synchronizer.database.link_state
+        network = select_network(router.core.config, plan.deployment_id)
+        if key not in self._pathless_plans and network.get_operator_policy().exclusions:
+            links = self._find_down_links().union(link_state.down_links, plan.drained_links)
+            if not has_permitted_path(network, plan.headend, links, link_state.drained_sites):
+                self._pathless_plans.add(key)
+        return key in self._pathless_plans
 
     def compute_usable_allowance(self, router: RouterProcess) -> FloatArray:
         """Return ``get_allowance`` by arc, with 0 where the router's traffic cannot arrive.
@@ -426,6 +439,24 @@ def _has_lagging_device(router: RouterProcess) -> bool:
     """Such a router holds its responses, so it brings no link up and passes no time on."""
     gate = router.sequencer.gate
     return bool(gate and (gate.error or gate.compute_lag(router.read_clock()) > MAX_DEVICE_LAG_S))
+
+
+def has_permitted_path(
+    network: Network, router: int, down_links: Collection[int], drained_routers: Collection[int]
+) -> bool:
+    """Return whether any traffic of ``router`` can reach another site without an excluded arc."""
+    topology, site = network.topology, network.topology.router_site[router]
+    excluded = network.get_operator_policy().compute_excluded_arcs(topology)
+    is_live = topology.compute_arc_capacity([e for e in down_links if e < topology.link_count]) > 0
+    is_live &= ~np.isin(topology.arc_tail, list(set(drained_routers) - {router}))
+    classes = list(TrafficClass) if network.has_classes else [TrafficClass.DEFAULT]
+    return any(
+        topology.find_reachable_routers([router], is_live & ~excluded.is_excluded[group])[
+            topology.router_site == target
+        ].any()
+        for target in set(range(topology.site_count)) - {site}
+        for group in excluded.group[classes, site, target]
+    )
 
 
 def compute_flow(policies: PolicyTable) -> FloatArray:

@@ -8,11 +8,12 @@ import pytest
 from geltrun.lab.verification.operations import check_drains, check_freezes
 from geltrun.model import events
 from geltrun.model.plan import ForwardingKind
+from geltrun.model.topology import Routers
 from geltrun.ops.history.history import History
 from geltrun.ops.history.migrations import CapacityChange
 from geltrun.ops.history.node_logs import NodeLog, NodeLogs
 from tests.commands import run_command
-from tests.recorded_runs import RecordedRun, build_history, build_table
+from tests.recorded_runs import TOPOLOGY, RecordedRun, build_history, build_table
 from tests.topologies import build_topology
 
 DIRECT_TABLE = build_table(20, (0, 3))
@@ -45,6 +46,16 @@ def test_a_plan_must_avoid_a_drain(run, links, sites, table, expected_text):
     verdict = check_drains(build_history(run))
     assert expected_text in verdict.detail
     assert verdict.status == ("held" if "avoided" in expected_text else "violated")
+
+
+@pytest.mark.parametrize(("links", "expected_status"), [((), "violated"), ((4,), "held")])
+def test_a_drained_sibling_relays_only_for_a_site_without_another_exit(run, links, expected_status):
+    """Router s1 has a link only to its sibling s2. Link 4 is the exit of their sibling s0."""
+    network, routers = run.deployment.network, Routers(TOPOLOGY.site_names, np.int32([0, 0, 0, 3]))
+    topology = replace(TOPOLOGY, routers=routers)
+    run.deployment = replace(run.deployment, network=replace(network, topology=topology))
+    run.log_router(1, events.IntentChanged(10, links, (2,), ()))
+    assert check_drains(build_history(run)).status == expected_status
 
 
 def test_a_plan_from_before_a_drain_or_after_its_end_may_use_the_site(run):

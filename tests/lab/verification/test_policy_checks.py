@@ -9,12 +9,18 @@ import pytest
 
 from geltrun import api
 from geltrun.lab.evaluation.report import EvaluationOptions, check_run
-from geltrun.lab.verification.policy import PolicyChecker, PolicyFindings
+from geltrun.lab.verification.policy import (
+    PolicyChecker,
+    PolicyFindings,
+    SettledSlice,
+    judge_policy,
+)
 from geltrun.model import events
+from geltrun.model.classes import TrafficClass
 from geltrun.model.deployment import Network
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import ForwardingKind, PolicyTable
-from geltrun.model.policy import CeilingRule, ExclusionRule, OperatorPolicy
+from geltrun.model.policy import CeilingRule, ExclusionRule, LatencyRule, OperatorPolicy
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.storage.deployment import read_deployment, write_deployment
 from geltrun.storage.run_directory import RunDirectory
@@ -57,6 +63,16 @@ def simulate_policy(tmp_path, text, **scenario_options):
     policy = write_policy(tmp_path, text)
     run_command("simulate", scenario, "--policy", policy, "--output", tmp_path / "run")
     return json.loads((tmp_path / "run/report.json").read_text())
+
+
+def verify_with_policy(tmp_path, text):
+    """Replace the policy of the finished run, and return the exit status of ``verify``."""
+    directory = RunDirectory(tmp_path / "run")
+    deployment = read_deployment(directory.deployment_directory)
+    policy = api.read_policy(write_policy(tmp_path, text))
+    deployment = replace(deployment, network=replace(deployment.network, operator_policy=policy))
+    write_deployment(deployment, directory.deployment_directory)
+    return run_command("verify", directory.root)
 
 
 def test_a_policy_holds_through_failures_fallback_and_a_rogue_controller(tmp_path):
@@ -111,14 +127,32 @@ def test_a_mode_that_ignores_hard_ceilings_is_reported(tmp_path, caplog, mode, i
 )
 def test_verify_finds_a_run_that_ignored_the_policy(tmp_path, capsys, obeyed, checked, expected):
     simulate_policy(tmp_path, obeyed)
-    directory = RunDirectory(tmp_path / "run")
-    assert run_command("verify", directory.root) == 0
-    deployment = read_deployment(directory.deployment_directory)
-    policy = api.read_policy(write_policy(tmp_path, checked))
-    deployment = replace(deployment, network=replace(deployment.network, operator_policy=policy))
-    write_deployment(deployment, directory.deployment_directory)
-    assert run_command("verify", directory.root) == 1
+    assert run_command("verify", tmp_path / "run") == 0
+    assert verify_with_policy(tmp_path, checked) == 1
     assert expected in capsys.readouterr().out
+
+
+def test_verify_finds_a_latency_bound_that_the_plans_of_one_cycle_ignored(tmp_path, capsys):
+    simulate_policy(tmp_path, EXCLUSION, row_count=1)
+    assert verify_with_policy(tmp_path, LATENCY_BOUND) == 1
+    assert "although a path of 10 ms had room in cycle 0" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(("cycles", "expected_status"), [([1], "held"), ([1, 2], "violated")])
+def test_a_spill_after_a_plan_within_the_bound_is_excused_for_one_cycle(cycles, expected_status):
+    policy = OperatorPolicy(latency_bounds=(LatencyRule(3.0),))
+    checker = PolicyChecker(Network(TOPOLOGY, 1, np.zeros(4, np.int32), 5, 15))
+    fast, slow = (
+        replace(build_table(20, path), traffic_class=np.int8([TrafficClass.INTERACTIVE]))
+        for path in [(0, 2, 3), (0, 3)]
+    )
+    offered_gbps, findings = np.ones((3, 4)), {cycle: PolicyFindings() for cycle in cycles}
+    arcs = TOPOLOGY.compute_arc_capacity(), TOPOLOGY.compute_arc_latency()
+    rates = {0: offered_gbps}, {0: 0 * offered_gbps}
+    for each in findings.values():
+        state = SettledSlice({0: slow}, {0: [fast, slow]}, *rates, *arcs, frozenset())
+        checker.check_latency(each, policy, state)
+    assert judge_policy([policy], findings)["latency_bounds"].status == expected_status
 
 
 def add_policy(deployment, name, policy, tagged_links=(4,)):

@@ -10,6 +10,7 @@ from checking.policies import NETWORK_COUNT, PolicySchedule
 from geltrun import api
 from geltrun.model.events import LinkLoadChanged
 from geltrun.model.path_constraints import PathConstraints
+from geltrun.model.plan import NO_POLICIES, Routing
 from geltrun.router.migration import build_forwarding_config
 from geltrun.storage.deployment import read_deployment, read_network
 from tests.commands import list_events, read_view, run_command, wait_until
@@ -189,3 +190,18 @@ def test_the_schedules_find_a_planner_and_routers_that_ignore_exclusions(monkeyp
 @pytest.mark.usefixtures("silence_logging")
 def test_a_frozen_slice_sends_an_interim_routing_that_ends_at_a_drained_router():
     PolicySchedule(516).run()
+
+
+@pytest.mark.usefixtures("silence_logging")
+def test_the_schedules_find_an_empty_plan_of_a_router_with_a_permitted_path():
+    schedule = PolicySchedule(0)
+    cluster, schedule.environment.is_healed = schedule.cluster, True
+    cluster.start_nodes()
+    cluster.run_until(cluster.settings.get_cycle_start(2))
+    router = cluster.routers[0]
+    forwarding, record = router.core.forwarding, router.core._record
+    assert cluster.is_admitting(router)
+    plan = replace(record.plan, routing=Routing(NO_POLICIES, record.plan.routing.allowance))
+    forwarding.get_leased_plan = lambda: plan
+    forwarding._budget = None  # It has no allowance in force.
+    assert not cluster.is_admitting(router)

@@ -11,7 +11,7 @@ from geltrun.lab.evaluation.replay import CycleTraffic
 from geltrun.lab.verification.policy import PolicyChecker, PolicyFindings, SettledSlice
 from geltrun.model.arrays import FloatArray
 from geltrun.model.classes import CLASS_COUNT
-from geltrun.model.plan import PolicyTable
+from geltrun.model.plan import ForwardingKind, PolicyTable
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import TIME_TOLERANCE_S
 from geltrun.model.traffic import Demands
@@ -29,6 +29,7 @@ class PolicyMonitor:
         self._context, self._checker, self._traffic = context, checker, traffic
         self._margin_s = context.skew_s + TIME_TOLERANCE_S
         self._tables = [(traffic.period_s[0], table) for table in tables]  # each since when
+        self._planned_tables = defaultdict[int, list[PolicyTable]](list)  # by router
         self._outages_s = defaultdict(list)  # by router, when its last table was not in force
         for fault in context.faults:
             if fault.kind in ROUTER_FAULTS:
@@ -44,6 +45,8 @@ class PolicyMonitor:
     def record_change(self, change: TableChange) -> None:
         self._check_table(change.site, change.time_s)
         self._tables[change.site] = change.time_s, change.policies
+        if change.kind is ForwardingKind.PLAN and any(e.latency_bounds for e in self._policies):
+            self._planned_tables[change.site].append(change.policies)
 
     def finish_cycle(self, configuration: Configuration, peak_utilization: FloatArray) -> None:
         end_s = self._traffic.period_s[1]
@@ -100,6 +103,7 @@ class PolicyMonitor:
                 for router in routers
                 if not conditions.is_down[router]
             },
+            self._planned_tables,
             self._split_rates(last_row, routers),
             self._split_rates(last_row.build_demands(last_row.rate_gbps - lowest_gbps), routers),
             configuration.share[index] * conditions.capacity_gbps,

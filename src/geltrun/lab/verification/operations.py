@@ -13,7 +13,7 @@ from operator import attrgetter, itemgetter
 from geltrun.lab.verification.traffic import UTILIZATION_TOLERANCE
 from geltrun.lab.verification.verdict import Verdict, build_verdict
 from geltrun.model import events
-from geltrun.model.ingress import find_stranded_routers
+from geltrun.model.ingress import find_routers_with_exit
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES, Mode
 from geltrun.ops.history.faults import ROUTER_FAULTS
@@ -58,7 +58,7 @@ def _check_transit(
 ) -> Iterator[str]:
     """A frozen plan keeps its paths, also those through a drained router.
 
-    A router may cross a drained sibling that is its only way to other sites.
+    A router may cross drained siblings only if no undrained router of its site has another exit.
     """
     network, topology = history.network, history.network.topology
     down_links = set(intent.links)
@@ -67,14 +67,14 @@ def _check_transit(
             down_links.add(fault.target)
         elif fault.kind in ROUTER_FAULTS:
             down_links.update(topology.find_router_links(fault.target))
-    drained_routers = intent.sites.intersection(range(topology.router_count))
-    stranded_routers = find_stranded_routers(topology, down_links, drained_routers)
     for headend, use in uses.items():
         if not (use.is_leased and network.router_slice[headend] in use.frozen_slices):
             transit_routers = use.transit_sites & intent.sites
-            if headend in stranded_routers:
-                siblings = topology.find_site_routers(topology.router_site[headend])
-                transit_routers = transit_routers.difference(siblings)
+            site = topology.router_site.item(headend)
+            if headend not in intent.sites and not find_routers_with_exit(
+                topology, site, down_links, intent.sites
+            ):
+                transit_routers -= find_routers_with_exit(topology, site, down_links)
             for router_index in sorted(transit_routers):
                 router, name = (
                     history.describe_router(headend, time_s),

@@ -6,8 +6,9 @@ routers share cannot hide itself.
 - Hard ceilings hold at every instant, except in a bundle's first second after a member fails.
 - Exclusions hold for every path that a rate limit lets traffic onto, in every lease state.
 - A latency bound is soft. A headend whose allowance is full spills onto a slower path until its
-  next plan. So a pair violates the bound if it exceeds it at the end of two undisturbed cycles in a
-  row, while a live path within it has ample room in the slice's shares.
+  next plan. So a pair violates the bound if it exceeds it at the end of an undisturbed cycle, while
+  a live path within it has ample room in the slice's shares. One cycle is excused if the spill
+  began after one of that cycle's plans had kept the bound.
 """
 
 from collections.abc import Callable, Collection, Iterable, Sequence
@@ -41,6 +42,7 @@ class PolicyFindings:
     ceiling_violations: list[str] = field(default_factory=list)
     exclusion_violations: dict[int, str] = field(default_factory=dict)
     spills: dict[tuple[int, int], str] = field(default_factory=dict)  # by router and target site
+    planned_spills: set[tuple[int, int]] = field(default_factory=set)  # that every plan had too
     ceiling_fill: float | None = None  # the highest utilization over its hard ceiling
     table_count: int = 0  # that were checked against an exclusion
     bounded_gbps: float = 0.0  # admitted under a latency rule, at the end of the cycle
@@ -52,6 +54,7 @@ class SettledSlice:
     """The state of one slice at the end of a cycle in which its controller was free to plan."""
 
     tables: dict[int, PolicyTable]  # by router
+    planned_tables: dict[int, list[PolicyTable]]  # by router, as it installed the cycle's plans
     offered_gbps: dict[int, FloatArray]  # by router, [class, site]
     growth_gbps: dict[int, FloatArray]  # the part of that which its controller may not have seen
     budget_gbps: FloatArray  # [arc], its share of the usable capacity
@@ -131,7 +134,14 @@ class PolicyChecker:
             is_usable = (room_gbps >= gbps) & ~rules.list_excluded_arcs(router, table, index)
             lowest_ms = self._find_lowest_latency(router, table.endpoint[index], is_usable, state)
             if lowest_ms <= max_ms:
-                findings.spills[router, int(table.endpoint[index])] = (
+                pair = router, int(table.endpoint[index])
+                fractions = (
+                    _compute_slow_fraction(each, pair[1], state.latency_ms, max_ms)
+                    for each in state.planned_tables.get(router, [])
+                )
+                if min(fractions, default=0.0) > MAX_SPILLED_FRACTION:
+                    findings.planned_spills.add(pair)
+                findings.spills[pair] = (
                     f"{gbps:.3g} Gbps of {self._describe_traffic(router, table, index)} exceeded "
                     f"{max_ms:g} ms, although a path of {lowest_ms:g} ms had room"
                 )
@@ -230,6 +240,15 @@ class _Rules:
         return np.isin(np.arange(self._topology.arc_count) // 2, bundles)
 
 
+def _compute_slow_fraction(
+    table: PolicyTable, site: int, latency_ms: FloatArray, max_latency_ms: float
+) -> float:
+    """Return the part of the interactive traffic to ``site`` whose path exceeds the bound."""
+    is_selected = (table.endpoint == site) & (table.policy_class == TrafficClass.INTERACTIVE)
+    is_slow = table.paths.sum_along_paths(latency_ms) - LATENCY_TOLERANCE_MS > max_latency_ms
+    return float(table.compute_splits() @ (is_slow & is_selected[table.paths.path_demand]))
+
+
 def _collect_members(
     members: dict[str, tuple[int, ...]] | UnsetType, tags: Iterable[str]
 ) -> list[int]:
@@ -264,13 +283,14 @@ def judge_policy(
         above_fraction = sum(each.above_bound_gbps for each in cycles) / (bounded_gbps or 1.0)
         evidence = f"{1 - above_fraction:.3%} of the bounded traffic was within its bound"
         if spill_count := sum(len(each.spills) for each in cycles):
-            evidence += f"; pairs that exceeded it for one cycle despite room: {spill_count}"
+            evidence += f"; pairs that exceeded it after a refit, despite room: {spill_count}"
         verdicts["latency_bounds"] = build_verdict(
             (
-                f"{text} in cycles {cycle - 1} and {cycle}"
+                f"{text} in cycle {cycle}"
                 for cycle, each in findings.items()
                 for pair, text in each.spills.items()
-                if cycle - 1 in findings and pair in findings[cycle - 1].spills
+                if pair in each.planned_spills
+                or (cycle - 1 in findings and pair in findings[cycle - 1].spills)
             ),
             evidence if bounded_gbps else "no undisturbed cycle had bounded traffic",
             bounded_gbps > 0,
