@@ -29,7 +29,7 @@ from geltrun.model.plan import Plan
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import CounterReads, Telemetry
 from geltrun.node.context import NodeContext
-from geltrun.protocols.bgp.announcer import Announcer
+from geltrun.protocols.bgp.announcer import Announcer, find_restricted_keys
 from geltrun.protocols.gnmi.reader import GnmiReader
 from geltrun.protocols.rpc.addresses import wait_for_new_address
 from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
@@ -148,6 +148,9 @@ async def _serve_deployment(
             identifiers,
             config.network.topology,
             config.slice_index,
+            find_restricted_keys(
+                config.network, router_indexes if context.settings.gobgp_port else ()
+            ),
         )
         runtime = ControllerRuntime(core, context.settings, routers, feed, log, announcer)
         heartbeat_task = asyncio.create_task(context.event_log.log_heartbeats(context.settings))

@@ -73,6 +73,16 @@ class Daemon:
             for each in unpack_messages(attribute.tunnel.tlvs, parsed.TunnelEncapSubTLVSRBindingSID)
         ]
 
+    def read_dropping_policies(self):
+        """Return the (route target, endpoint) of those that ask for Drop-Upon-Invalid."""
+        return {
+            decode_policy(path)[0]
+            for path in self._list_paths()
+            for attribute in unpack_messages(path.attributes, parsed.TunnelEncapAttribute)
+            for each in unpack_messages(attribute.tunnel.tlvs, parsed.TunnelEncapSubTLVSRBindingSID)
+            if each.bsid.value.i_flag
+        }
+
     def _list_paths(self):
         with grpc.insecure_channel(f"127.0.0.1:{self.api_port}") as channel:
             list_paths = channel.unary_stream(

@@ -295,6 +295,27 @@ def test_inherited_policies_of_a_drained_site_end_once_its_links_are_down(daemon
         assert send_changes(restarted, daemons[0], is_connecting=True) == expected_count
 
 
+def test_a_policy_with_an_exclusion_drops_its_traffic_instead_of_being_withdrawn(daemons, caplog):
+    """Endpoint 1 has an exclusion and a binding SID, 2 only the first, and 300 only the second."""
+    speaker, receiver = daemons
+    sids = {(site, endpoint, 1): 1000 + endpoint for site in (0, 5) for endpoint in (1, 300)}
+    keys = dict.fromkeys([0, 5], frozenset([(1, 1), (2, 1)]))
+    announcer = Announcer([0, 5], 20.0, Identifiers(binding_sids=sids), restricted_keys=keys)
+    first, second = ("10.0.0.1", "10.0.0.2"), ("10.0.0.6", "10.0.0.2")
+    announcer.record_acknowledged(build_plan(0, 1, TABLE, safe_at_s=10.0))
+    send_changes(announcer, speaker)
+    wait_for_policies(receiver, {0: TABLE})
+    assert receiver.read_dropping_policies() == {first}
+
+    send_changes(announcer, speaker, now_s=20.0)  # The lease has ended, and router 5 has no plan.
+    wait_until(lambda: receiver.read_policies() == {first: [], second: []}, 60)
+    assert receiver.read_dropping_policies() == {first, second}
+    announcer.withdraw_all()
+    send_changes(announcer, speaker)
+    wait_for_policies(receiver, {})
+    assert "2 policies with an exclusion, such as that of router-0 to site 2" in caplog.text
+
+
 def test_the_api_of_another_version_is_named_once(monkeypatch, caplog):
     class CallRecorder(grpc.GenericRpcHandler):
         def service(self, details):

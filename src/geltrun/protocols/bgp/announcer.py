@@ -6,7 +6,7 @@ router's latest plan and skips the earlier ones.
 
 import asyncio
 import logging
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Set
 from contextlib import suppress
 from dataclasses import replace
 from functools import partial
@@ -16,6 +16,8 @@ import grpc
 import numpy as np
 
 from geltrun.clock import node_clock
+from geltrun.model.classes import TrafficClass
+from geltrun.model.deployment import Network
 from geltrun.model.intent import Intent
 from geltrun.model.link_state import LinkState
 from geltrun.model.messages import RouterStatus
@@ -45,7 +47,7 @@ class _Announcement(NamedTuple):
     election_round: int = 0
 
 
-_WITHDRAWAL = _Announcement(NO_POLICIES)
+_WITHDRAWAL = _Announcement(NO_POLICIES, -1)
 
 
 class Announcer:
@@ -56,12 +58,15 @@ class Announcer:
         identifiers: Identifiers = DERIVED_IDENTIFIERS,
         topology: Topology | None = None,
         slice_index: int = 0,
+        restricted_keys: Mapping[int, Set[tuple[int, int]]] | None = None,
     ) -> None:
         """An earlier process's policies stay until replaced, or until ``inherited_until_s``.
 
         Those of a site that a migration has removed stay only until the first acknowledgment, which
         shows that ``sites`` are those of the routers' deployment.
+        ``restricted_keys`` is the result of ``find_restricted_keys``.
         """
+        self._restricted_keys = restricted_keys or {}
         self._topology = topology
         self._sites = frozenset(sites)
         self._path_id = PATH_ID + 1 + slice_index
@@ -74,6 +79,17 @@ class Announcer:
         # What the daemon holds, by site: the table, and its encoding.
         self._announced_tables: dict[int, _Announcement] = {}
         self._announced: dict[int, _Paths] = {site: {} for site in self._sites}
+        self._report_missing_sids()
+
+    def _report_missing_sids(self) -> None:
+        keys = {(site, *key) for site, each in self._restricted_keys.items() for key in each}
+        if missing_keys := keys - self._identifiers.binding_sids.keys():
+            logger.warning(
+                "%d policies with an exclusion, such as that of router-%d to site %d, have no row "
+                "in binding_sids.csv; without a path, their traffic follows the router's IGP",
+                len(missing_keys),
+                *min(missing_keys)[:2],
+            )
 
     def record_acknowledged(self, plan: Plan, election_round: int = 0) -> None:
         """Peers prefer a later ``election_round`` to what a failed instance's GoBGP announces.
@@ -182,7 +198,8 @@ class Announcer:
         if table is _WITHDRAWAL:  # A removed site may have no address.
             return {}
         address = self._identifiers.get_router_address(site)
-        contents = sr_policy.encode_policies(site, table.policies, self._identifiers)
+        keys = self._restricted_keys.get(site, frozenset())
+        contents = sr_policy.encode_policies(site, table.policies, self._identifiers, keys)
         return {
             (nlri, self._path_id): sr_policy.build_attributes(
                 address, content, table.election_round
@@ -193,10 +210,33 @@ class Announcer:
     def _get_intended_table(self, site: int, now_s: float) -> _Announcement | None:
         if site in self._plans:
             plan, announcement = self._plans[site]
-            return announcement if now_s < plan.safe_at_s else _WITHDRAWAL
+            is_leased = now_s < plan.safe_at_s
+            return announcement if is_leased else announcement._replace(policies=NO_POLICIES)
         if site in self._offline_routers or (self._plans and site not in self._sites):
             return _WITHDRAWAL
-        return None if now_s < self._inherited_until_s else _WITHDRAWAL
+        if now_s < self._inherited_until_s:
+            return None
+        return _Announcement(NO_POLICIES) if self._plans else _WITHDRAWAL
+
+
+def find_restricted_keys(
+    network: Network, routers: Iterable[int]
+) -> dict[int, Set[tuple[int, int]]]:
+    """Return by router each (endpoint, class) for which the operator's policy excludes an arc."""
+    if not (policy := network.get_operator_policy()).exclusions:
+        return {}
+    is_restricted = policy.compute_excluded_arcs(network.topology).group > 0
+    classes = list(TrafficClass) if network.has_classes else [TrafficClass.DEFAULT]
+    sites = {router: network.topology.router_site.item(router) for router in routers}
+    return {
+        router: {
+            (endpoint, traffic_class.value)
+            for traffic_class in classes
+            for endpoint in np.flatnonzero(is_restricted[traffic_class, site]).tolist()
+            if endpoint != site
+        }
+        for router, site in sites.items()
+    }
 
 
 def open_api_channel(api_port: int) -> grpc.aio.Channel:

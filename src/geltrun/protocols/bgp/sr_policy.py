@@ -2,6 +2,7 @@
 
 import logging
 import struct
+from collections.abc import Set
 from ipaddress import IPv4Address
 
 import numpy as np
@@ -28,6 +29,7 @@ _SR_POLICY_TUNNEL_TYPE = 15
 # Sub-TLVs are type, length, flags, a reserved byte and a 32-bit value.
 _PREFERENCE_SUB_TLV = struct.pack("!BB2xI", 12, 6, PREFERENCE)
 _BINDING_SID_HEADER = 0x0D_06_00_00
+_DROP_UPON_INVALID = 0x40_00  # the I-flag in that header (RFC 9830, section 2.4.2)
 _WEIGHT_HEADER = 0x09_06_00_00
 _TYPE_A_SEGMENT_HEADER = 0x01_06_00_00
 _SEGMENT_LIST_TYPE = 128
@@ -38,33 +40,45 @@ logger = logging.getLogger(__name__)
 
 
 def encode_policies(
-    headend: int, policies: PolicyTable, identifiers: Identifiers = DERIVED_IDENTIFIERS
+    headend: int,
+    policies: PolicyTable,
+    identifiers: Identifiers = DERIVED_IDENTIFIERS,
+    restricted_keys: Set[tuple[int, int]] = frozenset(),
 ) -> dict[bytes, bytes]:
     """Return the encoded binding SID and segment lists of each policy, by NLRI.
 
     A segment list of weight 0 is invalid (RFC 9256, section 5.1), so backup paths are omitted, as
     is a policy that has no other. A policy too large for an UPDATE is omitted, never truncated.
     So is a policy with an arc that has no SID.
+
+    The (endpoint, class) of ``restricted_keys`` must not follow the IGP. They ask for
+    Drop-Upon-Invalid, and have no segment list instead of being omitted. That needs a binding SID:
+    GoBGP 3.10 crashes when it lists a route that has the flag without one.
     """
     content, byte_offset = _encode_segment_lists(policies, identifiers)
     paths, encoded = policies.paths, {}
     unlabelled_paths = paths.hop_path[identifiers.get_labels(paths.arc) == NO_LABEL]
     unlabelled = set(paths.path_demand[unlabelled_paths[policies.weight[unlabelled_paths] > 0]])
+    segment_lists = dict.fromkeys(restricted_keys, b"")
     keys = zip(policies.endpoint.tolist(), policies.policy_class.tolist(), strict=True)
-    for policy, (endpoint, policy_class) in enumerate(keys):
-        segment_lists = content[byte_offset[policy] : byte_offset[policy + 1]]
-        if len(segment_lists) > MAX_SEGMENT_LIST_BYTES:
-            logger.error("the policy of router-%d to site %d exceeds an UPDATE", headend, endpoint)
+    for policy, key in enumerate(keys):
+        if byte_offset[policy + 1] - byte_offset[policy] > MAX_SEGMENT_LIST_BYTES:
+            logger.error("the policy of router-%d to site %d exceeds an UPDATE", headend, key[0])
         elif policy in unlabelled:
-            logger.error("the policy of router-%d to site %d lacks a SID", headend, endpoint)
-        elif segment_lists:
+            logger.error("the policy of router-%d to site %d lacks a SID", headend, key[0])
+        else:
+            segment_lists[key] = content[byte_offset[policy] : byte_offset[policy + 1]]
+    for (endpoint, policy_class), sub_tlvs in segment_lists.items():
+        flags = _DROP_UPON_INVALID * ((endpoint, policy_class) in restricted_keys)
+        label = identifiers.binding_sids.get((headend, endpoint, policy_class))
+        if label and (sub_tlvs or flags):
+            sub_tlvs = (
+                struct.pack("!II", _BINDING_SID_HEADER | flags, label << _LABEL_SHIFT) + sub_tlvs
+            )
+        if sub_tlvs:
             # The distinguisher keeps different headends' policies to one endpoint apart.
             color, address = identifiers.colors[policy_class], identifiers.get_address(endpoint)
-            label = identifiers.binding_sids.get((headend, endpoint, policy_class))
-            binding = (
-                struct.pack("!II", _BINDING_SID_HEADER, label << _LABEL_SHIFT) if label else b""
-            )
-            encoded[_NLRI.pack(96, headend, color, address.packed)] = binding + segment_lists
+            encoded[_NLRI.pack(96, headend, color, address.packed)] = sub_tlvs
     return encoded
 
 
