@@ -18,7 +18,7 @@ from geltrun.node.frames import channel as channel_module
 from geltrun.node.frames.channel import NodeChannel
 from geltrun.node.frames.connection import FRAME_HEADER, PREFACE, CallHeader, FrameKind
 from geltrun.node.frames.grpc_relay import GrpcRelay
-from geltrun.node.frames.sockets import connect_tcp
+from geltrun.node.frames.sockets import TCP_RTO_MAX_MS, connect_tcp, create_socket
 from geltrun.node.transport import OBSERVER, OPERATOR, read_credentials
 from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.protocols.rpc.generated import control_pb2, control_pb2_grpc
@@ -317,3 +317,12 @@ async def test_a_host_is_reached_although_its_first_address_is_silent(monkeypatc
         monkeypatch.setattr(socket, "getaddrinfo", lambda *_: infos)
         with await connect_tcp("router.test", 7000) as stream:
             assert stream.getpeername() == server.getsockname()
+
+
+def test_a_socket_retransmits_every_second_during_a_partition():
+    with create_socket(socket.AF_INET) as stream:
+        try:
+            interval_ms = stream.getsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS)
+        except OSError:
+            pytest.skip("the kernel is older than Linux 6.15")
+    assert interval_ms == 1000

@@ -22,6 +22,8 @@ ACCEPT_RETRY_DELAY_S = 0.5
 ADDRESS_TIMEOUT_S = 1.5  # unless it is a host's last address; it allows one repeated SYN
 MAX_SOCKET_PATH_BYTES = 107
 PEER_CREDENTIALS = struct.Struct("iII")  # struct ucred: process, user and group ID
+# Linux 6.15 can bound TCP's backoff, which otherwise delays a heal by up to half of the outage.
+TCP_RTO_MAX_MS, MAX_RETRANSMISSION_INTERVAL_MS = 44, 1000  # the option, and its minimum
 # The kernel ends a silent connection after 20 s, without waking the process.
 _TCP_OPTIONS = (
     (socket.IPPROTO_TCP, socket.TCP_NODELAY, 1),
@@ -58,6 +60,8 @@ def create_socket(family: int) -> socket.socket:
     if family != socket.AF_UNIX:  # An accepted socket inherits the options.
         for option in _TCP_OPTIONS:
             stream.setsockopt(*option)
+        with suppress(OSError):
+            stream.setsockopt(socket.IPPROTO_TCP, TCP_RTO_MAX_MS, MAX_RETRANSMISSION_INTERVAL_MS)
     return stream
 
 
