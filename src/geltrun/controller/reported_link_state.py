@@ -174,7 +174,10 @@ class ReportedLinkState:
             for router in self._received_at_s.keys() - self._answering_routers
             if self._received_at_s[router] + MAX_FLOODING_DELAY_S <= requested_at_s
         ]
-        if not (routers and self.database.intent_records):
+        entries = (
+            each.entries.own for router in routers for each in self._reports[router].values()
+        )
+        if not any(isinstance(each, IntentRecord) for own in entries for each in own.values()):
             return False
         is_live = self._find_live_arcs(status.advertisements)
         is_reachable = self._topology.find_reachable_routers([status.router], is_live)

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import secrets
 import sys
+import time
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, aclosing, suppress
 from functools import partial
@@ -48,6 +49,8 @@ TELEMETRY_TIMEOUT_S = 60.0
 RETRY_DELAY_S = 0.1
 # Deadlines are on the node clock, which unlike the event loop's counts a suspend.
 MAX_SLEEP_S = 0.5
+# After a long pass the loop only receives for as long, so that a storm leaves time for the solve.
+MAX_UNPACED_PASS_S, MAX_PASS_INTERVAL_S = 0.005, 0.05
 # The feed holds an early request until the cycle starts, which saves half a round trip.
 READ_LEAD_S = 1.0
 _CALL_ERRORS = grpc.aio.AioRpcError, InputError
@@ -208,6 +211,7 @@ class ControllerRuntime:
             watches = {s: tasks.create_task(self._watch_router(s)) for s in self._routers.clients}
             while True:
                 self._has_input.clear()
+                started_s = time.thread_time()
                 for request in self._core.advance(node_clock.read_time()):
                     # TCP already retries an open call; a copy would only load a slow router.
                     if request not in self._requests_in_flight:
@@ -227,6 +231,8 @@ class ControllerRuntime:
                     raise _RestartError
                 if job := self._core.start_planning(node_clock.read_time()):
                     tasks.create_task(self._run_planning_job(job))
+                if (pass_s := time.thread_time() - started_s) > MAX_UNPACED_PASS_S:
+                    await asyncio.sleep(min(pass_s, MAX_PASS_INTERVAL_S))
                 sleep_s = min(self._core.get_next_deadline() - node_clock.read_time(), MAX_SLEEP_S)
                 with suppress(TimeoutError):
                     async with asyncio.timeout(sleep_s):

@@ -64,7 +64,7 @@ class _ReportedLinks:
         if links == (previous := self._reports.get(origin, ())):
             return
         self._reports[origin], self._union = links, None
-        for link in set(previous).difference(links).intersection(self._origins):
+        for link in self._origins.keys() & set(previous).difference(links):
             self._origins[link].discard(origin)
             if not self._origins[link]:
                 del self._origins[link]

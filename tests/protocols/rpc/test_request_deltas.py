@@ -16,7 +16,7 @@ from geltrun.model.messages import (
     RouterStatus,
 )
 from geltrun.model.plan import NO_ALLOWANCE, ForwardingKind, Routing
-from geltrun.protocols.rpc.control_messages import encode_reply
+from geltrun.protocols.rpc.control_messages import decode_reply, encode_reply
 from geltrun.protocols.rpc.request_deltas import ClientState, ServerState
 from tests.protocols.rpc.test_messages import PLAN, POLICIES
 
@@ -91,3 +91,11 @@ def test_no_advertisement_is_lost_among_late_replies_several_callers_and_restart
             <= set(reply.status.advertisements)
             <= {entry for snapshot in snapshots for entry in snapshot.values()}
         )
+
+
+def test_versions_that_two_routers_report_in_turn_are_decoded_once():
+    messages = [encode_reply(build_reply([LinkAdvertisement(9, each, (4,))])) for each in (1, 2)]
+    entries = [decode_reply(each).status.advertisements[0] for each in 3 * messages]
+    assert [each.sequence for each in entries] == 3 * [1, 2]
+    assert entries[2] is entries[4]
+    assert entries[3] is entries[5]

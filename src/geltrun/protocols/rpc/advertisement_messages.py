@@ -7,6 +7,7 @@ its encoding: a duplicate is not decoded, and a forwarded advertisement is not e
 from collections import defaultdict
 from collections.abc import Collection, Hashable
 from dataclasses import fields
+from functools import lru_cache
 from typing import Any, TypeVar, get_origin
 
 from geltrun.model.limits import MAX_SITE_COUNT
@@ -71,10 +72,11 @@ def add_advertisements(message: Carrier, advertisements: Collection[Advertisemen
 def decode_advertisements(message: Carrier) -> tuple[Advertisement, ...]:
     advertisements: list[Advertisement] = [*decode_intent(message.intent)] if message.intent else []
     encoded = _ENCODED_TYPES[type(message)].FromString(message.SerializeToString())
+    decode = _decode_reported if isinstance(message, control_pb2.RouterStatus) else _decode_content
     for field, contents in encoded.ListFields():
         decodings = _decodings[value_type := _VALUE_TYPES[field.name]]
         advertisements += [
-            decodings.get(content) or _decode_content(content, value_type) for content in contents
+            decodings.get(content) or decode(content, value_type) for content in contents
         ]
     return tuple(advertisements)
 
@@ -92,6 +94,10 @@ def _decode_content(content: bytes, value_type: type[Advertisement]) -> Advertis
     entry = _get_message_type(value_type).FromString(content)
     _cache_encoding(advertisement := decode_advertisement(entry, value_type), content)
     return advertisement
+
+
+# A controller's routers report different versions of a key at once, as on both sides of a cut.
+_decode_reported = lru_cache(2 * MAX_SITE_COUNT)(_decode_content)
 
 
 def _cache_encoding(advertisement: Advertisement, content: bytes) -> None:
