@@ -6,6 +6,7 @@ from unittest.mock import Mock
 import pytest
 
 from checking.invariants import InvariantError
+from geltrun.controller import restoration
 from geltrun.controller.replan_policy import ReplanPolicy
 from geltrun.controller.router_channels import RouterChannels
 from geltrun.controller.session import RouterSession
@@ -90,6 +91,8 @@ def test_revoked_routers_do_not_vote_with_a_member_that_has_restarted():
 
 def test_the_checker_detects_a_vote_with_a_member_that_has_restarted(monkeypatch):
     monkeypatch.setattr(RouterSession, "has_voted_since", lambda *_: True)
+    # The plan for the outage has the whole share. The earlier one fits beside the others by chance.
+    monkeypatch.setattr(restoration, "MIN_OUTAGE_FRACTION", 1.0)
     with pytest.raises(InvariantError, match="share"):
         resume_deposed_leader()
 

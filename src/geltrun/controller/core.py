@@ -4,8 +4,8 @@ After each input, and at ``get_next_deadline()``, the adapter calls ``advance`` 
 requests, then calls ``start_planning`` and runs the job. A lost message needs no handling.
 
 The parts, each with its invariants: ``scheduler`` (when to solve), ``rollout`` (what to send),
-``reservations`` (how much is safe), ``election`` (who may send), ``monitor`` (when to take over)
-and ``session`` (retries).
+``reservations`` (how much is safe), ``election`` (who may send), ``monitor`` (when to take over),
+``restoration`` (plans for the end of an outage) and ``session`` (retries).
 """
 
 import logging
@@ -28,6 +28,7 @@ from geltrun.controller.planning_job import (
 )
 from geltrun.controller.reported_link_state import ReportedLinkState
 from geltrun.controller.reservations import ROUNDING_MARGIN, ReservationTable
+from geltrun.controller.restoration import Restoration
 from geltrun.controller.rollout import Rollout
 from geltrun.controller.scheduler import PlanningScheduler
 from geltrun.controller.session import RouterSession
@@ -78,6 +79,7 @@ class Controller:
         self._last_routings = LastRoutings(config, settings.mode)
         self._planner = planner or Planner(config, settings.mode)
         self._scheduler = PlanningScheduler(config, settings, self._planner)
+        self._restoration = Restoration(config, settings.reaction_scale)
         version = max(int((now_s - settings.epoch_s) * MAX_VERSIONS_PER_S), 0)
         self._reservation_table = ReservationTable(config, settings, version)
         self._election = Election(
@@ -230,7 +232,7 @@ class Controller:
         """Roll ``result`` out. After a failure the last plans stay, and their leases run down."""
         self._scheduler.record_solve_end(now_s)
         self._scheduler.set_installing(True, now_s)  # No estimate of a gain delays the plans.
-        if not self._scheduler.finish_job(result):
+        if not self._scheduler.finish_job(result, self._restoration.is_superseded(result)):
             return
         rollout = self._build_rollout(result, now_s)
         predates_freeze = self.is_frozen and result.inputs.frozen_routings is None
@@ -239,6 +241,7 @@ class Controller:
             self._log_rollout(now_s)
             self._rollout = self._unlogged_rollout = rollout
             self._has_result, self._timer_at_s = True, now_s
+            self._restoration.record_result(result, now_s)
         elif not self.is_standby:
             self._log(rollout.build_event(now_s))
 
@@ -290,6 +293,7 @@ class Controller:
     def _advance_sessions(self, now_s: float) -> list[RouterRequest]:
         self._election.advance(now_s)
         self._reuse_last_routings(now_s)
+        self._restore_routings(now_s)
         confirm_since_s, is_phase_over = -math.inf, not now_s < self._batch_at_s < math.inf
         if self._rollout and self._rollout.find_unfinished_routers():
             self._open_plans(self._rollout, is_phase_over, now_s)
@@ -302,9 +306,11 @@ class Controller:
             self._election.open_fences(confirm_since_s, is_phase_over, now_s)
         requests = [session.poll_request(now_s) for session in self._sessions.values()]
         self._update_unresponsive_routers(now_s)
+        self._restoration.set_inputs(self._scheduler.inputs, now_s)
         next_cycle_s = self._settings.get_cycle_start(self._settings.get_cycle(now_s) + 1)
         deadlines_s = [math.inf, next_cycle_s, self._election.campaign_timeout_at_s]
         deadlines_s += self._election.revocable_at_s, self._election.revocation_due_at_s
+        deadlines_s += [self._restoration.due_at_s]
         deadlines_s += [self._rollout.release_ends_at_s] if self._rollout else []
         for session in self._sessions.values():
             deadlines_s += session.list_deadlines()
@@ -429,6 +435,19 @@ class Controller:
             if self._rollout is None or self._rollout.result.inputs != inputs:
                 result = PlanningResult(inputs, "router_state", now_s, routings, {}, self._planner)
                 self._rollout = self._build_rollout(result, now_s)
+
+    def _restore_routings(self, now_s: float) -> None:
+        """They have the cycle of the last result, and so renew no lease."""
+        self._restoration.set_inputs(self._scheduler.inputs, now_s)
+        if now_s < self._restoration.due_at_s:
+            return
+        result = self._restoration.take_result()
+        if self._rollout and now_s <= self._result_expires_at_s:
+            inputs = replace(result.inputs, cycle=self._rollout.result.inputs.cycle)
+            result = replace(result, inputs=inputs, trigger="router_state", triggered_at_s=now_s)
+            self._log_rollout(now_s)
+            self._rollout = self._unlogged_rollout = self._build_rollout(result, now_s)
+            self._scheduler.record_reservation_change(now_s)
 
     def _select_interim_routings(self, now_s: float) -> tuple[int, dict[int, Routing]]:
         """Also return the cycle of their leases. Only a pending first solve justifies a renewal."""

@@ -105,6 +105,11 @@ class PlanningScheduler:
         self._installing_since_s: float | None = None
         self._busy_s = 0.0  # of the last job's solve and rollout
 
+    @property
+    def inputs(self) -> PlanningInputs:
+        """Those of the next job. The object is replaced when they change."""
+        return self._inputs
+
     def set_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
         self._estimate = estimate
         self._policy.record_estimate(estimate)
@@ -266,7 +271,7 @@ class PlanningScheduler:
         )
         return self._job
 
-    def finish_job(self, result: PlanningResult) -> bool:
+    def finish_job(self, result: PlanningResult, is_superseded: bool = False) -> bool:
         """Return whether to roll ``result`` out. A failure preempts it, but not twice in a row."""
         self._planner, self._result = result.planner, result
         for row, router in enumerate(self._routers):
@@ -282,7 +287,7 @@ class PlanningScheduler:
         elif "link_state" in self._requests:
             self._update_gain(self._policy.start_times_s[-1])
         is_stale = not self._inputs.link_state.down_links <= result.inputs.link_state.down_links
-        self._has_discarded_result = is_stale and not self._has_discarded_result
+        self._has_discarded_result = (is_stale or is_superseded) and not self._has_discarded_result
         if self._has_discarded_result:
             self._requests[result.trigger] = _Request(result.triggered_at_s, result.triggered_at_s)
         return not self._has_discarded_result

@@ -1,0 +1,126 @@
+"""Rolls out the routings from before a large outage as soon as it ends, without a solve.
+
+Routers and links return over several seconds. A solve for a half-returned network is slow, since
+that network is overloaded, and is outdated when it ends. The earlier routings need no link state:
+a headend uses each path from the moment that its links are up. A solve follows them as usual.
+See journal/returning-regions.md.
+"""
+
+import math
+from collections.abc import Set
+from typing import NamedTuple
+
+import numpy as np
+
+from geltrun.controller.planning_job import PlanningInputs, PlanningResult
+from geltrun.controller.reachability import find_reachable_pairs
+from geltrun.model.arrays import BoolArray, FloatArray, sum_by_index
+from geltrun.model.deployment import ControllerConfig
+from geltrun.model.packing import EPSILON_GBPS
+
+# What the wait for a solve may lose, in scenario seconds of the slice's traffic.
+MAX_WAIT_LOSS_S = 0.1
+MIN_OUTAGE_FRACTION = 0.05  # of the slice's traffic or budget
+
+
+class _Coverage(NamedTuple):
+    """What routings can carry and use, if they are planned for some link state and routers."""
+
+    is_served: BoolArray  # [index in the slice, router]
+    capacity_gbps: FloatArray  # [arc]; 0 if no included router reaches it
+
+    def intersect(self, other: "_Coverage") -> "_Coverage":
+        capacity_gbps = np.minimum(self.capacity_gbps, other.capacity_gbps)
+        return _Coverage(self.is_served & other.is_served, capacity_gbps)
+
+
+class Restoration:
+    def __init__(self, config: ControllerConfig, reaction_scale: float) -> None:
+        network, forecast = config.network, config.planning_model.forecast
+        self._topology = topology = network.topology
+        self._routers = network.find_slice_routers(config.slice_index)
+        self._max_loss_s = MAX_WAIT_LOSS_S * reaction_scale
+        # The estimate omits the routers that are out of service, so the forecast weighs the pairs.
+        fraction = forecast.rate_gbps * np.isin(forecast.source, self._routers)
+        fraction = fraction / (fraction.sum() + EPSILON_GBPS)
+        source_fraction = sum_by_index(forecast.source, fraction, topology.router_count)
+        site_fraction = sum_by_index(forecast.target, fraction, topology.site_count)
+        site_fraction = site_fraction / topology.site_router_count.clip(min=1)
+        self._source_fraction = source_fraction[self._routers]
+        self._target_fraction = site_fraction[topology.router_site]
+        budget_gbps = config.share @ topology.compute_arc_capacity()
+        self._arc_weight = config.share / (budget_gbps + EPSILON_GBPS)
+        self._inputs = PlanningInputs()
+        self._earlier: tuple[PlanningResult, _Coverage] | None = None  # before the outage, if any
+        self._installed: _Coverage | None = None  # of the last result; None without an outage
+        self._gain = self._loss_s = 0.0
+        self._updated_at_s = -math.inf
+
+    @property
+    def due_at_s(self) -> float:
+        """When to call ``take_result``, unless a result has been recorded by then."""
+        remaining_s = max(self._max_loss_s - self._loss_s, 0.0)
+        return self._updated_at_s + remaining_s / self._gain if self._gain > 0 else math.inf
+
+    def set_inputs(self, inputs: PlanningInputs, now_s: float) -> None:
+        """Take those that a job would have now."""
+        if inputs is not self._inputs:
+            self._inputs = inputs
+            self._update_gain(now_s)
+
+    def record_result(self, result: PlanningResult, now_s: float) -> None:
+        """Take each result that is rolled out."""
+        coverage = self._build_coverage(result.inputs.link_state.down_links, result.routings.keys())
+        self._installed, self._gain, self._loss_s = coverage, 0.0, 0.0
+        if result.inputs.frozen_routings is not None:
+            self._earlier = self._installed = None
+        elif not self._is_outage(coverage):
+            self._earlier, self._installed = (result, coverage), None
+        self._update_gain(now_s)
+
+    def take_result(self) -> PlanningResult:
+        assert self._earlier, "due_at_s is finite"
+        self._installed, self._gain, self._loss_s = None, 0.0, 0.0
+        return self._earlier[0]
+
+    def is_superseded(self, result: PlanningResult) -> bool:
+        """Return whether the earlier routings are in force, and serve much more than ``result``."""
+        if self._installed is not None or not self._earlier:
+            return False
+        coverage = self._build_coverage(result.inputs.link_state.down_links, result.routings.keys())
+        return self._is_outage(coverage) and self._compute_gain(coverage) > MIN_OUTAGE_FRACTION
+
+    def _update_gain(self, now_s: float) -> None:
+        self._loss_s += self._gain and self._gain * max(now_s - self._updated_at_s, 0.0)
+        self._gain = 0.0 if self._installed is None else self._compute_gain(self._installed)
+        self._loss_s, self._updated_at_s = self._loss_s * (self._gain > 0), now_s
+
+    def _compute_gain(self, coverage: _Coverage) -> float:
+        """Return the fraction that the earlier routings would now serve beyond ``coverage``."""
+        inputs, link_state = self._inputs, self._inputs.link_state
+        if not self._earlier or inputs.frozen_routings is not None:
+            return 0.0
+        result, earlier = self._earlier
+        if link_state.has_other_drains(result.inputs.link_state):
+            return 0.0
+        routers = set(self._routers) - inputs.unresponsive_routers
+        current = self._build_coverage(link_state.down_links, routers)
+        gain = self._measure_excess(current.intersect(earlier), coverage)
+        return max(gain - self._measure_excess(current.intersect(coverage), earlier), 0.0)
+
+    def _is_outage(self, coverage: _Coverage) -> bool:
+        lost_fraction = self._measure_excess(self._earlier[1], coverage) if self._earlier else 0.0
+        return lost_fraction > MIN_OUTAGE_FRACTION
+
+    def _measure_excess(self, coverage: _Coverage, other: _Coverage) -> float:
+        """Return the fraction of the traffic that ``other`` lacks, or of the budget if larger."""
+        target_fraction = (coverage.is_served > other.is_served) @ self._target_fraction
+        added_gbps = np.maximum(coverage.capacity_gbps - other.capacity_gbps, 0.0)
+        return float(max(self._source_fraction @ target_fraction, added_gbps @ self._arc_weight))
+
+    def _build_coverage(self, down_links: frozenset[int], routers: Set[int]) -> _Coverage:
+        capacity_gbps = self._topology.compute_arc_capacity(down_links)
+        is_served = find_reachable_pairs(self._topology, self._routers, capacity_gbps > 0)
+        is_served[[router not in routers for router in self._routers]] = False
+        is_usable = np.take(is_served.any(axis=0), self._topology.arc_tail)
+        return _Coverage(is_served, capacity_gbps * is_usable)

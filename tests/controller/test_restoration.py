@@ -1,0 +1,92 @@
+"""At the end of a large outage, the routings from before it need no solve."""
+
+import pytest
+
+from geltrun.model.events import PlanAccepted
+from geltrun.model.intent import IntentKind
+from geltrun.model.settings import LEASE_CYCLES
+from tests.controller.scripted_cluster import (
+    SETTINGS,
+    list_events,
+    run_cycles,
+    run_seconds,
+    start_cluster,
+    write_intent,
+)
+from tests.controller.test_revocation import (
+    SITES,
+    compute_used_share,
+    get_link,
+    list_kinds,
+    set_links_failed,
+)
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
+
+SOLVE_DURATION_S = 9.0
+LOST_SITES = SITES[2:]
+
+
+def set_outage(cluster, is_cut, is_active):
+    for site in LOST_SITES:
+        if is_cut:
+            set_links_failed(cluster, [get_link(site, 0), get_link(site, 1)], is_active)
+        else:
+            (cluster.stop_router if is_active else cluster.start_router)(site)
+
+
+def start_outage(is_cut=False, cycle_count=0.1):
+    """Return the cluster, whose further solves are slow, and the earlier share of each router."""
+    cluster = start_cluster(len(SITES))
+    shares = list_shares(cluster)
+    set_outage(cluster, is_cut, True)
+    run_cycles(cluster, cycle_count)
+    assert compute_used_share(cluster, SITES[:2]) == pytest.approx(1)
+    cluster.environment.draw_solve_duration = lambda _: SOLVE_DURATION_S
+    return cluster, shares
+
+
+def list_shares(cluster):
+    return [compute_used_share(cluster, [site]) for site in SITES]
+
+
+@pytest.mark.parametrize("cycle_count", [0.1, LEASE_CYCLES + 1])
+@pytest.mark.parametrize("is_cut", [False, True])
+def test_returning_routers_get_their_earlier_allowances_before_any_solve(is_cut, cycle_count):
+    cluster, shares = start_outage(is_cut, cycle_count)
+    set_outage(cluster, is_cut, False)
+    run_seconds(cluster, 3)
+    assert list_kinds(cluster, SITES) == ["plan"] * len(SITES)
+    assert list_shares(cluster) == pytest.approx(shares)
+
+
+def test_a_solve_follows_the_earlier_routings():
+    cluster, shares = start_outage(cycle_count=1)
+    set_outage(cluster, is_cut=False, is_active=False)
+    run_seconds(cluster, 3 * SOLVE_DURATION_S)
+    assert list_shares(cluster) != pytest.approx(shares)  # The planner's weights differ by cycle.
+    assert sum(list_shares(cluster)) == pytest.approx(1)
+
+
+def test_a_solve_from_the_outage_does_not_replace_the_earlier_routings():
+    cluster, shares = start_outage()
+    cluster.run_until(SETTINGS.get_cycle_start(1) + 1)
+    set_outage(cluster, is_cut=False, is_active=False)
+    run_seconds(cluster, 3)
+    plan_count = len(list_events(cluster, PlanAccepted))
+    run_seconds(cluster, SOLVE_DURATION_S)
+    assert len(list_events(cluster, PlanAccepted)) == plan_count
+    assert list_shares(cluster) == pytest.approx(shares)
+    run_seconds(cluster, SOLVE_DURATION_S)
+    assert list_events(cluster, PlanAccepted)[-1].cycle == 1
+
+
+def test_routings_from_before_a_drain_are_not_restored():
+    cluster, _ = start_outage()
+    write_intent(cluster, IntentKind.LINK_DRAIN, 0)
+    run_seconds(cluster, 2 * SOLVE_DURATION_S)
+    set_outage(cluster, is_cut=False, is_active=False)
+    run_seconds(cluster, 3)
+    assert compute_used_share(cluster, SITES[:2]) == pytest.approx(1)
+    run_seconds(cluster, 3 * SOLVE_DURATION_S)
+    assert list_kinds(cluster, SITES) == ["plan"] * len(SITES)
