@@ -1,6 +1,7 @@
 """Check the protocol's invariants under random fault schedules, or exhaustively in small cases."""
 
 import argparse
+import gc
 import logging
 import sys
 import traceback
@@ -32,6 +33,7 @@ from geltrun.model.deployment import Deployment
 from geltrun.model.scenario import Scenario
 
 DEVICE_SEED_INTERVAL = 5  # --mixed gives devices to the multiples of this
+GC_THRESHOLD = 100_000  # allocations per collection; the default of 700 costs 6% of the CPU time
 
 # Counts by name, and a description of each violation.
 Outcome = tuple[Counter[str], list[str]]
@@ -51,6 +53,7 @@ def check_schedule(
     has_devices: bool = False,
 ) -> Outcome:
     logging.disable()
+    gc.set_threshold(GC_THRESHOLD)
     schedule = schedule_type(seed, network, kinds)
     if has_devices:
         add_devices(schedule, seed)

@@ -56,6 +56,7 @@ class SimulatedDevice:
         self._faults, self._machine = faults, machine
         self._installed: _Installed | None = None
         self._latest: _Installed | None = None  # of the last call
+        self._followed: object = None  # the inputs of the last ``follow_allowance``
         self._boot_count = self._call_count = 0
         self.failure_count = 0  # of the faults that make every call fail
         self.slow_durations_s: list[float] = []
@@ -92,7 +93,9 @@ class SimulatedDevice:
 
     def follow_allowance(self) -> None:
         """A change of the allowance needs no call if the same policies still fit it."""
-        if process := self._faults.cluster.routers.get(self._machine.node.index):
+        process = self._faults.cluster.routers.get(self._machine.node.index)
+        if process and (inputs := (process, process.step_count, self._installed)) != self._followed:
+            self._followed = inputs
             for each in filter(None, [self._installed, self._latest]):
                 if each.state is process.sequencer.get_desired_state():
                     each.allowance = process.core.allowance

@@ -9,7 +9,7 @@ grants    Once the faults have ended, every router soon holds a grant of every a
 """
 
 import random
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Collection, Sequence
 from dataclasses import replace
 from functools import partial
 from itertools import product
@@ -66,42 +66,48 @@ class DynamicShareCluster(OperatedCluster):
         shares = [router.core.shares for router in self.routers.values()]
         if shares != self._checked_shares:
             self._checked_shares = shares
-            self._check_share(0)
+            self._check_shares()
             for router in self.routers.values() if self.draw_target else ():
                 if agent := router.sequencer.share_agent:
                     agent._owner._compute_target = partial(self.draw_target, agent._owner._arcs)
         super()._check_state()
 
-    def _check_share(self, slice_index: int) -> None:
-        for router_index, owner in self.routers.items():
-            arcs = self._topology.find_outgoing_arcs(router_index)
-            total, held = np.zeros(self._topology.arc_count), np.zeros(self.deployment.share.shape)
-            for router in map(self.routers.get, self._find_senders(router_index)):
-                allowance, core = self.compute_usable_allowance(router), router.core
-                total += allowance
-                if allowance.any():
-                    share = decode_granted_share(core.shares.granted_units, len(total))
-                    if not core.shares.granted_units:
-                        share = resize_with_zeros(compute_usable_share(core.config), len(total))
-                    held[router.slice_index] = np.maximum(held[router.slice_index], share)
+    def _check_shares(self, slice_indexes: Collection[int] = ()) -> None:
+        allowances = {i: self.compute_usable_allowance(each) for i, each in self.routers.items()}
+        shares = {i: self._compute_share(i) for i, each in allowances.items() if each.any()}
+        for routers in self._list_components():
+            total, held = sum(map(allowances.get, routers)), np.zeros(self.deployment.share.shape)
+            for router in shares.keys() & routers:
+                slice_share = held[self.routers[router].slice_index]
+                np.maximum(slice_share, shares[router], out=slice_share)
+            arcs = np.concatenate([self._topology.find_outgoing_arcs(each) for each in routers])
             for name, used in ("capacity", total[arcs]), ("division", held.sum(axis=0)[arcs]):
-                self._check_invariant(used.max() <= 1 + TOLERANCE, name, router_index, used)
+                self._check_invariant(used.max() <= 1 + TOLERANCE, name, routers, used)
+        for router_index, owner in self.routers.items():
             policed = owner.core.shares.policer_share.sum(axis=0)
             self._check_invariant(policed.max() <= 1 + TOLERANCE, "policer", router_index, policed)
 
-    def _find_senders(self, router: int) -> list[int]:
-        """Return the routers with a path to ``router`` over links that both ends have up."""
-        senders = [router]
-        for receiver in senders:
-            synchronizer = self.routers[receiver].synchronizer
-            senders.extend(
-                each
-                for each, links in synchronizer.bundles.items()
-                if each in self.routers
-                and each not in senders
-                and links - synchronizer.down_links - self.routers[each].synchronizer.down_links
-            )
-        return senders
+    def _compute_share(self, router: int) -> FloatArray:
+        """Return by arc the share of its slice that ``router`` counts on."""
+        core, arc_count = self.routers[router].core, self._topology.arc_count
+        if core.shares.granted_units:
+            return decode_granted_share(core.shares.granted_units, arc_count)
+        return resize_with_zeros(compute_usable_share(core.config), arc_count)
+
+    def _list_components(self) -> list[list[int]]:
+        """Return the groups of routers that are connected by links that both ends have up."""
+        components, remaining = [], set(self.routers)
+        while remaining:
+            components.append(routers := [remaining.pop()])
+            for router in routers:
+                synchronizer = self.routers[router].synchronizer
+                for each, links in synchronizer.bundles.items():
+                    if each in remaining and (
+                        links - synchronizer.down_links - self.routers[each].synchronizer.down_links
+                    ):
+                        remaining.remove(each)
+                        routers.append(each)
+        return components
 
 
 class DynamicShareSchedule(OperatorSchedule):

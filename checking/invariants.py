@@ -97,6 +97,8 @@ class CheckedCluster(SimulatedCluster):
         self._stored_plans: dict[int, list[tuple[Plan, int]]] = defaultdict(list)
         self._pathless_plans: set[tuple[int, int, int]] = set()  # (router, election, version)
         self._checked_steps: dict[RouterProcess, tuple[int, float]] = {}
+        self._down_link_inputs: list[tuple[object, ...]] = []  # of ``_down_links``
+        self._down_links: frozenset[int] = frozenset()
         self.failed_at_s: dict[int, float] = {}  # by link
         self._topology = deployment.network.topology
         super().__init__(
@@ -242,13 +244,18 @@ class CheckedCluster(SimulatedCluster):
 
     def _find_down_links(self) -> frozenset[int]:
         """Return the links that either end has down, or that lead to a stopped router."""
-        speakers, links = self.link_layer.speakers, set()
-        for synchronizer in (each.synchronizer for each in speakers.values()):
-            stopped_routers = synchronizer.bundles.keys() - speakers.keys()
-            links.update(
-                synchronizer.blocked_links, *map(synchronizer.bundles.get, stopped_routers)
-            )
-        return frozenset(links).intersection(range(self._topology.link_count))
+        speakers = self.link_layer.speakers
+        inputs = [
+            (router, each.synchronizer.blocked_links, each.synchronizer.bundles)
+            for router, each in speakers.items()
+        ]
+        if inputs != self._down_link_inputs:
+            links: set[int] = set()
+            for _, blocked_links, bundles in inputs:
+                links.update(blocked_links, *map(bundles.get, bundles.keys() - speakers.keys()))
+            self._down_link_inputs = inputs
+            self._down_links = frozenset(links).intersection(range(self._topology.link_count))
+        return self._down_links
 
     def _check_invariant(self, condition: bool, invariant: str, *details: object) -> None:
         if not condition:
@@ -322,7 +329,7 @@ class CheckedCluster(SimulatedCluster):
         self.event_count += 1
         for check_state in self.first_checks:
             check_state()
-        down_links = self._find_down_links()
+        down_links, changed_routers = self._find_down_links(), []
         for router_index, router in self.routers.items():
             step_count, due_at_s = self._checked_steps.get(router, (-1, 0.0))
             if step_count != router.step_count or self.scheduler.now_s >= due_at_s:
@@ -331,11 +338,18 @@ class CheckedCluster(SimulatedCluster):
             state = core.policies, core.allowance, core.shares, link_state, down_links
             if self._checked_states.get(router_index) != state:
                 self._checked_states[router_index] = state
-                self._check_share(router.slice_index)
-                self._check_limits(router)
-                self._check_recovery(router)
+                changed_routers.append(router)
+        if changed_routers:
+            self._check_shares({router.slice_index for router in changed_routers})
+        for router in changed_routers:
+            self._check_limits(router)
+            self._check_recovery(router)
         for check_state in self.extra_checks:
             check_state()
+
+    def _check_shares(self, slice_indexes: Collection[int]) -> None:
+        for slice_index in slice_indexes:
+            self._check_share(slice_index)
 
     def _compute_clock_tolerance(self, router: RouterProcess) -> float:
         """Return ``clock_error_s``, or as much of a larger error as the router cannot detect."""

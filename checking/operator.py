@@ -248,7 +248,7 @@ class OperatedCluster(CheckedCluster):
             )
         ]
 
-    def _check_share(self, slice_index: int) -> None:
+    def _check_shares(self, slice_indexes: Collection[int] = ()) -> None:
         routers, total = self._list_forwarding_routers(), np.zeros(self.deployment.share.shape)
         for router in routers:
             total[router.slice_index] += self.compute_usable_allowance(router)
@@ -265,7 +265,7 @@ class OperatedCluster(CheckedCluster):
         down_links = [router.synchronizer.down_links for router in self.routers.values()]
         if down_links != self._checked_down_links:
             self._checked_down_links = down_links
-            self._check_share(0)
+            self._check_shares()
 
 
 def select_trusted(routers: Iterable[RouterProcess]) -> list[RouterProcess]:

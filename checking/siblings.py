@@ -108,8 +108,10 @@ class SiblingSchedule(FaultSchedule):
         cluster, fractions = self.cluster, self._get_fractions()
         topology, now_s = cluster.scenario.topology, cluster.scheduler.now_s
         states = {index: each.core.ingress_state for index, each in cluster.routers.items()}
-        ready_sites = {topology.router_site[i] for i in states if states[i] is IngressState.READY}
-        for index, site in enumerate(topology.router_site):
+        sites, fractions = topology.router_site.tolist(), fractions.tolist()
+        ready_sites = {sites[index] for index in states if states[index] is IngressState.READY}
+        serving_sites = [site for site, part in zip(sites, fractions, strict=True) if part > 0]
+        for index, site in enumerate(sites):
             is_replaced = index not in states and site in ready_sites
             if not (is_replaced or states.get(index) is IngressState.DRAINED):
                 self._excluded_since_s.pop(index, None)
@@ -117,6 +119,6 @@ class SiblingSchedule(FaultSchedule):
                 age_s = now_s - self._excluded_since_s.setdefault(index, now_s)
                 if age_s > cluster.ingress.delay_s + TIMER_TOLERANCE_S:
                     raise InvariantError("ingress", now_s, f"router-{index} still gets traffic")
-            parts = fractions[(topology.router_site == site) & (fractions > 0)]
-            if fractions[index] and not math.isclose(fractions[index] * len(parts), 1):
-                raise InvariantError("ingress", now_s, f"the parts of site {site} are {parts}")
+            part_count = serving_sites.count(site)
+            if fractions[index] and not math.isclose(fractions[index] * part_count, 1):
+                raise InvariantError("ingress", now_s, f"site {site} has unequal {fractions=}")
