@@ -182,7 +182,7 @@ class Rollout:
                 routing = Routing(old.routing.policies, allowance)
                 plan = replace(plan, routing=routing, drained_links=old.drained_links)
             plans.append(plan)
-        return self._select_plans(plans)
+        return [plan for plan in self._select_plans(plans) if not self._is_denied(plan)]
 
     def _select_needs(self, targets: Mapping[int, Allowance]) -> dict[int, Allowance]:
         """Return what the routers on their old paths need of the released allowance, if any are."""
@@ -191,7 +191,10 @@ class Rollout:
         if not (planner and any(sessions[router].installed for router in routers)):
             return {}
         routers.sort(key=lambda router: router not in self._deferred_sites)
-        return {s: planner.compute_needed_allowance(s, sessions[s].installed) for s in routers}
+        needs = {s: planner.compute_needed_allowance(s, sessions[s].installed) for s in routers}
+        # A router without estimated traffic needs nothing, but must still admit what arrives.
+        topology = self._config.network.topology
+        return {s: e if admits_traffic(e, s, topology) else targets[s] for s, e in needs.items()}
 
     def _is_release_over(self, is_phase_over: bool) -> bool:
         """Until the first reply, ``is_phase_over`` is still that of the previous phase."""

@@ -86,9 +86,8 @@ def test_a_floor_that_outlasts_the_release_of_static_shares_revokes_the_loans():
     LoanSchedule(51028008, ()).run()
 
 
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="all routers must release first")
-@pytest.mark.parametrize("seed", [71000469, 71000523])
-def test_a_rollout_in_an_overbooked_table_stops_no_router(seed):
+@pytest.mark.parametrize("seed", [71000469, 71000523, 81001263])
+def test_a_rollout_for_a_drain_stops_no_router_without_estimated_traffic(seed):
     MigrationSchedule(seed, None, ()).run()
 
 
@@ -116,7 +115,6 @@ def test_a_slow_response_causes_no_endless_clock_steps():
         (DynamicShareSchedule, 81000098),
         (SiblingSchedule, 81000137),
         (SiblingSchedule, 81000371),
-        (MigrationSchedule, 81001263),
     ],
 )
 def test_no_router_stops_or_stays_on_the_floor_after_overlapping_faults(schedule_type, seed):
