@@ -64,3 +64,21 @@ def test_late_or_invalid_response_corrects_nothing(offset_s, round_trip_s):
     peers = PeerClocks(1.0)
     assert not peers.record_response(0, offset_s, round_trip_s)
     assert peers.compute_correction() == 0
+
+
+@pytest.mark.parametrize("has_own_vote", [False, True])
+def test_votes_of_a_neighbour_that_restarted_with_an_earlier_clock_cause_no_step(has_own_vote):
+    """All wall clocks are 1 s ahead, until router 1 restarts 1 s behind."""
+    topology = build_topology([(0, 1, 100, 10), (1, 2, 100, 10), (1, 3, 100, 10), (3, 4, 100, 10)])
+    clocks = ClockVoting(1.0, topology, 0, is_first_start=False)
+    assert clocks.record_sample(1, LinkStateUpdate(is_clock_provisional=True), 0.02, 0.01)
+    clocks.select_time(1, is_starting=False)
+    update = LinkStateUpdate(
+        clock_s=8.0,
+        is_clock_provisional=True,
+        clock_voters=frozenset([1]),
+        clock_vote_offsets_s=dict.fromkeys([0, 2, 3, 4] if has_own_vote else [2, 3, 4], 2.0),
+    )
+    assert clocks.record_update(1, update, 10.01) == has_own_vote
+    clocks.select_time(1, is_starting=False)
+    assert clocks.correction_s == 0

@@ -327,8 +327,9 @@ class ClockVoting(PeerClocks):
         self._record_vote(peer, offset_s + update.clock_vote_s, self.latencies_s[peer])
         if offset_s > MAX_UPDATE_ERROR_S and now_s >= self._report_at_s:
             self._unlogged_offset_s, self._report_at_s = offset_s, now_s + CHECK_INTERVAL_S
-        is_outdated = self._has_outdated_sample(peer, update)
-        has_unknown_offset = is_outdated or not self._merge_votes(peer, update, offset_s)
+        has_unknown_offset = self._has_outdated_sample(peer, update)
+        if not (has_unknown_offset or self._may_have_restarted(peer, update, offset_s)):
+            has_unknown_offset = not self._merge_votes(peer, update, offset_s)
         self._lag_check_until_s = min(self._lag_check_until_s, now_s + CHECK_INTERVAL_S)
         max_lag_s = self._max_lags_s.get(peer, 0.0) if now_s < self._lag_check_until_s else 0.0
         if MIN_STEP_S < offset_s <= max_lag_s:
@@ -474,12 +475,31 @@ class ClockVoting(PeerClocks):
 
         A peer whose wall clock has moved back, as across a restart, otherwise only seems late.
         """
-        sample, offsets_s = self._samples.get(peer), update.clock_vote_offsets_s
-        is_known = self._router in offsets_s or self._router in update.clock_voters
-        if not (sample and is_known and self.is_provisional and update.is_clock_provisional):
+        peer_offset_s = self._estimate_voter_offset(peer, update)
+        if peer_offset_s is None or not self._has_own_vote(update):
             return False
-        peer_offset_s = sample.estimate_offset(sample.vote_offset_s) - update.clock_vote_s
-        return abs(peer_offset_s + offsets_s.get(self._router, 0.0) - self.vote_s) > MIN_STEP_S
+        vote_s = peer_offset_s + update.clock_vote_offsets_s.get(self._router, 0.0)
+        return abs(vote_s - self.vote_s) > MIN_STEP_S
+
+    def _may_have_restarted(self, peer: int, update: LinkStateUpdate, min_offset_s: float) -> bool:
+        """Return whether ``update`` seems late, and lacks the vote that would confirm that.
+
+        Its votes are then ignored. The peer sends them again once it has measured this router's.
+        """
+        peer_offset_s = self._estimate_voter_offset(peer, update)
+        if peer_offset_s is None or self._has_own_vote(update):
+            return False
+        return peer_offset_s - min_offset_s > self.latencies_s[peer] + MIN_STEP_S
+
+    def _has_own_vote(self, update: LinkStateUpdate) -> bool:
+        return self._router in update.clock_vote_offsets_s or self._router in update.clock_voters
+
+    def _estimate_voter_offset(self, peer: int, update: LinkStateUpdate) -> float | None:
+        """Return that of the peer's clock by its last response, if both routers are voting."""
+        sample = self._samples.get(peer)
+        if not (sample and self.is_provisional and update.is_clock_provisional):
+            return None
+        return sample.estimate_offset(sample.vote_offset_s) - update.clock_vote_s
 
     def _merge_votes(self, peer: int, update: LinkStateUpdate, min_offset_s: float) -> bool:
         """Return False if only a response can show the offset of the peer's clock.
