@@ -34,7 +34,7 @@ class ContainmentChecker:
         down_links = cluster.link_layer.failed_links.union(
             *(each.synchronizer.damper.suppressed_links for each in speakers.values())
         )
-        neighbours = cluster.find_connected_neighbours(down_links)
+        neighbours = self._find_neighbours(down_links)
         self._up_since_s = {
             (router_index, other): self._up_since_s.get((router_index, other), now_s)
             for router_index, others in neighbours.items()
@@ -63,6 +63,21 @@ class ContainmentChecker:
                 self._exempt_until_s[router_index] = now_s + STABLE_S
             is_exempt = now_s <= self._exempt_until_s.get(router_index, 0.0)
             self._check_router(router, router_index in stable_routers and not is_exempt)
+
+    def _find_neighbours(self, down_links: set[int]) -> dict[int, set[int]]:
+        """A router whose device lags brings no bundle up, but keeps those that are stable."""
+        cluster, stable_at_s = self._cluster, self._cluster.scheduler.now_s - STABLE_S
+        current = cluster.find_connected_neighbours(down_links)
+        linked = cluster.find_connected_neighbours(down_links, includes_lagging=True)
+        return {
+            router: {
+                other
+                for other in others
+                if other in current.get(router, ())
+                or self._up_since_s.get((router, other), math.inf) < stable_at_s
+            }
+            for router, others in linked.items()
+        }
 
     def _check_router(self, router: RouterProcess, is_stable: bool) -> None:
         if not is_stable:

@@ -7,8 +7,8 @@ repeat those of the cores, on the states in the devices:
 device share    On each arc, the allowances of the devices that reach it fit their slice's share.
                 With migrations or dynamic shares, those of all slices fit the arc.
 device limits   A device's policies satisfy its limits. They fit its allowance of the capacity that
-                a failure has left, from 1 s after all devices have caught up, or else after
-                ``MAX_REPAIR_DELAY_S``.
+                a failure has left, after 1 s. Up to ``MAX_REPAIR_DELAY_S`` of the time in which
+                some device is behind does not count.
 device current  Once the faults have ended, every device soon has its router's state.
 """
 
@@ -180,6 +180,8 @@ class DeviceChecker:
         self._topology = faults.cluster.scenario.topology
         self._checked_state: object = None
         self._started_at_s: dict[int, float] = {}  # by failed link
+        self._stalled_routers: set[int] = set()
+        self._lagged_at_s = math.inf  # the time of the last check, if a device was behind then
 
     def check_state(self) -> None:
         cluster, now_s = self._cluster, self._cluster.scheduler.now_s
@@ -188,15 +190,17 @@ class DeviceChecker:
         installed = {router: device.installed for router, device in self._devices.items()}
         settled_links = self._delay_repair_deadlines()
         allowances = [each.allowance for each in installed.values() if each]
-        state = installed, self._find_blocked_links(installed), settled_links, allowances
+        self._update_stalled_routers()
+        blocked_links = self._find_blocked_links(installed)
+        state = installed, blocked_links, settled_links, allowances, self._stalled_routers
         if state == self._checked_state:
             return
         self._checked_state, total = state, np.zeros(cluster.deployment.share.shape)
         for router, each in installed.items():
             if each and now_s < each.expires_at_s:
-                load_gbps = self._check_limits(router, each, state[1], settled_links)
+                load_gbps = self._check_limits(router, each, blocked_links, settled_links)
                 is_known = find_reachable_arcs(self._topology, router, each.state.down_links)
-                is_reached = find_reachable_arcs(self._topology, router, state[1])
+                is_reached = find_reachable_arcs(self._topology, router, blocked_links)
                 slice_index = cluster.deployment.network.router_slice[router]
                 total[slice_index] += each.allowance.to_dense(total.shape[1]) * (
                     is_reached & (is_known | (load_gbps > 0))
@@ -233,27 +237,34 @@ class DeviceChecker:
         return frozenset(links)
 
     def _delay_repair_deadlines(self) -> frozenset[int]:
-        """Return the failed links whose deadline has passed."""
+        """Return the failed links whose deadline has passed. No later lag revives it."""
         cluster, now_s = self._cluster, self._cluster.scheduler.now_s
         failed_links, link_layer = cluster.link_layer.failed_links, cluster.link_layer
         self._started_at_s = {e: self._started_at_s.get(e, now_s) for e in failed_links}
-        if failed_links and (
+        for link, started_at_s in self._started_at_s.items():
+            failed_at_s = cluster.failed_at_s[link]
+            if started_at_s <= self._lagged_at_s < failed_at_s + REPAIR_DEADLINE_S:
+                failed_at_s += now_s - self._lagged_at_s
+                cluster.failed_at_s[link] = min(failed_at_s, started_at_s + MAX_REPAIR_DELAY_S)
+        is_lagging = failed_links and (
             any(until_s > now_s for until_s in link_layer.held_until_s.values())
             or any(not each.sequencer.gate.is_current for each in cluster.routers.values())
-        ):
-            for link, started_at_s in self._started_at_s.items():
-                cluster.failed_at_s[link] = min(now_s, started_at_s + MAX_REPAIR_DELAY_S)
+        )
+        self._lagged_at_s = now_s if is_lagging else math.inf
         return frozenset(
             link for link in failed_links if cluster.failed_at_s[link] + REPAIR_DEADLINE_S <= now_s
         )
 
-    def _find_able_routers(self) -> BoolArray:
-        """A path on which no router can change its device cannot be repaired."""
-        link_layer = self._cluster.link_layer
-        routers = (
-            link_layer.speakers.keys() - link_layer.paused_at_s.keys() - link_layer.withdrawn_sites
-        )
-        return np.isin(range(self._topology.router_count), list(routers))
+    def _update_stalled_routers(self) -> None:
+        """A router that was down, paused or withdrawn stalls until its device has caught up."""
+        cluster, link_layer = self._cluster, self._cluster.link_layer
+        stalled = set(range(self._topology.router_count)) - link_layer.speakers.keys()
+        stalled |= link_layer.paused_at_s.keys() | link_layer.withdrawn_sites
+        for router in self._stalled_routers & cluster.routers.keys():
+            process = cluster.routers[router]
+            if cluster._is_paused(process) or not process.sequencer.gate.is_current:
+                stalled.add(router)
+        self._stalled_routers = stalled
 
     def _check_limits(
         self,
@@ -268,8 +279,9 @@ class DeviceChecker:
         flow_gbps = compute_flow(policies)
         is_live = topology.compute_arc_capacity(blocked_links | failed_links)
         live_gbps = flow_gbps * (paths.compute_path_minimum(is_live) > 0)
-        if failed_links and not (is_able := self._find_able_routers())[router]:
-            live_gbps *= paths.sum_along_paths(1.0 * is_able[topology.arc_head]) > 0
+        if failed_links and router in self._stalled_routers:  # Another on its path must repair it.
+            is_stalled = np.isin(topology.arc_head, list(self._stalled_routers))
+            live_gbps *= paths.sum_along_paths(1.0 * ~is_stalled) > 0
         budget_gbps = installed.allowance.to_dense(
             topology.arc_count
         ) * topology.compute_arc_capacity(failed_links)

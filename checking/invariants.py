@@ -212,13 +212,16 @@ class CheckedCluster(SimulatedCluster):
             is_usable = is_usable & (is_known | is_used)
         return self.get_allowance(router).to_dense(topology.arc_count) * is_usable
 
-    def find_connected_neighbours(self, down_links: set[int]) -> dict[int, set[int]]:
+    def find_connected_neighbours(
+        self, down_links: set[int], includes_lagging: bool = False
+    ) -> dict[int, set[int]]:
         """Return them by index, for the routers that run, and neither are paused nor lag."""
         speakers = self.link_layer.speakers
         routers = (
             speakers.keys() - self.link_layer.paused_at_s.keys() - self.link_layer.withdrawn_sites
         )
-        routers -= {router for router, each in self.routers.items() if _has_lagging_device(each)}
+        if not includes_lagging:
+            routers -= {index for index, each in self.routers.items() if _has_lagging_device(each)}
         return {
             router: {
                 neighbour
