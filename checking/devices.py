@@ -30,7 +30,7 @@ from checking.invariants import (
 from checking.operator import OperatedCluster
 from geltrun.lab.simulation.environment import Machine
 from geltrun.lab.simulation.scheduler import Action
-from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.arrays import FloatArray
 from geltrun.model.device import DesiredState, DeviceLimits
 from geltrun.model.node import Role
 from geltrun.model.plan import Allowance
