@@ -42,7 +42,7 @@ BENCHMARKS = {
         "{scenario} --deployment {deployment} --output {root}/repair",
         "{scenario} --deployment {deployment} --output {root}/repair --cycles 2",
     ),
-    "offline_commands": Arguments("", "demo --repeats 1"),
+    "offline_commands": Arguments("", "small --repeats 1"),
     "operations": Arguments("", "--cycle-seconds 5"),
     "circuit_changes": Arguments("", "--seeds 101"),
     "overload": Arguments("", "--workload demo --seeds 101 --cycles 4 --workers 1"),

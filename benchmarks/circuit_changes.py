@@ -15,10 +15,11 @@ from geltrun.lab.generator.presets import generate_scenario
 from geltrun.lab.simulation.environment import Environment
 from geltrun.model.deployment import Deployment
 from geltrun.model.intent import Version
+from geltrun.model.migration import Step
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.ops.operations import circuits
-from geltrun.ops.operations.ballot import Ballot, complete_migration
+from geltrun.ops.operations.ballot import Ballot, apply_migration_step, complete_migration
 from geltrun.ops.operations.commands import Command
 
 SETTLING_TIME_S = 100.0
@@ -30,8 +31,9 @@ def migrate_cluster(source: Deployment, target: Deployment) -> Command[None]:
     ballot = Ballot(source.network.router_slice.tolist())
     yield from ballot.read_states()
     yield from ballot.acquire(Version())
-    slices = range(source.network.slice_count)
-    yield from complete_migration(ballot, source.deployment_id, target.deployment_id, slices)
+    ids = source.deployment_id, target.deployment_id
+    yield from apply_migration_step(ballot, Step.PREPARE, *ids, ())
+    yield from complete_migration(ballot, *ids, range(source.network.slice_count))
 
 
 def sample_admitted(cluster: DynamicShareCluster) -> float:

@@ -30,6 +30,8 @@ COMMANDS = {
 def write_inputs(preset: str, seed: int, directory: Path) -> None:
     scenario = generate_scenario(preset, seed)
     write_scenario(scenario, directory)
+    if scenario.topology.has_routers:
+        raise ValueError(f"preset {preset!r} has several routers per site; expected one per site")
     names, demands = scenario.topology.site_names, scenario.traffic.get_demands(0)
     rows = zip(demands.source, demands.target, demands.rate_gbps, strict=True)
     with (directory / "matrix.csv").open("w", newline="") as file:
@@ -54,7 +56,7 @@ def measure_command(command: str, directory: Path) -> tuple[float, float]:
 
 def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("presets", nargs="*", default=["demo", "backbone", "growth"])
+    parser.add_argument("presets", nargs="*", default=["small", "backbone", "growth"])
     parser.add_argument("--seed", type=int, default=101)
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args(argv)

@@ -8,6 +8,8 @@ import pytest
 import benchmarks
 import experiments
 from benchmarks.__main__ import BENCHMARKS, main
+from benchmarks.circuit_changes import measure_changes
+from geltrun.model.shares import ShareMode
 
 
 def import_modules(package):
@@ -27,6 +29,11 @@ def test_every_experiment_imports_and_is_described():
     modules = import_modules(experiments)
     assert modules
     assert all(module.__doc__ for module in modules)
+
+
+def test_the_benchmark_of_circuit_changes_completes_its_migrations():
+    rows = measure_changes(101, ShareMode.STATIC)
+    assert [row[1] for row in rows] == ["add", "retire"]
 
 
 def test_a_failed_benchmark_fails_the_command(monkeypatch):

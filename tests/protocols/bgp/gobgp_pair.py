@@ -1,6 +1,7 @@
 """Two GoBGP daemons on loopback with an iBGP session: a speaker and its receiver."""
 
 import ipaddress
+import os
 import socket
 import subprocess
 from contextlib import contextmanager, suppress
@@ -32,7 +33,8 @@ class Daemon:
         config_path.write_text(
             tomli_w.dumps({"global": {"config": config}, "neighbors": [neighbour]})
         )
-        self._command = [require_program("gobgpd"), "--config-file", config_path, "--cpus", "2"]
+        self._command = [require_program("gobgpd"), "--config-file", config_path]
+        self._command += ["--cpus", str(min(2, len(os.sched_getaffinity(0))))]
         self._command += ["--api-hosts", f"127.0.0.1:{api_port}", "--pprof-disable"]
 
     def start_process(self):
