@@ -6,6 +6,17 @@ time, and the [manual](../docs/README.md) describes the current version. An entr
 Older entries use terms that have since been replaced. A *ledger* is a reservation table, a *wave* is a phase of a rollout, and *pooling* is a
 headend's refit. A *hedge* is headroom, and a path that is called a *standby* is a backup path.
 
+## Start here
+
+| Question | Entries |
+| --- | --- |
+| Why is regularization not enough? | [the regularizer](regularizer.md), [allowances](allowances-and-hedging.md) |
+| Why do slices lend, and how do they agree? | [static shares](static-share-limits.md), [loans](expiring-loans.md), [claims](independent-claims.md), [rounds](share-rounds.md) |
+| Why a solver of our own? | [the algorithm](solver-algorithm.md), [its roofline](solver-roofline.md) |
+| How do plans change safely? | [the rollout](rollout-protocol.md), [revocation and takeover](revocation-and-takeover.md), [restored stores](durable-write-marker.md), [the time](electing-one-time.md) |
+| What limits recovery and scale? | [flooding](flooding-tree.md), [the cycle](cycle-roofline.md), [1,000 routers](fleet-drill.md) |
+| How is it checked? | [fault simulation](fault-simulation.md), [verdicts](verdicts-from-recorded-facts.md) |
+
 ## Shares and provisioning
 
 - [A utilization ceiling across slices](utilization-ceiling.md)
