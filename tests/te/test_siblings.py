@@ -72,6 +72,15 @@ def test_room_for_siblings_displaces_no_traffic(deployment):
     assert admit_traffic(plan_traffic(deployment, demands), demands) > 0.99 * 199
 
 
+@pytest.mark.parametrize("rate_gbps", [150.0, 170.0, 185.0])
+@pytest.mark.parametrize("router", [0, 1, 2])
+def test_room_for_siblings_leaves_room_for_the_error_of_an_estimate(deployment, rate_gbps, router):
+    demands = split_traffic(rate_gbps)
+    offered = demands.build_demands(demands.rate_gbps * np.where(demands.source == router, 1.04, 1))
+    admitted_gbps = admit_traffic(plan_traffic(deployment, demands), offered)
+    assert admitted_gbps > 0.999 * offered.rate_gbps.sum()
+
+
 def test_withdrawn_router_keeps_room_for_its_return(deployment):
     routings = plan_traffic(deployment, split_traffic(60.0, absent_router=2), drained=[2])
     assert admit_traffic(routings, split_traffic(60.0)) > 0.99 * 60

@@ -2,7 +2,7 @@
 
 Every router needs its reserve beforehand, since no controller may be there to move allowance. The
 reserve is a second flow problem, on the policies' paths and inside the budget that the planned
-flows leave. So it displaces no traffic. See journal/room-for-siblings.md.
+flows and a margin for their errors leave. See journal/room-for-siblings.md.
 """
 
 import numpy as np
@@ -25,7 +25,8 @@ def compute_sibling_reserve(selection: PolicyPaths, settings: PlannerSettings) -
     request_gbps = settings.sibling_reserve_factor * allocation.traffic.sibling_gbps
     if not request_gbps.any():
         return np.zeros(paths.path_count)
-    spare_gbps = compute_spare(paths, selection.class_flow_gbps.sum(axis=0), allocation.budget_gbps)
+    flow_gbps = (1 + settings.sibling_margin) * selection.class_flow_gbps.sum(axis=0)
+    spare_gbps = compute_spare(paths, flow_gbps, allocation.budget_gbps)
     problem = FlowProblem(
         paths,
         paths.sum_along_paths(selection.arc_cost),

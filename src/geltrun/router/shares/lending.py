@@ -40,7 +40,7 @@ class SliceLending:
         self._job: BidJob | None = None  # not yet taken
         self._running_since_s: float | None = None
         self._rates_at_s = self._job_at_s = math.inf
-        self._resume_at_s = self._rates_sent_at_s = -math.inf
+        self._paced_until_s = self._rates_sent_at_s = self._links_changed_at_s = -math.inf
         self._bidder_id = -math.inf
         self._load_config(config, now_s)
 
@@ -73,6 +73,7 @@ class SliceLending:
         if config is not self._config:
             self._load_config(config, now_s)
         elif not view.has_same_links(previous):
+            self._links_changed_at_s = now_s
             self._schedule_job(now_s + self._peer_delay_s)
         self._is_send_due |= view.relays != previous.relays
 
@@ -126,16 +127,14 @@ class SliceLending:
 
     def receive_result(self, result: BidResult | None, now_s: float) -> bool:
         """Return whether the slice has a new bid. After a failure, None, it lends nothing."""
-        duration_s = now_s - (now_s if self._running_since_s is None else self._running_since_s)
-        interval_s = result.cpu_s / MAX_SOLVER_LOAD if result else 0.0
-        pause_s = min(interval_s - duration_s, self._timing.renewal_interval_s)
-        self._running_since_s, self._resume_at_s = None, now_s + pause_s
+        start_s = now_s if self._running_since_s is None else self._running_since_s
+        interval_s = result.cpu_s / MAX_SOLVER_LOAD if result else math.inf
+        paced_until_s = max(self._paced_until_s, start_s) + interval_s
+        self._paced_until_s = min(paced_until_s, now_s + 2 * self._timing.renewal_interval_s)
+        self._running_since_s = None
         if result is None:
             self._load_config(self._config, now_s)
-            self._started_at_s, self._resume_at_s = (
-                -math.inf,
-                now_s + self._timing.renewal_interval_s,
-            )
+            self._started_at_s = -math.inf
             return True
         if result.bidder_id != self._bidder_id or result.bid is None:
             return False
@@ -211,8 +210,16 @@ class SliceLending:
         self._job_at_s = min(self._job_at_s, time_s)
 
     def _get_job_time(self) -> float:
-        is_idle = self._running_since_s is None
-        return max(self._job_at_s, self._resume_at_s) if is_idle else math.inf
+        """A job may run ahead of the pace, since one transfer takes several in a row.
+
+        While link state keeps changing, only a job for which another slice waits may do so.
+        """
+        credit_s = self._timing.renewal_interval_s
+        resume_at_s = self._paced_until_s - credit_s
+        if not self._is_requested:
+            stable_at_s = self._links_changed_at_s + credit_s
+            resume_at_s = max(resume_at_s, min(self._paced_until_s, stable_at_s))
+        return max(self._job_at_s, resume_at_s) if self._running_since_s is None else math.inf
 
     def _update_rates(self, now_s: float) -> None:
         network, self._rates_at_s = self._config.network, math.inf

@@ -27,6 +27,7 @@ PEAK_WINDOW_S = 150.0  # a peak is remembered for one to two of these
 # Shares are compared at this multiple of the traffic. New ones must gain a fraction of it, and a
 # fraction of what they still lose, since noise alone shows gains on full arcs.
 LOAD_FACTOR, MIN_GAIN, NOISE_FRACTION = 1.05, 0.001, 0.3
+LARGE_SHORTFALL = 0.05  # of a slice's claims, summed over the arcs in Gbps
 # A loan is recalled once the load exceeds the share by these fractions of itself and of the arc.
 MIN_RECALLED_LOAD, MIN_RECALLED_SHARE = 0.05, 0.01
 MIN_SERVED_FRACTION = 0.85  # of its rate; with less, a pair's load does not follow its rate
@@ -64,11 +65,28 @@ class _Solution(NamedTuple):
     ceiling: FloatArray  # as in ``NetworkBids``
     flows: Flows
     bid: FloatArray  # [row, slice, arc]
-    own_share: FloatArray  # [arc], what the owners would grant this slice
+    share: FloatArray  # [slice, arc], what the owners would grant
+
+    @property
+    def own_share(self) -> FloatArray:
+        own_share: FloatArray = self.share[self.job.config.slice_index]
+        return own_share
 
     @property
     def traffic(self) -> NetworkTraffic:
         return self.job.traffic.scale_capacity(self.ceiling)
+
+
+def _has_large_shortfall(solution: _Solution, share: FloatArray) -> bool:
+    """Return whether any slice lacks such large loans that no solve need confirm their gain.
+
+    The lenders see that too, so they publish without waiting for the borrower's request.
+    """
+    claim = np.minimum(solution.bid[:-1].sum(axis=0), solution.share)
+    capacity_gbps = solution.traffic.capacity_gbps
+    share = np.maximum(share, solution.job.config.provisioned_share)  # A recall gives that much.
+    unmet_gbps = np.maximum(claim - share, 0.0) @ capacity_gbps
+    return bool((unmet_gbps > LARGE_SHORTFALL * (claim @ capacity_gbps)).any())
 
 
 class SliceBidder:
@@ -101,8 +119,9 @@ class SliceBidder:
         if not solved or is_repair or self._is_solve_due(solved.job, job, is_due):
             self._solved = solved = self._solve_network(job, peaks)
             self._recalled_share = np.minimum(self._recalled_share, solved.bid[-1, self._index])
-            is_request |= not is_due and self._is_short(
-                solved, self._published.own_share, MIN_GAIN, NOISE_FRACTION
+            is_request |= not is_due and (
+                _has_large_shortfall(solved, self._published.share)
+                or self._is_short(solved, self._published.own_share, MIN_GAIN, NOISE_FRACTION)
             )
         if (is_request or is_due) and (not old or self._published is not solved):
             self._published, self._published_at_s = solved, now_s
@@ -121,7 +140,7 @@ class SliceBidder:
 
     def _solve_network(self, job: BidJob, peaks: FloatArray) -> _Solution:
         ceiling, flows, bid = self._allocator.solve_network(job.traffic, peaks)
-        share = divide_arcs(bid[:-1], bid[-1], self.config.provisioned_share)[self._index]
+        share = divide_arcs(bid[:-1], bid[-1], self.config.provisioned_share)
         return _Solution(job, ceiling, flows, bid, share)
 
     def _update_peaks(self, job: BidJob) -> FloatArray:
