@@ -248,7 +248,27 @@ def test_frequent_changes_admit_no_excess_traffic(other_weights):
         asyncio.run(run(testbed))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a meter does not prefer a class")
+def test_frequent_changes_of_a_share_pass_no_excess_traffic():
+    """The policer's token bucket is full after each change, which alone would pass 60% more."""
+
+    async def change_share(testbed):
+        for share in itertools.cycle([0.5, 0.51]):
+            await asyncio.sleep(0.15)
+            await testbed.apply_change(0, policer_share=np.full((2, 3), share))
+
+    async def run(testbed):
+        await start_diamond(testbed, build_policy((256, 0, 0)), 190)
+        reporting = asyncio.create_task(testbed.drivers[0].run(Mock()))
+        changing = asyncio.create_task(change_share(testbed))
+        await testbed.send_traffic(0.7)
+        started_at_s, traffic = time.monotonic(), await measure_for(testbed, 3)
+        assert not (reporting.done() or changing.done())
+        assert 90 < traffic.offered[0] / (time.monotonic() - started_at_s - 0.3) < 108
+
+    with PacketTestbed(DIAMOND) as testbed:
+        asyncio.run(run(testbed))
+
+
 def test_a_slice_policer_drops_the_lowest_class():
     """Routers 1 and 2 are in one slice, and share its policer on the link from 1 to 0."""
 
@@ -263,8 +283,17 @@ def test_a_slice_policer_drops_the_lowest_class():
             policies = replace(policies, traffic_class=np.array([traffic_class], np.int8))
             await testbed.apply_change(router, policies=policies)
             testbed.senders[router].set_rates(policies.scatter_rates(np.array([rate_gbps]), (3, 4)))
+        reporting = asyncio.create_task(testbed.drivers[1].run(Mock()))
         await testbed.send_traffic(0.5)
-        assert (await measure_for(testbed, 2)).host_received[3] == approx(80, rel=0.02)
+        started_at_s, traffic = time.monotonic(), await measure_for(testbed, 2)
+        assert traffic.host_received[3] == approx(80, rel=0.02)
+        assert 40 < traffic.offered[1] / (time.monotonic() - started_at_s - 0.3) < 55
+
+        testbed.senders[1].set_rates(np.eye(3, 4, -2) * 45)  # It fits without the other class.
+        testbed.senders[2].set_rates(np.zeros((3, 4)))
+        await testbed.send_traffic(2)
+        assert (await measure_for(testbed, 1)).host_received[0] == approx(45, rel=0.02)
+        assert not reporting.done()
 
     chain = build_topology([(0, 1, 100, 1), (1, 2, 100, 1), (0, 3, 100, 1)])
     with PacketTestbed(chain, latency_bound=LatencyBound()) as testbed:

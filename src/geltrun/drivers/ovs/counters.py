@@ -1,14 +1,22 @@
 """Derives a router's measurements from samples of its switch's counters. No I/O."""
 
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Any
 
 import numpy as np
 
 from geltrun.drivers.ovs.connection import MeterSample
-from geltrun.drivers.ovs.pipeline import ACCESS_PORT, METER_INDEX_BITS, MeterKind
+from geltrun.drivers.ovs.pipeline import (
+    ACCESS_PORT,
+    METER_INDEX_BITS,
+    MeterKind,
+    Program,
+    get_queue_index,
+)
 from geltrun.drivers.ovs.switch import get_bundle_interface
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.device import Measurements
@@ -17,8 +25,8 @@ from geltrun.model.settings import SAMPLE_INTERVAL_S
 from geltrun.model.traffic import BYTES_PER_GIGABIT
 
 KBPS_PER_GBPS = 1e6
-# A policy that admitted less over these samples exceeds its rate limit.
-MIN_ADMITTED_FRACTION, RECENT_SAMPLE_COUNT = 0.99, 4
+RECENT_SAMPLE_COUNT = 4  # of the shorter period, which shows a step sooner
+FRAME_BYTES = 1514  # a period's count of a steady rate can err by one frame
 MIN_SPAN_S = 0.95 * SAMPLE_INTERVAL_S  # of the samples; a poll can be a little late
 
 
@@ -31,8 +39,12 @@ class CounterSample:
     admitted: IntArray  # likewise
     load: IntArray  # [slice, outgoing arc], before the policer
     passed: IntArray  # likewise, after it
+    class_load: IntArray  # [class except the last, slice, outgoing arc], before the policer
     sent: IntArray  # [outgoing arc]
     delivered: IntArray  # [1]
+
+
+_SelectCounts = Callable[[CounterSample], tuple[Any, Any]]  # the bytes before and after a meter
 
 
 class CounterHistory:
@@ -63,11 +75,14 @@ class CounterHistory:
             select_meters(kind, network.slice_count, ACCESS_PORT)[:, 1 : len(arcs) + 1]
             for kind in (MeterKind.LOAD, MeterKind.PASSED)
         )
+        shape = network.slice_count, ACCESS_PORT, CLASS_COUNT
+        class_load = select_meters(MeterKind.CLASS_LOAD, *shape)[:, 1 : len(arcs) + 1, :-1]
+        counts = offered, admitted, load, passed, class_load.transpose(2, 0, 1)
         sent = np.array([sent_bytes.get(get_bundle_interface(arc // 2), 0) for arc in arcs], int)
         samples, delivered = self._samples, select_meters(MeterKind.DELIVERED, 1)
         if samples and ((offered < samples[-1].offered).any() or (load < samples[-1].load).any()):
             samples.clear()  # The switch has restarted.
-        samples.append(CounterSample(time_s, offered, admitted, load, passed, sent, delivered))
+        samples.append(CounterSample(time_s, *counts, sent, delivered))
         while len(samples) > 2 and samples[1].time_s <= time_s - MIN_SPAN_S:
             samples.popleft()
         # What the oldest sample counted and the link has not sent is no longer in a queue.
@@ -76,22 +91,51 @@ class CounterHistory:
     def get_offered_counts(self) -> IntArray:
         return self._scale_counts(self._samples[-1].offered)
 
-    def find_limited_policies(self, policies: PolicyTable) -> frozenset[int]:
-        """Return ``site * CLASS_COUNT + class`` of those that drop packets, or now will."""
-        first, last = (
-            self._samples[-min(len(self._samples), RECENT_SAMPLE_COUNT)],
-            self._samples[-1],
+    def find_saturated_meters(self, program: Program, policies: PolicyTable) -> set[int]:
+        """Return the IDs of the paths' meters and policers whose traffic exceeds their new rate."""
+        is_limited = self._find_excess(
+            lambda each: (
+                policies.select_rates(each.offered),
+                policies.select_rates(each.admitted),
+            ),
+            policies.rate_limit_gbps * KBPS_PER_GBPS / self._scale,
         )
-        offered, admitted = (
-            policies.select_rates(self._to_gbps(byte_count, last.time_s - first.time_s))
-            for byte_count in (last.offered - first.offered, last.admitted - first.admitted)
-        )
-        is_limited = (
-            np.minimum(admitted, policies.rate_limit_gbps) < MIN_ADMITTED_FRACTION * offered
-        )
-        return frozenset(
+        indexes = set(
             (policies.endpoint * CLASS_COUNT + policies.policy_class)[is_limited].tolist()
         )
+        queues = np.argwhere(self.find_policed_queues(program.policer_kbps)).tolist()
+        return {
+            meter_id for meter_id, index in program.meter_policy.items() if index in indexes
+        } | {
+            MeterKind.POLICER.get_meter_id(get_queue_index(slice_index, port + 1))
+            for slice_index, port in queues
+        }
+
+    def find_policed_queues(self, policer_kbps: FloatArray) -> BoolArray:
+        """Return whether each load exceeds ``policer_kbps[slice, outgoing arc]``."""
+        return self._find_excess(lambda each: (each.load, each.passed), policer_kbps)
+
+    def compute_class_loads(self) -> FloatArray:
+        """Return ``CounterSample.class_load`` in kbit/s, of the period in which it is higher."""
+        last = self._samples[-1]
+        loads_kbps = [
+            (last.class_load - first.class_load) / 125 / (last.time_s - first.time_s or np.inf)
+            for first in self._list_period_starts()
+        ]
+        return np.asarray(np.max(loads_kbps, axis=0))
+
+    def _list_period_starts(self) -> list[CounterSample]:
+        return [self._samples[-min(len(self._samples), RECENT_SAMPLE_COUNT)], self._samples[0]]
+
+    def _find_excess(self, select_counts: _SelectCounts, limit_kbps: FloatArray) -> BoolArray:
+        """Return where the traffic is above its limit by more than a frame, or is being dropped."""
+        last, is_excessive = self._samples[-1], np.zeros(limit_kbps.shape, bool)
+        for first in self._list_period_starts():
+            arrived, passed = np.subtract(select_counts(last), select_counts(first))
+            excess = arrived - limit_kbps * 125 * max(last.time_s - first.time_s, 1e-9)
+            is_dropping = (first is self._samples[0]) & (passed < arrived)
+            is_excessive |= excess > np.where(is_dropping, 0, FRAME_BYTES)
+        return is_excessive
 
     def build_measurements(self, capacity_gbps: FloatArray) -> Measurements:
         """The rates are means over ``SAMPLE_INTERVAL_S``."""

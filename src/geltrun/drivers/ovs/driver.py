@@ -5,6 +5,7 @@ import time
 from contextlib import closing
 
 from geltrun.clock import node_clock
+from geltrun.drivers.ovs.class_limits import ClassLimits
 from geltrun.drivers.ovs.connection import OpenFlowConnection
 from geltrun.drivers.ovs.counters import CounterHistory
 from geltrun.drivers.ovs.pipeline import (
@@ -47,19 +48,22 @@ class OvsDriver(Driver):
         self._program = Program()
         self._history: CounterHistory | None = None  # None while the switch cannot be read
         self._measurements: Measurements | None = None  # of the last sample, once computed
+        self._class_limits: ClassLimits | None = None  # None unless the switch has their meters
         self._failed_links: frozenset[int] | None = None
 
     async def apply_state(self, state: DesiredState) -> None:
         if state.config is not self._pipeline.config:
-            self._pipeline = self._build_pipeline(state.config)
+            self._pipeline, self._class_limits = self._build_pipeline(state.config), None
         previous, parts = self._state, ("config", "policies", "policer_share", "blocked_links")
         if any(getattr(state, name) is not getattr(previous, name, None) for name in parts):
             self._program = self._pipeline.build_program(state)
         self._state = state
-        limited = frozenset[int]()
+        meter_ids = set[int]()
         if self._history and self._history.config is state.config:
-            limited = self._history.find_limited_policies(state.policies)
-        await self._programmer.install_program(self._program, state.expires_at_s, limited)
+            meter_ids = self._history.find_saturated_meters(self._program, state.policies)
+        await self._programmer.install_program(self._program, state.expires_at_s, meter_ids)
+        if self._pipeline.has_class_limits:
+            self._class_limits = self._class_limits or ClassLimits()
 
     async def run(self, listener: DriverListener) -> None:
         loop, self._failed_links = asyncio.get_running_loop(), None
@@ -71,6 +75,7 @@ class OvsDriver(Driver):
                     await self._poll_switch(reader, monitor, listener)
             except Exception:
                 self._programmer.invalidate_state()
+                self._class_limits = None
                 listener.record_state_loss()
                 raise
             finally:
@@ -115,6 +120,10 @@ class OvsDriver(Driver):
                 self._history.add_sample(meters, monitor.read_sent_bytes())
                 self._measurements = None
                 listener.receive_counters(self._history.get_offered_counts(), now_s)
+                if (limits := self._class_limits) and (
+                    messages := limits.encode_changes(self._history, self._program.policer_kbps)
+                ):
+                    await connection.send_messages(messages)
                 interval = now_s // ANNOUNCEMENT_INTERVAL_S
                 if self._state and announced != (self._state.ingress_state, interval):
                     announced = self._state.ingress_state, interval

@@ -35,6 +35,7 @@ from geltrun.drivers.ovs.openflow import (
     encode_move,
     encode_output,
 )
+from geltrun.model.arrays import FloatArray
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.device import DesiredState
@@ -80,12 +81,14 @@ class Table(IntEnum):
     LIMIT = 5
     ADMITTED = 6
     SEGMENT = 7
-    POLICER = 8
-    OUTPUT = 9
+    CLASS_LOAD = 8  # this and the next only with classes
+    CLASS_LIMIT = 9
+    POLICER = 10
+    OUTPUT = 11
 
 
 class MeterKind(IntEnum):
-    """A meter's index is ``site * CLASS_COUNT + class``, or ``slice * ACCESS_PORT + segment``."""
+    """A meter's index is ``site * CLASS_COUNT + class``, or that of a queue."""
 
     OFFERED = 1
     ADMITTED = 2
@@ -94,6 +97,8 @@ class MeterKind(IntEnum):
     DELIVERED = 5
     LIMIT = 6  # of a path; its index is a hash
     POLICER = 7
+    CLASS_LOAD = 8  # its index is ``queue * CLASS_COUNT + class``
+    CLASS_LIMIT = 9  # likewise; ``class_limits`` sets its rate
 
     def get_meter_id(self, index: int = 0) -> int:
         return self << METER_INDEX_BITS | index
@@ -109,6 +114,7 @@ class Program:
     flows: dict[FlowKey, bytes] = field(default_factory=dict)  # the instructions of each
     rate_kbps: dict[int, int] = field(default_factory=dict)  # by meter ID
     meter_policy: dict[int, int] = field(default_factory=dict)  # the index, by a path's meter ID
+    policer_kbps: FloatArray = field(default_factory=lambda: np.zeros(0))  # [slice, outgoing arc]
 
     def add_counter(self, kind: MeterKind, index: int = 0) -> int:
         return self.add_meter(kind, index, MAX_RATE_KBPS)
@@ -127,6 +133,11 @@ class Program:
 def get_site_prefix(site: int) -> int:
     """Return the site's IPv4 network, which has 24 bits: 10.0.0.0 for site 0, then 10.0.1.0."""
     return 10 << 24 | site << 8
+
+
+def get_queue_index(slice_index: int, segment: int) -> int:
+    """A *queue* is one slice's traffic on one outgoing arc."""
+    return slice_index * ACCESS_PORT + segment
 
 
 def check_network(network: Network) -> None:
@@ -151,22 +162,31 @@ def check_network(network: Network) -> None:
 
 
 def encode_meter(command: openflow.MeterCommand, meter_id: int, rate_kbps: int) -> bytes:
-    is_policer = meter_id >> METER_INDEX_BITS == MeterKind.POLICER
-    burst_kbit = round(rate_kbps * (POLICER_BURST_S if is_policer else POLICY_BURST_S))
-    return openflow.encode_meter(command, meter_id, rate_kbps, MIN_BURST_KBIT + burst_kbit)
+    return openflow.encode_meter(command, meter_id, rate_kbps, _compute_burst(meter_id, rate_kbps))
 
 
-def encode_bucket_drain(meter_id: int, policy: int, rate_kbps: int) -> list[bytes]:
-    """Return messages that take a path's full token bucket to the level that excess traffic leaves.
+def encode_bucket_drain(program: Program, meter_id: int) -> list[bytes]:
+    """Return messages that take a full token bucket to the level that excess traffic leaves.
 
-    They send padding through the meter, which the next table drops.
+    They send padding through the meter of a path or a policer, and the next table drops it.
     """
-    kbit = (POLICY_BURST_S - SATURATED_BURST_S) * rate_kbps + MIN_BURST_KBIT - SATURATED_BURST_KBIT
+    rate_kbps = program.rate_kbps[meter_id]
+    kbit = (
+        _compute_burst(meter_id, rate_kbps) - SATURATED_BURST_S * rate_kbps - SATURATED_BURST_KBIT
+    )
     frame_count = math.ceil(kbit * 125 / MAX_PADDING_BYTES)
-    actions = encode_load(METADATA, meter_id << 32 | policy, bit_count=64)
-    actions += openflow.encode_resubmit(Table.LIMIT)
+    table, metadata = Table.POLICER, meter_id % 2**METER_INDEX_BITS
+    if meter_id in program.meter_policy:
+        table, metadata = Table.LIMIT, meter_id << 32 | program.meter_policy[meter_id]
+    actions = encode_load(METADATA, metadata, bit_count=64) + openflow.encode_resubmit(table)
     message = openflow.encode_packet_out(actions, bytes(int(kbit * 125 / frame_count)))
     return [message] * min(frame_count, MAX_PADDING_COUNT)
+
+
+def _compute_burst(meter_id: int, rate_kbps: int) -> int:
+    """Return the size of the meter's token bucket, in kbit."""
+    is_policer = meter_id >> METER_INDEX_BITS == MeterKind.POLICER
+    return MIN_BURST_KBIT + round(rate_kbps * (POLICER_BURST_S if is_policer else POLICY_BURST_S))
 
 
 class Pipeline:
@@ -175,6 +195,7 @@ class Pipeline:
     def __init__(self, config: RouterConfig, kbps_per_gbps: float, has_policers: bool) -> None:
         check_network(config.network)
         self.config, self._kbps_per_gbps, self._has_policers = config, kbps_per_gbps, has_policers
+        self.has_class_limits = has_policers and config.network.has_classes
         self._topology = topology = config.network.topology
         self._outgoing_arc = topology.find_outgoing_arcs(config.site)
         self._arc_segment = np.zeros(topology.arc_count, np.int64)
@@ -196,7 +217,8 @@ class Pipeline:
         flows[FlowKey(Table.PORT, 0, openflow.IN_PORT.match(ACCESS_PORT) + _IS_IPV4)] = (
             encode_instructions(next_table=Table.CLASS)
         )
-        flows[FlowKey(Table.ADMITTED, 1, openflow.IN_PORT.match(openflow.CONTROLLER_PORT))] = b""
+        for table in Table.ADMITTED, Table.OUTPUT:  # They drop the padding of a bucket's drain.
+            flows[FlowKey(table, 1, openflow.IN_PORT.match(openflow.CONTROLLER_PORT))] = b""
         for traffic_class in TrafficClass if has_classes else [TrafficClass.DEFAULT]:
             dscp = CLASS_DSCP[traffic_class]
             match = _IS_IPV4 + openflow.IP_DSCP.match(dscp) if dscp else b""
@@ -226,11 +248,14 @@ class Pipeline:
             + encode_move(ETH_SRC, SEGMENT_BITS, ETH_SRC, 0, last_offset)
             + encode_load(ETH_SRC, 0, last_offset, SEGMENT_BITS)
         )
+        next_table = Table.CLASS_LOAD if self.has_class_limits else Table.POLICER
         for slice_index, segment, index in self._list_queues():
+            if self.has_class_limits:
+                _add_class_flows(program, index)
             match = ETH_DST.match(segment, _SEGMENT_MASK)
             match += ETH_SRC.match(slice_index << TAG_OFFSET, MAX_SLICE_COUNT - 1 << TAG_OFFSET)
             program.flows[FlowKey(Table.SEGMENT, 0, match)] = encode_instructions(
-                program.add_counter(MeterKind.LOAD, index), b"", index, Table.POLICER
+                program.add_counter(MeterKind.LOAD, index), b"", index, next_table
             )
             program.flows[FlowKey(Table.OUTPUT, 0, METADATA.match(index))] = encode_instructions(
                 program.add_counter(MeterKind.PASSED, index), pop + encode_output(segment)
@@ -240,7 +265,7 @@ class Pipeline:
         """Yield each slice and segment, with the index of their meters."""
         for slice_index in range(self.config.network.slice_count):
             for segment in range(1, len(self._outgoing_arc) + 1):
-                yield slice_index, segment, slice_index * ACCESS_PORT + segment
+                yield slice_index, segment, get_queue_index(slice_index, segment)
 
     def _add_links(self, program: Program, state: DesiredState) -> None:
         capacity_gbps, arcs = (
@@ -252,7 +277,8 @@ class Pipeline:
                 encode_instructions(next_table=Table.SEGMENT)
             )
         share = state.policer_share if self._has_policers else np.ones_like(state.policer_share)
-        rate_kbps = np.ceil(share * capacity_gbps[arcs] * self._kbps_per_gbps).tolist()
+        program.policer_kbps = np.ceil(share * capacity_gbps[arcs] * self._kbps_per_gbps)
+        rate_kbps = program.policer_kbps.tolist()
         for slice_index, segment, index in self._list_queues():
             if queue_kbps := int(min(rate_kbps[slice_index][segment - 1], MAX_RATE_KBPS)):
                 meter_id = self._has_policers and program.add_meter(
@@ -286,6 +312,20 @@ class Pipeline:
                 program.flows |= _build_policy_flows(
                     indexes[policy] + offset, slice_index, split, meter_ids
                 )
+
+
+def _add_class_flows(program: Program, queue_index: int) -> None:
+    """The lowest class needs no counter, and the highest no limit."""
+    for each in TrafficClass:
+        match, index = METADATA.match(queue_index), queue_index * CLASS_COUNT + each
+        match += ETH_DST.match(each << TAG_OFFSET, MAX_SLICE_COUNT - 1 << TAG_OFFSET)
+        for table, kind, has_meter in (
+            (Table.CLASS_LOAD, MeterKind.CLASS_LOAD, each < CLASS_COUNT - 1),
+            (Table.CLASS_LIMIT, MeterKind.CLASS_LIMIT, each > 0),
+        ):
+            meter_id = has_meter and program.add_counter(kind, index)
+            instructions = encode_instructions(meter_id, next_table=table + 1)
+            program.flows[FlowKey(table, 0, match)] = instructions
 
 
 @lru_cache(2048)

@@ -43,19 +43,19 @@ class SwitchProgrammer:
         self._failure_count += 1
 
     async def install_program(
-        self, program: Program, expires_at_s: float, limited_policies: Set[int]
+        self, program: Program, expires_at_s: float, saturated_meters: Set[int]
     ) -> None:
         """Lower the rates, replace the flows atomically, and then raise the rates.
 
         A meter that is added or modified has a full token bucket, so each change would admit one
-        more burst of ``limited_policies``. Their buckets are drained.
+        more burst through ``saturated_meters``. Their buckets are drained.
         """
         failure_count = self._failure_count
         self._failure_count += 1  # until this call has succeeded
         if failure_count or not self._connections:
             self._connections = await self._reconnect()
         connection, control = self._connections
-        before, drains, after = self._encode_meter_changes(program, limited_policies)
+        before, drains, after = self._encode_meter_changes(program, saturated_meters)
         if before:
             await connection.send_messages(before)
         flow_changes = self._encode_flow_changes(program)
@@ -91,14 +91,12 @@ class SwitchProgrammer:
             raise
 
     def _encode_meter_changes(
-        self, program: Program, limited_policies: Set[int]
+        self, program: Program, saturated_meters: Set[int]
     ) -> tuple[bytes, list[bytes], bytes]:
         """Return the messages to send before the flows change, with them, and after."""
         before, drains, after = list[bytes](), list[bytes](), list[bytes]()
         for meter_id, rate_kbps in program.rate_kbps.items() - self._rate_kbps.items():
-            drain = []
-            if (policy := program.meter_policy.get(meter_id, -1)) in limited_policies:
-                drain = encode_bucket_drain(meter_id, policy, rate_kbps)
+            drain = encode_bucket_drain(program, meter_id) if meter_id in saturated_meters else []
             if meter_id not in self._rate_kbps:
                 before.append(encode_meter(MeterCommand.ADD, meter_id, rate_kbps))
                 drains += drain

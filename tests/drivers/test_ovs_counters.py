@@ -1,0 +1,33 @@
+"""Which token buckets the Open vSwitch driver drains, by samples of its counters."""
+
+import numpy as np
+import pytest
+
+from geltrun.drivers.ovs.connection import MeterSample
+from geltrun.drivers.ovs.counters import CounterHistory
+from geltrun.drivers.ovs.pipeline import MeterKind, Program
+from geltrun.model.classes import CLASS_COUNT, TrafficClass
+from tests.recorded_runs import RecordedRun, build_table
+
+INDEX = 3 * CLASS_COUNT + TrafficClass.DEFAULT
+KBPS_PER_GBPS = 8.0  # one packet of 1,000 bytes a second
+
+
+@pytest.mark.parametrize(
+    ("offered_rate", "admitted_rate", "limit_rate", "is_saturated"),
+    [(11, 11, 12, False), (11, 8, 12, False), (11, 10, 10, True), (20, 20, 12, True)],
+    ids=["four packets in 0.3 s", "raised limit", "dropping", "lowered limit"],
+)
+def test_a_bucket_is_drained_only_if_the_traffic_exceeds_the_new_limit(
+    tmp_path, offered_rate, admitted_rate, limit_rate, is_saturated
+):
+    config = RecordedRun(tmp_path, [[1, 1]]).deployment.build_router_config(0)
+    history = CounterHistory(config, KBPS_PER_GBPS)
+    kinds = MeterKind.OFFERED, MeterKind.ADMITTED
+    meter_ids = np.array([kind.get_meter_id(INDEX) for kind in kinds])
+    for index in range(11):
+        byte_count = np.array([offered_rate, admitted_rate]) * index // 10 * 1000
+        history.add_sample(MeterSample(index / 10, meter_ids, byte_count), {})
+    program = Program(meter_policy={7: INDEX}, policer_kbps=np.ones((2, 2)))
+    meters = history.find_saturated_meters(program, build_table(limit_rate, (0, 3)))
+    assert meters == ({7} if is_saturated else set())
