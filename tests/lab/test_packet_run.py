@@ -83,6 +83,20 @@ def test_only_mode_lp_offers_unforecast_traffic_to_full_links(tmp_path, mode, is
     assert trace.compute_delivery() > 0.5
 
 
+def test_packets_keep_a_hard_ceiling_also_under_a_rogue_controller(tmp_path):
+    require_packet_network()
+    faults = tuple(Fault(FaultKind.CONTROLLER_ROGUE, each, 2, end_cycle=4) for each in range(2))
+    source, target = np.array(np.nonzero(1 - np.eye(4)), np.int32)
+    traffic = TrafficSeries(source, target, np.full((4, 12), 40.0), 0.0, 300.0)
+    history, scenario = replace(traffic, start_time_s=-1200.0), tmp_path / "scenario"
+    write_scenario(Scenario(RING, traffic, history, slice_count=2, faults=faults), scenario)
+    (tmp_path / "policy.toml").write_text("[[ceilings]]\nmax_utilization = 0.4\nhard = true\n")
+    arguments = [scenario, "--policy", tmp_path / "policy.toml", *OPTIONS]
+    trace, _ = asyncio.run(trace_run(tmp_path / "run", arguments))
+    assert 0.35 < trace.compute_utilization().max() <= 0.45
+    assert trace.compute_utilization(is_before_policer=True).max() > 0.5
+
+
 def test_two_labs_run_side_by_side_and_leave_nothing_after_their_end_or_a_kill(tmp_path):
     """A namespace has no name, so it ends with the last process that is in it or holds it open."""
 

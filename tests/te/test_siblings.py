@@ -8,6 +8,7 @@ import pytest
 from geltrun.controller.estimator import Estimator
 from geltrun.controller.interim_routing import build_interim_routing
 from geltrun.controller.scheduler import PlanningScheduler
+from geltrun.model.device import DeviceLimits
 from geltrun.model.ingress import MOVE_DELAY_S, split_demands
 from geltrun.model.link_state import LinkState
 from geltrun.model.settings import ClusterSettings, Mode
@@ -158,3 +159,21 @@ def test_headend_raises_its_limit_before_a_siblings_traffic_arrives(deployment, 
     assert (update_forwarding(link_state, 5.0) > 58) == (not link_state.down_links)
     assert update_forwarding(LinkState(), 5.2) > 58
     assert forwarding.next_deadline_s == pytest.approx(7.0)
+
+
+def test_a_drivers_reading_from_before_a_move_does_not_lower_the_raised_limit(deployment):
+    def update_forwarding(link_state, offered_gbps, now_s):
+        forwarding.set_offered(np.array([0.0, offered_gbps, 0.0]), now_s - 0.1)
+        inputs = config, RouterRecord(0), link_state, RouterShares(b"", config.policer_share), True
+        forwarding.update(ForwardingInputs(*inputs, now_s, frozenset(), frozenset(), frozenset()))
+        return forwarding.policies.rate_limit_gbps[0]
+
+    config, withdrawn = (
+        deployment.build_router_config(0),
+        LinkState(withdrawn_routers=frozenset([1])),
+    )
+    forwarding = Forwarding(ClusterSettings(cycle_s=10.0), lambda event: None, DeviceLimits())
+    assert update_forwarding(LinkState(), 40.0, 1.0) < 58
+    assert update_forwarding(withdrawn, 40.0, 5.0) > 58
+    assert update_forwarding(withdrawn, 41.0, 5.5) > 58
+    assert update_forwarding(withdrawn, 41.0, 7.0) < 58

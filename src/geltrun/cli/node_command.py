@@ -4,6 +4,7 @@ import argparse
 import pkgutil
 from functools import partial
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from geltrun.cli.argument_types import parse_count
 from geltrun.cli.exit_status import ExitStatus
@@ -15,6 +16,10 @@ from geltrun.node.inventory import Inventory, read_inventory
 from geltrun.storage.log_segments import DEFAULT_RETAINED_MIB
 from geltrun.storage.run_directory import RunDirectory
 
+if TYPE_CHECKING:
+    from geltrun.router.driver import BuildDriver
+
+OVS_DATA_PLANE = "ovs"
 EMULATED_DATA_PLANE = "geltrun.lab.dataplane.emulated:EmulatedDataPlane"
 
 
@@ -24,24 +29,33 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     Options(parser).add(
         "--data-plane MODULE:CLASS",
         str,
-        "the driver that forwards a router's traffic",
+        "the driver that forwards a router's traffic; ovs is that for Open vSwitch",
         default=EMULATED_DATA_PLANE,
+    )
+    Options(parser).add("--switch-directory DIRECTORY", Path, "with ovs, the switch's OVS_RUNDIR")
+    Options(parser).add(
+        "--kbps-per-gbps N",
+        parse_count,
+        "with ovs, the kbit/s of packets that represent 1 Gbps",
+        default=1_000_000,
     )
 
 
 def run_command(arguments: argparse.Namespace) -> ExitStatus:
+    if (arguments.data_plane == OVS_DATA_PLANE) != bool(arguments.switch_directory):
+        raise InputError("--data-plane ovs and --switch-directory need each other")
     inventory = read_inventory(RunDirectory(arguments.cluster_directory).inventory_path)
     options = build_node_options(arguments, inventory, NodeId.from_name(arguments.node))
     try:
-        run_node(options, partial(_load_role, data_plane_name=arguments.data_plane))
+        run_node(options, partial(_load_role, arguments=arguments))
     except NodeCrashError:  # Standard error is the node's log, which has only JSON lines.
         return ExitStatus.RUN_FAILED
     return ExitStatus.SUCCESS
 
 
-def _load_role(options: NodeOptions, data_plane_name: str) -> Serve:
+def _load_role(options: NodeOptions, arguments: argparse.Namespace) -> Serve:
     """Import one role only. The lab is needed just for a replayer and the default data plane."""
-    if options.node.role is Role.REPLAYER or data_plane_name == EMULATED_DATA_PLANE:
+    if options.node.role is Role.REPLAYER or arguments.data_plane == EMULATED_DATA_PLANE:
         from geltrun.lab.supervisor.roles import load_emulated_role
 
         return load_emulated_role(options)
@@ -52,11 +66,21 @@ def _load_role(options: NodeOptions, data_plane_name: str) -> Serve:
     from geltrun.router.role import load_router
     from geltrun.router.service import RouterService
 
+    return load_router(options, partial(RouterService, build_data_plane=_load_driver(arguments)))
+
+
+def _load_driver(arguments: argparse.Namespace) -> "BuildDriver":
+    if arguments.data_plane == OVS_DATA_PLANE:
+        from geltrun.drivers.ovs.driver import OvsDriver
+        from geltrun.drivers.ovs.switch import Switch
+
+        switch = Switch(arguments.switch_directory.absolute(), arguments.kbps_per_gbps)
+        return partial(OvsDriver, switch=switch)
     try:
-        build_data_plane = pkgutil.resolve_name(data_plane_name)
+        build_driver: BuildDriver = pkgutil.resolve_name(arguments.data_plane)
     except (ImportError, AttributeError, ValueError) as error:
-        raise InputError(f"cannot load --data-plane {data_plane_name!r}: {error}") from error
-    return load_router(options, partial(RouterService, build_data_plane=build_data_plane))
+        raise InputError(f"cannot load --data-plane {arguments.data_plane!r}: {error}") from error
+    return build_driver
 
 
 def add_node_arguments(parser: argparse.ArgumentParser) -> None:

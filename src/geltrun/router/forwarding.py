@@ -37,6 +37,7 @@ from geltrun.model.plan import (
 )
 from geltrun.model.settings import TIMER_LATENESS, ClusterSettings, Mode
 from geltrun.model.shares import RouterShares
+from geltrun.model.traffic import SHORT_READING_S
 from geltrun.router import migration
 from geltrun.router.budget import RoutingBudget
 from geltrun.router.headend import PolicyFitter
@@ -46,6 +47,8 @@ from geltrun.router.lease import RouterRecord
 # A headend needs this long to measure a change of its offered rates and to reprogram its policers.
 METERING_DELAY_SCENARIO_S = 1.0
 MIN_METERING_DELAY_S = 0.05
+# A driver's rates are means between counter reads, so they show all of a move only this much later.
+COUNTER_DELAY_S = 3 * SHORT_READING_S
 # Increases of the budget share one refit, until they could have admitted as much as the router is
 # offered in MAX_FORGONE_TRAFFIC_S. See journal/refit-roofline.md.
 MAX_FORGONE_TRAFFIC_S = 1e-4
@@ -79,6 +82,7 @@ class Forwarding:
         self._offered_gbps: FloatArray = np.zeros(0)
         self._measured_gbps: FloatArray = self._offered_gbps
         self._meter_at_s = math.inf
+        self._moved_at_s = -math.inf  # a driver's rates are not metered before this
         self._moves: SiblingMoves | None = None
         self._refit_at_s = math.inf  # of a deferred refit
         # What the routing and its budget were last computed from.
@@ -112,10 +116,12 @@ class Forwarding:
             self._offered_gbps = offered_gbps.astype(np.float64)
             delay_s = METERING_DELAY_SCENARIO_S * self._settings.cycle_s / self._settings.interval_s
             self._meter_at_s = min(self._meter_at_s, now_s + max(delay_s, MIN_METERING_DELAY_S))
+            self._meter_at_s = max(self._meter_at_s, self._moved_at_s)
             self.next_deadline_s = min(self.next_deadline_s, self._meter_at_s)
 
     def record_clock_step(self, step_s: float) -> None:
         self._meter_at_s += step_s
+        self._moved_at_s += step_s
         self._refit_at_s += step_s
         self.expires_at_s = math.inf  # until the next ``update``
 
@@ -218,6 +224,8 @@ class Forwarding:
             self._measured_gbps, self._fit = factor * self._measured_gbps, None
             delay_s = MOVE_DELAY_S + METERING_DELAY_SCENARIO_S
             self._meter_at_s = inputs.now_s + delay_s * settings.cycle_s / settings.interval_s
+            if self._limits is not NO_LIMITS:
+                self._meter_at_s = self._moved_at_s = self._meter_at_s + COUNTER_DELAY_S
         return self._moves
 
     def _update_policies(self, kind: ForwardingKind, now_s: float) -> None:

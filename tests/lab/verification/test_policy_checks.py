@@ -225,8 +225,7 @@ def test_a_measured_load_above_a_hard_ceiling_is_found(
 def test_packets_may_exceed_a_capacity_by_one_burst(tmp_path, loads_gbps, expected_status):
     run = RecordedRun(tmp_path, [[20, 20]] * 2, is_simulated=False, has_packets=True)
     log_loads(run, loads_gbps)
-    checks = check_run(run.write_directory(), EvaluationOptions())
-    assert checks.promises["overload"].status == expected_status
+    assert run.compute_report().promises["overload"].status == expected_status
 
 
 @pytest.mark.parametrize(("prepared_at_s", "expected_gbps"), [(1e6, 20), (50, 40)])

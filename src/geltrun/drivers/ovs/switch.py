@@ -4,7 +4,7 @@ import fcntl
 import socket
 import struct
 from collections.abc import Iterable
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -35,6 +35,7 @@ class Switch:
 
     @property
     def namespace_path(self) -> Path:
+        """A symbolic link to the switch's network namespace. Without it, that is the agent's."""
         return self.directory / "namespace"
 
     @property
@@ -69,7 +70,7 @@ class InterfaceMonitor:
     """``notifications`` becomes readable when an interface changes."""
 
     def __init__(self, namespace_path: Path) -> None:
-        with enter_namespace(namespace_path):
+        with enter_namespace(namespace_path) if namespace_path.is_symlink() else nullcontext():
             self.notifications = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW)
             self._counters = Path("/proc/thread-self/net/dev").open("rb", buffering=0)  # noqa: SIM115
         self.notifications.bind((0, _RTMGRP_LINK))

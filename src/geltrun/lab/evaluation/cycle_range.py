@@ -217,7 +217,7 @@ class _CycleEvaluation:
         result.peak_utilization = np.maximum(result.peak_utilization, reader.peak_utilization)
         utilization = measured.max_utilization
         if self._context.settings.has_packets and utilization <= MAX_UTILIZATION:
-            utilization = min(utilization, reader.sustained_utilization.max(initial=1.0))
+            utilization = min(utilization, float(reader.sustained_utilization.max(initial=1.0)))
         if self._monitor:
             self._monitor.check_ceilings(reader.sustained_utilization)
         self._update_summary(
