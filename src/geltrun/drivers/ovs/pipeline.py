@@ -53,7 +53,7 @@ BUCKET_BITS = 8
 BUCKET_COUNT = 2**BUCKET_BITS
 BUCKET_OFFSET = 1  # in the source port; Linux prefers even ports
 
-ACCESS_PORT = MAX_NEIGHBOUR_COUNT + 1  # an outgoing arc's port is its segment
+ACCESS_PORT: int = MAX_NEIGHBOUR_COUNT + 1  # an outgoing arc's port is its segment
 HOST_ADDRESS = LOCAL_ADDRESS | 1  # the Ethernet destination of a delivered packet
 ETH_TYPE_IPV4 = 0x0800
 CLASS_DSCP = {TrafficClass.INTERACTIVE: 46, TrafficClass.DEFAULT: 0, TrafficClass.BULK: 8}
@@ -186,7 +186,8 @@ def encode_bucket_drain(program: Program, meter_id: int) -> list[bytes]:
 def _compute_burst(meter_id: int, rate_kbps: int) -> int:
     """Return the size of the meter's token bucket, in kbit."""
     is_policer = meter_id >> METER_INDEX_BITS == MeterKind.POLICER
-    return MIN_BURST_KBIT + round(rate_kbps * (POLICER_BURST_S if is_policer else POLICY_BURST_S))
+    burst_s = POLICER_BURST_S if is_policer else POLICY_BURST_S
+    return MIN_BURST_KBIT + round(rate_kbps * burst_s)
 
 
 class Pipeline:
