@@ -21,11 +21,13 @@ PROCESS_NAMESPACE = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child
 PROCESS_NAMESPACE += ['mount --mkdir -t tmpfs tmpfs /run/netns || exit 2; "$@"; exit $?', "-"]
 # Each case gets its own loopback interface, so that two cases cannot take the same port.
 NETWORK_NAMESPACE = ["unshare", "--net", "sh", "-c", 'ip link set lo up || exit 2; exec "$@"', "-"]
-START_INTERVAL_S = 2.0  # On shared cores: a case needs most CPU time while its nodes start.
+# A case needs most CPU time while its nodes start, so cases on shared cores start at intervals.
+START_CPU_S = 12.0
 INSTALLING_CASES = {"lifecycle/declared-minimum-numba-fails"}  # These need the package index.
 
 
 OPEN_CASES = tomllib.loads(Path(__file__).with_name("open_cases.toml").read_text())
+SCHEDULE = tomllib.loads(Path(__file__).with_name("schedule.toml").read_text())
 VARIANTS = tomllib.loads(Path(__file__).with_name("variants.toml").read_text())
 
 
@@ -37,30 +39,43 @@ class CorePool:
         self._case_counts = dict.fromkeys(sorted(os.sched_getaffinity(0)), 0)
         self._changed = threading.Condition()
         self._queue_lock = threading.Lock()  # Small requests would otherwise starve a large one.
+        self._next_start_s = 0.0
         self.capacity = cases_per_core * len(self._case_counts)
 
     @contextmanager
-    def borrow_cores(self, core_count: int) -> Iterator[list[int]]:
-        counts = self._case_counts
+    def borrow_cores(self, core_count: int, is_dedicated: bool) -> Iterator[list[int]]:
+        counts, weight = self._case_counts, self._cases_per_core if is_dedicated else 1
         with self._queue_lock, self._changed:
+            while (delay_s := self._next_start_s - time.monotonic()) > 0:
+                self._changed.wait(delay_s)
             while True:
                 cores = sorted(counts, key=counts.get)[:core_count]
-                if counts[cores[-1]] < self._cases_per_core:
+                if counts[cores[-1]] + weight <= self._cases_per_core:
                     break
                 self._changed.wait()
             for core in cores:
-                counts[core] += 1
+                counts[core] += weight
+            if weight < self._cases_per_core:
+                self._next_start_s = time.monotonic() + START_CPU_S / len(counts)
         try:
             yield cores
         finally:
             with self._changed:
                 for core in cores:
-                    counts[core] -= 1
+                    counts[core] -= weight
                 self._changed.notify()
 
 
 def get_case_name(script: Path) -> str:
     return f"{script.parent.parent.name}/{script.parent.name}"
+
+
+def count_dedicated_cores(script: Path) -> int:
+    """Return 0 for a case that may share its cores."""
+    name = get_case_name(script)
+    if name in OPEN_CASES:
+        return OPEN_CASES[name].get("core_count", 1)
+    return SCHEDULE["dedicated_cores"].get(name, 0)
 
 
 def run_script(command: list, log_path: Path, timeout_s: float) -> tuple[str, float]:
@@ -90,21 +105,20 @@ def run_case(
 ) -> tuple[str, bool]:
     """Return the verdict of `script`, and whether it is the expected one."""
     name = get_case_name(script)
-    core_count, expected_verdicts = arguments.cores_per_case, {"right"}
-    if arguments.open:
-        entry = OPEN_CASES[name]
-        core_count = entry.get("core_count", 1)
+    dedicated_count, expected_verdicts = count_dedicated_cores(script), {"right"}
+    if entry := None if arguments.control else OPEN_CASES.get(name):
         expected_verdicts = {"BUG", "right"} if entry.get("is_timing_dependent") else {"BUG"}
+    core_count = dedicated_count or arguments.cores_per_case
     options = ["--control"] * arguments.control + f"{variant} {arguments.options}".split()
     log_path = arguments.output / f"{name.replace('/', '.')}{''.join(options)}.log"
     namespaces = PROCESS_NAMESPACE + ([] if name in INSTALLING_CASES else NETWORK_NAMESPACE)
-    with core_pool.borrow_cores(core_count) as cores:
+    with core_pool.borrow_cores(core_count, bool(dedicated_count)) as cores:
         start_s = time.monotonic()
         command = ["taskset", "-c", ",".join(map(str, cores)), *namespaces, sys.executable, "-B"]
         verdict, cpu_s = run_script([*command, script, *options], log_path, arguments.timeout)
     is_expected = verdict in expected_verdicts
     label = verdict
-    if arguments.open:
+    if entry:
         label += " (expected)" if is_expected else " (UNEXPECTED)"
     last_line = (log_path.read_text(errors="replace").strip().splitlines() or [""])[-1]
     name = " ".join([name, *options])
@@ -115,10 +129,13 @@ def run_case(
 
 def list_scripts(arguments: argparse.Namespace) -> list[Path]:
     directory = arguments.directory.resolve()
-    if arguments.open:
-        scripts = [directory / name / "reproduce.py" for name in OPEN_CASES]
+    if arguments.open or arguments.ci:
+        names = [*OPEN_CASES, *SCHEDULE["ci"] * arguments.ci]
+        scripts = [directory / name / "reproduce.py" for name in names]
     else:
         scripts = sorted(directory.glob("*/*/reproduce.py"))
+        # Later, each would have to wait until other cases had left its cores.
+        scripts.sort(key=lambda script: not count_dedicated_cores(script))
     return [
         script
         for script in scripts
@@ -137,7 +154,8 @@ def main() -> None:
     parser.add_argument("--cases-per-core", type=int, default=1, help="that may share one core")
     parser.add_argument("--timeout", type=float, default=900, help="seconds per case")
     parser.add_argument("--output", type=Path, default=Path("build/cases"), help="for the logs")
-    parser.add_argument("--open", action="store_true", help="expect the bugs of open_cases.toml")
+    parser.add_argument("--open", action="store_true", help="only those of open_cases.toml")
+    parser.add_argument("--ci", action="store_true", help="those, and schedule.toml's `ci`")
     arguments = parser.parse_args()
     runs = [
         (script, variant)
@@ -151,12 +169,7 @@ def main() -> None:
     signal.signal(signal.SIGINT, signal.default_int_handler)
     core_pool = CorePool(arguments.cases_per_core)
     with ThreadPoolExecutor(core_pool.capacity) as executor:
-        futures = []
-        for script, variant in runs:
-            futures.append(executor.submit(run_case, script, variant, core_pool, arguments))
-            if arguments.cases_per_core > 1 and len(futures) < core_pool.capacity:
-                time.sleep(START_INTERVAL_S)
-    results = [future.result() for future in futures]
+        results = list(executor.map(lambda run: run_case(*run, core_pool, arguments), runs))
     counts = Counter(verdict for verdict, _ in results)
     print(", ".join(f"{count} {verdict}" for verdict, count in sorted(counts.items())))
     sys.exit(not results or not all(is_expected for _, is_expected in results))

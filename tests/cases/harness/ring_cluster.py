@@ -79,7 +79,7 @@ class RingCluster(Cluster):
         self,
         workspace,
         cycle_s=10,
-        standby_count=0,
+        standbys=(),
         has_tls=False,
         preloaded_nodes=(),
         events="",
@@ -103,7 +103,7 @@ class RingCluster(Cluster):
             self.network.slice_count,
         )
         self.nodes = list_slice_nodes(self.slice_count)
-        self.nodes += [f"controller-0-{index + 1}" for index in range(standby_count)]
+        self.nodes += standbys
         self.nodes += list_routers(self.site_count)
         subnet = f"127.{random.randrange(64, 250)}.{random.randrange(250)}"
         self.hosts = {node: f"{subnet}.{index + 1}" for index, node in enumerate(self.nodes)}

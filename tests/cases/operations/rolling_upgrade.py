@@ -44,8 +44,11 @@ def start_demo(cluster, cycle_s=30, has_tls=False):
     path = cluster.root / "scenario/scenario.toml"
     path.write_text(path.read_text().split("[[events]]")[0])
     standbys = [] if "--from-0.3.0" in sys.argv else ["controller-1-1"]
+    # The demo of 0.5.0 has no routers.csv, and one router for each site.
+    tables = cluster.root / "scenario/routers.csv", cluster.root / "scenario/sites.csv"
+    router_count = len(next(filter(Path.exists, tables)).read_text().splitlines()) - 1
     cluster.configure_cluster(
-        cycle_s, sites=range(14), slice_count=3, has_tls=has_tls, standbys=standbys
+        cycle_s, sites=range(router_count), slice_count=3, has_tls=has_tls, standbys=standbys
     )
     for node in cluster.nodes:
         cluster.copy_directory(node)

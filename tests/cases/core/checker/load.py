@@ -179,7 +179,7 @@ with (
         history_gbps,
         traffic_gbps,
         cycle_s=CYCLE_S,
-        standby_count=1,
+        standbys=["controller-0-1"],
         slice_count=rng.randint(2, 3),
         events="".join(generate_events(links)),
         start_delay_s=25,

@@ -24,7 +24,7 @@ def list_leaders(cluster):
 
 def run_test(workspace):
     with RingCluster(
-        workspace, cycle_s=20, standby_count=1, site_count=6, start_delay_s=20
+        workspace, cycle_s=20, standbys=["controller-0-1"], site_count=6, start_delay_s=20
     ) as cluster:
         site = cluster.network.find_slice_routers(0)[-1]
         cluster.start_cluster()

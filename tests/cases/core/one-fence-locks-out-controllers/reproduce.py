@@ -41,7 +41,7 @@ def send_faulty_request(cluster, site, increment):
 
 
 def run_test(workspace):
-    with RingCluster(workspace, cycle_s=5, standby_count=1) as cluster:
+    with RingCluster(workspace, cycle_s=5, standbys=["controller-0-1"]) as cluster:
         cluster.start_cluster()
         cluster.sleep_until_cycle(max(cluster.get_cycle(), 0) + 0.5)
         for node in CONTROLLERS:

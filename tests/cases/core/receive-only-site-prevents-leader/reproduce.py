@@ -16,11 +16,9 @@ TRAFFIC_GBPS = {(1, 0): 40, (1, 3): 40, (2, 0): 40, (3, 1): 40}
 
 def run_test(workspace):
     links = [(1, 0, 100, 100 * IS_CONTROL), *LINKS]
-    cluster = build_cluster(workspace, links, TRAFFIC_GBPS, TRAFFIC_GBPS, standby_count=1)
-    cluster.nodes.append("controller-1-1")
-    with cluster:
-        for node in cluster.nodes:
-            cluster.start_node(node)
+    standbys = "controller-0-1", "controller-1-1"
+    with build_cluster(workspace, links, TRAFFIC_GBPS, TRAFFIC_GBPS, standbys=standbys) as cluster:
+        cluster.start_nodes()
         cluster.sleep_until_cycle(4.5)
         cluster.print_states(f"site_slice {cluster.network.site_slice}")
         controllers = (node for node in cluster.nodes if node.startswith("controller"))

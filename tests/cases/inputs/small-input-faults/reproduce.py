@@ -113,7 +113,7 @@ def check_blank_rate_of_one_router(workspace):
     ]
     write_defaults(workspace)
     workspace.write_csv("traffic.csv", "time,source,target,rate_gbps", rows)
-    return check_carried(workspace, "--cycle", 3)
+    return check_carried(workspace, "--cycle", 3, "--repeated-rows", "sum")
 
 
 def check_numbered_groups_with_semicolons(workspace):

@@ -90,8 +90,9 @@ def run_test(cluster):
         router_byte_count = (mount_point / "inventory.json").stat().st_size
         cluster.start_node(ROUTER)
         process = cluster.processes[ROUTER]
-        wait_until(lambda: process.poll() is not None or read_plan_version(cluster), 40)
-        exit_status, recovered_version = process.poll(), read_plan_version(cluster)
+        result = wait_until(lambda: process.poll() is not None or read_plan_version(cluster), 40)
+        exit_status = process.poll()
+        recovered_version = result if exit_status is None else 0
         print(cluster.read_output(ROUTER).splitlines()[-1][:300])
         cluster.kill_node(ROUTER)
     return (

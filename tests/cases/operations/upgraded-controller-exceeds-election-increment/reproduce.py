@@ -1,4 +1,4 @@
-"""An upgraded controller must program routers of 0.4.0, also in a cluster of 1.2 million cycles."""
+"""An upgraded controller must program routers of 0.5.0, also in a cluster of 1.2 million cycles."""
 
 import sys
 import time
@@ -8,7 +8,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 from harness.circuit_cluster import CircuitCluster
 from harness.workspace import GELTRUN, IS_CONTROL, run_reproduction
 
-RELEASE_COMMIT = "9ade125"
+RELEASE_COMMIT = "2586a361"
 NEW_GELTRUN = GELTRUN
 CYCLE_S = 10
 
@@ -20,14 +20,14 @@ def write_launcher(path, prefix, executable):
 
 
 def run_test(cluster):
-    old_geltrun = cluster.workspace.extract_release(RELEASE_COMMIT, "0.4.0")
+    old_geltrun = cluster.workspace.extract_release(RELEASE_COMMIT, "0.5.0")
     age_s = CYCLE_S * (1_000_000 if IS_CONTROL else 1_200_000)
     cluster.workspace.program = write_launcher(
         cluster.root / "past", f"faketime -f -{age_s}", old_geltrun
     )
     cluster.has_own_directories = False
-    cluster.configure_cluster(cycle_s=CYCLE_S, slice_count=1)
-    for node in cluster.nodes:  # A replayer of 0.4.0 would first replay every past cycle.
+    cluster.configure_cluster(cycle_s=CYCLE_S)
+    for node in cluster.nodes:  # An old replayer might first replay every past cycle.
         cluster.workspace.program = NEW_GELTRUN if node.startswith("replayer") else old_geltrun
         cluster.start_node(node)
     cluster.wait_for_plans()

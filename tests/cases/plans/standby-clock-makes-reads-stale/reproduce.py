@@ -57,7 +57,7 @@ def sum_admitted_gbps(states):
 
 def run_test(workspace):
     write_scenario(workspace.root / "scenario")
-    with RingCluster(workspace, standby_count=1, preloaded_nodes=[STANDBY]) as cluster:
+    with RingCluster(workspace, standbys=["controller-0-1"], preloaded_nodes=[STANDBY]) as cluster:
         cluster.start_cluster()
         cluster.kill_node(STANDBY)
         cluster.faults.set_faults(STANDBY, wall_offset_s=0 if IS_CONTROL else 200)
