@@ -1,5 +1,7 @@
 """Fault schedules that have violated an invariant; see journal/schedules-after-share-rounds.md."""
 
+import math
+
 import pytest
 
 from checking.devices import add_devices
@@ -13,6 +15,12 @@ from checking.siblings import SiblingSchedule
 
 SHARE_FAULTS = ["share_partition", "share_isolation", "share_owner_restart", "share_site_cut"]
 SHARE_FAULTS += ["share_replay", "crash", "mass_reboot", "router_pause"]
+
+
+@pytest.fixture(autouse=True)
+def keep_random_draws(monkeypatch):
+    """The seeds predate ``controller.restoration``, whose plans would shift their later faults."""
+    monkeypatch.setattr("geltrun.controller.restoration.MIN_OUTAGE_FRACTION", math.inf)
 
 
 def test_a_router_with_siblings_keeps_admitting_traffic_after_clock_faults():
@@ -119,5 +127,6 @@ def test_an_isolated_member_on_its_safe_plan_stops_no_router_when_it_returns():
 
 
 @pytest.mark.xfail(strict=True, raises=InvariantError, reason="each heal defers the revocation")
-def test_the_floor_ends_within_the_deadline_after_a_late_heal():
+def test_the_floor_ends_within_the_deadline_after_a_late_heal(monkeypatch):
+    monkeypatch.undo()  # This seed needs the draws with ``controller.restoration``.
     SiblingSchedule(81000371, None, ()).run()
