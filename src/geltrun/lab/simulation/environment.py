@@ -71,6 +71,9 @@ class Environment:
     def draw_solve_duration(self, node: NodeId) -> float:
         return SOLVE_DURATION_S
 
+    def draw_bid_duration(self, router: int) -> float:
+        return 0.0
+
     def draw_read_delay(self, node: NodeId) -> float:
         """Return how long after a cycle's start the controller holds that cycle's telemetry."""
         return 0.0

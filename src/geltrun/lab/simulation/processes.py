@@ -237,7 +237,8 @@ class RouterProcess(Process):
             self.cluster.share_network.send_messages(output.envelopes)
             if output.bid_job:
                 result = self.cluster.share_network.run_bid_job(self.node.index, output.bid_job)
-                self.schedule_step(0.0, partial(self.sequencer.receive_bid, result))
+                duration_s = self.cluster.environment.draw_bid_duration(self.node.index)
+                self.schedule_step(duration_s, partial(self.sequencer.receive_bid, result))
         self.cluster.link_layer.send_updates(self.node.index, self)
         return min(
             self.sequencer.get_next_deadline(), self.synchronizer.flooder.get_next_deadline()

@@ -50,7 +50,7 @@ class ShareNetwork:
     ) -> None:
         self._network = network
         self.settings = settings
-        self._environment = environment
+        self.environment = environment
         self.link_layer = link_layer
         self.scheduler = scheduler
         self.readings = readings
@@ -72,7 +72,7 @@ class ShareNetwork:
             self.scheduler.call_later(0.0, partial(speaker.receive_reading, reading_gbps))
 
     def run_bid_job(self, router: int, job: BidJob) -> BidResult | None:
-        """A solve takes no simulated time."""
+        """The caller delays the result by ``draw_bid_duration``."""
         return self._solvers[router].run_job(job)
 
     def send_messages(self, envelopes: list[Envelope]) -> None:
@@ -80,7 +80,7 @@ class ShareNetwork:
             delay_s = float(self._compute_delays(sent.sender)[receiver])
             if delay_s < np.inf and (message := self._apply_faults(sent, sent.sender)):
                 deliver_message = partial(self._deliver_message, receiver, message)
-                for extra_s in self._environment.draw_share_delays(receiver, message):
+                for extra_s in self.environment.draw_share_delays(receiver, message):
                     self.scheduler.call_later(delay_s + extra_s, deliver_message)
 
     def _deliver_message(self, receiver: int, message: ShareMessage) -> None:
@@ -232,7 +232,8 @@ class TransitShareSpeaker(TransitSpeaker):
         self._network.send_messages(agent.run_protocol(now_s))
         if job := agent.take_bid_job():
             result = self._network.run_bid_job(self._router, job)
-            self._scheduler.call_later(0.0, partial(self._receive_bid, agent, result))
+            duration_s = self._network.environment.draw_bid_duration(self._router)
+            self._scheduler.call_later(duration_s, partial(self._receive_bid, agent, result))
         if _have_shares_changed(self._recorded_shares, agent.shares):
             self._record_change(agent.shares, [], now_s)
         deadline_s = max(agent.get_next_deadline(), now_s + TIMER_RESOLUTION_S)

@@ -12,6 +12,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.shares import SliceClaims
+from geltrun.router.shares.bids import BidHistory
 from geltrun.router.shares.timing import MIN_BATCH_DELAY_S, ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig
 from geltrun.te.latency import compute_sample_latency
@@ -59,7 +60,7 @@ class SliceLending:
         self._heard_at_s = np.full(network.slice_count, -math.inf)
         self._participants = np.zeros((2, network.slice_count), bool)  # pooled; with rates
         self._rate_root: FloatArray | None = None
-        self._bid_root: FloatArray = np.zeros((0, 0), np.float16)
+        self._bids = BidHistory(self._compute_reachable_capacity())
         self._requested_at_s = 0.0
         self._frozen_root: FloatArray | None = None  # the rates at a freeze that this relay saw
         self._held_fraction = np.ones(network.slice_count)
@@ -67,15 +68,19 @@ class SliceLending:
         self._rates_at_s = now_s
         self._claim = np.zeros((self._class_count, *config.min_share.shape), np.float32)
 
-    def set_view(self, config: ShareConfig, view: NetworkView, now_s: float) -> None:
-        previous, self._view = self._view, view
+    def set_view(self, config: ShareConfig, view: NetworkView, now_s: float) -> bool:
+        """Return whether the slice has a new bid."""
+        previous, self._view, has_new_bid = self._view, view, False
         self._read_at_s[~previous.is_reachable] = now_s
         if config is not self._config:
             self._load_config(config, now_s)
         elif not view.has_same_links(previous):
             self._links_changed_at_s = now_s
             self._schedule_job(now_s + self._peer_delay_s)
+            if has_new_bid := self._bids.set_capacity(self._compute_reachable_capacity(), now_s):
+                self._apply_bid()
         self._is_send_due |= view.relays != previous.relays
+        return has_new_bid
 
     def set_frozen(self, is_frozen: bool) -> None:
         self._frozen_root = self._rate_root if is_frozen else None
@@ -136,11 +141,13 @@ class SliceLending:
             self._load_config(self._config, now_s)
             self._started_at_s = -math.inf
             return True
-        if result.bidder_id != self._bidder_id or result.bid is None:
+        if result.bidder_id != self._bidder_id:
             return False
-        self._bid_root, self._is_send_due = _take_root(result.bid), True
+        root = None if result.bid is None else _take_root(result.bid)
+        if not self._bids.record_result(root, now_s - start_s) and root is None:
+            return False
         self._requested_at_s = now_s if result.is_request else self._requested_at_s
-        self._claim[:, self._config.slice_index] = _square(self._bid_root[:-1])
+        self._apply_bid()
         return True
 
     def advance(
@@ -164,7 +171,7 @@ class SliceLending:
             self._job_at_s = math.inf
             if (is_lender > has_rates).any() and now_s < self._started_at_s + 2 * START_TIMEOUT_S:
                 self._job_at_s = now_s + self._peer_delay_s
-            elif is_pooled.sum() > 1 or self._bid_root.size:
+            elif is_pooled.sum() > 1 or self._bids.root.size:
                 self._start_job(self._rate_root, granted_share, now_s)
         if not self._is_send_due:
             return None
@@ -173,7 +180,7 @@ class SliceLending:
             config.router,
             now_s,
             self._rate_root,
-            self._bid_root,
+            self._bids.root,
             self._requested_at_s,
             float(self._held_fraction[config.slice_index]),
         )
@@ -184,7 +191,7 @@ class SliceLending:
 
     def get_claims(self) -> FloatArray | None:
         """Return ``claim[class, slice, arc]``. Until its first bid, the owners keep older ones."""
-        return self._claim * self._participants[1, :, None] if self._bid_root.size else None
+        return self._claim * self._participants[1, :, None] if self._bids.root.size else None
 
     def get_held_fractions(self) -> tuple[float, ...]:
         return tuple(np.where(self._participants[1], self._held_fraction, 1.0).tolist())
@@ -197,10 +204,19 @@ class SliceLending:
         routers, timing = self._find_reachable_members(), self._timing
         has_rates = self._member_rates.keys() >= set(routers)
         checked_at_s = min(self._read_at_s[routers].min(), self._running_since_s or math.inf)
-        if self._bid_root.size and has_rates and now_s < checked_at_s + timing.lease_s:
-            return _square(self._bid_root[-1])
+        if self._bids.root.size and has_rates and now_s < checked_at_s + timing.lease_s:
+            return _square(self._bids.root[-1])
         is_new = now_s < self._started_at_s + timing.renewal_interval_s
         return np.where((granted_share > 0) & is_new, granted_share, 1.0)
+
+    def _apply_bid(self) -> None:
+        self._claim[:, self._config.slice_index] = _square(self._bids.root[:-1])
+        self._is_send_due = True
+
+    def _compute_reachable_capacity(self) -> FloatArray:
+        view, topology = self._view, self._config.network.topology
+        capacity_gbps: FloatArray = view.capacity_gbps * view.is_reachable[topology.arc_tail]
+        return capacity_gbps
 
     def _find_reachable_members(self) -> list[int]:
         is_member = self._config.network.router_slice == self._config.slice_index
@@ -219,6 +235,8 @@ class SliceLending:
         if not self._is_requested:
             stable_at_s = self._links_changed_at_s + credit_s
             resume_at_s = max(resume_at_s, min(self._paced_until_s, stable_at_s))
+        if self._bids.is_outdated:
+            resume_at_s = self._bids.job_at_s
         return max(self._job_at_s, resume_at_s) if self._running_since_s is None else math.inf
 
     def _update_rates(self, now_s: float) -> None:
@@ -259,7 +277,9 @@ class SliceLending:
         constraints = config.network.build_path_constraints(view.link_state)
         traffic = NetworkTraffic(rate_gbps, view.active_gbps, constraints, is_pooled)
         granted_share = np.where(granted_share > 0, granted_share, config.own_share)
-        self._job = BidJob(self._bidder, now_s, traffic, granted_share, self._is_requested)
+        is_requested = self._is_requested or self._bids.is_outdated
+        self._job = BidJob(self._bidder, now_s, traffic, granted_share, is_requested)
+        self._bids.record_job()
         self._running_since_s, self._is_requested = now_s, False
 
 

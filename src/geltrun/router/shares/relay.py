@@ -70,7 +70,8 @@ class Relay:
         if view.relays != previous_view.relays:  # Reports may have gone to the previous relays.
             self._rounds.peers.limit_senders((), now_s)
         self._rounds.record_news(now_s)
-        self.lending.set_view(config, view, now_s)
+        if self.lending.set_view(config, view, now_s):
+            self._record_bid(config.slice_index, now_s)
 
     def record_resets(self, resets: Mapping[int, GrantReset]) -> None:
         self._tables.record_resets(resets)
