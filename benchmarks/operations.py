@@ -111,6 +111,8 @@ def run_commands(scenario: Scenario, root: Path, cycle_s: float) -> None:
         settings = directory.read_manifest().settings
         for cycle, command in enumerate(commands, FIRST_CYCLE):
             time.sleep(max(settings.get_cycle_start(cycle) + cycle_s / 4 - time.time(), 0))
+            if cluster.poll() is not None:
+                sys.exit(f"the run ended before `{command}`; raise --cycle-seconds")
             started_s.append(time.time())
             status = subprocess.call([*GELTRUN, *command.split()], cwd=root, stdout=sys.stderr)
             rows.append([command, status, time.time() - started_s[-1]])

@@ -23,7 +23,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [What margins may cost if the readings are exact](margins-at-exact-readings.md)
 - [One budget for a bid's protections, and publication by gain](one-budget-for-protections.md)
 - [Moving shares in rounds](share-rounds.md)
-- [Claims from one whole-network solve in each relay](independent-claims.md)
+- [Claims from one whole-network solve in each relay](independent-claims.md) (partly reversed)
 - [Share recovery that concerns only the routers involved](local-share-recovery.md)
 - [The share rule: logit claims over all walks](share-rule.md) (reversed)
 - [Dynamic shares as expiring loans](expiring-loans.md) (partly reversed)
@@ -101,7 +101,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [A driver interface that a device can meet](device-drivers.md)
 - [Eight fault schedules, and a vote that cannot be faster](schedules-with-skewed-clocks.md)
 - [Starts beside lost neighbours](starts-beside-lost-neighbours.md)
-- [Starting a machine's routers together](start-groups.md)
+- [Starting a machine's routers together](start-groups.md) (not merged)
 
 ## Operations
 
