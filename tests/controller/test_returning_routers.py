@@ -1,8 +1,10 @@
 """A router's restart or lateness causes no work that the slice's traffic does not need."""
 
+import asyncio
 from functools import partial
 from unittest.mock import Mock
 
+import grpc
 import pytest
 
 from checking.invariants import InvariantError
@@ -11,6 +13,7 @@ from geltrun.controller.replan_policy import ReplanPolicy
 from geltrun.controller.router_channels import RouterChannels
 from geltrun.controller.session import RouterSession
 from geltrun.model.events import PlanSent, RolloutFinished, RoutersRevoked
+from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId, Role
 from tests.controller.scripted_cluster import (
     CONTROLLER,
@@ -85,7 +88,11 @@ def resume_deposed_leader():
     return cluster
 
 
-def test_revoked_routers_do_not_vote_with_a_member_that_has_restarted():
+@pytest.mark.parametrize("min_outage_fraction", [restoration.MIN_OUTAGE_FRACTION, 1.0])
+def test_revoked_routers_do_not_vote_with_a_member_that_has_restarted(
+    monkeypatch, min_outage_fraction
+):
+    monkeypatch.setattr(restoration, "MIN_OUTAGE_FRACTION", min_outage_fraction)
     assert list_kinds(resume_deposed_leader(), [2]) == ["empty"]
 
 
@@ -134,6 +141,35 @@ def test_only_a_silent_router_that_returns_gets_a_new_channel():
     assert not channels.take_returned_routers({1, 2})
     assert channels.take_returned_routers(set()) == {1}
     assert not channels.take_returned_routers(set())
+
+
+class FakeChannel:
+    """Its calls wait until it is closed, unless it has a ``reply``."""
+
+    def __init__(self, reply=None):
+        self._reply, self._is_closed = reply, asyncio.Event()
+
+    async def send_request(self, request, timeout_s):
+        if self._reply is None:
+            await self._is_closed.wait()
+            raise grpc.aio.AioRpcError(grpc.StatusCode.CANCELLED, None, None)
+        return self._reply
+
+    async def close(self, _):
+        self._is_closed.set()
+
+
+def test_an_open_request_moves_to_the_new_channel_of_a_returning_router(monkeypatch):
+    async def replace_channel_during_call():
+        fakes = [FakeChannel("reply"), FakeChannel()]
+        channels = RouterChannels([1], lambda _: fakes.pop())
+        call = asyncio.create_task(channels.send_request(Fence("id", 0, 1, 5), 10.0))
+        await asyncio.sleep(0)
+        await channels.replace_channel(1)
+        return await call
+
+    monkeypatch.setattr("geltrun.controller.router_channels.RouterClient", lambda channel: channel)
+    assert asyncio.run(replace_channel_during_call()) == "reply"
 
 
 @pytest.mark.parametrize("is_stopped", [True, False])

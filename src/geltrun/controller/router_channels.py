@@ -6,6 +6,9 @@ shows the router's return much sooner, and a new channel then connects at once.
 
 from collections.abc import Callable, Iterable, Set
 
+import grpc
+
+from geltrun.model.messages import RouterReply, RouterRequest
 from geltrun.node.frames.channel import Channel
 from geltrun.protocols.rpc.clients import RouterClient
 
@@ -18,6 +21,16 @@ class RouterChannels:
         self.clients = {router: RouterClient(channel) for router, channel in self._channels.items()}
         self._disconnected_routers: Set[int] = set()
         self._silent_routers: set[int] = set()  # without a status since they were disconnected
+
+    async def send_request(self, request: RouterRequest, timeout_s: float) -> RouterReply:
+        """Repeat a call that ``replace_channel`` has cancelled. The core would wait 2 s or more."""
+        while True:
+            client = self.clients[request.headend]
+            try:
+                return await client.send_request(request, timeout_s)
+            except grpc.aio.AioRpcError:
+                if client is self.clients[request.headend]:
+                    raise
 
     def record_status(self, router: int) -> None:
         self._silent_routers.discard(router)

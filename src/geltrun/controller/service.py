@@ -325,8 +325,7 @@ class ControllerRuntime:
         if isinstance(request, Plan):
             self._last_plan_cycle = self._settings.get_cycle(node_clock.read_time())
         try:
-            client = self._routers.clients[request.headend]
-            reply = await client.send_request(request, REQUEST_TIMEOUT_S)
+            reply = await self._routers.send_request(request, REQUEST_TIMEOUT_S)
             _check_sender(request.headend, reply.status.router)
             self._core.receive_reply(reply, node_clock.read_time())
             self._has_input.set()
