@@ -8,10 +8,10 @@ import grpc
 import pytest
 
 from checking.invariants import InvariantError
-from geltrun.controller import restoration
 from geltrun.controller.replan_policy import ReplanPolicy
 from geltrun.controller.router_channels import RouterChannels
 from geltrun.controller.session import RouterSession
+from geltrun.model import outages
 from geltrun.model.events import PlanSent, RolloutFinished, RoutersRevoked
 from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId, Role
@@ -88,18 +88,18 @@ def resume_deposed_leader():
     return cluster
 
 
-@pytest.mark.parametrize("min_outage_fraction", [restoration.MIN_OUTAGE_FRACTION, 1.0])
+@pytest.mark.parametrize("min_outage_fraction", [outages.MIN_OUTAGE_FRACTION, 1.0])
 def test_revoked_routers_do_not_vote_with_a_member_that_has_restarted(
     monkeypatch, min_outage_fraction
 ):
-    monkeypatch.setattr(restoration, "MIN_OUTAGE_FRACTION", min_outage_fraction)
+    monkeypatch.setattr(outages, "MIN_OUTAGE_FRACTION", min_outage_fraction)
     assert list_kinds(resume_deposed_leader(), [2]) == ["empty"]
 
 
 def test_the_checker_detects_a_vote_with_a_member_that_has_restarted(monkeypatch):
     monkeypatch.setattr(RouterSession, "has_voted_since", lambda *_: True)
     # The plan for the outage has the whole share. The earlier one fits beside the others by chance.
-    monkeypatch.setattr(restoration, "MIN_OUTAGE_FRACTION", 1.0)
+    monkeypatch.setattr(outages, "MIN_OUTAGE_FRACTION", 1.0)
     with pytest.raises(InvariantError, match="share"):
         resume_deposed_leader()
 

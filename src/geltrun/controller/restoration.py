@@ -16,11 +16,11 @@ from geltrun.controller.planning_job import PlanningInputs, PlanningResult
 from geltrun.controller.reachability import find_reachable_pairs
 from geltrun.model.arrays import BoolArray, FloatArray, sum_by_index
 from geltrun.model.deployment import ControllerConfig
+from geltrun.model.outages import OutageOnset, is_outage
 from geltrun.model.packing import EPSILON_GBPS
 
 # What the wait for a solve may lose, in scenario seconds of the slice's traffic.
 MAX_WAIT_LOSS_S = 0.1
-MIN_OUTAGE_FRACTION = 0.05  # of the slice's traffic or budget
 
 
 class _Coverage(NamedTuple):
@@ -53,6 +53,7 @@ class Restoration:
         self._inputs = PlanningInputs()
         self._earlier: tuple[PlanningResult, _Coverage] | None = None  # before the outage, if any
         self._installed: _Coverage | None = None  # of the last result; None without an outage
+        self._onset = OutageOnset()
         self._gain = self._loss_s = 0.0
         self._updated_at_s = -math.inf
 
@@ -71,10 +72,13 @@ class Restoration:
     def record_result(self, result: PlanningResult, now_s: float) -> None:
         """Take each result that is rolled out."""
         coverage = self._build_coverage(result.inputs.link_state.down_links, result.routings.keys())
-        self._installed, self._gain, self._loss_s = coverage, 0.0, 0.0
+        lost_fraction, self._gain, self._loss_s = self._measure_loss(coverage), 0.0, 0.0
+        self._installed = coverage if is_outage(lost_fraction) else None
         if result.inputs.frozen_routings is not None:
             self._earlier = self._installed = None
-        elif not self._is_outage(coverage):
+        elif self._onset.record_solution(lost_fraction, now_s) or (
+            self._installed is None and self._has_other_drains(result.inputs)
+        ):
             self._earlier, self._installed = (result, coverage), None
         self._update_gain(now_s)
 
@@ -84,11 +88,11 @@ class Restoration:
         return self._earlier[0]
 
     def is_superseded(self, result: PlanningResult) -> bool:
-        """Return whether the earlier routings are in force, and serve much more than ``result``."""
+        """Return whether the earlier routings or equal ones are in force, and serve much more."""
         if self._installed is not None or not self._earlier:
             return False
         coverage = self._build_coverage(result.inputs.link_state.down_links, result.routings.keys())
-        return self._is_outage(coverage) and self._compute_gain(coverage) > MIN_OUTAGE_FRACTION
+        return is_outage(self._compute_gain(coverage))
 
     def _update_gain(self, now_s: float) -> None:
         self._loss_s += self._gain and self._gain * max(now_s - self._updated_at_s, 0.0)
@@ -97,20 +101,24 @@ class Restoration:
 
     def _compute_gain(self, coverage: _Coverage) -> float:
         """Return the fraction that the earlier routings would now serve beyond ``coverage``."""
-        inputs, link_state = self._inputs, self._inputs.link_state
-        if not self._earlier or inputs.frozen_routings is not None:
+        inputs = self._inputs
+        if (
+            not self._earlier
+            or inputs.frozen_routings is not None
+            or self._has_other_drains(inputs)
+        ):
             return 0.0
-        result, earlier = self._earlier
-        if link_state.has_other_drains(result.inputs.link_state):
-            return 0.0
-        routers = set(self._routers) - inputs.unresponsive_routers
-        current = self._build_coverage(link_state.down_links, routers)
+        routers, earlier = set(self._routers) - inputs.unresponsive_routers, self._earlier[1]
+        current = self._build_coverage(inputs.link_state.down_links, routers)
         gain = self._measure_excess(current.intersect(earlier), coverage)
         return max(gain - self._measure_excess(current.intersect(coverage), earlier), 0.0)
 
-    def _is_outage(self, coverage: _Coverage) -> bool:
-        lost_fraction = self._measure_excess(self._earlier[1], coverage) if self._earlier else 0.0
-        return lost_fraction > MIN_OUTAGE_FRACTION
+    def _has_other_drains(self, inputs: PlanningInputs) -> bool:
+        earlier = self._earlier[0].inputs if self._earlier else inputs
+        return inputs.link_state.has_other_drains(earlier.link_state)
+
+    def _measure_loss(self, coverage: _Coverage) -> float:
+        return self._measure_excess(self._earlier[1], coverage) if self._earlier else 0.0
 
     def _measure_excess(self, coverage: _Coverage, other: _Coverage) -> float:
         """Return the fraction of the traffic that ``other`` lacks, or of the budget if larger."""

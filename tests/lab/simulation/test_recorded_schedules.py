@@ -20,7 +20,7 @@ SHARE_FAULTS += ["share_replay", "crash", "mass_reboot", "router_pause"]
 @pytest.fixture(autouse=True)
 def keep_random_draws(monkeypatch):
     """The seeds predate ``controller.restoration``, whose plans would shift their later faults."""
-    monkeypatch.setattr("geltrun.controller.restoration.MIN_OUTAGE_FRACTION", math.inf)
+    monkeypatch.setattr("geltrun.model.outages.MIN_OUTAGE_FRACTION", math.inf)
 
 
 def test_a_router_with_siblings_keeps_admitting_traffic_after_clock_faults():

@@ -11,10 +11,10 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
+from geltrun.model.outages import OutageOnset, is_outage
 from geltrun.model.packing import EPSILON_GBPS
 
 NO_BID: FloatArray = np.zeros((0, 0), np.float16)
-MIN_OUTAGE_FRACTION = 0.05  # of the capacity
 # The loss, in seconds of the traffic, for which a further transfer of shares is worth while.
 MIN_WAIT_LOSS_S = 0.05
 # During a return, a job waits for as long as a solve takes, up to this, after each such step.
@@ -33,6 +33,7 @@ class BidHistory:
         self.job_at_s = -math.inf  # the earliest start of the next job
         self._capacity_gbps = self._job_gbps = self._step_gbps = capacity_gbps
         self._solved = self._earlier = _Bid(NO_BID, 0 * capacity_gbps)
+        self._onset = OutageOnset()
         self._solve_s = 0.0  # of the last job that had a new bid
 
     @property
@@ -53,19 +54,19 @@ class BidHistory:
     def record_job(self) -> None:
         self._job_gbps = self._capacity_gbps
 
-    def record_result(self, root: FloatArray | None, duration_s: float) -> bool:
+    def record_result(self, root: FloatArray | None, duration_s: float, now_s: float) -> bool:
         """``root`` is None if the bid is the same. Return whether ``self.root`` has changed."""
         self._solve_s = self._solve_s if root is None else duration_s
         self._solved = _Bid(self._solved.root if root is None else root, self._job_gbps)
         lost_fraction = _measure_growth(self._earlier.capacity_gbps, self._job_gbps)
-        if lost_fraction < MIN_OUTAGE_FRACTION or not self._earlier.root.size:
+        if self._onset.record_solution(lost_fraction, now_s) or not self._earlier.root.size:
             self._earlier = self._solved
         return self._select_bid(self._capacity_gbps)
 
     def _select_bid(self, capacity_gbps: FloatArray) -> bool:
         previous, self.root = self.root, self._solved.root
         growth = _measure_growth(capacity_gbps, self._solved.capacity_gbps)
-        if growth > MIN_OUTAGE_FRACTION and growth * self._solve_s > MIN_WAIT_LOSS_S:
+        if is_outage(growth) and growth * self._solve_s > MIN_WAIT_LOSS_S:
             self.root = self._earlier.root.copy()
             if self._earlier is self._solved:
                 self.root[-1] = 1.0

@@ -144,7 +144,7 @@ class SliceLending:
         if result.bidder_id != self._bidder_id:
             return False
         root = None if result.bid is None else _take_root(result.bid)
-        if not self._bids.record_result(root, now_s - start_s) and root is None:
+        if not self._bids.record_result(root, now_s - start_s, now_s) and root is None:
             return False
         self._requested_at_s = now_s if result.is_request else self._requested_at_s
         self._apply_bid()
