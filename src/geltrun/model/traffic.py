@@ -136,7 +136,7 @@ class TrafficSeries(Pairs):
     def get_demands(self, row: int) -> Demands:
         if not -self.row_count <= row < self.row_count:
             raise InputError(f"row is {row}; expected 0 to {self.row_count - 1}")
-        return self.build_demands(self.rate_gbps[row].astype(np.float64))
+        return self.build_demands(np.array(self.rate_gbps[row], np.float64))  # never a memmap
 
     def select_pairs(self, index: IntArray | BoolArray | slice) -> "TrafficSeries":
         rate_gbps = self.rate_gbps[:, index]

@@ -58,7 +58,8 @@ def test_random_changes_through_policing_and_overload(tmp_path, has_policer, dow
 
 @pytest.mark.parametrize("has_policer", [True, False])
 @pytest.mark.parametrize("has_classes", [True, False])
-def test_random_failures_latencies_and_demands(tmp_path, has_policer, has_classes):
+@pytest.mark.parametrize("keeps_latency", [False, True])
+def test_random_failures_latencies_and_demands(tmp_path, has_policer, has_classes, keeps_latency):
     """Each of these changes reroutes only the headends that it affects."""
     deployment, rng = RecordedRun(tmp_path, [[90, 80]]).deployment, np.random.default_rng(2)
     network, share = deployment.network, deployment.share
@@ -98,7 +99,12 @@ def test_random_failures_latencies_and_demands(tmp_path, has_policer, has_classe
         elif change == 2:
             state.set_demands(demands := demands.build_demands(rng.choice([10.0, 120.0], 2)))
         else:
-            state.set_conditions(conditions := draw_conditions())
+            if keeps_latency:  # for an instant
+                state.set_conditions(conditions := draw_conditions(), keeps_latency=True)
+                expected_rates = build_state().advance_time(0, 1e-12)
+                assert state.advance_time(0, 1e-12) == pytest.approx(expected_rates, abs=1e-6)
+                conditions = conditions if change == 3 else draw_conditions()
+            state.set_conditions(conditions if keeps_latency else (conditions := draw_conditions()))
         expected = build_state()
         expected_rates = expected.advance_time(2, 1e-12)
         assert state.advance_time(2, 1e-12) == pytest.approx(expected_rates, abs=1e-6)

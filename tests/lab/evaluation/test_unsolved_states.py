@@ -42,3 +42,28 @@ def test_the_throughput_verdict_does_not_depend_on_the_number_of_solved_states(
         run.log_fault(FaultKind.CONTROLLER_KILL, slice_index, 1)
     report = run.compute_report(has_statistics=has_statistics)
     assert report.promises["throughput"].status == expected_status
+
+
+def test_short_states_share_a_bound_that_is_at_least_their_optimum(tmp_path, monkeypatch):
+    """The links of s0 fail in turn, for 20 ms each."""
+    failures = tuple(
+        Fault(FaultKind.LINK_DOWN, link, 0, 0, offset_s=start_s, end_offset_s=start_s + 0.02)
+        for index, link in enumerate([0, 2, 3, 4] * 10)
+        for start_s in [60 + 0.02 * index]
+    )
+    run = RecordedRun(tmp_path, [[90, 40]], faults=failures)
+    for router, table in enumerate([TWO_PATHS, 40]):
+        run.install_plan(router, 0, table)
+        run.log_estimate(router, 0, [90, 40])
+    [solved] = run.compute_report().cycles
+    monkeypatch.setattr(baselines, "MAX_CAPACITY_STATE_COUNT", 1)
+    [bounded] = run.compute_report().cycles
+    assert bounded.delivered_gbps == solved.delivered_gbps
+    assert solved.optimum_gbps < bounded.optimum_gbps <= bounded.offered_gbps * (1 + 1e-9)
+
+
+def test_segments_share_a_bound_only_within_the_interval_and_with_equal_connectivity():
+    boundary_s = [0, 1, 2, 3, 4, 5, 6, 7, 20]
+    is_solved, connectivity = [False] * 4 + [True] + [False] * 3, "aaaaaabb"
+    groups = baselines._group_segments(boundary_s, is_solved, connectivity, max_s=3)
+    assert groups == [range(3)] * 3 + [range(each, each + 1) for each in range(3, 8)]

@@ -1,11 +1,13 @@
 """The central baseline and the optimum. docs/reference/report.md defines both."""
 
 import heapq
+import math
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass, field
-from functools import cached_property, partial
+from dataclasses import dataclass, field, replace
+from functools import cached_property, lru_cache, partial, reduce
+from typing import NamedTuple
 
 import numpy as np
 
@@ -33,6 +35,13 @@ CLASS_VALUE = np.array([100.0, 10.0, 1.0])
 CLASS_GAP_TOLERANCE = 1e-5
 
 
+class _SegmentRates(NamedTuple):
+    central_gbps: FloatArray  # [slice]
+    optimum_gbps: float = math.nan  # unless the optimum is computed
+    class_gbps: FloatArray | None = None  # [central or optimum, class]
+    uncontrolled_gbps: float | None = None  # see ``unsolved_segments``
+
+
 @dataclass(frozen=True, eq=False)
 class BaselineRates:
     boundary_s: list[float]  # [segment + 1]
@@ -45,12 +54,13 @@ class BaselineRates:
     # Each has the Gbps of the connected pairs in the slices without a controller.
     unsolved_segments: dict[int, float] = field(default_factory=dict)
 
-    def repeat_segment(self, segment: int) -> None:
-        if segment in self.unsolved_segments:
-            self.unsolved_segments[len(self.central_gbps)] = self.unsolved_segments[segment]
-        self.central_gbps.append(self.central_gbps[segment])
-        self.optimum_gbps.extend(self.optimum_gbps[segment : segment + 1])
-        self.class_gbps.extend(self.class_gbps[segment : segment + 1])
+    def add_segment(self, rates: _SegmentRates) -> None:
+        if rates.uncontrolled_gbps is not None:
+            self.unsolved_segments[len(self.central_gbps)] = rates.uncontrolled_gbps
+        self.central_gbps.append(rates.central_gbps)
+        self.optimum_gbps.append(rates.optimum_gbps)
+        if rates.class_gbps is not None:
+            self.class_gbps.append(rates.class_gbps)
 
     def find_segment(self, time_s: float) -> int:
         return bisect_right(self.boundary_s, time_s) - 1
@@ -122,56 +132,72 @@ class Baselines:
         ]
         # A start from the optimum would give the central baseline knowledge of true demand.
         self._central: ThroughputSolution | None = None
+        self._price: FloatArray = np.zeros(self._topology.arc_count)  # of the last solved segment
         self._priced_input: object = None  # of the last bound's distances
+        # Of the present cycle, by state, row and replan. Each has the prices that followed.
+        self._solved: dict[object, tuple[_SegmentRates, FloatArray]] = {}
 
     def compute_rates(
         self, traffic: CycleTraffic, replans: Sequence[Replan], state_factor: int = 1
     ) -> BaselineRates:
-        """Solve the ``state_factor * MAX_CAPACITY_STATE_COUNT`` longest states of the network."""
-        context, network = self._context, self._context.network
-        replan_times_s = [replan.time_s for replan in replans]
+        """Solve the ``state_factor * MAX_CAPACITY_STATE_COUNT`` longest states of the network.
+
+        A call with a factor above 1 continues the previous one.
+        """
+        context, replan_times_s = self._context, [replan.time_s for replan in replans]
         times_s = sorted({*dict(traffic.list_segments(context)), *replan_times_s})
         rates, planned_input = BaselineRates([*times_s, traffic.boundary_s[-1]], [], []), None
-        states = [hash(self._build_usable_network(each).key) for each in times_s]
-        durations_s: dict[int, float] = defaultdict(float)
-        for state, duration_s in zip(states, np.diff(rates.boundary_s), strict=True):
-            durations_s[state] += duration_s
-        count = state_factor * MAX_CAPACITY_STATE_COUNT
-        solved_states = heapq.nlargest(count, durations_s, key=durations_s.__getitem__)
+        if state_factor == 1:
+            self._states, self._solved = list(map(self._identify_state, times_s)), {}
+        states, connectivity = zip(*self._states, strict=True)
+        is_solved = _find_longest(states, rates.boundary_s, state_factor * MAX_CAPACITY_STATE_COUNT)
+        groups = _group_segments(
+            rates.boundary_s, is_solved, connectivity, context.search_interval_s
+        )
+        build_union = lru_cache(maxsize=1)(lambda group: self._build_union(times_s, group))
         is_controlled = context.find_controlled_slices(traffic.cycle)
-        first_segments: dict[tuple[int, int, int], int] = {}  # by state, row and replan
-        for segment, (time_s, state) in enumerate(zip(times_s, states, strict=True)):
+        bounds: dict[object, _SegmentRates] = {}
+        for time_s, state, group in zip(times_s, states, groups, strict=True):
             row_index, index = traffic.find_row(time_s), bisect_right(replan_times_s, time_s) - 1
-            if (first := first_segments.setdefault((state, row_index, index), segment)) < segment:
-                rates.repeat_segment(first)
+            key = group if len(group) > 1 else state, row_index, index
+            if not is_solved[group.start]:
+                if key not in bounds:
+                    row = traffic.rows[row_index]
+                    bounds[key] = self._compute_bound(build_union(group), row, is_controlled)
+                rates.add_segment(bounds[key])
                 continue
-            row, usable = traffic.rows[row_index], self._build_usable_network(time_s)
-            if state not in solved_states:
-                self._add_bound(rates, usable, row, is_controlled)
-                continue
-            if planned_input != (index, usable.key):
-                planned_input, candidates = (index, usable.key), replans[index].candidates
-                estimates = (self._follow_moves(each, usable.fraction) for each in candidates)
-                plans = [self._solve_central(usable, estimate) for estimate in estimates]
-            find_demands = partial(usable.constraints.find_merged_demands, self._topology, row)
-            self._central, central_gbps = max(
-                (
-                    (p, replay_central(p, row, usable.capacity_gbps, find_demands(p.demands)))
-                    for p in plans
-                ),
-                key=lambda item: item[1].sum(),
-            )
-            pair_slice = network.router_slice[row.source]
-            rates.central_gbps.append(sum_by_index(pair_slice, central_gbps, network.slice_count))
-            if not self._has_optimum:
-                continue
-            bound_gbps = self._optimum.compute_bound(usable, row, self._central)
-            rates.optimum_gbps.append(bound_gbps)
-            if row.has_classes:
-                class_central_gbps = sum_by_index(row.pair_class, central_gbps, CLASS_COUNT)
-                class_optimum_gbps = self._divide_optimum(usable, row, bound_gbps)
-                rates.class_gbps.append(np.array([class_central_gbps, class_optimum_gbps]))
+            if key not in self._solved:
+                usable = build_union(group)
+                if planned_input != (index, state):
+                    planned_input, candidates = (index, state), replans[index].candidates
+                    estimates = (self._follow_moves(each, usable.fraction) for each in candidates)
+                    plans = [self._solve_central(usable, estimate) for estimate in estimates]
+                self._solved[key] = self._solve_segment(usable, traffic.rows[row_index], plans)
+            segment_rates, self._price = self._solved[key]
+            rates.add_segment(segment_rates)
         return rates
+
+    def _solve_segment(
+        self, usable: _UsableNetwork, row: Demands, plans: list[ThroughputSolution]
+    ) -> tuple[_SegmentRates, FloatArray]:
+        """Also return the links' prices."""
+        network = self._context.network
+        find_demands = partial(usable.constraints.find_merged_demands, self._topology, row)
+        replay = partial(replay_central, demands=row, capacity_gbps=usable.capacity_gbps)
+        self._central, central_gbps = max(
+            ((plan, replay(plan, site_pair=find_demands(plan.demands))) for plan in plans),
+            key=lambda item: item[1].sum(),
+        )
+        pair_slice = network.router_slice[row.source]
+        rates = _SegmentRates(sum_by_index(pair_slice, central_gbps, network.slice_count))
+        if self._has_optimum:
+            bound_gbps = self._optimum.compute_bound(usable, row, self._central)
+            rates = rates._replace(optimum_gbps=bound_gbps)
+        if self._has_optimum and row.has_classes:
+            class_central_gbps = sum_by_index(row.pair_class, central_gbps, CLASS_COUNT)
+            class_optimum_gbps = self._divide_optimum(usable, row, class_central_gbps)
+            rates = rates._replace(class_gbps=np.array([class_central_gbps, class_optimum_gbps]))
+        return rates, (self._optimum.solution or self._central).price
 
     def _build_usable_network(self, time_s: float) -> _UsableNetwork:
         context = self._context
@@ -181,17 +207,31 @@ class Baselines:
             context.ingress.get_fractions(time_s) if context.ingress else None,
         )
 
-    def _add_bound(
-        self, rates: BaselineRates, usable: _UsableNetwork, row: Demands, is_controlled: BoolArray
-    ) -> None:
+    def _identify_state(self, time_s: float) -> tuple[int, object]:
+        """Return a hash of the state, and a value that differs if other pairs are connected."""
+        usable = self._build_usable_network(time_s)
+        is_live = (usable.capacity_gbps.reshape(-1, 2) > 0).any(axis=1).repeat(2)
+        components = self._topology.find_components(is_live).tobytes()
+        return hash(usable.key), (hash(components), usable.constraints)
+
+    def _build_union(self, times_s: list[float], segments: range) -> _UsableNetwork:
+        """Return a network that carries at least as much as that of each of ``segments``."""
+        networks = (self._build_usable_network(times_s[each]) for each in segments)
+        return reduce(
+            lambda a, b: replace(a, capacity_gbps=np.maximum(a.capacity_gbps, b.capacity_gbps)),
+            networks,
+        )
+
+    def _compute_bound(
+        self, usable: _UsableNetwork, row: Demands, is_controlled: BoolArray
+    ) -> _SegmentRates:
         """Any link prices bound the throughput, and the last solve's are nearly optimal.
 
         The slices in ``is_controlled`` get their part first, so that their sum is a bound too.
         """
-        network, solution = self._context.network, self._optimum.solution or self._central
-        if self._priced_input != (usable.key, solution):
-            self._priced_input = usable.key, solution
-            price = solution.price if solution else np.zeros_like(usable.capacity_gbps)
+        network, price = self._context.network, self._price
+        if self._priced_input != (priced_input := (usable.key[:2], price.tobytes())):
+            self._priced_input = priced_input
             weight = np.where(usable.capacity_gbps > 0, price, np.inf)
             options = usable.constraints.remove_hop_limit(), row.traffic_class
             distance = compute_distances(self._topology, weight, row.source, row.target, *options)
@@ -206,17 +246,13 @@ class Baselines:
         )
         pair_slice = network.router_slice[row.source]
         slice_gbps = sum_by_index(pair_slice, connected_gbps, network.slice_count)
-        rates.unsolved_segments[len(rates.central_gbps)] = float(slice_gbps[~is_controlled].sum())
-        remaining_gbps = bounds_gbps[-1]
+        uncontrolled_gbps, remaining_gbps = float(slice_gbps[~is_controlled].sum()), bounds_gbps[-1]
         for is_selected in is_controlled, ~is_controlled:
             selected_gbps = slice_gbps[is_selected].sum()
             slice_gbps[is_selected] *= min(remaining_gbps / (selected_gbps or 1.0), 1.0)
             remaining_gbps = max(remaining_gbps - selected_gbps, 0.0)
-        rates.central_gbps.append(slice_gbps)
-        if self._has_optimum:
-            rates.optimum_gbps.append(float(bounds_gbps[-1]))
-            if row.has_classes:
-                rates.class_gbps.append(np.array([np.diff(bounds_gbps, prepend=0.0)] * 2))
+        class_gbps = np.array([np.diff(bounds_gbps, prepend=0.0)] * 2) if row.has_classes else None
+        return _SegmentRates(slice_gbps, float(bounds_gbps[-1]), class_gbps, uncontrolled_gbps)
 
     def _follow_moves(self, estimate: Demands, fraction: FloatArray | None) -> Demands:
         """Divide each site's estimated traffic among its routers as the true traffic divides."""
@@ -229,14 +265,25 @@ class Baselines:
         return estimate.build_demands(site_gbps[site_pair] * fraction[estimate.source])
 
     def _divide_optimum(
-        self, usable: _UsableNetwork, demands: Demands, optimum_gbps: float
+        self, usable: _UsableNetwork, demands: Demands, central_gbps: FloatArray
     ) -> FloatArray:
-        """Return what each class adds to the optimum of the classes above it."""
-        bounds_gbps = [0.0]
+        """Return what each class adds to the optimum of the classes above it.
+
+        Classes need no solve if ``central_gbps[class]`` is all of their traffic that has a path.
+        """
+        total, bounds_gbps = self._optimum.solution, [0.0]
+        assert total, "the optimum of all classes is solved first"
+        merged_pair = usable.constraints.find_merged_demands(self._topology, demands, total.demands)
+        connected_gbps = demands.rate_gbps * (np.diff(total.paths.demand_offset) > 0)[merged_pair]
+        max_gbps = sum_by_index(demands.pair_class, connected_gbps, CLASS_COUNT).cumsum()
+        is_proven = central_gbps.cumsum() >= (1 - CLASS_GAP_TOLERANCE) * max_gbps
         for index, optimum in enumerate(self._class_optima):
+            if is_proven[index]:
+                bounds_gbps.append(max_gbps[index])
+                continue
             selected = demands.build_demands(demands.rate_gbps * (demands.pair_class <= index))
             bounds_gbps.append(optimum.compute_bound(usable, selected, self._central))
-        return np.diff([*bounds_gbps, optimum_gbps]).clip(0)
+        return np.diff([*bounds_gbps, total.upper_bound_gbps]).clip(0)
 
     def _solve_central(self, usable: _UsableNetwork, estimate: Demands) -> ThroughputSolution:
         topology, constraints = self._topology, usable.constraints
@@ -253,6 +300,33 @@ class Baselines:
             constraints,
             tiers,
         )
+
+
+def _find_longest(states: Sequence[int], boundary_s: list[float], count: int) -> list[bool]:
+    """Return whether each segment's state is one of the ``count`` longest."""
+    durations_s: dict[int, float] = defaultdict(float)
+    for state, duration_s in zip(states, np.diff(boundary_s), strict=True):
+        durations_s[state] += duration_s
+    longest_states = set(heapq.nlargest(count, durations_s, key=durations_s.__getitem__))
+    return [state in longest_states for state in states]
+
+
+def _group_segments(
+    boundary_s: list[float], is_solved: list[bool], connectivity: Sequence[object], max_s: float
+) -> list[range]:
+    """Return for each segment those that share its bound. Together they last at most ``max_s``."""
+    groups: list[range] = []
+    while (start := len(groups)) < len(is_solved):
+        stop = start + 1
+        while (
+            stop < len(is_solved)
+            and not (is_solved[start] or is_solved[stop])
+            and connectivity[stop] == connectivity[start]
+            and boundary_s[stop + 1] - boundary_s[start] <= max_s
+        ):
+            stop += 1
+        groups += [range(start, stop)] * (stop - start)
+    return groups
 
 
 def replay_central(
@@ -273,8 +347,8 @@ def replay_central(
     tier = demands.pair_class if demands.has_classes else 0
     is_admitted = (admitted_gbps >= MIN_ADMITTED_FRACTION * tier_gbps)[tier, site_pair]
     choices = [flow_gbps]
-    if not is_admitted.all():
-        choices.append(flow_gbps * is_admitted[paths.path_demand])
+    if flow_gbps[~(is_admitted := is_admitted[paths.path_demand])].any():
+        choices.append(flow_gbps * is_admitted)
     return max(
         (compute_deliveries(paths, each, capacity_gbps, demands.traffic_class) for each in choices),
         key=np.sum,

@@ -7,6 +7,7 @@ from bisect import bisect_right
 from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 from msgspec import UNSET
@@ -47,6 +48,9 @@ from geltrun.ops.history.stale_traffic import MIN_STALE_S
 from geltrun.storage.run_directory import RunDirectory
 
 FIRST_SECOND_S = 1.0  # node clock
+# In scenario seconds. States of the network within this time share one search of all pairs, for the
+# bounds on throughput and latency. Loads and deliveries are replayed in every state.
+SEARCH_INTERVAL_S = 0.2
 # A controller that misses less of a cycle counts as up, as when it restarts at the cycle's start.
 DOWN_CYCLE_FRACTION = 0.1
 
@@ -148,6 +152,10 @@ class RunContext:
         return self.settings.mode is Mode.BUDGETED
 
     @property
+    def search_interval_s(self) -> float:
+        return SEARCH_INTERVAL_S * self.settings.cycle_s / self.settings.interval_s
+
+    @property
     def _exempt_s(self) -> float:
         return FIRST_SECOND_S + self.skew_s
 
@@ -232,28 +240,23 @@ class RunContext:
         self, time_s: float, unused_links: Collection[int] = (), is_baseline: bool = False
     ) -> NetworkConditions:
         topology = apply_capacity_changes(self.network.topology, self.capacity_changes, time_s)
-        down_links = list(unused_links)
+        faults = self._fault_table
         is_first_second, is_certain = np.zeros((2, topology.arc_count // 2), bool)
         is_down, has_restarted = np.zeros((2, topology.router_count), bool)
         is_rogue = np.zeros(self.network.slice_count, bool)
-        first_s, last_s = self._fault_periods_s
-        for index in np.flatnonzero((first_s <= time_s) & (time_s <= last_s)).tolist():
-            fault = self.faults[index]
-            if any(start <= time_s < end for start, end in self._list_exempt_intervals(fault)):
-                is_first_second[bundle := topology.link_bundle[fault.target]] = True
-                is_certain[bundle] |= time_s < fault.start_s + FIRST_SECOND_S
-            if (
-                fault.end_s <= time_s < fault.end_s + self._exempt_s
-                and fault.kind in ROUTER_CRASHES
-            ):
-                has_restarted[fault.target] = True
-            if fault.kind is FaultKind.LINK_DOWN and fault.covers_time(time_s):
-                if fault.is_confirmed or not is_baseline:
-                    down_links.append(fault.target)
-            elif fault.kind in ROUTER_FAULTS and fault.covers_time(time_s):
-                is_down[fault.target] = True
-            elif fault.kind is FaultKind.CONTROLLER_ROGUE and fault.covers_time(time_s):
-                is_rogue[fault.target] = True
+        has_started, has_ended = faults.start_s <= time_s, faults.end_s <= time_s
+        is_active = has_started & ~has_ended
+        starts_s, ends_s = faults.exempt_intervals_s
+        is_exempt = ((starts_s <= time_s) & (time_s < ends_s)).any(axis=0)
+        is_first_second[topology.link_bundle[faults.target[is_exempt]]] = True
+        is_exempt &= time_s < faults.start_s + FIRST_SECOND_S
+        is_certain[topology.link_bundle[faults.target[is_exempt]]] = True
+        is_recent = has_ended & (time_s < faults.end_s + self._exempt_s)
+        has_restarted[faults.target[is_recent & faults.is_crash]] = True
+        is_down[faults.target[is_active & faults.is_router_fault]] = True
+        is_rogue[faults.target[is_active & faults.is_rogue]] = True
+        is_failed = is_active & faults.is_link_fault & (faults.is_confirmed | (not is_baseline))
+        down_links = [*unused_links, *faults.target[is_failed].tolist()]
         unknown, isolated, refused = (each.find_keys(time_s) for each in self._gap_indexes)
         down_links += [] if is_baseline else refused.tolist()
         capacity_gbps = topology.compute_arc_capacity(down_links)
@@ -282,11 +285,23 @@ class RunContext:
         return list(map(_GapIndex, periods))
 
     @cached_property
-    def _fault_periods_s(self) -> FloatArray:
-        """[first or last, fault], bounds on the time in which it affects the conditions."""
-        periods_s = [(each.start_s, each.end_s) for each in self.faults]
-        margin_s = self._exempt_s + self.failure_skew_s
-        return np.asarray(np.add(np.reshape(periods_s, (-1, 2)), [0.0, margin_s]).T)
+    def _fault_table(self) -> "_FaultTable":
+        def find_kinds(*kinds: FaultKind) -> BoolArray:
+            return np.array([each.kind in kinds for each in self.faults], bool)
+
+        faults, no_intervals = self.faults, [(math.inf, math.inf)] * 2
+        intervals_s = [self._list_exempt_intervals(each) or no_intervals for each in faults]
+        return _FaultTable(
+            np.array([each.target for each in faults], int),
+            np.array([each.start_s for each in faults], float),
+            np.array([each.end_s for each in faults], float),
+            np.reshape(intervals_s, (-1, 2, 2)).T.copy(),
+            np.array([each.is_confirmed for each in faults], bool),
+            find_kinds(FaultKind.LINK_DOWN),
+            find_kinds(*ROUTER_FAULTS),
+            find_kinds(*ROUTER_CRASHES),
+            find_kinds(FaultKind.CONTROLLER_ROGUE),
+        )
 
     def _list_exempt_intervals(self, fault: FaultInterval) -> list[tuple[float, float]]:
         """Return when, on some tolerated clock, a link has just failed or is already back."""
@@ -296,6 +311,20 @@ class RunContext:
             (fault.start_s, fault.start_s + FIRST_SECOND_S + self.failure_skew_s),
             (max(fault.end_s - self.failure_skew_s, fault.start_s), fault.end_s),
         ]
+
+
+class _FaultTable(NamedTuple):
+    """Arrays by fault. A region's outage has thousands of faults, and of times to evaluate."""
+
+    target: IntArray
+    start_s: FloatArray
+    end_s: FloatArray
+    exempt_intervals_s: FloatArray  # [start or end, interval, fault]
+    is_confirmed: BoolArray
+    is_link_fault: BoolArray
+    is_router_fault: BoolArray
+    is_crash: BoolArray
+    is_rogue: BoolArray
 
 
 class _GapIndex:

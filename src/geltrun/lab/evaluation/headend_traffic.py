@@ -15,7 +15,7 @@ from geltrun.lab.evaluation.forwarding import (
     FlowClasses,
     PathFlows,
 )
-from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import NO_CLASSES
 from geltrun.model.plan import NO_POLICIES, PolicyTable
 from geltrun.model.topology import Topology
@@ -65,9 +65,12 @@ class HeadendTraffic:
         self._offered_gbps = sum_by_index(self._policies, rate_gbps, len(self._table.endpoint))
 
     def route_traffic(
-        self, table: PolicyTable, classes: FlowClasses, workspace: Workspace
+        self, table: PolicyTable, classes: FlowClasses, workspace: Workspace, uses_arc: BoolArray
     ) -> tuple[float, float]:
-        """Set ``flows`` and ``load``. Return the admitted Gbps, and those that dead arcs drop."""
+        """Set ``flows``, ``load`` and ``uses_arc[arc]``.
+
+        Return the admitted Gbps, and those that dead arcs drop.
+        """
         if not _has_equal_policy_keys(self._table, table):
             self.add_pair_totals()
             self._map_pairs(table)
@@ -78,7 +81,7 @@ class HeadendTraffic:
         admitted_gbps, drop_gbps, arc_count = _route_traffic(
             paths.demand_offset, paths.path_offset, paths.arc, table.weight, table.rate_limit_gbps,
             workspace.max_limit_gbps, self._offered_gbps, classes.max_latency_ms,
-            workspace.arcs, workspace.indexes, workspace.load, unit_gbps, output,
+            workspace.arcs, workspace.indexes, workspace.load, uses_arc, unit_gbps, output,
         )  # fmt: skip
         if arc_count > len(self._load_buffer):
             self._load_buffer = np.empty(arc_count + arc_count // 4, LOAD)
@@ -123,10 +126,11 @@ def _route_traffic(
     arcs: Records,
     indexes: IntArray,
     load: Records,
+    uses_arc: BoolArray,
     unit_gbps: FloatArray,
     output: FloatArray,
 ) -> tuple[float, float, int]:
-    """Set the last three arrays as if only dead arcs dropped traffic.
+    """Set the last four arrays as if only dead arcs dropped traffic.
 
     Return the admitted and the dropped total, and the number of entries in ``load``.
     """
@@ -159,7 +163,7 @@ def _route_traffic(
     for index in range(len(unit_gbps)):
         admitted_gbps = min(offered_gbps[index], rate_limit_gbps[index])
         unit_gbps[index] = admitted_gbps / max(total_weight[index], 1.0)
-    return total_gbps, dropped_gbps, _take_load(arcs, load)
+    return total_gbps, dropped_gbps, _take_load(arcs, load, uses_arc)
 
 
 @compile_inline
@@ -181,12 +185,13 @@ def _list_weighted_paths(
 
 
 @compile_inline
-def _take_load(arcs: Records, load: Records) -> int:
+def _take_load(arcs: Records, load: Records, uses_arc: BoolArray) -> int:
     """Move the rates of the loaded ``arcs`` to the start of ``load``, and return their number."""
     count = 0
     for index in range(len(arcs)):
         load[np.uint32(count)].arc = index
-        count += arcs[index].limit != 0
+        uses_arc[index] = is_used = arcs[index].limit != 0
+        count += is_used
     for index in range(count):
         entry, row = load[index], arcs[load[index].arc]
         entry.admitted, entry.limit = row.admitted, row.limit

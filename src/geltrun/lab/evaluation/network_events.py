@@ -86,6 +86,18 @@ class LossTimeline:
             [time_s for part in parts for time_s in part.traffic_change_s],
         )
 
+    def select_period(self, start_s: float, end_s: float) -> "LossTimeline":
+        """Keep the intervals that overlap the period, and the one before them."""
+        first, stop = self.start_s.searchsorted([start_s, end_s], "right").tolist()
+        kept = slice(max(first - 2, 0), stop)
+        return LossTimeline(
+            self.start_s[kept],
+            self.delivered_gbps[kept],
+            self.loss_gbps[kept],
+            self.router_drop_gbps,
+            [time_s for time_s in self.traffic_change_s if start_s <= time_s < end_s],
+        )
+
     def compute_overlap(self, start_s: float, end_s: float) -> FloatArray:
         """Return the seconds of each interval that lie between the two times."""
         return np.diff(np.append(self.start_s, math.inf).clip(start_s, end_s))
@@ -154,10 +166,11 @@ def _measure_event(
     time_s: float,
     next_time_s: float,
 ) -> NetworkEvent:
-    settings, loss_gbps = context.settings, timeline.loss_gbps
+    settings = context.settings
     end_s = min(next_time_s, time_s + settings.cycle_s)
     level_s = LEVEL_CYCLE_FRACTION * settings.cycle_s
-    duration_s = timeline.compute_overlap(time_s, end_s)
+    timeline = timeline.select_period(time_s - level_s, end_s)
+    duration_s, loss_gbps = timeline.compute_overlap(time_s, end_s), timeline.loss_gbps
     before_s = timeline.compute_overlap(time_s - level_s, time_s)
     final_s = timeline.compute_overlap(max(end_s - level_s, time_s), end_s)
     settled_gbps = _compute_quantile(timeline.delivered_gbps, final_s)

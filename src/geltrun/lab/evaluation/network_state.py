@@ -76,6 +76,7 @@ class NetworkState:
     ) -> None:
         """Without ``has_latency_bound``, no traffic counts as above it. That saves searches."""
         self._has_latency_bound = has_latency_bound
+        self._latency_ms, self._is_bound_stale = conditions.latency_ms, False
         tables, share, held_share = configuration
         self.loads = ArcLoads(conditions, share, held_share, context.has_policer)
         self._tables = tables  # updated in place, so that the caller holds no replaced table
@@ -94,6 +95,7 @@ class NetworkState:
         self._slice_drop_gbps = np.zeros((3, len(share)))
         self._site_gbps = np.zeros((2, len(tables)))
         self._router_admitted_gbps, self.router_drop_gbps = self._site_gbps  # by source
+        self._uses_arc = np.zeros((len(tables), share.shape[1]), bool)  # [router, arc]
         self._elapsed_s = 0.0
         self._pair_totals = np.zeros((3 if demands.has_classes else 2, len(demands.source)))
         offsets = np.searchsorted(demands.source, np.arange(len(tables) + 1)).tolist()
@@ -125,37 +127,31 @@ class NetworkState:
             headend.set_rates(demands.rate_gbps[self._site_pairs[router]])
             self.set_table(router, self._tables[router])
 
-    def set_conditions(self, conditions: NetworkConditions) -> None:
+    def set_conditions(self, conditions: NetworkConditions, keeps_latency: bool = False) -> None:
+        """With ``keeps_latency``, arcs and the bound keep their latencies. Loads are exact."""
         old, old_latency_ms = self.conditions, self._workspace.arcs["latency_ms"].copy()
+        was_live = self._is_live
+        self._latency_ms = self._latency_ms if keeps_latency else conditions.latency_ms
         self._load_conditions(conditions)
         self.loads.set_conditions(conditions)
         is_changed = (old.is_down != conditions.is_down) | (old.is_unknown != conditions.is_unknown)
-        if (is_arc_changed := self._workspace.arcs["latency_ms"] != old_latency_ms).any():
-            self._pass_fraction[:] = self._live_fraction[:] = self._is_live
-            self._forward_slices(self._congested_slices)
-            is_changed |= conditions.is_unknown  # Their loads are not kept.
-            is_changed |= [is_arc_changed.take(each.load["arc"]).any() for each in self._headends]
-            if (old_bound_ms := vars(self).pop("_max_latency_ms", None)) is not None:
-                is_changed |= (old_bound_ms != self._max_latency_ms).any(axis=1)
-        for router in np.flatnonzero(is_changed).tolist():
-            self.set_table(router, self._tables[router])
+        is_arc_changed = self._workspace.arcs["latency_ms"] != old_latency_ms
+        is_changed |= self._uses_arc[:, is_arc_changed].any(axis=1)
+        self._is_bound_stale |= bool(is_arc_changed.any())
+        if self._is_bound_stale and not keeps_latency and "_max_latency_ms" in vars(self):
+            old_bound_ms, self._is_bound_stale = vars(self).pop("_max_latency_ms"), False
+            is_changed |= (old_bound_ms != self._max_latency_ms).any(axis=1)
+        for router in (routers := np.flatnonzero(is_changed).tolist()):
+            self._remove_traffic(router)
+        arcs = np.flatnonzero(was_live != self._is_live)
+        self._pass_fraction[..., arcs] = self._live_fraction[..., arcs] = self._is_live[arcs]
+        for router in routers:
+            self._add_traffic(router)
 
     def set_table(self, router: int, table: PolicyTable) -> None:
+        self._remove_traffic(router)
         self._tables[router] = table
-        table = NO_POLICIES if self.conditions.is_down[router] else table
-        headend, slice_index = self._headends[router], self._router_slice[router]
-        headend.count_deliveries(self._elapsed_s)
-        if is_congested := slice_index in self._congested_slices:
-            self._forward_router(router, -1.0)
-        self.loads.add_load(slice_index, headend.load, -1.0)
-        self._router_admitted_gbps[router], self.router_drop_gbps[router] = headend.route_traffic(
-            table, self._classify_flows(router, table), self._workspace
-        )
-        if self.conditions.is_unknown[router]:
-            headend.load = NO_LOAD  # Its last policies estimate deliveries, but prove no overload.
-        self.loads.add_load(slice_index, headend.load, 1.0)
-        if is_congested:
-            self._forward_router(router)
+        self._add_traffic(router)
 
     def advance_time(self, duration_s: float, tolerance: float) -> Rates:
         """Hold the state for ``duration_s``. Drops are exact to ``tolerance`` of a slice's Gbps."""
@@ -183,7 +179,7 @@ class NetworkState:
         """[source, target], the bound of interactive traffic."""
         network = self._context.list_networks(self.conditions.time_s)[0]
         ends = np.indices((network.topology.router_count, network.topology.site_count))
-        arc_latency_ms = np.where(self._is_live, self.conditions.latency_ms, np.inf)
+        arc_latency_ms = self._workspace.arcs["latency_ms"].copy()
         source, target = ends.reshape(2, -1)
         constraints = network.build_path_constraints().remove_hop_limit()
         options = constraints, np.full(len(source), TrafficClass.INTERACTIVE)
@@ -194,9 +190,28 @@ class NetworkState:
     def _load_conditions(self, conditions: NetworkConditions) -> None:
         self.conditions: NetworkConditions = conditions
         self._is_live: BoolArray = conditions.capacity_gbps > 0
-        self._workspace.arcs["latency_ms"] = np.where(self._is_live, conditions.latency_ms, np.inf)
+        self._workspace.arcs["latency_ms"] = np.where(self._is_live, self._latency_ms, np.inf)
         is_healthy = ~conditions.is_rogue[self._router_slice]
         self._router_weight = np.column_stack([np.ones(len(is_healthy)), is_healthy])
+
+    def _remove_traffic(self, router: int) -> None:
+        headend, slice_index = self._headends[router], self._router_slice[router]
+        headend.count_deliveries(self._elapsed_s)
+        if slice_index in self._congested_slices:
+            self._forward_router(router, -1.0)
+        self.loads.add_load(slice_index, headend.load, -1.0)
+
+    def _add_traffic(self, router: int) -> None:
+        table = NO_POLICIES if self.conditions.is_down[router] else self._tables[router]
+        headend, slice_index = self._headends[router], self._router_slice[router]
+        self._router_admitted_gbps[router], self.router_drop_gbps[router] = headend.route_traffic(
+            table, self._classify_flows(router, table), self._workspace, self._uses_arc[router]
+        )
+        if self.conditions.is_unknown[router]:
+            headend.load = NO_LOAD  # Its last policies estimate deliveries, but prove no overload.
+        self.loads.add_load(slice_index, headend.load, 1.0)
+        if slice_index in self._congested_slices:
+            self._forward_router(router)
 
     def _classify_flows(self, router: int, table: PolicyTable) -> FlowClasses:
         if not self._has_classes:
@@ -212,7 +227,7 @@ class NetworkState:
         headend.count_deliveries(self._elapsed_s)
         is_known = headend.load is not NO_LOAD
         delivered_gbps = headend.flows.forward_traffic(
-            self.conditions.latency_ms,
+            self._latency_ms,
             self._pass_fraction[slice_index] if is_known else self._live_fraction,
             self._arriving_gbps[slice_index],
             sign * is_known,

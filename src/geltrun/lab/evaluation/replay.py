@@ -55,15 +55,20 @@ class CycleTraffic:
     def compute_connected_mean(self, context: RunContext) -> FloatArray:
         """Return each pair's mean rate, counted only while live links connect it."""
         topology, gigabits = context.network.topology, np.zeros(len(self.previous_row.source))
-        for start_s, end_s in self.list_segments(context):
-            is_live = context.compute_conditions(start_s, is_baseline=True).capacity_gbps > 0
+
+        def find_row_and_components(segment_s: tuple[float, float]) -> tuple[int, list[int]]:
+            is_live = context.compute_conditions(segment_s[0], is_baseline=True).capacity_gbps > 0
             ends = topology.arc_tail[is_live], topology.arc_head[is_live]
             graph = csr_array((is_live[is_live], ends), (topology.router_count,) * 2)
-            component, row = connected_components(graph)[1], self.rows[self.find_row(start_s)]
+            return self.find_row(segment_s[0]), connected_components(graph)[1].tolist()
+
+        groups = itertools.groupby(self.list_segments(context), find_row_and_components)
+        for (row_index, labels), segments_s in groups:
+            component, row = np.array(labels), self.rows[row_index]
             has_site = np.zeros((component.max() + 1, topology.site_count), bool)
             has_site[component, topology.router_site] = True
             is_connected = has_site[component[row.source], row.target]
-            gigabits += row.rate_gbps * is_connected * (end_s - start_s)
+            gigabits += row.rate_gbps * is_connected * np.diff(list(segments_s)).sum()
         return gigabits / (self.boundary_s[-1] - self.boundary_s[0])
 
     def list_segments(self, context: RunContext) -> list[tuple[float, float]]:
@@ -99,22 +104,26 @@ class CycleReplay:
         rows = {time_s: index for index, time_s in enumerate(traffic.boundary_s[:-1])}
         # A move between a site's routers is part of the event that caused it.
         move_times_s = context.ingress.list_move_times(start_s, end_s) if context.ingress else ()
+
+        def get_rates(row: int) -> FloatArray:
+            return (traffic.rows[row] if row >= 0 else traffic.previous_row).rate_gbps
+
         self.traffic_change_s = [
             time_s
-            for time_s, (previous, row) in zip(
-                rows,
-                itertools.pairwise(itertools.chain([traffic.previous_row], traffic.rows)),
-                strict=True,
-            )
-            if time_s not in move_times_s and not np.array_equal(row.rate_gbps, previous.rate_gbps)
+            for time_s, row in rows.items()
+            if time_s not in move_times_s and not np.array_equal(get_rates(row - 1), get_rates(row))
         ]
+        next_change_s = dict(itertools.pairwise([*sorted(change_times_s), math.inf]))
+        latency_at_s = start_s
         for time_s in sorted({*change_times_s, *traffic.boundary_s})[1:]:
             for change in take_changes(time_s):
                 self._record_interval(state, change.time_s)
                 state.apply_change(change)
             self._record_interval(state, time_s)
             if time_s in change_times_s:
-                state.set_conditions(context.compute_conditions(time_s))
+                keeps_latency = next_change_s[time_s] <= latency_at_s + context.search_interval_s
+                latency_at_s = latency_at_s if keeps_latency else time_s
+                state.set_conditions(context.compute_conditions(time_s), keeps_latency)
             if time_s in rows:
                 state.set_demands(traffic.rows[rows[time_s]])
         pair_mean = state.compute_pair_totals() / self._cycle_s

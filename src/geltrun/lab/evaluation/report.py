@@ -8,6 +8,7 @@ import dataclasses
 import functools
 import math
 import tempfile
+import warnings
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -350,8 +351,9 @@ class _Evaluation:
         }
         row_count = self.scenario.rows_per_cycle
         warm_length = math.ceil(cycle_count / COLD_START_COUNT)
-        # Each range scans the logs from their start, so fewer ranges cost less.
-        length = math.ceil(cycle_count / (self.worker_count * warm_length)) * warm_length
+        # Each range scans the logs from their start, so fewer cost less. But faults make some slow.
+        range_count = 2 * self.worker_count - 1
+        length = math.ceil(cycle_count / (range_count * warm_length)) * warm_length
         ranges = _split_into_ranges(selected_cycles, length)
         positions = [list(find_positions(history, router, ranges)) for router in history.states]
         timeline_cycles = list_timeline_cycles(context, history.end_s)
@@ -385,10 +387,17 @@ class _Evaluation:
                 stale_traffic=stale_traffic,
             )
             jobs.append(cycle_range.evaluate_cycles)
-        return functools.reduce(RangeResult.add_result, self._run_jobs(jobs, "Evaluating cycles"))
+        get_start = context.settings.get_cycle_start
+        costs = [len(context.list_change_times(*map(get_start, (r.start, r.stop)))) for r in ranges]
+        order = sorted(range(len(jobs)), key=lambda index: -costs[index])
+        results = self._run_jobs([jobs[index] for index in order], "Evaluating cycles")
+        by_index = dict(zip(order, results, strict=True))
+        return functools.reduce(RangeResult.add_result, map(by_index.pop, range(len(jobs))))
 
     def _run_jobs(self, jobs: Sequence[Callable[[], Result]], description: str) -> Iterator[Result]:
         parallel = create_parallel(self.worker_count, return_as="generator")
+        # joblib warns when it replaces a worker whose memory has grown, which loses no job.
+        warnings.filterwarnings("ignore", "A worker stopped while some jobs", UserWarning)
         results = parallel(joblib.delayed(job)() for job in jobs)
         yield from ProgressBar(results, description, len(jobs), leave=False, delay=3, mininterval=1)
 

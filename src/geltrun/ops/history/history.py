@@ -256,9 +256,11 @@ class History:
         return merge_gaps(gaps, self.manifest.settings.epoch_s, self.end_s)
 
     def find_router_faults(self, router: int) -> list[FaultInterval]:
-        return [
-            f for f in self.faults + self.absences if f.kind in ROUTER_FAULTS and f.target == router
-        ]
+        return [fault for fault in self._router_faults if fault.target == router]
+
+    @cached_property
+    def _router_faults(self) -> list[FaultInterval]:
+        return [fault for fault in self.faults + self.absences if fault.kind in ROUTER_FAULTS]
 
     def is_state_known(self, router: int, time_s: float) -> bool:
         """Return whether the router is up at ``time_s``, and its log has that time's records."""
