@@ -17,6 +17,7 @@ from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId, Role
 from tests.controller.scripted_cluster import (
     CONTROLLER,
+    SETTINGS,
     list_events,
     restart_router_without_store,
     run_cycles,
@@ -53,6 +54,20 @@ def test_routers_that_return_one_by_one_need_no_further_revocation():
         assert list_kinds(cluster, [site]) == ["plan"]
     assert len(list_events(cluster, RoutersRevoked)) == 1
     assert compute_used_share(cluster, SITES) == pytest.approx(1)
+
+
+def test_a_new_cycle_repeats_the_revocation_only_after_routers_have_stopped_returning():
+    """Routers 3 to 5 return around the start of cycle 1, and router 6 stays down."""
+    cluster = revoke_majority()
+    cluster.environment.delays_s |= {NodeId(Role.ROUTER, site): 0.1 for site in SITES}
+    cluster.run_until(SETTINGS.get_cycle_start(1) - 1)
+    for site in 3, 4, 5:
+        cluster.start_router(site)
+        run_seconds(cluster, 1.2)
+    assert len(list_events(cluster, RoutersRevoked)) == 1
+    run_seconds(cluster, 5)
+    assert [event.sites for event in list_events(cluster, RoutersRevoked)[1:]] == [(6,)]
+    assert compute_used_share(cluster, SITES[:-1]) == pytest.approx(1)
 
 
 def test_returning_router_that_does_not_answer_delays_no_other():

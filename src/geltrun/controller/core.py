@@ -310,7 +310,7 @@ class Controller:
         next_cycle_s = self._settings.get_cycle_start(self._settings.get_cycle(now_s) + 1)
         deadlines_s = [math.inf, next_cycle_s, self._election.campaign_timeout_at_s]
         deadlines_s += self._election.revocable_at_s, self._election.revocation_due_at_s
-        deadlines_s += [self._restoration.due_at_s]
+        deadlines_s += self._election.repetition_at_s, self._restoration.due_at_s
         deadlines_s += [self._rollout.release_ends_at_s] if self._rollout else []
         for session in self._sessions.values():
             deadlines_s += session.list_deadlines()

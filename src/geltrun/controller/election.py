@@ -48,6 +48,9 @@ MAX_ROUNDS_PER_S = 32  # of all slices; half the growth of a router's limit (see
 CAMPAIGN_TIMEOUT_S = 2.0
 # A router that restarts within this time keeps its plan, unless a job counts on its revocation.
 REVOCATION_DELAY_S = 1.0
+# While revoked routers return, each would abort a new cycle's revocation, and no campaign would
+# end. That revocation waits until the cut is this old, but at most for this part of the cycle.
+RETURN_QUIET_TIME_S, MAX_REPETITION_DELAY_CYCLES = 2.0, 0.75
 # A generation can revoke healthy routers, so it is announced only on reports this recent.
 MAX_REPORT_AGE_S = 3.0
 
@@ -92,6 +95,8 @@ class Election:
         self.disconnected_routers: frozenset[int] = frozenset()  # see ``controller.monitor``
         self.revocable_at_s = -math.inf  # likewise
         self.revocation_due_at_s = -math.inf
+        self.repetition_at_s = -math.inf  # the earliest time of a new cycle's revocation
+        self._is_returning = False  # a router that this election has revoked is connected again
         self._revoking_routers: set[int] = set()
         self._revoked_routers: set[int] = set()  # in this election, and disconnected since
 
@@ -113,6 +118,11 @@ class Election:
         if has_changed and self.disconnected_routers & routers <= self._revoked_routers:
             self.revocation_due_at_s = cut_at_s + REVOCATION_DELAY_S
         self.disconnected_routers, self.revocable_at_s = routers, revocable_at_s
+        self._is_returning |= not self._revoked_routers <= routers
+        if self._is_returning:
+            start_s = self._settings.get_cycle_start(self._campaign_cycle + 1)
+            latest_s = start_s + MAX_REPETITION_DELAY_CYCLES * self._settings.cycle_s
+            self.repetition_at_s = min(cut_at_s + RETURN_QUIET_TIME_S, latest_s)
         return has_changed
 
     def end_revocation_delay(self) -> bool:
@@ -231,7 +241,7 @@ class Election:
 
     def _start_campaign(self, now_s: float) -> None:
         self._campaign_cycle = self._settings.get_cycle(now_s)
-        self.state = ElectionState.CAMPAIGNING
+        self.state, self._is_returning = ElectionState.CAMPAIGNING, False
         self.election_id = self._highest_id = self._select_round(now_s) << NONCE_BITS | self._nonce
         self.campaign_timeout_at_s = now_s + min(CAMPAIGN_TIMEOUT_S, self._settings.cycle_s / 2)
         self._revoking_routers, self._revoked_routers = self.find_revocable_routers(), set()
@@ -332,9 +342,10 @@ class Election:
         known_routers = self._revoking_routers | self._revoked_routers
         if now_s < self.revocation_due_at_s and routers.isdisjoint(known_routers):
             return False
+        is_outdated = self._campaign_cycle < self._settings.get_cycle(now_s)
         return bool(routers) and (
             (routers != known_routers and now_s >= self.revocation_due_at_s)
-            or self._campaign_cycle < self._settings.get_cycle(now_s)
+            or (is_outdated and now_s >= self.repetition_at_s)
             or (not self._has_quorum() and self._find_missing_routers() <= self._revoked_routers)
             or self._reservation_table.lacks_report(self._revoked_routers)
         )
