@@ -73,10 +73,11 @@ def test_a_solve_from_the_outage_does_not_replace_the_earlier_routings():
     cluster.run_until(SETTINGS.get_cycle_start(1) + 1)
     set_outage(cluster, is_cut=False, is_active=False)
     run_seconds(cluster, 3)
-    plan_count = len(list_events(cluster, PlanAccepted))
-    run_seconds(cluster, SOLVE_DURATION_S)
-    assert len(list_events(cluster, PlanAccepted)) == plan_count
-    assert list_shares(cluster) == pytest.approx(shares)
+
+    def check_shares():
+        assert list_shares(cluster) == pytest.approx(shares)
+
+    cluster.extra_checks.append(check_shares)
     run_seconds(cluster, SOLVE_DURATION_S)
     assert list_events(cluster, PlanAccepted)[-1].cycle == 1
 

@@ -232,8 +232,15 @@ class Controller:
         """Roll ``result`` out. After a failure the last plans stay, and their leases run down."""
         self._scheduler.record_solve_end(now_s)
         self._scheduler.set_installing(True, now_s)  # No estimate of a gain delays the plans.
-        if not self._scheduler.finish_job(result, self._restoration.is_superseded(result)):
+        if not self._scheduler.finish_job(result):
             return
+        if result.routings and self._restoration.is_superseded(result):
+            self._scheduler.record_reservation_change(now_s)
+            if self._rollout and self._rollout.result.inputs.cycle == result.inputs.cycle:
+                return
+            result = self._restoration.take_result(
+                result.inputs.cycle, result.trigger, result.triggered_at_s
+            )
         rollout = self._build_rollout(result, now_s)
         predates_freeze = self.is_frozen and result.inputs.frozen_routings is None
         if result.routings and not predates_freeze and now_s <= rollout.bridge_at_s:
@@ -439,12 +446,9 @@ class Controller:
     def _restore_routings(self, now_s: float) -> None:
         """They have the cycle of the last result, and so renew no lease."""
         self._restoration.set_inputs(self._scheduler.inputs, now_s)
-        if now_s < self._restoration.due_at_s:
-            return
-        result = self._restoration.take_result()
-        if self._rollout and now_s <= self._result_expires_at_s:
-            inputs = replace(result.inputs, cycle=self._rollout.result.inputs.cycle)
-            result = replace(result, inputs=inputs, trigger="router_state", triggered_at_s=now_s)
+        if self._rollout and self._restoration.due_at_s <= now_s <= self._result_expires_at_s:
+            cycle = self._rollout.result.inputs.cycle
+            result = self._restoration.take_result(cycle, "router_state", now_s)
             self._log_rollout(now_s)
             self._rollout = self._unlogged_rollout = self._build_rollout(result, now_s)
             self._scheduler.record_reservation_change(now_s)

@@ -8,6 +8,7 @@ See journal/returning-regions.md.
 
 import math
 from collections.abc import Set
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
@@ -16,6 +17,7 @@ from geltrun.controller.planning_job import PlanningInputs, PlanningResult
 from geltrun.controller.reachability import find_reachable_pairs
 from geltrun.model.arrays import BoolArray, FloatArray, sum_by_index
 from geltrun.model.deployment import ControllerConfig
+from geltrun.model.events import Trigger
 from geltrun.model.outages import OutageOnset, is_outage
 from geltrun.model.packing import EPSILON_GBPS
 
@@ -82,10 +84,11 @@ class Restoration:
             self._earlier, self._installed = (result, coverage), None
         self._update_gain(now_s)
 
-    def take_result(self) -> PlanningResult:
-        assert self._earlier, "due_at_s is finite"
+    def take_result(self, cycle: int, trigger: Trigger, triggered_at_s: float) -> PlanningResult:
+        assert self._earlier, "due_at_s is finite, or a result is superseded"
         self._installed, self._gain, self._loss_s = None, 0.0, 0.0
-        return self._earlier[0]
+        result = replace(self._earlier[0], trigger=trigger, triggered_at_s=triggered_at_s)
+        return replace(result, inputs=replace(result.inputs, cycle=cycle))
 
     def is_superseded(self, result: PlanningResult) -> bool:
         """Return whether the earlier routings or equal ones are in force, and serve much more."""

@@ -102,7 +102,6 @@ class PlanningScheduler:
         self._moved_at_s = -math.inf  # until then, a withdrawn router needs its allowance
         self._steps_collected_at_s: float | None = None  # None without a step since the last job
         self._has_discarded_result = self._has_reservation_change = False
-        self._installed_cycle = -1  # of the last result that was not discarded
         self._installing_since_s: float | None = None
         self._busy_s = 0.0  # of the last job's solve and rollout
 
@@ -272,11 +271,8 @@ class PlanningScheduler:
         )
         return self._job
 
-    def finish_job(self, result: PlanningResult, is_superseded: bool = False) -> bool:
-        """Return whether to roll ``result`` out. A failure preempts it, but not twice in a row.
-
-        A superseded result is discarded however often, unless it would renew the leases.
-        """
+    def finish_job(self, result: PlanningResult) -> bool:
+        """Return whether to roll ``result`` out. A failure preempts it, but not twice in a row."""
         self._planner, self._result = result.planner, result
         for row, router in enumerate(self._routers):
             if (
@@ -291,12 +287,9 @@ class PlanningScheduler:
         elif "link_state" in self._requests:
             self._update_gain(self._policy.start_times_s[-1])
         is_stale = not self._inputs.link_state.down_links <= result.inputs.link_state.down_links
-        self._has_discarded_result = (is_stale or is_superseded) and not self._has_discarded_result
-        self._has_discarded_result |= is_superseded and result.inputs.cycle == self._installed_cycle
+        self._has_discarded_result = is_stale and not self._has_discarded_result
         if self._has_discarded_result:
             self._requests[result.trigger] = _Request(result.triggered_at_s, result.triggered_at_s)
-        elif result.routings:
-            self._installed_cycle = result.inputs.cycle
         return not self._has_discarded_result
 
     def _get_due_time(self, is_budgeted: bool) -> float:
