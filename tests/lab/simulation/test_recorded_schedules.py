@@ -21,6 +21,7 @@ SHARE_FAULTS += ["share_replay", "crash", "mass_reboot", "router_pause"]
 def keep_random_draws(monkeypatch):
     """The seeds predate ``controller.restoration``, whose plans would shift their later faults."""
     monkeypatch.setattr("geltrun.model.outages.MIN_OUTAGE_FRACTION", math.inf)
+    monkeypatch.setattr("geltrun.controller.election.RETURN_QUIET_TIME_S", -math.inf)
 
 
 def test_a_router_with_siblings_keeps_admitting_traffic_after_clock_faults():
