@@ -3,9 +3,14 @@
 import numpy as np
 import pytest
 
+from geltrun.controller.scheduler import SHARE_TRANSFER_S
 from geltrun.model.intent import IntentKind
+from geltrun.model.link_state import LinkState
+from geltrun.model.shares import quantize_shares
+from tests.controller.test_scheduler import set_rates, start_scheduler
 from tests.intent_writes import build_write
 from tests.router.shares.test_lending import start_cluster
+from tests.te.test_planner import LADDER
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
@@ -30,3 +35,18 @@ def test_drain_loses_no_traffic_while_its_detour_is_released(site_slice):
         samples_gbps.append(compute_admitted_gbps())
     assert router.core.get_operational_state().avoided_links == {0}
     assert min(samples_gbps) > 0.98 * 304
+
+
+@pytest.mark.parametrize("read_at_s", [20, 30.5], ids=["before", "during"])
+def test_a_counter_read_does_not_end_the_wait_for_a_detours_loans(read_at_s):
+    scheduler, drain = start_scheduler(), LinkState(drained_links=frozenset([2]))
+    granted_units = quantize_shares(np.ones(LADDER.arc_count)).astype("<u2").tobytes()
+    scheduler.set_granted_units(0, granted_units, 10)
+    if read_at_s < 30:
+        set_rates(scheduler, 2.1, 10, read_at_s)
+    scheduler.defer_gain()
+    scheduler.set_link_state(drain, 30)
+    scheduler.set_installing(False, 30)
+    if read_at_s > 30:
+        set_rates(scheduler, 2.1, 10, read_at_s)
+    assert scheduler.get_start_time(max(read_at_s, 30)) == pytest.approx(30 + SHARE_TRANSFER_S)

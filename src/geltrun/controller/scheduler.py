@@ -295,6 +295,8 @@ class PlanningScheduler:
     def _get_due_time(self, is_budgeted: bool) -> float:
         idle_until_s = self._steps_collected_at_s or self._idle_until_s
         replan_at_s = max(self._replan_at_s, idle_until_s, self._transfer_ends_at_s)
+        if (drain := self._requests.get("link_state")) and self._drain_deadline_s > -math.inf:
+            replan_at_s = max(replan_at_s, drain.due_at_s)  # The gain counts its traffic as lost.
         due_times_s = {
             trigger: self._compute_paced_time(request) if request.is_paced else request.due_at_s
             for trigger, request in self._requests.items()
