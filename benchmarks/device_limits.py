@@ -20,6 +20,7 @@ LIMITS = {
     "paths-8": DeviceLimits(max_paths_per_policy=8),
     "paths-4": DeviceLimits(max_paths_per_policy=4),
     "paths-2": DeviceLimits(max_paths_per_policy=2),
+    "paths-1": DeviceLimits(max_paths_per_policy=1),
     "min-100-mbps": DeviceLimits(min_rate_gbps=0.1),
 }
 HEADERS = "limits", "of optimum", "worst cycle", "peak utilization", "violated promises"
@@ -29,6 +30,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("workload", nargs="?", default="peak")
     parser.add_argument("--limits", nargs="+", choices=LIMITS, default=list(LIMITS))
+    parser.add_argument("--max-paths-per-policy", type=int, help="as for geltrun provision")
     parser.add_argument("--cycles", type=int, default=2)
     parser.add_argument("--seed", type=int, default=101)
     parser.add_argument("--workers", type=int, default=8)
@@ -37,7 +39,9 @@ def main(argv: Sequence[str] | None = None) -> None:
         build_workload(name, arguments.seed, arguments.cycles)
         for name in (get_provisioning_workload(arguments.workload), arguments.workload)
     )
-    deployment = provision_scenario(base, arguments.workers)
+    deployment = provision_scenario(
+        base, arguments.workers, max_paths_per_policy=arguments.max_paths_per_policy
+    )
     options = EvaluationOptions(breakdown_cycle_count=0, worker_count=arguments.workers)
     for name in arguments.limits:
         environment.device_limits = LIMITS[name]

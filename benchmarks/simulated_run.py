@@ -21,7 +21,10 @@ from geltrun.te.provision.pipeline import ProvisionSettings, provision_deploymen
 
 
 def provision_scenario(
-    scenario: Scenario, worker_count: int | None, policy: OperatorPolicy = NO_POLICY
+    scenario: Scenario,
+    worker_count: int | None,
+    policy: OperatorPolicy = NO_POLICY,
+    max_paths_per_policy: int | None = None,
 ) -> Deployment:
     settings = ProvisionSettings(
         scenario.slice_count,
@@ -29,6 +32,7 @@ def provision_scenario(
         worker_count=worker_count,
         latency_bound=scenario.latency_bound,
         operator_policy=policy,
+        max_paths_per_policy=max_paths_per_policy,
     )
     return provision_deployment(scenario.topology, scenario.history, settings)
 

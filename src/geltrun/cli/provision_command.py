@@ -42,6 +42,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "and at least 12",
     )
     add(
+        "--max-paths-per-policy N",
+        parse_count,
+        "paths over which a router can split one policy; default: that of --from, or else no limit",
+    )
+    add(
         "--training-samples N",
         parse_index,
         "sampled shifts and failures to train the shares on; default: 120 to 480, by size",
@@ -73,6 +78,7 @@ def run_command(arguments: argparse.Namespace) -> None:
         scenario.slice_count,
         scenario.paths_per_demand,
         max_segment_depth=arguments.max_segment_depth,
+        max_paths_per_policy=arguments.max_paths_per_policy,
         training_sample_count=arguments.training_samples,
         stress_mix=STRESS_MIXES[arguments.train_for],
         worker_count=arguments.workers,
@@ -93,6 +99,9 @@ def run_command(arguments: argparse.Namespace) -> None:
             slice_count=previous.slice_count,
             site_slice=site_slice,
             max_segment_depth=arguments.max_segment_depth or previous.max_segment_depth,
+            max_paths_per_policy=arguments.max_paths_per_policy
+            or previous.max_paths_per_policy
+            or None,
             operator_policy=previous.get_operator_policy() if policy is None else policy,
         )
     deployment = provision_reproducibly(scenario.topology, scenario.history, settings)

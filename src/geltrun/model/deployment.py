@@ -29,6 +29,7 @@ class Network:
     max_policy_count: int  # per router and class
     latency_bound: LatencyBound | UnsetType = UNSET  # set only if the deployment has classes
     operator_policy: OperatorPolicy | UnsetType = UNSET  # set only if it has a rule
+    max_paths_per_policy: int | UnsetType = UNSET  # of those to which a plan gives a weight
 
     def get_operator_policy(self) -> OperatorPolicy:
         return self.operator_policy or NO_POLICY

@@ -209,8 +209,8 @@ def _encode_part(part: object) -> bytes:
 
 
 def _select_format_version(network: Network) -> int:
-    topology = network.topology
-    if topology.has_routers or topology.link_tags or topology.site_tags or network.operator_policy:
+    topology, has_rules = network.topology, network.operator_policy or network.max_paths_per_policy
+    if topology.has_routers or topology.link_tags or topology.site_tags or has_rules:
         return 3
     return 2 if network.has_classes or network.topology.reverse_capacity_gbps else 1
 

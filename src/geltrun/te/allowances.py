@@ -21,7 +21,7 @@ from geltrun.te.entries import list_entries
 from geltrun.te.pairs import SliceTraffic
 from geltrun.te.planner_settings import PlannerSettings
 from geltrun.te.policies import build_policy_tables
-from geltrun.te.policy_paths import PolicyPaths
+from geltrun.te.policy_paths import PolicyPaths, limit_weighted_paths
 from geltrun.te.sampled_program import Division
 from geltrun.te.sibling_reserve import compute_sibling_reserve
 
@@ -61,6 +61,10 @@ def build_routings(
             selection.arc_cost, limit_price, settings.refinement_steps,
         )  # fmt: skip
         entry_gbps = entry_gbps + fixed_gbps
+        if max_count := selection.allocation.finder.network.max_paths_per_policy:
+            class_flow_gbps = limit_weighted_paths(
+                entry_paths, class_flow_gbps, entry_gbps, max_count
+            )
         used_paths = entry_paths.select_paths(class_flow_gbps.sum(axis=0) > 0)
     arc_gbps = sum_by_index(entry_arc, entry_gbps, arc_count)
     fraction = entry_gbps * (USABLE_FRACTION * share / (arc_gbps + EPSILON_GBPS))[entry_arc]

@@ -159,7 +159,9 @@ class Planner:
         flow_gbps = take_matches(solution.flow_gbps, match, 0.0)
         is_unrouted = (paths.sum_by_demand(flow_gbps) == 0) & (np.diff(paths.demand_offset) > 0)
         flow_gbps[paths.demand_offset[:-1][is_unrouted]] = 1.0
-        is_kept = paths.rank_paths(-flow_gbps) < PREFERRED_PATHS_PER_POLICY
+        rank = paths.rank_paths(-flow_gbps)
+        flow_gbps *= rank < (self._network.max_paths_per_policy or PREFERRED_PATHS_PER_POLICY)
+        is_kept = rank < PREFERRED_PATHS_PER_POLICY
         paths, flow_gbps = paths.select_paths(is_kept), flow_gbps[is_kept]
         class_flow_gbps = np.tile(flow_gbps, (len(traffic.class_gbps), 1))
         routings = {}

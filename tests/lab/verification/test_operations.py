@@ -58,6 +58,20 @@ def test_a_drained_sibling_relays_only_for_a_site_without_another_exit(run, link
     assert check_drains(build_history(run)).status == expected_status
 
 
+@pytest.mark.parametrize(
+    ("links", "sites", "expected_status"),
+    [((), (3,), "violated"), ((0,), (3,), "held"), ((), (2, 3), "held")],
+)
+def test_a_path_ends_at_a_drained_router_only_as_a_last_resort(run, links, sites, expected_status):
+    """Routers s2 and s3 are one site. Link 0 joins s0 to s2."""
+    network, routers = run.deployment.network, Routers(TOPOLOGY.site_names, np.int32([0, 1, 3, 3]))
+    topology = replace(TOPOLOGY, routers=routers)
+    run.deployment = replace(run.deployment, network=replace(network, topology=topology))
+    run.log_router(0, events.IntentChanged(10, links, sites, ()))
+    roll_out(run, 20, DIRECT_TABLE)
+    assert check_drains(build_history(run)).status == expected_status
+
+
 def test_a_plan_from_before_a_drain_or_after_its_end_may_use_the_site(run):
     run.log_router(0, events.IntentChanged(10, (), (2,), ()))
     roll_out(run, 11, 20, triggered_at_s=9)

@@ -10,6 +10,8 @@ from collections import defaultdict
 from collections.abc import Iterator
 from operator import attrgetter, itemgetter
 
+import numpy as np
+
 from geltrun.lab.verification.traffic import UTILIZATION_TOLERANCE
 from geltrun.lab.verification.verdict import Verdict, build_verdict
 from geltrun.model import events
@@ -59,6 +61,7 @@ def _check_transit(
     """A frozen plan keeps its paths, also those through a drained router.
 
     A router may cross drained siblings only if no undrained router of its site has another exit.
+    Only a controller moves the ends of paths, so those of a safe plan may be drained routers.
     """
     network, topology = history.network, history.network.topology
     down_links = set(intent.links)
@@ -75,12 +78,28 @@ def _check_transit(
                 topology, site, down_links, intent.sites
             ):
                 transit_routers -= find_routers_with_exit(topology, site, down_links)
+            router, name = history.describe_router(headend, time_s), topology.router_names
             for router_index in sorted(transit_routers):
-                router, name = (
-                    history.describe_router(headend, time_s),
-                    network.topology.router_names,
-                )
                 yield f"{router} forwarded through the drained site {name[router_index]!r}"
+            for router_index in sorted(use.egress_routers & intent.sites) * use.is_leased:
+                if _can_reach_sibling(history, headend, router_index, intent, down_links):
+                    yield f"{router} sent traffic to the drained router {name[router_index]!r}"
+
+
+def _can_reach_sibling(
+    history: History, headend: int, router: int, intent: LoggedIntent, down_links: set[int]
+) -> bool:
+    """Return whether a path that nothing forbids ends at an undrained sibling of ``router``."""
+    topology = history.network.topology
+    is_drained = np.isin(np.arange(topology.router_count), list(intent.sites - {headend}))
+    links = down_links.intersection(range(topology.link_count))
+    is_usable = (topology.compute_arc_capacity(links) > 0) & ~is_drained[topology.arc_head]
+    for policy in history.policies.policies:
+        is_usable &= ~policy.compute_excluded_arcs(topology).is_excluded.any(axis=0)
+    is_reached = np.arange(topology.router_count) == headend
+    for _ in range(history.network.max_segment_depth):
+        is_reached[topology.arc_head[is_usable & is_reached[topology.arc_tail]]] = True
+    return bool(is_reached[topology.router_site == topology.router_site[router]].any())
 
 
 def _check_bundles(

@@ -78,6 +78,7 @@ class DrainUse(Event, frozen=True):
     is_leased: bool
     limit_gbps: dict[int, float]  # by arc with a drained member
     transit_sites: frozenset[int]
+    egress_routers: frozenset[int]  # the drained ones at which a path ends
 
 
 class PlanPaths(Event, frozen=True):
@@ -256,14 +257,16 @@ def get_lease_state(
 
 def _compute_drain_use(
     policies: PolicyTable, topology: Topology, headend: int, intent: IntentChanged
-) -> tuple[dict[int, float], frozenset[int]]:
+) -> tuple[dict[int, float], frozenset[int], frozenset[int]]:
     paths, split = policies.paths, policies.compute_splits()
     limit_gbps = np.where(split > 0, policies.rate_limit_gbps[paths.path_demand], 0.0) * split
     load_gbps = paths.compute_arc_load(limit_gbps, topology.arc_count)
     links = [link for link in intent.drained_links if link < topology.link_count]
     transit_sites = frozenset(topology.arc_tail[load_gbps > 0].tolist())
     constraints = PathConstraints(None, frozenset(intent.drained_sites))
+    last_arcs = paths.arc[paths.path_offset[1:][limit_gbps > 0] - 1]
     return (
         {arc: float(load_gbps[arc]) for arc in topology.link_arcs[links].ravel().tolist()},
         transit_sites & constraints.list_avoided_routers(topology, headend),
+        constraints.drained_routers.intersection(topology.arc_head[last_arcs].tolist()),
     )

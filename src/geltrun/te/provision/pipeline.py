@@ -62,6 +62,7 @@ class ProvisionSettings:
     show_progress: bool = False  # on standard error
     latency_bound: LatencyBound = DEFAULT_LATENCY_BOUND  # applies if the history has classes
     operator_policy: OperatorPolicy = NO_POLICY
+    max_paths_per_policy: int | None = None  # that have a weight; None: no limit
 
 
 def provision_deployment(
@@ -96,7 +97,11 @@ def provision_deployment(
     max_policy_count = max(2 * topology.site_count, MIN_POLICY_COUNT)
     bound = settings.latency_bound if has_classes else UNSET
     network = Network(topology, settings.slice_count, router_slice, depth, max_policy_count, bound)
-    network = replace(network, operator_policy=settings.operator_policy or UNSET)
+    network = replace(
+        network,
+        operator_policy=settings.operator_policy or UNSET,
+        max_paths_per_policy=settings.max_paths_per_policy or UNSET,
+    )
     load_gbps = compute_group_load(reference, router_slice[demands.source], settings.slice_count)
     model = PlanningModel(
         forecast,
