@@ -25,12 +25,12 @@ from pathlib import Path
 import numpy as np
 from tabulate import tabulate
 
-from experiments.promises import checks, command_checks, recovery_checks
+from experiments.promises import checks, command_checks, policy_checks, recovery_checks
 from experiments.promises.analysis import Audit
 from experiments.promises.commands import GELTRUN, Operator
 from experiments.promises.faults import NODE_FAULTS, FaultInjector
 from experiments.promises.recording import Record, poll_cluster
-from experiments.promises.workload import build_scenario, write_workload
+from experiments.promises.workload import add_workload_arguments, build_scenario, write_workload
 from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import RunDirectory
 
@@ -44,7 +44,7 @@ async def observe_cluster(directory, record, arguments):
     """Poll until the last cycle, ``arguments.seconds`` or SIGTERM."""
     manifest, network = directory.read_manifest(), read_network(directory.deployment_directory)
     remaining_s = manifest.settings.get_cycle_start(manifest.cycle_count) - time.time()
-    interval_s = max(0.1, network.topology.site_count / arguments.polls_per_second)
+    interval_s = max(0.1, network.topology.router_count / arguments.polls_per_second)
     task = asyncio.create_task(poll_cluster(directory, network, record, interval_s))
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
     with suppress(TimeoutError, asyncio.CancelledError):
@@ -89,8 +89,11 @@ async def operate_cluster(directory, record, arguments):
 def run_cluster(directory, record, arguments):
     scenario_directory = arguments.run / "scenario"
     arguments.run.mkdir(parents=True)
-    scenario = build_scenario(arguments.seed, arguments.cycles, arguments.cycle_seconds)
-    write_workload(replace(scenario, controllers_per_slice=arguments.controllers), arguments.run)
+    scenario = build_scenario(
+        arguments.seed, arguments.cycles, arguments.cycle_seconds, arguments.routers
+    )
+    scenario = replace(scenario, controllers_per_slice=arguments.controllers)
+    write_workload(scenario, arguments.run, has_policy=arguments.policy)
     command = [*GELTRUN, "run", scenario_directory, "--output", directory.root]
     command += ["--cycle-seconds", str(arguments.cycle_seconds), "--shares", "dynamic"]
     command += ["--deployment", arguments.run / "deployment"]
@@ -128,7 +131,7 @@ def print_checks(audit):
         for _, before, after in audit.list_transitions()
         if before.reply.status.boot_nonce != after.reply.status.boot_nonce
     )
-    print("Routers per slice:", np.bincount(audit.site_slice))
+    print("Routers per slice:", np.bincount(audit.router_slice))
     print("Replies:", dict(Counter(str(state.status.kind) for *_, state in audit.list_states())))
     print("Router restarts, by first state:", dict(restart_kinds))
     print("Faults:", dict(Counter(f"{each.target.role} {each.name}" for each in record.faults)))
@@ -138,7 +141,9 @@ def print_checks(audit):
     for fault, delay_s in recovery_checks.list_takeovers(audit):
         print(f"Takeover after {fault.name} of {fault.target}: {delay_s:.1f} s")
     print("\n| Promise | Cases | Violations | In cycles | First |\n" + "| --- " * 5 + "|")
-    for check in checks.CHECKS + command_checks.CHECKS + recovery_checks.CHECKS:
+    for check in (
+        checks.CHECKS + command_checks.CHECKS + recovery_checks.CHECKS + policy_checks.CHECKS
+    ):
         cases = list(check(audit))
         violations = sorted(case[1:] for case in cases if not case[0])
         cycles = sorted({audit.settings.get_cycle(time_s) for time_s, _ in violations})
@@ -181,6 +186,7 @@ def main(argv=None):
     parser.add_argument("--controllers", type=int, default=1, help="instances per slice")
     parser.add_argument("--cycles", type=int, default=32)
     parser.add_argument("--cycle-seconds", type=float, default=10.0)
+    add_workload_arguments(parser)
     arguments = parser.parse_args(argv)
     directory = RunDirectory(arguments.observe or arguments.check or arguments.run / "cluster")
     record, record_path = Record(is_passive=not arguments.run), directory.root / RECORD_NAME

@@ -5,11 +5,12 @@ sending of the next call if both replies show it, so sums over routers use only 
 """
 
 import math
+from bisect import bisect
+from collections import defaultdict
 from functools import cache
 from itertools import pairwise
 
 import numpy as np
-from scipy import optimize, sparse
 
 from geltrun.model.messages import LinkAdvertisement
 from geltrun.model.node import NodeId, Role
@@ -22,7 +23,6 @@ HOLD_TIME_S = 3.0
 MAX_STALL_S = 0.5
 RECONNECTION_DELAY_S = 1.0
 MAX_REFIT_DELAY_S = 2.5
-MAX_LP_FLOWS = 20_000
 STORE_LOSSES = ("wipe_store", "corrupt_store", "restore_store")
 
 
@@ -35,7 +35,7 @@ class Audit:
         self.deployments = [self.deployment, *(read_deployment(path.parent) for path in later)]
         self.max_share = np.max([each.share for each in self.deployments], axis=0)
         self.topology = self.deployment.network.topology
-        self.site_slice = self.deployment.network.router_slice
+        self.router_slice = self.deployment.network.router_slice
         self.scheduled_faults = directory.read_faults()
         self.share_outages = [
             (fault.target, *self.get_period(fault))
@@ -43,8 +43,8 @@ class Audit:
             if fault.kind == "share_outage"
         ]
         self.replies = {
-            site: [call for call in record.polls[NodeId(Role.ROUTER, site)] if call.reply]
-            for site in range(self.topology.site_count)
+            router: [call for call in record.polls[NodeId(Role.ROUTER, router)] if call.reply]
+            for router in range(self.topology.router_count)
         }
         degree = np.bincount(self.topology.arc_tail)
         self.outages = [
@@ -73,8 +73,8 @@ class Audit:
             for _, time_s, state in calls:
                 if state and state.software_version:
                     cycle = self.settings.get_cycle(time_s)
-                    for site in neighbours - state.live_neighbours:
-                        if (NodeId(Role.ROUTER, site), cycle) not in outage_cycles:
+                    for router in neighbours - state.live_neighbours:
+                        if (NodeId(Role.ROUTER, router), cycle) not in outage_cycles:
                             yield time_s
 
     def get_period(self, fault):
@@ -111,36 +111,52 @@ class Audit:
         """Return whether every node and bundle was up for ``duration_s`` before ``time_s``."""
         return not has_recent_time(self.disturbed_at_s, time_s, duration_s)
 
-    def compute_usable_share(self, site, state):
+    def get_network(self, state):
+        """Return the network of the deployment that a router's reply names."""
+        deployment_id = state.status.deployment_id
+        return next(d.network for d in self.deployments if d.deployment_id == deployment_id)
+
+    def find_intent(self, time_s):
+        """Return by kind the targets that any router had stored as set, around ``time_s``."""
+        targets = defaultdict(set)
+        for calls in self.record.intent_polls.values():
+            index = bisect(calls, time_s, key=lambda call: call.received_s)
+            for call in calls[max(index - 1, 0) : index + 1]:
+                for record in call.reply.records if call.reply else ():
+                    if record.is_set:
+                        targets[record.key.kind].add(record.key.target)
+        return targets
+
+    def compute_usable_share(self, router, state):
         """After a migration, this is an upper bound."""
-        return apply_grants(self.max_share[self.site_slice[site]], state.status.granted_units)
+        return apply_grants(self.max_share[self.router_slice[router]], state.status.granted_units)
 
     def list_simultaneous_values(self, compute_value):
-        """Yield (time, site, values[site, arc]) whenever ``site`` certainly has a new value."""
+        """Yield (time, router, values[router, arc]) when a router certainly has a new value."""
         changes, max_gap_s = [], self.settings.cycle_s / 2
-        for site, calls in self.replies.items():
-            intervals, values = [], [compute_value(site, call.reply) for call in calls]
+        for router, calls in self.replies.items():
+            intervals, values = [], [compute_value(router, call.reply) for call in calls]
             for (before, old), (after, new) in pairwise(zip(calls, values, strict=True)):
                 if np.array_equal(old, new) and after.sent_s - before.received_s < max_gap_s:
                     is_continued = intervals and intervals[-1][1] == before.sent_s
                     start_s = intervals.pop()[0] if is_continued else before.received_s
                     intervals.append((start_s, after.sent_s, new))
             for start_s, end_s, value in intervals:
-                changes += [(start_s, True, site, value), (end_s, False, site, 0.0)]
-        values = np.zeros((self.topology.site_count, self.topology.arc_count))
-        for time_s, is_start, site, value in sorted(changes, key=lambda change: change[:3]):
-            values[site] = value
+                changes += [(start_s, True, router, value), (end_s, False, router, 0.0)]
+        values = np.zeros((self.topology.router_count, self.topology.arc_count))
+        for time_s, is_start, router, value in sorted(changes, key=lambda change: change[:3]):
+            values[router] = value
             if is_start:
-                yield time_s, site, values
+                yield time_s, router, values
 
     def list_states(self):
-        return [(site, c.received_s, c.reply) for site, cs in self.replies.items() for c in cs]
+        return [(router, c.received_s, c.reply) for router, cs in self.replies.items() for c in cs]
 
     def list_reconnection_delays(self):
-        """Yield ``list_states``, each with the arcs whose site has returned during a revocation."""
+        """Yield ``list_states``, each with the arcs whose tail returned during a revocation."""
         topology = self.topology
-        for site, calls in self.replies.items():
-            previous, end_s = {}, np.full(topology.site_count, -math.inf)
+        for router, calls in self.replies.items():
+            previous, end_s = {}, np.full(topology.router_count, -math.inf)
             for _, time_s, state in calls:
                 entries = state.status.advertisements
                 current = {e.origin: e for e in entries if isinstance(e, LinkAdvertisement)}
@@ -151,17 +167,19 @@ class Audit:
                     last = previous.get(origin)
                     if not last or (each != last and each.down_links == last.down_links):
                         links.update(topology.find_router_links(origin))
-                generation = state.status.find_generation(int(self.site_slice[site]))
+                generation = state.status.find_generation(int(self.router_slice[router]))
                 is_revoking = state.time_s < generation.until_s + RECONNECTION_DELAY_S
                 if links != down_links and is_revoking:
                     is_live = topology.compute_arc_capacity(links) > 0
-                    was_cut_off = ~topology.find_reachable_routers([site], is_live)
+                    was_cut_off = ~topology.find_reachable_routers([router], is_live)
                     end_s[was_cut_off] = state.time_s + RECONNECTION_DELAY_S + MAX_STALL_S
                 previous = current
-                yield site, time_s, state, state.time_s < end_s[topology.arc_tail]
+                yield router, time_s, state, state.time_s < end_s[topology.arc_tail]
 
     def list_transitions(self):
-        return [(site, *pair) for site, calls in self.replies.items() for pair in pairwise(calls)]
+        return [
+            (router, *pair) for router, calls in self.replies.items() for pair in pairwise(calls)
+        ]
 
     def has_fault(self, nodes, start_s, end_s, names=None):
         return any(
@@ -231,15 +249,3 @@ def compute_excess_gbps(topology, policies, allowance, unusable_links):
 @cache
 def compute_path_hash(policies):
     return hash(tuple((endpoint, *arcs) for endpoint, arcs, _ in list_paths(policies)))
-
-
-def compute_optimum_gbps(topology, offered_gbps, capacity_gbps):
-    """Solve the maximum multicommodity flow over all paths, with one commodity per source."""
-    site_count, identity = topology.site_count, sparse.identity(topology.site_count, format="csc")
-    inflow = sparse.kron(identity, identity[:, topology.arc_head] - identity[:, topology.arc_tail])
-    is_pair = ~np.eye(site_count, dtype=bool).ravel()
-    delivered = inflow.tocsr()[is_pair]
-    load = sparse.kron(np.ones((1, site_count)), sparse.identity(topology.arc_count))
-    bounds = np.r_[offered_gbps.ravel()[is_pair], np.zeros(is_pair.sum()), capacity_gbps]
-    cost = -np.asarray(delivered.sum(axis=0)).ravel()
-    return -optimize.linprog(cost, sparse.vstack([delivered, -delivered, load]), bounds).fun

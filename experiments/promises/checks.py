@@ -11,19 +11,18 @@ import numpy as np
 from experiments.promises.analysis import (
     HOLD_TIME_S,
     LEASE_CYCLES,
-    MAX_LP_FLOWS,
     MAX_REFIT_DELAY_S,
     MAX_STALL_S,
     STORE_LOSSES,
     TOLERANCE,
     apply_grants,
     compute_excess_gbps,
-    compute_optimum_gbps,
     compute_path_hash,
     decode_share,
     find_down_links,
     list_paths,
 )
+from experiments.promises.optimum import compute_delivered_ratio
 from experiments.promises.recording import POLL_TIMEOUT_S
 from geltrun.model.node import NodeId, Role
 
@@ -36,42 +35,42 @@ def check_healthy_slices(audit):
     settings, unhealthy_cycles = audit.settings, defaultdict(set)
     outages = [(fault.target, fault.start_s, fault.end_s) for fault in audit.record.faults]
     for node, start_s, end_s in outages + audit.outages:
-        slice_index = audit.site_slice[node.index] if node.role is Role.ROUTER else node.index
+        slice_index = audit.router_slice[node.index] if node.role is Role.ROUTER else node.index
         last_cycle = settings.get_cycle(end_s) + LEASE_CYCLES
         unhealthy_cycles[slice_index].update(range(settings.get_cycle(start_s), last_cycle + 1))
-    for site, time_s, state in audit.list_states():
-        slice_index, cycle = audit.site_slice[site], settings.get_cycle(state.time_s)
+    for router, time_s, state in audit.list_states():
+        slice_index, cycle = audit.router_slice[router], settings.get_cycle(state.time_s)
         is_faulty = audit.has_scheduled_fault("controller", slice_index, time_s)
         is_faulty |= audit.record.is_passive and audit.is_partitioned(time_s, settings.cycle_s)
         if cycle >= 1 and cycle not in unhealthy_cycles[slice_index] and not is_faulty:
             age = cycle + LEASE_CYCLES - settings.get_cycle(state.status.safe_at_s + 1e-3)
             is_held = state.status.kind == "plan" and age <= 1
-            yield is_held, time_s, f"router-{site} is in {state.status.kind}, {age} cycles old"
+            yield is_held, time_s, f"router-{router} is in {state.status.kind}, {age} cycles old"
 
 
 def check_policer_drops(audit):
     """1: no policer drops the traffic of a slice that is not rogue"""
-    for site, time_s, state in audit.list_states():
+    for router, time_s, state in audit.list_states():
         drop_gbps = state.policer_drop_gbps[:, state.capacity_gbps > 0].sum(axis=1)
         slices = [
             int(slice_index)
             for slice_index in np.flatnonzero(drop_gbps > TOLERANCE)
             if not audit.has_scheduled_fault("controller_rogue", slice_index, time_s)
         ]
-        is_held = not slices or follows_member_failure(audit, site, state)
-        yield is_held, time_s, f"router-{site} drops traffic of slices {slices}"
+        is_held = not slices or follows_member_failure(audit, router, state)
+        yield is_held, time_s, f"router-{router} drops traffic of slices {slices}"
 
 
 def check_policer_shares(audit):
     """1: a policer that drops still passes the present allowances of slices that are not rogue"""
-    sent_s = {site: [call.sent_s for call in calls] for site, calls in audit.replies.items()}
+    sent_s = {router: [call.sent_s for call in calls] for router, calls in audit.replies.items()}
     to_dense = cache(lambda allowance: allowance.to_dense(audit.topology.arc_count))
     for owner, time_s, state in audit.list_states():
         if not state.policer_drop_gbps.any() or state.policer_share is None:
             continue
         total = np.zeros_like(state.policer_share)
-        for site, calls in audit.replies.items():
-            index, slice_index = bisect(sent_s[site], time_s), audit.site_slice[site]
+        for router, calls in audit.replies.items():
+            index, slice_index = bisect(sent_s[router], time_s), audit.router_slice[router]
             calls = [c for c in calls[max(index - 2, 0) : index + 1] if abs(c.sent_s - time_s) < 1]
             is_rogue = audit.has_scheduled_fault("controller_rogue", slice_index, time_s)
             if len(calls) == 3 and not is_rogue:
@@ -83,53 +82,57 @@ def check_policer_shares(audit):
 
 def check_policer_sums(audit):
     """1: the policers of an arc pass at most its capacity, also during a migration"""
-    for site, time_s, state in audit.list_states():
+    for router, time_s, state in audit.list_states():
         if state.policer_share is not None:
             total = state.policer_share.sum(axis=0).max()
-            yield total <= 1 + TOLERANCE, time_s, f"router-{site} passes {total:.3%}"
+            yield total <= 1 + TOLERANCE, time_s, f"router-{router} passes {total:.3%}"
 
 
-def follows_member_failure(audit, site, state):
+def follows_member_failure(audit, router, state):
     """Return whether the router first reported a reduced capacity in the last second."""
     return any(
         (after.reply.capacity_gbps < before.reply.capacity_gbps).any()
-        for before, after in pairwise(audit.replies[site])
+        for before, after in pairwise(audit.replies[router])
         if 0 <= state.time_s - after.reply.time_s < 1
     )
 
 
 def check_versions(audit):
     """2: version and election ID never decrease, unless the store was lost"""
-    for site, before, after in audit.list_transitions():
+    for router, before, after in audit.list_transitions():
         old, new = before.reply.status, after.reply.status
         is_held = new.version >= old.version and new.election_id >= old.election_id
         is_recovering = new.boot_nonce != old.boot_nonce or old.kind == "empty"
         if not is_held and is_recovering and (new.kind == "empty" or new.version > old.version):
             start_s = before.sent_s - HOLD_TIME_S
             is_held = audit.record.is_passive or audit.has_fault(
-                [NodeId(Role.ROUTER, site)], start_s, after.received_s, STORE_LOSSES
+                [NodeId(Role.ROUTER, router)], start_s, after.received_s, STORE_LOSSES
             )
-        yield is_held, after.received_s, f"router-{site}: version {old.version} to {new.version}"
+        yield is_held, after.received_s, f"router-{router}: version {old.version} to {new.version}"
 
 
 def check_stale_plans(audit):
     """2: whatever happened to its store, a router admits traffic only by its latest version"""
-    for site, calls in audit.replies.items():
+    for router, calls in audit.replies.items():
         max_version = 0
         for _, time_s, state in calls:
             version, max_version = state.status.version, max(max_version, state.status.version)
             if state.status.kind != "safe" and state.policies.rate_limit_gbps.any():
-                yield version == max_version, time_s, f"router-{site} is back on version {version}"
+                yield (
+                    version == max_version,
+                    time_s,
+                    f"router-{router} is back on version {version}",
+                )
 
 
 def check_plan_identity(audit):
     """2: one version is one set of paths and one lease, also after a restart"""
     contents = {}
-    for site, time_s, state in audit.list_states():
+    for router, time_s, state in audit.list_states():
         if state.status.kind == "plan":
             content = compute_path_hash(state.policies), state.status.safe_at_s
-            is_held = contents.setdefault((site, state.status.version), content) == content
-            yield is_held, time_s, f"router-{site} changed version {state.status.version}"
+            is_held = contents.setdefault((router, state.status.version), content) == content
+            yield is_held, time_s, f"router-{router} changed version {state.status.version}"
 
 
 def check_plan_allowances(audit):
@@ -140,32 +143,37 @@ def check_plan_allowances(audit):
         return allowance.to_dense(len(share)) / np.maximum(share, 1e-30)
 
     for deployment_id, deployment in deployments.items():
-        for site, safe in enumerate(deployment.safe_routings):
-            share = deployment.share[audit.site_slice[site]]
-            fractions[site, "safe", deployment_id] = compute_fraction(safe.allowance, share)
-    for site, time_s, state, is_delayed in audit.list_reconnection_delays():
+        for router, safe in enumerate(deployment.safe_routings):
+            share = deployment.share[audit.router_slice[router]]
+            fractions[router, "safe", deployment_id] = compute_fraction(safe.allowance, share)
+    for router, time_s, state, is_delayed in audit.list_reconnection_delays():
         status, is_migrating = state.status, audit.is_migrating(time_s - POLL_TIMEOUT_S, time_s)
         if status.kind in ("plan", "safe") and len(state.allowance.arc) and not is_migrating:
-            key = site, (status.version if status.kind == "plan" else "safe"), status.deployment_id
-            share = deployments[status.deployment_id].share[audit.site_slice[site]]
+            key = (
+                router,
+                (status.version if status.kind == "plan" else "safe"),
+                status.deployment_id,
+            )
+            share = deployments[status.deployment_id].share[audit.router_slice[router]]
             fraction = compute_fraction(state.allowance, apply_grants(share, status.granted_units))
             is_known = (fraction > 0) | ~is_delayed  # The delay sets an allowance to 0.
             expected = fractions.setdefault(key, np.full(len(share), np.nan))
             np.copyto(expected, fraction, where=is_known & np.isnan(expected))
             is_held = np.allclose(expected[is_known], fraction[is_known], rtol=1e-9)
-            yield is_held, time_s, f"router-{site} changed the allowance of version {key[1]}"
+            yield is_held, time_s, f"router-{router} changed the allowance of version {key[1]}"
 
 
 def check_segment_lists(audit):
     """2: every segment list leads from its headend to its endpoint"""
     tail, head = audit.topology.arc_tail.tolist(), audit.topology.arc_head.tolist()
-    tables = {(site, state.policies): time_s for site, time_s, state in audit.list_states()}
-    for (site, policies), time_s in tables.items():
+    tables = {(router, state.policies): time_s for router, time_s, state in audit.list_states()}
+    for (router, policies), time_s in tables.items():
         is_held = all(
-            [site, *(head[arc] for arc in arcs)] == [*(tail[arc] for arc in arcs), endpoint]
+            [router, *(head[arc] for arc in arcs[:-1])] == [tail[arc] for arc in arcs]
+            and audit.topology.router_site[head[arcs[-1]]] == endpoint
             for endpoint, arcs, _ in list_paths(policies)
         )
-        yield is_held, time_s, f"router-{site} has a disconnected segment list"
+        yield is_held, time_s, f"router-{router} has a disconnected segment list"
 
 
 def check_failed_writes(audit):
@@ -182,48 +190,48 @@ def check_failed_writes(audit):
 
 def check_lost_stores(audit):
     """2: a router that lost its store admits nothing until a plan arrives or its lease ends"""
-    for site, calls in audit.replies.items():
+    for router, calls in audit.replies.items():
         lease_end_s = 0.0
         for _, time_s, state in calls:
             if state.status.version:
                 lease_end_s = state.status.safe_at_s
             elif state.time_s < lease_end_s:
                 is_held = state.status.kind == "empty" and not len(state.policies.endpoint)
-                yield is_held, time_s, f"router-{site} is in {state.status.kind}"
+                yield is_held, time_s, f"router-{router} is in {state.status.kind}"
 
 
 def check_link_loads(audit):
     """3: no measured load, with a rogue slice policed, is above 100%"""
-    for site, time_s, state in audit.list_states():
+    for router, time_s, state in audit.list_states():
         load_gbps = state.slice_load_gbps.sum(axis=0)
         for slice_index in np.flatnonzero(state.policer_drop_gbps.any(axis=1)):
             if audit.has_scheduled_fault("controller_rogue", slice_index, time_s):
                 load_gbps -= state.policer_drop_gbps[slice_index]
         is_live = state.capacity_gbps > 0
         peak = (load_gbps[is_live] / state.capacity_gbps[is_live]).max(initial=0)
-        is_held = peak <= 1 + TOLERANCE or follows_member_failure(audit, site, state)
-        yield is_held, time_s, f"router-{site} has a link at {peak:.2%}"
+        is_held = peak <= 1 + TOLERANCE or follows_member_failure(audit, router, state)
+        yield is_held, time_s, f"router-{router} has a link at {peak:.2%}"
 
 
 def check_rate_limits(audit):
     """3: a router's rate limits fit its allowance of the live capacity"""
-    for site, time_s, state in audit.list_states():
+    for router, time_s, state in audit.list_states():
         links = find_down_links(state)
         excess_gbps = compute_excess_gbps(audit.topology, state.policies, state.allowance, links)
-        yield excess_gbps <= TOLERANCE, time_s, f"router-{site} is {excess_gbps:.3f} Gbps over"
+        yield excess_gbps <= TOLERANCE, time_s, f"router-{router} is {excess_gbps:.3f} Gbps over"
 
 
 def check_shares(audit):
     """3: a slice's simultaneous allowances sum to at most its share"""
 
-    def compute_fraction(site, state):
-        share = audit.compute_usable_share(site, state)
+    def compute_fraction(router, state):
+        share = audit.compute_usable_share(router, state)
         return state.allowance.to_dense(len(share)) / np.maximum(share, 1e-30)
 
-    for time_s, site, fraction in audit.list_simultaneous_values(compute_fraction):
-        slice_index = audit.site_slice[site]
+    for time_s, router, fraction in audit.list_simultaneous_values(compute_fraction):
+        slice_index = audit.router_slice[router]
         if not audit.has_scheduled_fault("controller_rogue", slice_index, time_s):
-            total = fraction[audit.site_slice == slice_index].sum(axis=0).max()
+            total = fraction[audit.router_slice == slice_index].sum(axis=0).max()
             yield total <= 1 + TOLERANCE, time_s, f"slice {slice_index} uses {total:.3%}"
 
 
@@ -231,12 +239,14 @@ def check_share_transfers(audit):
     """3: the largest shares that the slices use simultaneously sum to at most 1"""
     min_share = np.min([each.share for each in audit.deployments], axis=0)
 
-    def compute_share(site, state):
-        share = apply_grants(min_share[audit.site_slice[site]], state.status.granted_units)
+    def compute_share(router, state):
+        share = apply_grants(min_share[audit.router_slice[router]], state.status.granted_units)
         return share * bool(len(state.allowance.arc))
 
     for time_s, _, share in audit.list_simultaneous_values(compute_share):
-        total = sum(share[audit.site_slice == index].max(axis=0) for index in set(audit.site_slice))
+        total = sum(
+            share[audit.router_slice == index].max(axis=0) for index in set(audit.router_slice)
+        )
         yield total.max() <= 1 + TOLERANCE, time_s, f"arc {total.argmax()} has {total.max():.3%}"
 
 
@@ -247,7 +257,7 @@ def check_total_allowances(audit):
         lambda _, state: state.allowance.to_dense(arc_count)
     ):
         is_rogue = [audit.has_scheduled_fault("controller_rogue", each, time_s) for each in slices]
-        total = fraction[~np.array(is_rogue)[audit.site_slice]].sum(axis=0)
+        total = fraction[~np.array(is_rogue)[audit.router_slice]].sum(axis=0)
         yield total.max() <= 1 + TOLERANCE, time_s, f"arc {total.argmax()} has {total.max():.3%}"
 
 
@@ -256,17 +266,17 @@ def check_reachable_allowances(audit):
     slices, topology = range(len(audit.max_share)), audit.topology
 
     @cache
-    def find_reachable_arcs(site, down_links):
+    def find_reachable_arcs(router, down_links):
         is_live = topology.compute_arc_capacity(down_links) > 0
-        return topology.find_reachable_routers([site], is_live)[topology.arc_tail]
+        return topology.find_reachable_routers([router], is_live)[topology.arc_tail]
 
-    def compute_fraction(site, state):
-        is_reachable = find_reachable_arcs(site, find_down_links(state))
+    def compute_fraction(router, state):
+        is_reachable = find_reachable_arcs(router, find_down_links(state))
         return state.allowance.to_dense(topology.arc_count) * is_reachable
 
     for time_s, _, fraction in audit.list_simultaneous_values(compute_fraction):
         is_rogue = [audit.has_scheduled_fault("controller_rogue", each, time_s) for each in slices]
-        total = fraction[~np.array(is_rogue)[audit.site_slice]].sum(axis=0)
+        total = fraction[~np.array(is_rogue)[audit.router_slice]].sum(axis=0)
         yield total.max() <= 1 + TOLERANCE, time_s, f"arc {total.argmax()} has {total.max():.3%}"
 
 
@@ -279,17 +289,17 @@ def check_grant_renewals(audit):
         for command in audit.record.commands
         if command.name.startswith(("shares", "migrate", "circuit"))
     ]
-    for site, time_s, state in audit.list_states():
+    for router, time_s, state in audit.list_states():
         units, is_gap = state.status.granted_units, any(a < time_s < b for a, b in gaps)
         if units and not is_gap and audit.is_connected(time_s, audit.settings.share_lease_s / 2):
-            is_missing = (decode_share(units) == 0) & (min_share[audit.site_slice[site]] > 0.01)
+            is_missing = (decode_share(units) == 0) & (min_share[audit.router_slice[router]] > 0.01)
             missing_count = max(is_missing.sum(), state.ungranted_arc_count)
-            yield not missing_count, time_s, f"router-{site} lacks {missing_count} grants"
+            yield not missing_count, time_s, f"router-{router} lacks {missing_count} grants"
 
 
 def check_class_priority(audit):
     """No lower class uses an allowance that could carry 1% more of the interactive traffic"""
-    for site, calls in audit.replies.items():
+    for router, calls in audit.replies.items():
         changed_at_s, checked_policies = math.inf, None
         for (_, _, previous), (_, time_s, state) in pairwise(calls):
             has_restarted = state.status.boot_nonce != previous.status.boot_nonce
@@ -299,7 +309,7 @@ def check_class_priority(audit):
             if is_settled and state.policies.has_classes and state.policies is not checked_policies:
                 checked_policies, gain_gbps = state.policies, compute_interactive_gain(audit, state)
                 is_held = gain_gbps <= 0.01 * state.offered_gbps[0].sum()
-                yield is_held, time_s, f"router-{site} could admit {gain_gbps:.2f} Gbps more"
+                yield is_held, time_s, f"router-{router} could admit {gain_gbps:.2f} Gbps more"
 
 
 def compute_interactive_gain(audit, state):
@@ -323,7 +333,7 @@ def compute_interactive_gain(audit, state):
 def check_leases(audit):
     """4: a lease lasts at most 3 missed cycles, and the safe plan starts when it ends"""
     settings = audit.settings
-    for site, time_s, state in audit.list_states():
+    for router, time_s, state in audit.list_states():
         status, clock_s = state.status, state.time_s
         cycle = settings.get_cycle(max(clock_s, time_s) + 2 * settings.clock_error_s)
         is_held = status.safe_at_s <= settings.get_cycle_start(cycle + LEASE_CYCLES) + 1e-3
@@ -334,44 +344,44 @@ def check_leases(audit):
             is_held &= max(clock_s, time_s - POLL_TIMEOUT_S) <= end_s + settings.clock_error_s
         else:
             is_held &= min(clock_s, time_s) <= end_s + settings.clock_error_s
-        yield is_held, time_s, f"router-{site} is in {status.kind} {clock_s - end_s:+.2f} s"
+        yield is_held, time_s, f"router-{router} is in {status.kind} {clock_s - end_s:+.2f} s"
 
 
 def check_safe_plans(audit):
     """4: a router in fallback uses its deployment's safe paths"""
-    for site, time_s, state in audit.list_states():
+    for router, time_s, state in audit.list_states():
         if state.status.kind == "safe":
             is_held = compute_path_hash(state.policies) in [
-                compute_path_hash(each.safe_routings[site].policies)
+                compute_path_hash(each.safe_routings[router].policies)
                 for each in audit.deployments
                 if each.deployment_id == state.status.deployment_id
             ]
-            yield is_held, time_s, f"router-{site} is not on its safe plan"
+            yield is_held, time_s, f"router-{router} is not on its safe plan"
 
 
 def check_controller_restarts(audit):
     """A controller that restarts with one router of at least three paused plans for the others"""
-    for name, router, start_s, end_s, _ in audit.record.faults:
+    for name, node, start_s, end_s, _ in audit.record.faults:
         if name != "restart_controller_during_pause":
             continue
-        slice_index = audit.site_slice[router.index]
-        sites = set(np.flatnonzero(audit.site_slice == slice_index)) - {router.index}
-        if len(sites) < 2 or audit.has_scheduled_fault("controller_part", slice_index, end_s):
+        slice_index = audit.router_slice[node.index]
+        routers = set(np.flatnonzero(audit.router_slice == slice_index)) - {node.index}
+        if len(routers) < 2 or audit.has_scheduled_fault("controller_part", slice_index, end_s):
             continue
-        for site in sites:
-            calls = [c for c in audit.replies[site] if start_s + MAX_STALL_S < c.sent_s < end_s]
+        for router in routers:
+            calls = [c for c in audit.replies[router] if start_s + MAX_STALL_S < c.sent_s < end_s]
             is_held = len({call.reply.status.version for call in calls}) > 1
-            yield is_held, start_s, f"router-{site} got no plan while {router} was paused"
+            yield is_held, start_s, f"router-{router} got no plan while {node} was paused"
 
 
 def check_throughput(audit):
     """5: with every router up and on this cycle's plan, 95% of the optimum is delivered"""
     settings, topology, cycles = audit.settings, audit.topology, defaultdict(dict)
-    for site, _, state in audit.list_states():
+    for router, _, state in audit.list_states():
         cycle, phase = divmod((state.time_s - settings.epoch_s) / settings.cycle_s, 1)
         if 0.7 < phase < 0.95 and state.status.kind == "plan":
             is_current = settings.get_cycle(state.status.safe_at_s + 1e-3) == cycle + LEASE_CYCLES
-            cycles[int(cycle)] |= {site: state} if is_current else {}
+            cycles[int(cycle)] |= {router: state} if is_current else {}
     outage_cycles = {
         settings.get_cycle(call.received_s)
         for node, calls in audit.record.polls.items()
@@ -382,20 +392,13 @@ def check_throughput(audit):
         time_s = settings.get_cycle_start(cycle)
         has_rogue = any(
             audit.has_scheduled_fault("controller_rogue", slice_index, time_s)
-            for slice_index in set(audit.site_slice)
+            for slice_index in set(audit.router_slice)
         )
-        if len(states) < topology.site_count or has_rogue or cycle in outage_cycles:
+        if len(states) < topology.router_count or has_rogue or cycle in outage_cycles:
             continue
-        offered_gbps = np.array(
-            [np.atleast_2d(each.offered_gbps).sum(0) for each in states.values()]
-        )
-        capacity_gbps, bound_gbps = np.zeros(topology.arc_count), offered_gbps.sum()
-        for state in states.values():
-            capacity_gbps[state.outgoing_arc] = state.capacity_gbps
-        if topology.site_count * topology.arc_count <= MAX_LP_FLOWS:
-            bound_gbps = compute_optimum_gbps(topology, offered_gbps, capacity_gbps)
-        ratio = sum(state.delivered_gbps for state in states.values()) / bound_gbps
-        yield ratio >= 0.95, time_s, f"{ratio:.2%} of an upper bound is delivered"
+        ratio = compute_delivered_ratio(audit, states, sample_s := time_s + 0.9 * settings.cycle_s)
+        frozen_slices = sorted(audit.find_intent(sample_s)["freeze"])
+        yield ratio >= 0.95, time_s, f"{ratio:.2%} of an upper bound; frozen: {frozen_slices}"
 
 
 CHECKS = [function for name, function in dict(globals()).items() if name.startswith("check_")]

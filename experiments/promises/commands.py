@@ -73,7 +73,7 @@ class Operator:
             await asyncio.sleep(self._cycle_s / 2)
 
     async def send_commands(self, slices, generator, other_directory=None, on_drain=None):
-        """Drain links and sites, freeze ``slices`` and migrate to ``other_directory``, forever."""
+        """Drain links, sites and routers, freeze ``slices`` and migrate, forever."""
         topology = read_network(self._directory.deployment_directory).topology
         links = range(topology.link_count)
         operators = [
@@ -81,6 +81,9 @@ class Operator:
             self.alternate_commands("drain --link", links, generator, on_drain),
             self.alternate_commands("drain --site", topology.site_names, generator),
         ]
+        is_redundant = topology.site_router_count[topology.router_site] > 1
+        if names := list(itertools.compress(topology.router_names, is_redundant)):
+            operators.append(self.alternate_commands("drain --router", names, generator))
         if other_directory:
             operators.append(self.alternate_deployments(other_directory, links, generator))
         async with asyncio.TaskGroup() as group:

@@ -25,7 +25,12 @@ from experiments.promise_audit import check_record, save_record
 from experiments.promises.commands import Operator
 from experiments.promises.machines import configure_machines, map_stopped_time
 from experiments.promises.recording import Action, Record, poll_cluster
-from experiments.promises.workload import SHIFT_PERIOD_S, build_scenario, write_workload
+from experiments.promises.workload import (
+    SHIFT_PERIOD_S,
+    add_workload_arguments,
+    build_scenario,
+    write_workload,
+)
 from geltrun.lab.generator.dynamics import divide_cycles
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault, FaultKind
@@ -131,7 +136,7 @@ class Drills:
         topology, slice_index = self._network.topology, self._find_largest_slice()
         routers = self._list_nodes(Role.ROUTER, slice_index)
         nodes = routers + self._list_nodes(Role.CONTROLLER, slice_index)
-        site_name = topology.site_names[np.bincount(topology.arc_tail).argmax()]
+        site_name = topology.site_names[np.bincount(topology.arc_head_site).argmax()]
         await self._back_up_disks(nodes)
         await self._operator.repeat_command("drain --site", site_name)
         await self._operator.repeat_command("freeze --slice", slice_index)
@@ -370,13 +375,15 @@ def main():
     parser.add_argument("--no-shifts", action="store_true", help="so that only faults lose traffic")
     parser.add_argument("--seed", type=int, default=211)
     parser.add_argument("--cycle-seconds", type=int, choices=(20, 30, 60, 300), default=300)
+    add_workload_arguments(parser)
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True)
     cycle_s = arguments.cycle_seconds
-    scenario = build_scenario(arguments.seed, RUN_S // cycle_s, float(cycle_s))
+    scenario = build_scenario(arguments.seed, RUN_S // cycle_s, float(cycle_s), arguments.routers)
     scenario = replace(scenario, faults=list_scheduled_faults(scenario, arguments.suite))
     scenario = divide_cycles(scenario, cycle_s // ROW_S)
-    write_workload(scenario, arguments.output_directory, has_shifts=not arguments.no_shifts)
+    options = {"has_shifts": not arguments.no_shifts, "has_policy": arguments.policy}
+    write_workload(scenario, arguments.output_directory, **options)
     record = Record(is_passive=False)
     instance_count = CONTROLLERS_PER_SLICE.get(arguments.suite, 1)
     with configure_machines(arguments.output_directory, instance_count) as machines:

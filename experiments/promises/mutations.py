@@ -17,7 +17,7 @@ from pathlib import Path
 import numpy as np
 
 from experiments.promise_audit import RECORD_NAME
-from experiments.promises import checks, command_checks, recovery_checks
+from experiments.promises import checks, command_checks, policy_checks, recovery_checks
 from experiments.promises.analysis import Audit
 from geltrun.model.node import Role
 from geltrun.storage.run_directory import RunDirectory
@@ -65,6 +65,56 @@ def limit_interactive_traffic(state, _first):
     return replace(state, policies=halve_interactive_limits(state.policies))
 
 
+@cache
+def scale_limits(policies):
+    return replace(policies, rate_limit_gbps=policies.rate_limit_gbps * 1.1)
+
+
+def raise_limits(state, _first):
+    return replace(state, policies=scale_limits(state.policies))
+
+
+def raise_loads(state, _first):
+    return replace(state, slice_load_gbps=state.slice_load_gbps * 1.2)
+
+
+@cache
+def mark_as_interactive(policies):
+    return replace(policies, traffic_class=np.zeros_like(policies.traffic_class))
+
+
+def use_paths_of_lower_classes(state, _first):
+    if not state.policies.has_classes:
+        return state
+    return replace(state, policies=mark_as_interactive(state.policies))
+
+
+@cache
+def equalize_weights(policies):
+    return replace(policies, weight=np.ones_like(policies.weight))
+
+
+def use_backup_paths(state, _first):
+    return replace(state, policies=equalize_weights(state.policies))
+
+
+@cache
+def shift_endpoints(policies):
+    return replace(policies, endpoint=np.roll(policies.endpoint, 1))
+
+
+def misroute_traffic(state, _first):
+    return replace(state, policies=shift_endpoints(state.policies))
+
+
+def drop_at_policers(state, _first):
+    return replace(state, policer_drop_gbps=state.policer_drop_gbps + 1)
+
+
+def drop_deliveries(state, _first):
+    return replace(state, delivered_gbps=0)
+
+
 def keep_plan_on_slow_clock(state, _first):
     if state.status.kind not in ("bridge", "safe") or not state.status.version:
         return state
@@ -107,6 +157,14 @@ def drop_drains(state, _first):
 MUTATIONS = [
     (checks.check_healthy_slices, lambda state, _: replace_status(state, kind="safe")),
     (checks.check_plan_allowances, raise_allowance_intermittently),
+    (checks.check_policer_drops, drop_at_policers),
+    (checks.check_plan_identity, change_paths_intermittently),
+    (checks.check_segment_lists, misroute_traffic),
+    (checks.check_link_loads, raise_loads),
+    (checks.check_rate_limits, raise_limits),
+    (checks.check_reachable_allowances, raise_allowance),
+    (checks.check_safe_plans, keep_first_policies),
+    (checks.check_throughput, drop_deliveries),
     (checks.check_shares, raise_allowance),
     (checks.check_share_transfers, raise_grants),
     (checks.check_total_allowances, raise_allowance),
@@ -122,15 +180,20 @@ MUTATIONS = [
     (recovery_checks.check_takeovers, lambda state, _: replace_status(state, election_id=1)),
     (recovery_checks.check_leader_changes, lead_intermittently, Role.CONTROLLER),
     (recovery_checks.check_share_outages, drop_grants),
-    (recovery_checks.check_recovered_throughput, lambda state, _: replace(state, delivered_gbps=0)),
+    (recovery_checks.check_recovered_throughput, drop_deliveries),
     (command_checks.check_freezes, ignore_freezes, Role.CONTROLLER),
     (command_checks.check_frozen_paths, change_paths_intermittently),
     (command_checks.check_drains, keep_first_policies),
     (command_checks.check_site_drains, keep_first_policies),
+    (command_checks.check_router_drains, keep_first_policies),
     (command_checks.check_circuits, keep_first_policies),
     (command_checks.check_stored_commands, drop_drains, Role.ROUTER, "intent_polls"),
     (command_checks.check_share_modes, ignore_dynamic_mode),
     (command_checks.check_migrations, keep_first_deployment),
+    (policy_checks.check_exclusions, use_paths_of_lower_classes),
+    (policy_checks.check_ceiling_limits, raise_limits),
+    (policy_checks.check_ceiling_loads, raise_loads),
+    (policy_checks.check_latency_bounds, use_backup_paths),
 ]
 
 

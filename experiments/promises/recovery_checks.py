@@ -11,10 +11,10 @@ import numpy as np
 
 from experiments.promises.analysis import (
     STORE_LOSSES,
-    compute_optimum_gbps,
     decode_share,
     find_down_links,
 )
+from experiments.promises.optimum import compute_delivered_ratio
 from experiments.promises.recording import Action
 from geltrun.model.node import NodeId, Role
 from geltrun.model.shares import SHARE_UNIT_COUNT
@@ -25,7 +25,7 @@ MAX_TAKEOVER_S = 10.0
 MAX_LOAN_EXPIRY_S = 60.0
 MAX_REVOCATION_S = 15.0  # from a restart to the revocation that it can cause
 RESTARTS = ("power_loss", "kill_process", "upgrade", *STORE_LOSSES)
-RESTRICTIONS = ("link_drain", "site_drain", "freeze")
+RESTRICTIONS = ("link_drain", "site_drain", "router_drain", "freeze")
 
 
 def admits_traffic(state):
@@ -36,19 +36,19 @@ def has_plan(state):
     return state.status.kind == "plan" and admits_traffic(state)
 
 
-def has_shares(audit, site, state):
+def has_shares(audit, router, state):
     """Return whether the router admits traffic, and is on the floor of no arc that it reaches."""
     topology, units = audit.topology, state.status.granted_units
     is_live = topology.compute_arc_capacity(find_down_links(state)) > 0
-    is_live &= topology.find_reachable_routers([site], is_live)[topology.arc_tail]
-    is_live &= audit.deployment.share[audit.site_slice[site]] > 0.01
+    is_live &= topology.find_reachable_routers([router], is_live)[topology.arc_tail]
+    is_live &= audit.deployment.share[audit.router_slice[router]] > 0.01
     return admits_traffic(state) and (not units or decode_share(units)[is_live].all())
 
 
 class Recovery(NamedTuple):
     """Each delay counts from ``start_s``, and at most until the router's next fault."""
 
-    site: int
+    router: int
     start_s: float  # when its process and one of a neighbour had been started
     admission_s: float
     plan_s: float
@@ -56,21 +56,23 @@ class Recovery(NamedTuple):
 
 
 def list_recoveries(audit):
-    for site, calls in audit.replies.items():
-        faults = [each for each in audit.record.faults if each.target == NodeId(Role.ROUTER, site)]
-        neighbours = audit.topology.arc_head[audit.topology.arc_tail == site]
+    for router, calls in audit.replies.items():
+        faults = [
+            each for each in audit.record.faults if each.target == NodeId(Role.ROUTER, router)
+        ]
+        neighbours = audit.topology.arc_head[audit.topology.arc_tail == router]
         for started_at_s in (fault.end_s for fault in faults if fault.name in RESTARTS):
             start_s = min(find_return_time(audit, each, started_at_s) for each in neighbours)
             end_s = min((f.start_s for f in faults if f.start_s >= started_at_s), default=math.inf)
             if period := [call for call in calls if start_s < call.sent_s < end_s]:
-                conditions = admits_traffic, has_plan, partial(has_shares, audit, site)
+                conditions = admits_traffic, has_plan, partial(has_shares, audit, router)
                 delays_s = (find_first_time(period, each) - start_s for each in conditions)
-                yield Recovery(site, start_s, *delays_s)
+                yield Recovery(router, start_s, *delays_s)
 
 
-def find_return_time(audit, site, time_s):
+def find_return_time(audit, router, time_s):
     """Return the end of the router's fault at ``time_s``, or ``time_s`` if it has none."""
-    faults = (each for each in audit.record.faults if each.target == NodeId(Role.ROUTER, site))
+    faults = (each for each in audit.record.faults if each.target == NodeId(Role.ROUTER, router))
     return max([time_s, *(fault.end_s for fault in faults if fault.start_s <= time_s)])
 
 
@@ -104,9 +106,9 @@ def list_takeovers(audit):
         leaders = [n for at_s, n in list_leader_times(audit, node.index) if at_s < fault.start_s]
         if leaders[-1:] == [node] and audit.has_controller(node.index, *period):
             delays_s = [
-                find_takeover_time(audit.replies[site], fault.start_s) - fault.start_s
-                for site in np.flatnonzero(audit.site_slice == node.index)
-                if not audit.has_fault([NodeId(Role.ROUTER, site)], *period)
+                find_takeover_time(audit.replies[router], fault.start_s) - fault.start_s
+                for router in np.flatnonzero(audit.router_slice == node.index)
+                if not audit.has_fault([NodeId(Role.ROUTER, router)], *period)
             ]
             yield fault, max(delays_s, default=0.0)
 
@@ -124,10 +126,10 @@ def find_takeover_time(calls, start_s):
 
 def check_recovery_times(audit):
     """5 s after its start, a router with a controller has a plan, and one with its disk admits"""
-    for site, time_s, admission_s, plan_s, _ in list_recoveries(audit):
+    for router, time_s, admission_s, plan_s, _ in list_recoveries(audit):
         start_s, end_s = time_s - 2 * MAX_RECOVERY_S, time_s + MAX_RECOVERY_S
-        has_disk = not audit.has_fault([NodeId(Role.ROUTER, site)], start_s, time_s, STORE_LOSSES)
-        has_controller = audit.has_controller(audit.site_slice[site], time_s + 1e-3, end_s)
+        has_disk = not audit.has_fault([NodeId(Role.ROUTER, router)], start_s, time_s, STORE_LOSSES)
+        has_controller = audit.has_controller(audit.router_slice[router], time_s + 1e-3, end_s)
         if has_disk or has_controller:
             delay_s = plan_s if has_controller else admission_s
             has_missed_step = not has_disk and any(
@@ -135,40 +137,40 @@ def check_recovery_times(audit):
                 for command in audit.record.commands
             )
             is_held = delay_s <= MAX_RECOVERY_S + MISSED_MIGRATION_S * has_missed_step
-            yield is_held, time_s, f"router-{site} took {delay_s:.1f} s"
+            yield is_held, time_s, f"router-{router} took {delay_s:.1f} s"
 
 
 def check_running_routers(audit):
     """A router that admits traffic stops only through a fault of its own or of all neighbours"""
     topology = audit.topology
-    for site, before, after in audit.list_transitions():
+    for router, before, after in audit.list_transitions():
         if admits_traffic(before.reply):
             period = before.sent_s - MAX_RECOVERY_S, after.received_s
             is_held = admits_traffic(after.reply) or any(
-                all(audit.has_fault([NodeId(Role.ROUTER, each)], *period) for each in sites)
-                for sites in ([site], topology.arc_head[topology.arc_tail == site])
+                all(audit.has_fault([NodeId(Role.ROUTER, each)], *period) for each in routers)
+                for routers in ([router], topology.arc_head[topology.arc_tail == router])
             )
             is_held |= after.reply.status.boot_nonce != before.reply.status.boot_nonce
             is_held |= not after.reply.capacity_gbps.any()
-            yield is_held, after.received_s, f"router-{site} stopped in {after.reply.status.kind}"
+            yield is_held, after.received_s, f"router-{router} stopped in {after.reply.status.kind}"
 
 
 def check_node_clocks(audit):
     """A router that admits traffic has the observer's time, whatever its wall clock shows"""
-    for site, calls in audit.replies.items():
+    for router, calls in audit.replies.items():
         for call in calls:
             if admits_traffic(call.reply):
-                description = f"router-{site} is {call.reply.time_s - call.received_s:+.1f} s off"
+                description = f"router-{router} is {call.reply.time_s - call.received_s:+.1f} s off"
                 yield not audit.has_wrong_clock(call), call.received_s, description
 
 
 def check_clock_steps(audit):
     """A step of running wall clocks stops no router, takes no link down and ends no grant"""
     for drill in audit.record.drills:
-        for site, time_s, state in audit.list_states():
+        for router, time_s, state in audit.list_states():
             if drill.name == "step_running_clocks" and drill.start_s < time_s < drill.end_s:
                 is_disturbed = find_down_links(state) or state.ungranted_arc_count
-                yield has_plan(state) and not is_disturbed, time_s, f"router-{site} was affected"
+                yield has_plan(state) and not is_disturbed, time_s, f"router-{router} was affected"
 
 
 def check_takeovers(audit):
@@ -194,18 +196,18 @@ def check_leader_changes(audit):
 def check_share_outages(audit):
     """A minute into a share outage, and 10 s after a restart, a router has its provisioned share"""
     min_share = np.min([each.share for each in audit.deployments], axis=0)
-    for site, time_s, state in audit.list_states():
-        slice_index, units = audit.site_slice[site], state.status.granted_units
+    for router, time_s, state in audit.list_states():
+        slice_index, units = audit.router_slice[router], state.status.granted_units
         has_expired = any(
             target == slice_index and start_s + MAX_LOAN_EXPIRY_S < time_s < end_s
             for target, start_s, end_s in audit.share_outages
         )
         period = time_s - 2 * MAX_RECOVERY_S, time_s
-        if units and has_expired and not audit.has_fault([NodeId(Role.ROUTER, site)], *period):
+        if units and has_expired and not audit.has_fault([NodeId(Role.ROUTER, router)], *period):
             is_short = min_share[slice_index] - decode_share(units) > 1 / SHARE_UNIT_COUNT
             owners = [NodeId(Role.ROUTER, each) for each in set(audit.topology.arc_tail[is_short])]
             is_held = all(audit.has_fault([n], time_s - MAX_RECOVERY_S, time_s) for n in owners)
-            yield is_held, time_s, f"router-{site} has less on {is_short.sum()} arcs"
+            yield is_held, time_s, f"router-{router} has less on {is_short.sum()} arcs"
 
 
 def list_revocation_times(audit):
@@ -223,27 +225,26 @@ def check_local_restarts(audit):
     faults = [each for each in audit.record.faults if each.target.role is Role.ROUTER]
     for restart in (each for each in faults if each.name in RESTARTS):
         start_s, end_s = restart.start_s - MAX_REVOCATION_S, restart.end_s + MAX_REVOCATION_S
-        sites = {f.target.index for f in faults if f.start_s < end_s and start_s < f.end_s}
+        routers = {f.target.index for f in faults if f.start_s < end_s and start_s < f.end_s}
         has_command = any(
             command.start_s < end_s and start_s < command.end_s
             for command in audit.record.commands
             if command.name.startswith(("shares", "migrate", "circuit"))
         )
-        if len(set(audit.site_slice[list(sites)])) == len(sites) and not has_command:
+        if len(set(audit.router_slice[list(routers)])) == len(routers) and not has_command:
             is_held = not any(restart.end_s < each < end_s for each in revocation_times_s)
             yield is_held, restart.end_s, f"loans were revoked after {restart.target} restarted"
 
 
 def compute_delivered_fraction(audit, time_s):
     """Return the delivered traffic over the optimum among the routers that reply at ``time_s``."""
-    topology, delivered_gbps = audit.topology, 0.0
-    offered_gbps, capacity_gbps = np.zeros([topology.site_count] * 2), np.zeros(topology.arc_count)
-    for site, calls in audit.replies.items():
-        for state in [call.reply for call in calls if 0 <= time_s - call.received_s < 1][-1:]:
-            offered_gbps[site] = np.atleast_2d(state.offered_gbps).sum(axis=0)
-            capacity_gbps[state.outgoing_arc] = state.capacity_gbps
-            delivered_gbps += state.delivered_gbps
-    return delivered_gbps / max(compute_optimum_gbps(topology, offered_gbps, capacity_gbps), 1e-9)
+    states = {
+        router: call.reply
+        for router, calls in audit.replies.items()
+        for call in calls
+        if 0 <= time_s - call.received_s < 1
+    }
+    return compute_delivered_ratio(audit, states, time_s)
 
 
 def check_recovered_throughput(audit):

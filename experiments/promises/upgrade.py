@@ -51,6 +51,9 @@ async def upgrade_cluster(machines, record, old_program):
         machines.start_node(node, old_program)
     await asyncio.sleep(directory.read_manifest().settings.get_cycle_start(1) - time.time())
     observer = asyncio.create_task(poll_cluster(directory, network, record, POLL_INTERVAL_S))
+    target = str(directory.root.parent / "shifted-deployment")
+    for step in ("prepare", "commit", "finish"):
+        await old_operator.repeat_command(f"migrate {step} --to", target)
     await old_operator.repeat_command("circuit resize --capacity-gbps=10", 20)
     await old_operator.repeat_command("drain --link", 7)
     await old_operator.repeat_command("drain --site", network.topology.site_names[-1])
@@ -73,7 +76,11 @@ async def upgrade_cluster(machines, record, old_program):
     await asyncio.sleep(3 * CYCLE_S)
     await operator.repeat_command("unfreeze --slice", 1)
     await operator.repeat_command("undrain --link", 7)
-    await asyncio.sleep(2 * CYCLE_S)
+    await operator.repeat_command("undrain --site", network.topology.site_names[-1])
+    await asyncio.sleep(CYCLE_S)
+    for step in ("prepare", "commit", "finish"):
+        await operator.repeat_command(f"migrate {step} --to", str(directory.deployment_directory))
+    await asyncio.sleep(CYCLE_S)
     observer.cancel()
 
 
