@@ -64,12 +64,14 @@ def check_ceiling_limits(audit):
     topology, slices = audit.topology, range(len(audit.max_share))
 
     @cache
-    def compute_capacity(network, down_links):
-        capacity_gbps = network.topology.compute_arc_capacity(down_links)
+    def compute_capacity(networks, down_links):
+        """A circuit keeps its capacity until the command that reduces it has returned."""
+        capacity_gbps = np.max([n.topology.compute_arc_capacity(down_links) for n in networks], 0)
         return np.where(capacity_gbps > 0, capacity_gbps, np.inf)
 
     def compute_fraction(_router, state):
-        capacity_gbps = compute_capacity(audit.get_network(state), find_down_links(state))
+        networks = list_networks(audit, state.time_s, state)
+        capacity_gbps = compute_capacity(networks, find_down_links(state))
         ceiling = compute_ceilings(audit, state.time_s, state)
         return compute_limit_gbps(topology, state.policies) / capacity_gbps / ceiling
 

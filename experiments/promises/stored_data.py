@@ -24,6 +24,8 @@ from experiments.promises.commands import GELTRUN
 VALUES_SCRIPT = Path(__file__).with_name("stored_values.py")
 CYCLE_COUNT, CYCLE_S = 12, 6
 REPORT_KEYS = "cycle_count", "throughput_vs_offered", "max_utilization", "latency_stretch"
+# The first two became a write marker. The others described the store that controllers once had.
+REMOVED_FIELDS = "is_verified", "abstains_until_s", "has_store", "has_ledger"
 READING_COMMANDS = [
     "status copy",
     "status copy --json",
@@ -76,7 +78,7 @@ def list_differences(old, new, path=""):
         for key, value in old.items():
             if key in new:
                 yield from list_differences(value, new[key], f"{path}.{key}")
-            else:
+            elif key not in REMOVED_FIELDS:
                 yield f"{path}.{key} is absent"
     elif isinstance(old, list) and isinstance(new, list) and len(old) == len(new):
         for first, second in zip(old, new, strict=True):
@@ -86,10 +88,21 @@ def list_differences(old, new, path=""):
         yield f"{path} differs"
 
 
+def move_old_drains(store):
+    """Give a store of 0.2.0 or 0.3.0 the intent record that each of its own drains must become."""
+    keys = [("link_drain", link) for link in store.pop("drained_links", ())]
+    keys += [("site_drain", store["site"])] * store.pop("is_site_drained", False)
+    records = [{"key": {"kind": kind, "target": target}, "is_set": True} for kind, target in keys]
+    store["intent"] = store.get("intent", []) + records
+
+
 def check_run(root):
     def run_new(command):
         result = subprocess.run([*GELTRUN, *command.split()], cwd=root, capture_output=True)
-        print(f"{command}: status {result.returncode}", result.stderr.decode()[-300:].strip())
+        print(
+            f"{command}: status {result.returncode}",
+            result.stderr.decode()[-300:] * bool(result.returncode),
+        )
         return result.returncode
 
     for name in ("copy", "provisioned", "simulated"):
@@ -98,6 +111,9 @@ def check_run(root):
     command = [sys.executable, "-P", VALUES_SCRIPT, root / "copy", root / "new.pickle"]
     subprocess.run(command, check=True)
     old, new = (pickle.loads((root / f"{name}.pickle").read_bytes()) for name in ("old", "new"))
+    for name in old:
+        if name.startswith("nodes"):
+            move_old_drains(old[name])
     event_count = sum(len(value) for name, value in old.items() if name.startswith("logs"))
     print("Compared:", dict(Counter(name.split("/")[0] for name in old)), f"{event_count} events")
     differences = Counter(re.sub(r"-\d+", "-N", each) for each in list_differences(old, new))
