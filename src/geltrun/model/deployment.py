@@ -1,6 +1,6 @@
 """The static configuration that provisioning computes, and each node's part of it."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 
 import numpy as np
@@ -118,6 +118,8 @@ class RouterConfig:
     unloaded_id: str = ""  # instead of ``other``, if that deployment lacks this router
     # One that skipped steps have unloaded. Its plan stays in force, within the safe allowance.
     superseded: "RouterConfig | None" = None
+    # By sibling: its safe allowance on the arcs of this router's, as float16 and rounded down.
+    sibling_fractions: dict[int, FloatArray] = field(default_factory=dict)
 
     @property
     def router(self) -> int:
@@ -162,4 +164,15 @@ class Deployment:
             self.share,
             self.share[:, self.network.topology.find_outgoing_arcs(router)],
             self.safe_routings[router],
+            sibling_fractions=self._select_sibling_fractions(router),
         )
+
+    def _select_sibling_fractions(self, router: int) -> dict[int, FloatArray]:
+        topology, arc = self.network.topology, self.safe_routings[router].allowance.arc
+        fractions = {}
+        for sibling in topology.find_site_routers(topology.router_site.item(router)):
+            if sibling != router:
+                exact = self.safe_routings[sibling].allowance.to_dense(topology.arc_count)[arc]
+                rounded = exact.astype(np.float16)
+                fractions[sibling] = np.where(rounded > exact, np.nextafter(rounded, 0), rounded)
+        return fractions

@@ -16,6 +16,7 @@ from geltrun.model.ingress import find_stranded_routers
 from geltrun.model.intent import TURN_KEY, Intent, IntentRecord
 from geltrun.model.limits import MAX_SITE_COUNT, MAX_TIME_S
 from geltrun.model.messages import (
+    CLAIM_RECORD_KIND,
     CUT_RECORD_KIND,
     Advertisement,
     FrozenShares,
@@ -94,6 +95,7 @@ class LinkStateDatabase:
         self.resets: dict[int, GrantReset] = {}  # by origin; replaced when it changes
         self.revocations: dict[int, LoanRevocation] = {}  # likewise
         self.share_records: dict[Hashable, ShareRecord] = {}  # by key; likewise
+        self.claims: dict[int, ShareRecord] = {}  # by origin, unless it has withdrawn its claim
         self._cuts: dict[int, list[ShareRecord]] = {}  # by origin, oldest first
         self._routing_state: LinkState | None = None
         self._reachability: dict[int, BoolArray] = {}  # by source, for the current down links
@@ -209,6 +211,8 @@ class LinkStateDatabase:
 
     def _merge_share_records(self, records: list[ShareRecord]) -> None:
         self.share_records = self.share_records | {record.key: record for record in records}
+        if claims := {each.origin: each for each in records if each.kind == CLAIM_RECORD_KIND}:
+            self.claims = {origin: e for origin, e in (self.claims | claims).items() if e.payload}
         for record in (each for each in records if each.kind == CUT_RECORD_KIND):
             cuts = [e for e in self._cuts.get(record.origin, []) if e.sequence != record.sequence]
             self._cuts[record.origin] = cuts = sorted([*cuts, record], key=lambda e: e.sequence)

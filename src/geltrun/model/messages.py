@@ -9,6 +9,7 @@ from typing import Any
 
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.intent import IntentRecord
+from geltrun.model.limits import MAX_SITE_COUNT
 from geltrun.model.plan import Allowance, ForwardingKind, Plan, PolicyTable, Routing
 from geltrun.model.software import SOFTWARE_VERSION
 
@@ -25,6 +26,7 @@ class LinkAdvertisement:
     sequence: int
     down_links: tuple[int, ...]
     # Of those that revoke the origin, and of all that it knows while one of its links is down.
+    # It then also has each ``ShareRecord.claim_id``.
     generation_ids: tuple[int, ...] = ()
     # Members of unknown signal. In each direction, their bundle counts as the smallest of them.
     unverified_links: tuple[int, ...] = ()
@@ -92,12 +94,12 @@ class FrozenShares:
         return "frozen_shares", self.origin
 
 
-CUT_RECORD_KIND = 0
+CUT_RECORD_KIND, CLAIM_RECORD_KIND = 0, 4
 
 
 @dataclass(frozen=True)
 class ShareRecord:
-    """A value that the share protocol floods. Only ``router.shares`` decodes it."""
+    """A flooded value that only ``router.shares`` or ``router.inheritance`` decodes."""
 
     origin: int
     kind: int
@@ -109,6 +111,11 @@ class ShareRecord:
         """No record replaces a cut, since its origin may have forgotten it in a restart."""
         is_cut = self.kind == CUT_RECORD_KIND
         return "share_record", self.origin, self.kind, self.sequence * is_cut
+
+    @property
+    def claim_id(self) -> int:
+        """It is negative, so that it differs from the ID of every generation."""
+        return -1 - (self.sequence * MAX_SITE_COUNT + self.origin) % 2**62
 
 
 Advertisement = (

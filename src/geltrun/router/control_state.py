@@ -38,6 +38,7 @@ from geltrun.router import migration
 from geltrun.router.drains import DrainFilter
 from geltrun.router.forwarding import Forwarding, ForwardingInputs
 from geltrun.router.ingress import IngressAnnouncement
+from geltrun.router.inheritance import SiblingClaims
 from geltrun.router.intent import IntentReplica, LoadConfig, refuse_migration
 from geltrun.router.lease import RouterRecord
 from geltrun.router.reconnection import ReconnectionDelay
@@ -99,6 +100,8 @@ class ControlState:
         self._reconnection = ReconnectionDelay(config.router, self._database)
         self._drains = DrainFilter(self._database)
         self._ingress = IngressAnnouncement(config.router, self._database)
+        flood = self.synchronizer.merge_advertisements
+        self._claims = SiblingClaims(config.router, self._database, flood)
         self.forwarding = Forwarding(settings, log, limits)
         self._recovery.follow_generation(self._record.generation)
         self.synchronizer.merge_advertisements(filter(None, [self._record.frozen_shares]))
@@ -265,6 +268,7 @@ class ControlState:
             self.forwarding.next_deadline_s,
             self.synchronizer.get_next_deadline(),
             self._reconnection.get_next_deadline(),
+            self._claims.next_deadline_s,
             self._recovery.get_next_deadline(self._now_s),
             self._intent.get_next_deadline(self._now_s),
         )
@@ -377,6 +381,10 @@ class ControlState:
         is_member = self._record.is_member(self._generation) and not was_starting
         may_hold_revoked_allowance = is_revoking and is_member and self.admits_traffic
         self._reconnection.advance(self._generation if may_hold_revoked_allowance else None, now_s)
+        if self.settings.mode is Mode.BUDGETED:
+            has_traffic = self.admits_traffic and not self.settings.is_before_epoch(now_s)
+            kind = self._record.get_lease_state(now_s)[0]
+            self._claims.advance(self.config, kind, has_traffic, now_s)
         self._witnesses.sequence = self._record.sequence
         self._update_forwarding()
 
@@ -417,10 +425,8 @@ class ControlState:
         links = intent.enforced_links & link_state.drained_links
         routers = intent.enforced_routers & link_state.drained_sites
         state = self._record, link_state, self.shares, self.admits_traffic, self._now_s
-        delayed_routers = self._reconnection.delayed_routers
-        self.forwarding.update(
-            ForwardingInputs(self.config, *state, delayed_routers, links, routers)
-        )
+        limits = self._reconnection.delayed_routers, self._claims.inheritance
+        self.forwarding.update(ForwardingInputs(self.config, *state, *limits, links, routers))
 
     def _log_change(self, event: events.Event, value: object) -> None:
         """Log ``event`` unless the last event of its type had the same ``value``."""

@@ -42,6 +42,7 @@ from geltrun.router import migration
 from geltrun.router.budget import RoutingBudget
 from geltrun.router.headend import PolicyFitter
 from geltrun.router.ingress import SiblingMoves
+from geltrun.router.inheritance import NO_INHERITANCE, Inheritance
 from geltrun.router.lease import RouterRecord
 
 # A headend needs this long to measure a change of its offered rates and to reprogram its policers.
@@ -64,6 +65,7 @@ class ForwardingInputs(NamedTuple):
     admits_traffic: bool
     now_s: float
     delayed_routers: frozenset[int]  # the allowance is 0 on their arcs; see ``reconnection``
+    inheritance: Inheritance
     enforced_links: frozenset[int]  # their drains apply whatever the plan
     enforced_routers: frozenset[int]  # likewise
 
@@ -90,6 +92,7 @@ class Forwarding:
         self._budget_key: object = None
         self._is_budget_stale = False
         self._budget: RoutingBudget | None = None
+        self.inheritance = NO_INHERITANCE  # of that budget
         self._source_policies = self._policies = NO_POLICIES
         self._fit: _Fit | None = None  # None if the next refit must not be deferred
         self.next_deadline_s = math.inf
@@ -126,7 +129,7 @@ class Forwarding:
         self.expires_at_s = math.inf  # until the next ``update``
 
     def update(self, inputs: ForwardingInputs) -> None:
-        config, record, link_state, shares, admits_traffic, now_s, delayed_routers, *drains = inputs
+        config, record, link_state, shares, admits_traffic, now_s, *limits = inputs
         self._inputs = inputs
         self.kind, lease_end_s = record.get_lease_state(now_s)
         lead_s = self._limits.expiry_lead_s * (self.kind is ForwardingKind.PLAN)
@@ -142,14 +145,7 @@ class Forwarding:
         has_grants = now_s < shares.expires_at_s
         source = config if self.kind is ForwardingKind.SAFE else record.empty_until_s
         routing_key = self.kind, record.plan, source
-        budget_key: object = (
-            config,
-            link_state,
-            shares.granted_units,
-            has_grants,
-            delayed_routers,
-            drains,
-        )
+        budget_key: object = config, link_state, shares.granted_units, has_grants, limits
         if not admits_traffic:  # The budget is then 0, whatever the link state and the shares.
             budget_key, self._fit = config, None
         self._is_budget_stale |= budget_key != self._budget_key
@@ -235,7 +231,9 @@ class Forwarding:
             kind is not ForwardingKind.REPAIR
             or not self._budget
             or self._budget.config is not config
+            or self.inheritance != self._inputs.inheritance
         ):
+            self.inheritance = self._inputs.inheritance
             self._budget = RoutingBudget(config, self._select_routing(), self._budget)
             self._fit = None
         policies, previous = self._fit_policies(self._budget, now_s), self._policies
@@ -284,11 +282,13 @@ class Forwarding:
 
     def _select_routing(self) -> Routing:
         """Return the routing of the lease state, in terms of the active deployment's share."""
-        safe_allowance = migration.compute_safe_allowance(self._inputs.config)
+        config, inheritance = self._inputs.config, self.inheritance
+        safe_allowance = migration.compute_safe_allowance(config)
+        safe_allowance = inheritance.compute_allowance(safe_allowance, config)
         if self.kind is ForwardingKind.SAFE:
-            return Routing(self._inputs.config.safe_routing.policies, safe_allowance)
+            return Routing(config.safe_routing.policies, safe_allowance)
         routing = self.find_plan_routing() or Routing(NO_POLICIES, NO_ALLOWANCE)
-        if self.kind is ForwardingKind.BRIDGE:
+        if self.kind is ForwardingKind.BRIDGE or inheritance.is_limited:
             return Routing(routing.policies, routing.allowance.compute_minimum(safe_allowance))
         return routing
 

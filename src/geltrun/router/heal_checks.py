@@ -161,7 +161,7 @@ def select_echoes(
     """Return the IDs of the generations that the origin of ``entry`` must echo.
 
     They revoke it, or routers behind a cut that has one of its ``neighbours``. Those of ``entry``
-    stay for as long as it knows them.
+    stay for as long as it knows them. With ``neighbours`` it also echoes every sibling's claim.
     """
 
     def is_awaited(generation: Generation) -> bool:
@@ -170,7 +170,7 @@ def select_echoes(
         is_cut_off = not (routers and is_reachable[routers].all())  # Version 0.5.0 names none.
         return is_cut_off and not is_reachable[list(neighbours)].all()
 
-    return {
+    return {claim.claim_id for claim in database.claims.values() if neighbours} | {
         generation.generation_id
         for generation in database.generations.values()
         if generation.generation_id in entry.generation_ids

@@ -62,6 +62,7 @@ class Manifest(ManifestHeader):
 class _RouterPart:
     policer_share: FloatArray
     safe_routing: Routing
+    sibling_fractions: dict[int, FloatArray] | UnsetType = UNSET  # set only if it has siblings
 
 
 def write_deployment(deployment: Deployment, directory: Path, base_id: str = "") -> None:
@@ -121,6 +122,7 @@ def read_router_config(directory: Path, router: int) -> RouterConfig:
         np.array([reader.read_part(f"share-{i}", FloatArray) for i in range(network.slice_count)]),
         router_part.policer_share,
         router_part.safe_routing,
+        sibling_fractions=router_part.sibling_fractions or {},
     )
 
 
@@ -197,7 +199,7 @@ def _split_into_parts(deployment: Deployment) -> Iterator[tuple[str, object]]:
 
 def _build_router_part(deployment: Deployment, router: int) -> _RouterPart:
     config = deployment.build_router_config(router)
-    return _RouterPart(config.policer_share, config.safe_routing)
+    return _RouterPart(config.policer_share, config.safe_routing, config.sibling_fractions or UNSET)
 
 
 def encode_router_file(deployment: Deployment, router: int) -> bytes:

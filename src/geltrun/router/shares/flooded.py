@@ -9,7 +9,7 @@ import msgspec
 
 from geltrun.model.codec import decode_value, encode_value
 from geltrun.model.limits import MAX_SITE_COUNT
-from geltrun.model.messages import CUT_RECORD_KIND, ShareRecord
+from geltrun.model.messages import CLAIM_RECORD_KIND, CUT_RECORD_KIND, ShareRecord
 from geltrun.model.shares import Cut
 
 Value = TypeVar("Value")
@@ -21,6 +21,8 @@ class RecordKind(IntEnum):
     REQUEST = 1  # a ``GrantRequest``; see ``floor``
     COPY = 2  # a ``GrantCopy``
     ECHO = 3  # the ``early_until_s`` of the recent cuts that exclude this router
+    CLAIM = CLAIM_RECORD_KIND  # the absent siblings; see ``router.inheritance``
+    ACCEPTANCE = 5  # the IDs of claims
 
 
 class FloodedValues:

@@ -1,0 +1,129 @@
+"""Routers on safe plans use an absent sibling's allowance. Every event checks the slice's share."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from checking.fuzzing import SETTINGS
+from checking.inheritance import InheritanceSchedule
+from checking.invariants import CheckedCluster, InvariantError
+from checking.siblings import build_sibling_network
+from geltrun.controller.core import Controller
+from geltrun.model.node import NodeId, Role
+from geltrun.model.plan import ForwardingKind
+from geltrun.router.inheritance import NO_INHERITANCE, RESIDUAL_FRACTION, Inheritance
+from geltrun.storage.deployment import read_router_config, write_deployment
+from tests.controller.scripted_cluster import ScriptedEnvironment, run_seconds
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
+
+
+class Site:
+    """The site with the most routers. ``absent`` is the first of them."""
+
+    def __init__(self, has_controllers=False):
+        scenario, self.deployment = build_sibling_network(3)
+        self.topology = topology = scenario.topology
+        self.absent, *self.heirs = topology.find_site_routers(topology.site_router_count.argmax())
+        self.slice_index = int(self.deployment.network.router_slice[self.absent])
+        self.environment, settings = ScriptedEnvironment(), replace(SETTINGS, interval_s=40.0)
+        inputs = scenario, self.deployment, settings, [self.slice_index], self.environment
+        self.cluster = cluster = CheckedCluster(*inputs, Controller)
+        cluster.start_nodes()
+        (self.controller,) = cluster.controllers[self.slice_index]
+        if not has_controllers:
+            cluster.stop_controller(self.controller)
+        run_seconds(cluster, 2)
+
+    def stop_router(self, router):
+        self.cluster.crash_process(self.cluster.routers[router], 1e6)
+
+    def get_allowance(self, router):
+        return self.cluster.routers[router].core.allowance.to_dense(self.topology.arc_count)
+
+    def get_safe_allowance(self, router):
+        return self.deployment.safe_routings[router].allowance.to_dense(self.topology.arc_count)
+
+    def list_inheritances(self):
+        return {router.core.forwarding.inheritance for router in self.cluster.routers.values()}
+
+    def check_heirs(self):
+        part = (1 - RESIDUAL_FRACTION) * self.get_safe_allowance(self.absent) / len(self.heirs)
+        for heir in self.heirs:
+            own = self.get_safe_allowance(heir)
+            assert self.get_allowance(heir) == pytest.approx(own + part * (own > 0), rel=1e-3)
+
+
+@pytest.fixture
+def site():
+    site = Site()
+    site.stop_router(site.absent)
+    run_seconds(site.cluster, 2.5)
+    return site
+
+
+def test_heirs_divide_the_allowance_of_a_failed_sibling(site):
+    assert len(site.heirs) > 1
+    site.check_heirs()
+    run_seconds(site.cluster, 100)
+    site.check_heirs()
+
+
+@pytest.mark.parametrize("have_heirs_failed", [False, True])
+def test_a_router_that_returns_regains_its_allowance(site, have_heirs_failed):
+    for heir in site.heirs * have_heirs_failed:
+        site.stop_router(heir)
+    site.cluster.start_router(site.absent)
+    run_seconds(site.cluster, 5)
+    for router in site.cluster.routers:
+        assert np.all(site.get_allowance(router) >= site.get_safe_allowance(router))
+
+
+@pytest.mark.parametrize("is_heir_reached", [True, False])
+def test_the_plans_of_a_returning_controller_end_the_inheritance(site, is_heir_reached):
+    if not is_heir_reached:
+        site.environment.delays_s[NodeId(Role.ROUTER, site.heirs[0])] = None
+    site.cluster.start_controller(site.controller.machine)
+    run_seconds(site.cluster, 10)
+    assert site.cluster.routers[site.heirs[-1]].status.kind is ForwardingKind.PLAN
+    assert site.list_inheritances() == {NO_INHERITANCE}
+
+
+def test_a_router_on_its_safe_plan_limits_no_plan_of_a_working_controller():
+    site, inheritances = Site(has_controllers=True), set()
+    site.environment.delays_s[NodeId(Role.ROUTER, site.heirs[0])] = None
+    run_seconds(site.cluster, 5 * SETTINGS.cycle_s)
+    assert site.cluster.routers[site.heirs[0]].status.kind is ForwardingKind.SAFE
+    site.cluster.extra_checks.append(lambda: inheritances.update(site.list_inheritances()))
+    site.stop_router(site.absent)
+    run_seconds(site.cluster, SETTINGS.cycle_s)
+    assert inheritances == {NO_INHERITANCE}
+
+
+def test_the_checker_finds_a_returning_router_that_ignores_the_claims(site, monkeypatch):
+    def ignore_claims(inheritance, *arguments):
+        return compute_allowance(inheritance._replace(is_claimed=False), *arguments)
+
+    compute_allowance = Inheritance.compute_allowance
+    monkeypatch.setattr(Inheritance, "compute_allowance", ignore_claims)
+    site.cluster.start_router(site.absent)
+    with pytest.raises(InvariantError, match="share violated"):
+        run_seconds(site.cluster, 5)
+
+
+def test_a_routers_file_has_at_most_its_siblings_allowances(tmp_path):
+    site = Site()
+    write_deployment(site.deployment, tmp_path)
+    config = read_router_config(tmp_path, site.absent)
+    assert list(config.sibling_fractions) == site.heirs
+    for sibling, fraction in config.sibling_fractions.items():
+        exact = site.get_safe_allowance(sibling)[config.safe_routing.allowance.arc]
+        assert np.all((0.999 * exact - 1e-7 <= fraction) & (fraction <= exact))
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_random_fault_schedules_without_controllers_keep_every_invariant(seed):
+    schedule = InheritanceSchedule(seed)
+    schedule.run()
+    assert schedule.environment.fault_count["inheritance"]
