@@ -155,16 +155,16 @@ def test_a_rule_replaces_the_latency_bound_of_its_pair(
     assert report.classes["interactive"].within_latency_bound == approx(expected_fraction, abs=0.04)
 
 
-@pytest.mark.parametrize(("has_controllers", "min_fraction"), [(True, 0.999), (False, 0.9)])
-def test_the_pair_with_the_stricter_rule_gets_the_direct_path(has_controllers, min_fraction):
-    """It has room for 71% of both. A safe plan reserves some of it for the other's backup."""
+@pytest.mark.parametrize("has_controllers", [True, False])
+def test_the_pair_with_the_stricter_rule_gets_the_direct_path(has_controllers):
+    """It has room for 71% of both. A safe plan's reserve for the other's backup must yield."""
     faults = [Fault(FaultKind.CONTROLLER_KILL, 0, 0)] * (not has_controllers)
     scenario = build_tagged_scenario({(0, INTERACTIVE): 70, (1, INTERACTIVE): 70})
     scenario = replace(scenario, slice_count=1, faults=tuple(faults))
     for relaxed_site in "s0", "s1":
         policy = OperatorPolicy(latency_bounds=(LatencyRule(70, SitePairs((relaxed_site,))),))
         report, _ = simulate_policy(scenario, provision_scenario(scenario, 1, policy))
-        assert report.classes["interactive"].within_latency_bound > min_fraction
+        assert report.classes["interactive"].within_latency_bound > 0.999
 
 
 def test_a_router_refuses_a_plan_with_an_excluded_path():

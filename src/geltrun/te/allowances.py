@@ -33,6 +33,7 @@ _DETOUR_FACTOR = 1.25
 _RESUME_DEVIATION = 0.5  # of an idle pair, as a fraction of its last active rate
 _RESUME_FLOOR = 0.05  # the least allowance, as a fraction of that rate
 _MAX_RESUME_COST = 0.025  # of a full arc's budget, which those allowances leave idle
+_MAX_KEPT_FRACTION = 0.9  # of a budget; only so much interactive traffic precedes the backups
 _MAX_PEAK_FRACTION = 0.95  # of the last spare budget; the rest lets an idle router start sending
 
 
@@ -66,6 +67,10 @@ def build_routings(
                 entry_paths, class_flow_gbps, entry_gbps, max_count
             )
         used_paths = entry_paths.select_paths(class_flow_gbps.sum(axis=0) > 0)
+    if traffic.has_classes and settings.interactive_backup_fraction:
+        interactive_gbps = entry_paths.compute_arc_load(class_flow_gbps[0], len(entry_arc))
+        arc_budget_gbps = selection.allocation.budget_gbps
+        entry_gbps = _shrink_entries(entry_gbps, interactive_gbps, entry_arc, arc_budget_gbps)
     arc_gbps = sum_by_index(entry_arc, entry_gbps, arc_count)
     fraction = entry_gbps * (USABLE_FRACTION * share / (arc_gbps + EPSILON_GBPS))[entry_arc]
 
@@ -80,6 +85,21 @@ def build_routings(
         allowance = Allowance(arc[start:end].astype(np.int32), fraction[start:end].copy())
         routings[router] = Routing(tables[router], allowance)
     return routings
+
+
+def _shrink_entries(
+    entry_gbps: FloatArray, kept_gbps: FloatArray, entry_arc: IntArray, budget_gbps: FloatArray
+) -> FloatArray:
+    """Fit each arc's entries to ``budget_gbps[arc]`` by reducing what exceeds ``kept_gbps``."""
+
+    def limit_entries(gbps: FloatArray, max_gbps: FloatArray) -> FloatArray:
+        total_gbps = sum_by_index(entry_arc, gbps, len(max_gbps)) + EPSILON_GBPS
+        limited_gbps: FloatArray = gbps * np.minimum(max_gbps / total_gbps, 1.0)[entry_arc]
+        return limited_gbps
+
+    kept_gbps = limit_entries(np.minimum(kept_gbps, entry_gbps), _MAX_KEPT_FRACTION * budget_gbps)
+    spare_gbps = budget_gbps - sum_by_index(entry_arc, kept_gbps, len(budget_gbps))
+    return kept_gbps + limit_entries(entry_gbps - kept_gbps, spare_gbps)
 
 
 def _fit_flows(paths: PathSet, class_flow_gbps: FloatArray, budget_gbps: FloatArray) -> FloatArray:
