@@ -21,6 +21,5 @@ def test_margins_leave_room_in_the_promise_for_a_restart(seed):
     assert min(simulate_network(seed).cycle_ratios) >= 0.95
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its second cycle carries 94.6%")
 def test_a_network_with_classes_a_small_segment_depth_and_bursts_carries_95_percent():
     assert min(simulate_network(53680).cycle_ratios) >= 0.95

@@ -59,7 +59,7 @@ LOSS_TOLERANCE = 1e-6  # a smaller part of a class's traffic does not justify a 
 # A refit that returns interactive traffic to its bound must move this part of what is outside it,
 # and may lose this part of what it moves.
 MIN_MOVED_FRACTION = 0.01
-# The plan's paths above the bound stay if lower classes gain this part of the traffic on them.
+# The plan's paths above the bound stay if lower classes gain this part of what would leave them.
 MIN_DETOUR_GAIN = 0.1
 
 
@@ -293,10 +293,14 @@ class PolicyFitter:
         is_bounded = is_bounded[order[: interactive.paths.path_count]]
         route = partial(_route_classes, by_class, order, budget_gbps, margin)
         flow_gbps = route(is_bounded, is_bounded)
-        min_gain_gbps = MIN_DETOUR_GAIN * unbounded_gbps
+        interactive_flow_gbps = limit_flows(
+            interactive.paths, flow_gbps[order[: len(is_bounded)]], interactive.demand_gbps
+        )
+        moved_gbps = unbounded_gbps - interactive_flow_gbps @ ~is_bounded
+        min_gain_gbps = MIN_DETOUR_GAIN * moved_gbps
         is_detour = ~is_bounded & (interactive.split > 0)
         is_detour &= interactive.paths.compute_path_minimum(budget_gbps) > 0
-        if unbounded_gbps and is_detour.any() and _compute_loss(traffic, flow_gbps) > min_gain_gbps:
+        if moved_gbps > 0 and is_detour.any() and _compute_loss(traffic, flow_gbps) > min_gain_gbps:
             planned_gbps = route(is_bounded, is_bounded | is_detour)
             if (
                 _compute_loss(traffic, flow_gbps) - _compute_loss(traffic, planned_gbps)
