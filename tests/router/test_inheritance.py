@@ -1,6 +1,7 @@
 """Routers on safe plans use an absent sibling's allowance. Every event checks the slice's share."""
 
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pytest
@@ -10,11 +11,13 @@ from checking.inheritance import InheritanceSchedule
 from checking.invariants import CheckedCluster, InvariantError
 from checking.siblings import build_sibling_network
 from geltrun.controller.core import Controller
+from geltrun.model.intent import IntentKind
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import ForwardingKind
 from geltrun.router.inheritance import NO_INHERITANCE, RESIDUAL_FRACTION, Inheritance
 from geltrun.storage.deployment import read_router_config, write_deployment
 from tests.controller.scripted_cluster import ScriptedEnvironment, run_seconds
+from tests.intent_writes import build_write
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
@@ -22,18 +25,18 @@ pytestmark = pytest.mark.usefixtures("silence_logging")
 class Site:
     """The site with the most routers. ``absent`` is the first of them."""
 
-    def __init__(self, has_controllers=False):
+    def __init__(self, has_controllers=False, slices=()):
         scenario, self.deployment = build_sibling_network(3)
         self.topology = topology = scenario.topology
         self.absent, *self.heirs = topology.find_site_routers(topology.site_router_count.argmax())
         self.slice_index = int(self.deployment.network.router_slice[self.absent])
         self.environment, settings = ScriptedEnvironment(), replace(SETTINGS, interval_s=40.0)
-        inputs = scenario, self.deployment, settings, [self.slice_index], self.environment
+        inputs = scenario, self.deployment, settings, slices or [self.slice_index], self.environment
         self.cluster = cluster = CheckedCluster(*inputs, Controller)
         cluster.start_nodes()
         (self.controller,) = cluster.controllers[self.slice_index]
-        if not has_controllers:
-            cluster.stop_controller(self.controller)
+        for (controller,) in () if has_controllers else list(cluster.controllers.values()):
+            cluster.stop_controller(controller)
         run_seconds(cluster, 2)
 
     def stop_router(self, router):
@@ -127,3 +130,20 @@ def test_random_fault_schedules_without_controllers_keep_every_invariant(seed):
     schedule = InheritanceSchedule(seed)
     schedule.run()
     assert schedule.environment.fault_count["inheritance"]
+
+
+def test_a_drain_is_not_complete_while_a_safe_plan_ends_at_the_router():
+    def has_egress_traffic(router):
+        policies = router.core.policies
+        last_arcs = policies.paths.arc[policies.paths.path_offset[1:] - 1]
+        return site.absent in site.topology.arc_head[last_arcs[policies.weight > 0]]
+
+    site = Site(slices=(0, 1))
+    heir = site.cluster.routers[site.heirs[0]]
+    write = build_write(IntentKind.ROUTER_DRAIN, site.absent)
+    heir.run_step(partial(heir.core.receive_intent, write))
+    run_seconds(site.cluster, 2.5)
+    site.check_heirs()
+    senders = list(filter(has_egress_traffic, site.cluster.routers.values()))
+    assert senders
+    assert all(site.absent in e.core.get_operational_state().transit_sites for e in senders)

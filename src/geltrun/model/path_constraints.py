@@ -78,14 +78,19 @@ class PathConstraints:
             return self.drained_routers - {source}
         return frozenset(np.flatnonzero(~self.find_transit_routers(topology, source)).tolist())
 
-    def list_used_routers(self, topology: Topology, source: int, paths: PathSet) -> frozenset[int]:
-        """Return the routers whose drain is not complete while ``source`` has ``paths``."""
+    def list_used_routers(
+        self, topology: Topology, source: int, paths: PathSet, avoided_routers: frozenset[int]
+    ) -> frozenset[int]:
+        """Return the routers whose drain is not complete while ``source`` has ``paths``.
+
+        It sends nothing through ``avoided_routers``, but still uses the paths that end there.
+        """
         group = self.compute_drain_groups(topology)
         tails = topology.arc_tail[paths.arc]
         tails = tails[(group[tails] == NOT_DRAINED) | (group[tails] != group[source])]
         ends = topology.arc_head[paths.arc[paths.path_offset[1:] - 1]]
         ends = ends[~self.find_egress_routers(topology)[ends]] if topology.has_routers else ends[:0]
-        return frozenset([*tails.tolist(), *ends.tolist()]) - {source}
+        return (frozenset(tails.tolist()) - avoided_routers).union(ends.tolist()) - {source}
 
     def find_drained_transits(self, topology: Topology, paths: PathSet) -> BoolArray:
         """Return the paths that transit a drained router."""

@@ -314,12 +314,15 @@ class ControlState:
         config, forwarding, synchronizer = self.config, self.forwarding, self.synchronizer
         plan, bundles = forwarding.get_leased_plan(), synchronizer.bundles.items()
         topology, paths = self._database.topology, self.policies.paths
-        used_routers = self._drains.list_used_routers(topology, config.router, paths)
+        avoided_routers = forwarding.get_avoided_routers()
+        used_routers = self._drains.list_used_routers(
+            topology, config.router, paths, avoided_routers
+        )
         state = OperationalState(
             selection=self._intent.loaded,
             has_foreign_lease=plan is not None and plan.deployment_id != config.deployment_id,
             avoided_links=forwarding.get_avoided_links(),
-            transit_sites=used_routers - forwarding.get_avoided_routers(),
+            transit_sites=used_routers,
             records=self._intent.saved_records,
             boot_nonce=self._boot_nonce,
             live_neighbours=frozenset(

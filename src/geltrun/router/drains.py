@@ -63,10 +63,16 @@ class DrainFilter:
     def include_pending_plan(self, state: OperationalState) -> OperationalState:
         return self._include_plan(state, *self._pending_plan) if self._pending_plan else state
 
-    def list_used_routers(self, topology: Topology, headend: int, paths: PathSet) -> frozenset[int]:
+    def list_used_routers(
+        self,
+        topology: Topology,
+        headend: int,
+        paths: PathSet,
+        avoided_routers: frozenset[int] = frozenset(),
+    ) -> frozenset[int]:
         """Return ``OperationalState.transit_sites`` for ``paths``."""
         constraints = NO_CONSTRAINTS.replace_drains(self._database.intent)
-        return constraints.list_used_routers(topology, headend, paths)
+        return constraints.list_used_routers(topology, headend, paths, avoided_routers)
 
     def _include_plan(
         self, state: OperationalState, plan: Plan, topology: Topology
