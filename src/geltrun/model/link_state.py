@@ -94,6 +94,7 @@ class LinkStateDatabase:
         self._down_links, self._unverified_links = _ReportedLinks(), _ReportedLinks()
         self.resets: dict[int, GrantReset] = {}  # by origin; replaced when it changes
         self.revocations: dict[int, LoanRevocation] = {}  # likewise
+        self.frozen_shares: dict[int, FrozenShares] = {}  # likewise
         self.share_records: dict[Hashable, ShareRecord] = {}  # by key; likewise
         self.claims: dict[int, ShareRecord] = {}  # by origin, unless it has withdrawn its claim
         self._cuts: dict[int, list[ShareRecord]] = {}  # by origin, oldest first
@@ -132,6 +133,8 @@ class LinkStateDatabase:
             self.resets = self.resets | resets
         if revocations := {e.origin: e for e in merged if isinstance(e, LoanRevocation)}:
             self.revocations = self.revocations | revocations
+        if frozen_shares := {e.origin: e for e in merged if isinstance(e, FrozenShares)}:
+            self.frozen_shares = self.frozen_shares | frozen_shares
         if records := [each for each in merged if isinstance(each, ShareRecord)]:
             self._merge_share_records(records)
         if any(isinstance(each, IntentRecord) for each in merged):
@@ -164,9 +167,7 @@ class LinkStateDatabase:
         return self._down_links.get_union_without(frozenset(ignored_origins))
 
     def get_frozen_shares(self, origin: int) -> FrozenShares:
-        default = FrozenShares(origin)
-        entry = self.advertisements.get(default.key)
-        return entry if isinstance(entry, FrozenShares) else default
+        return self.frozen_shares.get(origin) or FrozenShares(origin)
 
     def is_newer(self, advertisement: Advertisement) -> bool:
         current = self.advertisements.get(advertisement.key)

@@ -104,7 +104,8 @@ class ControlState:
         self._claims = SiblingClaims(config.router, self._database, flood)
         self.forwarding = Forwarding(settings, log, limits)
         self._recovery.follow_generation(self._record.generation)
-        self.synchronizer.merge_advertisements(filter(None, [self._record.frozen_shares]))
+        frozen_shares = self._record.frozen_shares, *self._record.neighbour_frozen_shares
+        self.synchronizer.merge_advertisements(filter(None, frozen_shares))
         self._flood_stored_generation(is_clock_trusted=True)
         self.receive_advertisements(self._record.intent, now_s)
 
@@ -205,9 +206,12 @@ class ControlState:
         self._update_state(now_s)
 
     def receive_advertisements(self, advertisements: Iterable[Advertisement], now_s: float) -> None:
-        frozen_shares = self._database.get_frozen_shares(self.config.router)
+        previous = self._database.frozen_shares
         self.synchronizer.merge_advertisements(advertisements)
-        if frozen_shares != self._database.get_frozen_shares(self.config.router):
+        if (entries := self._database.frozen_shares) is not previous and any(
+            entries.get(origin) is not previous.get(origin)
+            for origin in (self.config.router, *self.synchronizer.bundles)
+        ):
             self._recovery.schedule_save()
         self._update_state(now_s)
 

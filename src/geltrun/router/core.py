@@ -125,13 +125,16 @@ class Router(ControlState):
         """Every write holds all that a scheduled one would."""
         self._recovery.save_at_s, self._witnesses.has_unsaved_sequence = math.inf, False
         generations = filter(None, [self._generation, record.required_generation])
-        frozen_shares = self._database.get_frozen_shares(self.config.router)
+        frozen_shares = self._database.frozen_shares
         record = replace(
             record,
             intent=self._database.intent_records,
             witnessed_sequences=dict(self._witnesses.heard_sequences),
             generation=max(generations, default=None),
-            frozen_shares=frozen_shares if frozen_shares.sequence else None,
+            frozen_shares=frozen_shares.get(self.config.router),
+            neighbour_frozen_shares=tuple(
+                frozen_shares[each] for each in self.synchronizer.bundles if each in frozen_shares
+            ),
         )
         return PendingWrite(request, record, encode_value(record))
 

@@ -51,6 +51,7 @@ class RouterRecord:
     frozen_shares: FrozenShares | None = None  # the router's own advertisement
     written_at_s: float = math.inf  # of the last request; unlike the sequence, it can go back
     settled_sequence: int = 0  # of the last write that the neighbours had time to save before this
+    neighbour_frozen_shares: tuple[FrozenShares, ...] = ()  # for a neighbour that loses its disk
 
     @property
     def admits_at_s(self) -> float:

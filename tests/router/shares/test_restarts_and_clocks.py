@@ -87,9 +87,6 @@ def test_a_repeated_freeze_does_not_hold_the_shares_of_an_earlier_freeze():
     assert (ring.get_granted_share(1) > provision_ring().share[1] - 1e-4).all()
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="Only its owner saves a link's frozen shares."
-)
 def test_a_frozen_slice_lends_after_all_routers_restart_and_an_owner_loses_its_disk():
     ring = start_loan()
     write_intent(ring.cluster, IntentKind.FREEZE, 1)
