@@ -90,7 +90,7 @@ def measure_variant(case, variant):
         budget_gbps = allowance.to_dense(topology.arc_count) * capacity_gbps
         siblings = topology.find_site_routers(topology.router_site[router])
         for sibling in siblings if "inherit" in variant else ():
-            if not offered_gbps[sibling].any():  # No protocol exists for this transfer.
+            if not offered_gbps[sibling].any():  # Routers do this only on safe plans.
                 fraction = routings[sibling].allowance.to_dense(topology.arc_count)
                 budget_gbps += fraction / (len(siblings) - 1) * capacity_gbps
         budget_gbps *= factor[network.router_slice[router]]

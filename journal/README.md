@@ -42,6 +42,9 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 ## Planner and headend
 
 - [Planning for several routers per site](room-for-siblings.md)
+- [Inheriting a sibling's safe allowance](sibling-inheritance.md)
+- [What a shift of traffic costs on `fleet`](shift-on-the-fleet.md)
+- [Conflicts between priorities and reserves](priorities-and-reserves.md)
 - [The planning step's roofline, on `backbone` and `fleet`](planning-step-roofline.md)
 - [A router's refit and data plane against their roofline](refit-roofline.md)
 - [One limit on the cost of priorities](one-limit-on-priorities.md)

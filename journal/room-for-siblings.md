@@ -82,7 +82,9 @@ still built square matrices of rates, refused each other's claims without a mess
 | Train shares on failures of long-haul links only (**kept**) | `longhaul` on 200 routers, static shares: 99.30% against 99.24% in router failures |
 | Train on router failures too | the same 99.30% |
 
-## Sites of two routers, and why inheritance is still missing
+## Sites of two routers
+
+**Later:** [safe plans now inherit](sibling-inheritance.md), and [the reserve leaves a margin](shift-on-the-fleet.md).
 
 The same experiment on `longhaul` with 200 routers (`--routers 200 --seed 7 --load L`), where most sites have two. Single runs. Lost of a withdrawn router's traffic, and in parentheses of a failed one's with its transit:
 

@@ -27,5 +27,5 @@ A freeze makes each owner whose shares for that slice differ from the provisione
 ## A restart of all routers
 
 At first the advertisement was on no disk, so a frozen slice held its provisioned shares after all routers had restarted at once. The owner now
-also saves it in its record, which costs one more write per freeze. The test's case "all routers" shows it. If an owner also loses its disk in
-that restart, the slice holds its provisioned shares of that owner's links.
+also saves it in its record, which costs one more write per freeze. The test's case "all routers" shows it. The owner's neighbours save it too,
+so an owner may also lose its disk in that restart. That costs a router up to one write per neighbour and freeze.

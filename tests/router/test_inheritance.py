@@ -147,3 +147,13 @@ def test_a_drain_is_not_complete_while_a_safe_plan_ends_at_the_router():
     senders = list(filter(has_egress_traffic, site.cluster.routers.values()))
     assert senders
     assert all(site.absent in e.core.get_operational_state().transit_sites for e in senders)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an heir knows only safe allowances")
+def test_heirs_divide_the_planned_allowance_of_a_failed_sibling():
+    site = Site(has_controllers=True)
+    site.cluster.stop_controller(site.controller)
+    total = sum(site.get_allowance(heir).sum() for heir in site.heirs)
+    site.stop_router(site.absent)
+    run_seconds(site.cluster, 10)
+    assert sum(site.get_allowance(heir).sum() for heir in site.heirs) > 1.1 * total

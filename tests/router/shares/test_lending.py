@@ -1,6 +1,7 @@
 """On small networks, a lender keeps what static shares would carry, and idle capacity is lent."""
 
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pytest
@@ -528,3 +529,13 @@ def test_a_slice_carries_its_static_traffic_beside_one_that_claims_everything(tm
     designs[0].provision_scenario(build_workload("demo", 101), path)
     dynamic, static = (simulate_case("demo", 101, case, each, path).slice_gbps for each in designs)
     assert np.delete(dynamic / static, FAULTY_SLICE).min() > 0.99
+
+
+@mark_conflict("a frozen slice lends only what nearly all of its pairs have released")
+def test_a_frozen_slice_lends_the_link_of_a_pair_that_has_stopped():
+    rates = {FIRST_PAIR: [40] * 6 + [95], SECOND_PAIR: [40] * 6 + [1], (1, 2): [40]}
+    cluster = start_cluster(rates)
+    cluster.scheduler.run_until(30)
+    router = cluster.routers[1]
+    router.run_step(partial(router.core.receive_intent, build_write(IntentKind.FREEZE, 1)))
+    assert measure_bottleneck_gbps(cluster) > 0.95 * 96
