@@ -16,7 +16,6 @@ from geltrun.model.shares import RouterShares
 from geltrun.model.traffic import BYTES_PER_GIGABIT, CounterReads, Demands, TrafficSeries
 from geltrun.router.forwarding import Forwarding, ForwardingInputs
 from geltrun.router.headend import fit_policies
-from geltrun.router.inheritance import NO_INHERITANCE
 from geltrun.router.lease import RouterRecord
 from geltrun.te.planner import Planner
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
@@ -148,9 +147,7 @@ def test_headend_raises_its_limit_before_a_siblings_traffic_arrives(deployment, 
     def update_forwarding(link_state, now_s):
         shares = RouterShares(b"", config.policer_share)
         inputs = config, RouterRecord(0), link_state, shares, True, now_s
-        forwarding.update(
-            ForwardingInputs(*inputs, frozenset(), NO_INHERITANCE, frozenset(), frozenset())
-        )
+        forwarding.update(ForwardingInputs(*inputs, frozenset(), frozenset(), frozenset()))
         return forwarding.policies.rate_limit_gbps[0]
 
     config = deployment.build_router_config(0)

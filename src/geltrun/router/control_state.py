@@ -432,8 +432,8 @@ class ControlState:
         links = intent.enforced_links & link_state.drained_links
         routers = intent.enforced_routers & link_state.drained_sites
         state = self._record, link_state, self.shares, self.admits_traffic, self._now_s
-        limits = self._reconnection.delayed_routers, self._claims.inheritance
-        self.forwarding.update(ForwardingInputs(self.config, *state, *limits, links, routers))
+        limits = self._reconnection.delayed_routers, links, routers, self._claims.inheritance
+        self.forwarding.update(ForwardingInputs(self.config, *state, *limits))
 
     def _log_change(self, event: events.Event, value: object) -> None:
         """Log ``event`` unless the last event of its type had the same ``value``."""

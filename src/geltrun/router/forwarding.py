@@ -65,9 +65,9 @@ class ForwardingInputs(NamedTuple):
     admits_traffic: bool
     now_s: float
     delayed_routers: frozenset[int]  # the allowance is 0 on their arcs; see ``reconnection``
-    inheritance: Inheritance
     enforced_links: frozenset[int]  # their drains apply whatever the plan
     enforced_routers: frozenset[int]  # likewise
+    inheritance: Inheritance = NO_INHERITANCE
 
 
 class Forwarding:
