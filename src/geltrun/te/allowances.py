@@ -176,22 +176,15 @@ def _divide_budget(
     backup_claim = _raise_to_power(backup_claim, settings.backup_exponent)
     divide_by_claim(backup_gbps, backup_claim, entry_gbps)
     spare_gbps *= 1 - settings.backup_fraction
-    # The slice may lend a primary's arcs in exchange for a detour, and get no further plan. Where
-    # all backups fit beside the least margin, they therefore precede the rest of the margin.
-    load_gbps = sum_flows(used_gbps)
-    detoured_gbps = backups.compute_arc_load(backup_path_gbps, len(entry_arc))
-    unmet_gbps = (load_gbps + detoured_gbps - entry_gbps).clip(min=0)
-    detour_gbps = sum_by_arc(unmet_gbps)
-    detour_gbps *= detour_gbps + settings.min_margin * sum_by_arc(load_gbps) <= spare_gbps
-    divide_by_claim(detour_gbps, unmet_gbps, entry_gbps)
-    spare_gbps -= detour_gbps
     error_gbps = np.sqrt(sum_flows((used_gbps * deviation.take(used_pair)) ** 2))
     margin_gbps = settings.margin_deviations * sum_by_arc(error_gbps)
     margin_gbps = np.minimum(margin_gbps, settings.margin_fraction * spare_gbps)
     divide_by_claim(margin_gbps, error_gbps, entry_gbps)
     spare_gbps -= margin_gbps
     max_resume_gbps = np.maximum(spare_gbps, _MAX_RESUME_COST * budget_gbps)
-    unmet_gbps = (load_gbps + _DETOUR_FACTOR * detoured_gbps - entry_gbps).clip(min=0)
+    # The slice may lend a primary's arcs in exchange for a detour, and get no further plan.
+    detoured_gbps = backups.compute_arc_load(backup_path_gbps, len(entry_arc))
+    unmet_gbps = (sum_flows(used_gbps) + _DETOUR_FACTOR * detoured_gbps - entry_gbps).clip(min=0)
     detour_gbps = sum_by_arc(unmet_gbps)
     detour_gbps = np.clip(2 * spare_gbps - detour_gbps, 0.0, detour_gbps)
     divide_by_claim(detour_gbps, unmet_gbps, entry_gbps)

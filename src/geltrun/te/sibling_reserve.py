@@ -25,7 +25,7 @@ def compute_sibling_reserve(selection: PolicyPaths, settings: PlannerSettings) -
     request_gbps = settings.sibling_reserve_factor * allocation.traffic.sibling_gbps
     if not request_gbps.any():
         return np.zeros(paths.path_count)
-    flow_gbps = (1 + settings.min_margin) * selection.class_flow_gbps.sum(axis=0)
+    flow_gbps = (1 + settings.sibling_margin) * selection.class_flow_gbps.sum(axis=0)
     spare_gbps = compute_spare(paths, flow_gbps, allocation.budget_gbps)
     problem = FlowProblem(
         paths,

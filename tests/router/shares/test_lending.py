@@ -500,8 +500,7 @@ def test_a_lender_reroutes_toward_a_flooded_site():
     [
         200,
         150,
-        130,
-        pytest.param(110, marks=mark_conflict("the detour is too narrow for the whole backup")),
+        pytest.param(130, marks=mark_conflict("the other router's margin fills the detour")),
     ],
 )
 def test_a_slice_without_a_controller_can_use_the_detour_for_which_it_lends(detour_gbps):
