@@ -166,6 +166,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 ## Audits
 
 - [An audit of policies, operator commands and upgrades](audit-of-policies.md)
+- [Enforcing the policy against faults, and narrowing its checks](policy-enforcement.md)
 - [The drill of 1,000 routers, and what did not scale](fleet-drill.md)
 - [Fault schedules after the share rounds](schedules-after-share-rounds.md)
 - [Second reading of the recovery checks](second-reading-of-the-recovery-checks.md)

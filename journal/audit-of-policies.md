@@ -45,14 +45,19 @@ Every run is a single one, on two cores that also ran other work. The scripts we
 | `--mode lp` took a hard ceiling without a word | It warns |
 | `provision` counted routers in its column `sites` | It counts sites |
 
+## Found here, and fixed later
+
+[Enforcing the policy](policy-enforcement.md) has the fixes.
+
+- **A faulty controller exceeded a hard ceiling:** 71% on a link limited to 50%, and 99% on one limited to 80%. Each router checks its plan against its slice's whole share, and policers passed a share of the
+  physical capacity. The existing test with a rogue controller missed this: its policy has an exclusion, for which routers refuse the rogue's detours.
+- **Measured loads exceeded a hard ceiling while paths changed:** in under 1% of polls, by up to 20 points, while the rate limits were within it. The first guess was a real violation.
+  An emulated link adds replaced flows to its reading, up to the policer's limit.
+- **`undrain --group` returned the links of a drained group that lay inside it,** such as a cable in a duct. Records did not say which command drained a link.
+
 ## Left open
 
-- **A faulty controller exceeds a hard ceiling:** 71% on a link limited to 50%, and 99% on one limited to 80%. Each router checks its plan against its slice's whole share, and policers pass a share of the
-  physical capacity. The existing test with a rogue controller missed this: its policy has an exclusion, for which routers refuse the rogue's detours.
-  The fix is to scale the policers by the higher ceiling of the loaded deployments. The replay of `verify` must then police alike, yet still find a planted violation, so it is not a small change.
-- **Measured loads exceed a hard ceiling while paths change:** in under 1% of polls, by up to 20 points, while the rate limits were within it. The first guess was a real violation.
-  An emulated link adds replaced flows to its reading, up to the policer's limit, so the same fix would end this. A newly excluded link likewise showed load 0.45 s after the command returned, although the routers had left it 1 s before that. This has no test.
-- **`undrain --group` returns the links of a drained group that lies inside it,** such as a cable in a duct. Records do not say which command drained a link.
+A newly excluded link showed load 0.45 s after the command returned, although the routers had left it 1 s before that. Those are replaced flows too. This has no test.
 
 Both runs missed the throughput promise: the first while a controller was rogue, and the second in 4 of 26 cycles (worst 88.5% of central), around the power loss and the share outage.
 These were not traced. A simulation of the power loss held it, so cycles of 4 s on two cores are a likely cause.

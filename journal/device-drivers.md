@@ -86,6 +86,17 @@ It then grows the limits back into the spare budget. Simulated, `python -m bench
 | 4 paths | 99.89% |
 | at least 100 Mbit/s | 99.96% |
 
-A cap on paths in the planner could gain at most 0.08 points at 4 paths, so it was not built. The planner obeys the segment depth through the deployment, which the router checks against its driver.
+From that table we concluded that a cap on paths in the planner was not worth building. That was wrong for smaller limits, which we had not measured: the allowances of the paths that a device drops
+stay reserved, and the kept paths lack theirs. With `provision --max-paths-per-policy`, the planner keeps each policy's heaviest paths and fills them with what fits of the rest, before it divides the allowances.
+It does not solve again. Simulated, on seed 8124, which we had not tried before, one run each:
+
+| Paths that a device keeps | The headend alone | The planner too |
+| --- | --- | --- |
+| 4 | 99.87% | 99.96% |
+| 2 | 98.78% | 99.76% |
+| 1 | 94.33%, which violates promise 5 | 97.64% |
+
+The planner obeys the segment depth through the deployment too. It still does not know the number of buckets or the minimum rate, which cost 0.26 points at 16 buckets and 0.01 at 100 Mbit/s.
+A device with very few buckets has at most that many paths, so the same option applies to it; we did not measure that.
 
 A device stops admitting at `expires_at_s`, and the bridge used to be sent at that very time. With a slow device or a timer of whole seconds that is a gap, so a router with a driver enters its bridge `expiry_lead_s` early.

@@ -30,7 +30,7 @@ carries traffic from when it is connected, which is before the command. The guid
   examined, the plan was validated before the commit and reached the disk 41 ms after it. `PlanAccepted` now names the deployment, and a second run had none.
 - **Latency bounds are soft**, so a violation needs evidence of room. The first rule judged each cycle's end alone. On a simulated `backbone` with classes (seed 77, 1,000 bounds at
   3% above the lowest latency) it reported one pair: 30% of 0.22 Gbps was 0.9 ms over, from a refit at 13 s until the next cycle's plan. That is a real spill,
-  too small to cause a replan. The verdict now needs two cycles in a row, and its detail counts the single ones.
+  too small to cause a replan. The verdict then needed two cycles in a row; that excuse was [narrowed later](policy-enforcement.md#the-checks).
 
 ## Bugs that the tests found
 
