@@ -153,6 +153,15 @@ def test_a_latent_advertisement_is_merged_once_a_heal_awaits_it():
     assert flooder.get_merge_deadline() == math.inf
 
 
+def test_an_echo_soon_reaches_a_neighbour_that_holds_its_links_down():
+    flooder, _ = build_flooder(MESH, 1)
+    flooder.merge_advertisements([LinkAdvertisement(2, 1, tuple(MESH.find_router_links(2)))])
+    take_updates(flooder, 0.0)
+    flooder.receive_advertisements(0, [echo := LinkAdvertisement(3, 1, (), (7,))], 10.0)
+    take_updates(flooder, 10.0)
+    assert take_updates(flooder, 10.0 + REPAIR_DELAY_S) == {2: [echo]}
+
+
 def test_an_echo_is_sent_only_over_the_tree():
     flooder, _ = build_flooder(MESH, 1)
     flooder.merge_advertisements([echo := LinkAdvertisement(1, 1, (), (7,))])

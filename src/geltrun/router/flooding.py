@@ -9,6 +9,7 @@ are timed. Only the timing differs, as in RFC 9667:
 - Other neighbours get an update with their next hello, or after a *repair delay*. That covers a
   stopped router of the tree. The end with the higher index waits twice as long, and rarely sends.
 - All neighbours get an isolated failure at once. So does the other end of a link that has healed.
+- An echo has the short repair delay toward a neighbour outside the tree, whose heal may await it.
 
 An advertisement is forwarded before it is merged, since a merge costs a local repair, a log record
 and a status push. During a storm both are batched (RFC 8405), and only the shorter delay adds up at
@@ -114,6 +115,7 @@ class Flooder:
         self._parent_backoff = Backoff(MAX_SEND_INTERVAL_S)
         self._children_backoff = Backoff(ROOT_INTERVAL_COUNT * MAX_SEND_INTERVAL_S)
         self._is_parent_due = self._are_children_due = False  # when those are ready
+        self._has_echo = False  # of a reachable router, since ``take_receivers``
         self._informants: set[int] = set()  # the senders of news since ``take_receivers``
         self._merge_priority = self._send_priority = Priority.NONE  # the highest that awaits it
         self._quiet_at_s = self._deferred_until_s = math.inf
@@ -243,6 +245,7 @@ class Flooder:
         elif now_s < self.get_send_deadline():
             return ()
         priority, self._send_priority = self._send_priority, Priority.NONE
+        has_echo, self._has_echo = self._has_echo, False
         is_quiet = abs(now_s - self._broadcast_at_s) > 2 * self._get_factor() * REPAIR_DELAY_S
         if priority is Priority.URGENT or (priority is Priority.FAILURE and is_quiet):
             self._broadcast_at_s, self._send_at_s = now_s, {}
@@ -256,10 +259,11 @@ class Flooder:
         for neighbour in receivers:
             self._send_at_s.pop(neighbour, None)
         if priority:
-            delay_s = REPAIR_DELAY_S if priority > Priority.DEFERRED else DEFERRED_REPAIR_DELAY_S
-            delay_s *= self._get_factor()
             for neighbour in self._select_receivers(self._backlogs.keys() - receivers):
-                at_s = now_s + delay_s * (1 + (neighbour < self._router))
+                is_awaited = has_echo and not self._reaches(neighbour)
+                is_deferred = priority <= Priority.DEFERRED and not is_awaited
+                delay_s = DEFERRED_REPAIR_DELAY_S if is_deferred else REPAIR_DELAY_S
+                at_s = now_s + self._get_factor() * delay_s * (1 + (neighbour < self._router))
                 self._send_at_s[neighbour] = min(self._send_at_s.get(neighbour, at_s), at_s)
         return self._select_receivers(receivers)
 
@@ -335,6 +339,7 @@ class Flooder:
             if is_reachable:
                 return Priority.FAILURE
         echoed_ids = set(advertisement.generation_ids).difference(previous.generation_ids)
+        self._has_echo |= bool(echoed_ids) and is_reachable
         if is_reachable and (
             advertisement.unverified_links != previous.unverified_links
             or not set(advertisement.down_links).issubset(previous.down_links)
