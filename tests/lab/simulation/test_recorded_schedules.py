@@ -100,11 +100,6 @@ def test_a_rollout_for_a_drain_stops_no_router_without_estimated_traffic(seed):
     MigrationSchedule(seed, None, ()).run()
 
 
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="a late clock step restarts it")
-def test_the_floor_ends_within_the_deadline_after_a_vote_of_skewed_clocks():
-    DynamicShareSchedule(71000036, None, ()).run()
-
-
 def test_a_vote_of_skewed_clocks_moves_no_clock_beyond_the_tolerance():
     schedule = DynamicShareSchedule(71000570, None, ())
     add_devices(schedule, 71000570)

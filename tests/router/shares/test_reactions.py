@@ -229,6 +229,36 @@ def test_a_restarted_router_has_grants_within_a_second_and_revokes_nothing(site,
     assert not ring.cluster.routers[1].synchronizer.database.revocations
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a late clock step restarts it")
+def test_the_floor_ends_within_the_deadline_after_a_vote_of_skewed_clocks():
+    """No majority supports the median of these four votes, so the vote awaits its timeout."""
+    ring, offsets_s = start_loan(lambda *_: True), {0: -1.0, 1: -1.0, 2: 1.0, 3: 1.0}
+    ring.draw_clock_offset = lambda node: offsets_s[node.index]
+    for site in range(6):
+        ring.cluster.stop_router(site)
+    for site in offsets_s:
+        ring.cluster.start_router(site)
+    ring.run_until(LOAN_AT_S + 5)
+    is_live = np.isin(TOPOLOGY.arc_tail, list(offsets_s))
+    assert all(ring.get_granted_share(site)[is_live].all() for site in offsets_s)
+
+
+def test_a_router_that_is_on_the_floor_without_live_links_revokes_nothing():
+    def set_failures(is_failed):
+        for link in TOPOLOGY.find_router_links(5):
+            ring.cluster.link_layer.set_link_failure(link, is_failed)
+
+    ring = start_loan()
+    restart_router(ring, 5)
+    ring.run_until(LOAN_AT_S + 0.04)
+    set_failures(True)
+    ring.cluster.scheduler.run_until(LOAN_AT_S + 10)  # Its allowance reaches no arc meanwhile.
+    set_failures(False)
+    ring.cluster.scheduler.run_until(LOAN_AT_S + 13)
+    assert ring.cluster.routers[5].core.shares.ungranted_arc_count == 0
+    assert not ring.cluster.routers[1].synchronizer.database.revocations
+
+
 def test_a_borrower_stays_inside_the_policer_of_a_restarted_owner():
     ring = start_loan()
     owner, arcs = 1, TOPOLOGY.find_outgoing_arcs(1)

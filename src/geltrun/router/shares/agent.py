@@ -378,7 +378,8 @@ class ShareAgent:
         is_limited = self._held.find_limited_owners(self._revocation.advertisement.until_s, now_s)
         is_on_floor = (is_limited & self._find_limited_owners(now_s)).any()
         is_stalled = fallback.is_stalled(self.is_overloaded, now_s) and (is_on_floor or self._probe)
-        if is_stalled:
+        # A router without live links sends nothing, and its revocation would end all loans later.
+        if is_stalled and np.count_nonzero(view.is_reachable) > 1:
             # Restarted owners await the unreachable routers.
             if is_on_floor and self._relay_router == router and self._cuts.write_at_s < math.inf:
                 self._cuts.write_cut(self._config.network.topology, now_s)
