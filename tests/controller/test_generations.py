@@ -414,6 +414,25 @@ def test_cut_off_group_revives_no_forgotten_generation():
     assert list_kinds(cluster, [2, 3, 4]) == ["plan"] * 3
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any healed partition")
+def test_an_isolated_member_on_its_safe_plan_stops_no_router_when_it_returns():
+    cluster, links = start_cluster(), [get_link(4, hub) for hub in (0, 1)]
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    run_cycles(cluster, 4)
+    set_links_failed(cluster, links, True)
+    cluster.environment.delays_s |= {cluster.routers[site].node: None for site in (2, 3)}
+    run_seconds(cluster, 5)
+    cluster.environment.draw_solve_duration = lambda _: 60.0
+    controller = cluster.start_controller(cluster.machines[CONTROLLER])
+    run_seconds(cluster, 30)
+    cluster.stop_controller(controller)
+    if list_kinds(cluster, [2, 3, 4]) != ["safe"] * 3 or not list_events(cluster, RoutersRevoked):
+        pytest.fail("router 4 has not revoked the others on its safe plan")
+    set_links_failed(cluster, links, False)
+    run_seconds(cluster, 5)
+    assert list_kinds(cluster, [2, 3, 4]) == ["safe"] * 3
+
+
 def fill_disks(cluster, sites):
     failure = WriteOutcome(is_stored=False, is_reported=False)
     cluster.environment.draw_write_outcome = lambda node: (

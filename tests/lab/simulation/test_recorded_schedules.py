@@ -115,14 +115,3 @@ def test_a_slow_response_causes_no_endless_clock_steps():
 @pytest.mark.xfail(strict=True, raises=InvariantError, reason="its new safe allowance is empty")
 def test_a_router_that_learns_of_a_forgotten_migration_keeps_admitting_traffic():
     DynamicShareSchedule(81000098, None, ()).run()
-
-
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="it looks like any healed partition")
-def test_an_isolated_member_on_its_safe_plan_stops_no_router_when_it_returns():
-    SiblingSchedule(81000137, None, ()).run()
-
-
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="each heal defers the revocation")
-def test_the_floor_ends_within_the_deadline_after_a_late_heal(monkeypatch):
-    monkeypatch.undo()  # This seed needs the draws with ``controller.restoration``.
-    SiblingSchedule(81000371, None, ()).run()

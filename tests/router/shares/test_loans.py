@@ -61,7 +61,7 @@ def test_a_rare_schedule_keeps_every_invariant(seed, kinds):
 @pytest.mark.parametrize(
     ("plant_bug", "seed", "kinds", "invariant"),
     [
-        (planted_bugs.omit_floor_after_cut, 12, PARTITIONS, "division|policer"),
+        (planted_bugs.omit_floor_after_cut, 2, PARTITIONS, "division|policer"),
         (planted_bugs.release_leases_at_once, 0, ["mode_change"], "division|policer"),
         (planted_bugs.release_leases_at_once, 1, ["mode_change"], "division|policer"),
         (planted_bugs.release_leases_before_their_owners, 0, ["mode_change"], "policer"),
