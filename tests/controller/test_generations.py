@@ -415,8 +415,10 @@ def test_cut_off_group_revives_no_forgotten_generation():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like any healed partition")
-def test_an_isolated_member_on_its_safe_plan_stops_no_router_when_it_returns():
-    cluster, links = start_cluster(), [get_link(4, hub) for hub in (0, 1)]
+def test_a_member_on_its_safe_plan_stops_no_router_when_a_partition_heals():
+    cluster = start_cluster(has_chain=True)
+    links = [get_link(site, hub) for site in (2, 3) for hub in (0, 1)]
+    links += cluster.routers[3].synchronizer.bundles[4]
     cluster.stop_controller(cluster.find_controller(CONTROLLER))
     run_cycles(cluster, 4)
     set_links_failed(cluster, links, True)
@@ -431,6 +433,25 @@ def test_an_isolated_member_on_its_safe_plan_stops_no_router_when_it_returns():
     set_links_failed(cluster, links, False)
     run_seconds(cluster, 5)
     assert list_kinds(cluster, [2, 3, 4]) == ["safe"] * 3
+
+
+@pytest.mark.parametrize("late_sites", [[], [4], [2, 3]])
+def test_a_controller_spreads_no_generation_that_only_an_isolated_router_knows(late_sites):
+    cluster = start_cluster()
+    cluster.stop_router(3)
+    run_seconds(cluster, 5)
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    set_links_failed(cluster, [get_link(4, hub) for hub in (0, 1)], True)
+    forget_generation(cluster, [2])
+    cluster.start_router(3)
+    run_seconds(cluster, 10)
+    assert cluster.routers[3].core.admits_traffic
+    assert [site for site, each in cluster.routers.items() if each.core._generation] == [4]
+    cluster.environment.delays_s |= {cluster.routers[site].node: 0.1 for site in late_sites}
+    require_admission(cluster, [3])
+    cluster.start_controller(cluster.machines[CONTROLLER])
+    run_seconds(cluster, 10)
+    assert list_kinds(cluster, [2, 3]) == ["plan"] * 2
 
 
 def fill_disks(cluster, sites):

@@ -131,8 +131,10 @@ class Election:
         return not self.disconnected_routers <= self._revoked_routers
 
     def record_generation(self, status: RouterStatus) -> None:
+        """That of a disconnected router is not adopted: announcing it would revoke the others."""
         generation = status.find_generation(self._config.slice_index)
-        self._reported_generation = max(self._reported_generation, generation)
+        if status.router not in self.disconnected_routers:
+            self._reported_generation = max(self._reported_generation, generation)
         self._highest_id = max(self._highest_id, generation.generation_id)
 
     def find_revocable_routers(self) -> set[int]:
