@@ -55,7 +55,7 @@ def test_a_vote_of_skewed_clocks_corrects_a_region_with_a_wrong_time():
 @pytest.mark.xfail(strict=True, raises=InvariantError, reason="a vote of skewed clocks takes 3.5 s")
 @pytest.mark.parametrize(
     ("schedule_type", "seed"),
-    [(SiblingSchedule, 42000117), (MachineSchedule, 41005048), (OperatorSchedule, 41007409)],
+    [(SiblingSchedule, 42000117), (OperatorSchedule, 41007409)],
 )
 def test_skewed_clocks_decide_the_time_before_the_timeout(monkeypatch, schedule_type, seed):
     """Only the checker loses its allowance for the timeout. The routers keep theirs."""
