@@ -10,7 +10,7 @@ durability  A router that kept its disk recovers no version below the last ackno
 recovery    A router whose disk lacks an acknowledged plan admits nothing during that plan's lease.
 fencing     While it keeps its disk, a router accepts no lower election ID and no repeated version.
 lease       A plan of cycle t holds until cycle t + 4, and the safe plan from then on.
-quiescence  A router is sent a bounded number of plans per cycle.
+quiescence  A router is sent a bounded number of plans per cycle, and no node livelocks.
 liveness    Once the faults have ended, every router soon holds a full lease of the current cycle.
 
 No router and no schedule is exempt. A paused router's last policies count until they expire in its
@@ -50,6 +50,7 @@ TIMER_TOLERANCE_S = 1e-3
 REPAIR_DEADLINE_S = 1.0
 MAX_PLANS_PER_CYCLE = 60
 MAX_DEVICE_LAG_S = 0.5
+MAX_EVENTS_PER_S = 100_000  # A timer that stays due fires ten times as often.
 
 
 class InvariantError(Exception):
@@ -81,6 +82,7 @@ class CheckedCluster(SimulatedCluster):
         self.history: list[tuple[float, str, events.Event]] = []  # (true time, writer, event)
         self._notes: list[tuple[float, str]] = []
         self.event_count = 0
+        self._counted_at_s = -math.inf  # when it last reached a multiple of ``MAX_EVENTS_PER_S``
         self.revoked_sites: set[int] = set()  # since their last plan
         self.clock_tolerances_s: dict[int, float] = {}  # by router; see ``clock_invariant``
         self.first_checks: list[Action] = []  # called after every event, before the others
@@ -330,6 +332,11 @@ class CheckedCluster(SimulatedCluster):
 
     def _check_state(self) -> None:
         self.event_count += 1
+        if self.event_count % MAX_EVENTS_PER_S == 0:
+            duration_s = self.scheduler.now_s - self._counted_at_s
+            detail = f"the last {MAX_EVENTS_PER_S} events took {duration_s} s"
+            self._check_invariant(duration_s >= 1, "quiescence", detail)
+            self._counted_at_s = self.scheduler.now_s
         for check_state in self.first_checks:
             check_state()
         down_links, changed_routers = self._find_down_links(), []

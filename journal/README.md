@@ -103,6 +103,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Detecting a silent neighbour, and surviving the flood](failure-detection.md) (partly reversed)
 - [A driver interface that a device can meet](device-drivers.md)
 - [Eight fault schedules, and a vote that cannot be faster](schedules-with-skewed-clocks.md)
+- [The causes of the last fault schedules](causes-of-failing-schedules.md)
 - [Starts beside lost neighbours](starts-beside-lost-neighbours.md)
 - [Starting a machine's routers together](start-groups.md) (not merged)
 

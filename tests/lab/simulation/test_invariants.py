@@ -247,3 +247,14 @@ def test_admitting_a_microsecond_before_the_end_of_a_lost_lease_violates_recover
     cluster.routers[SITE].run_step(core._update_state)
     with pytest.raises(InvariantError, match="recovery"):
         cluster.run_until(80)
+
+
+def test_a_timer_that_stays_due_violates_quiescence(monkeypatch):
+    monkeypatch.setattr("checking.invariants.MAX_EVENTS_PER_S", 1000)
+    cluster = step_clock_after_disk_loss()
+    cluster.run_until(cluster.scheduler.now_s + 10)
+    router = cluster.routers[SITE]
+    monkeypatch.setattr(router.sequencer, "get_next_deadline", lambda: 0.0)
+    router.run_step(lambda _: None)
+    with pytest.raises(InvariantError, match="quiescence"):
+        cluster.run_until(cluster.scheduler.now_s + 1)

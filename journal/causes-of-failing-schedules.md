@@ -1,0 +1,62 @@
+# The causes of the last fault schedules
+
+About 1 in 300 [random schedules](../docs/design/fault-checking.md) failed, and [seven were open](schedules-with-skewed-clocks.md#open). Each was traced by printing the
+nodes' state after every event. Seeds are those of `--mixed`.
+
+## Fixed
+
+| Schedule | Invariant | Cause | Change |
+| --- | --- | --- | --- |
+| 71000469, 71000523, 81001263 | `containment` | The rollout for a drain first grants what each router *needs*. A router without estimated traffic needs nothing, and got exactly that | Such a router needs its target. The release phase also withholds a plan that admits nothing |
+| 91002272 | `floor` | A returning router held its links for 3.45 s. It awaited the echoes of a new generation, and the flooding tree does not cross a held link | An echo has the short repair delay toward a neighbour outside the tree. The hold is 0.37 s |
+| the same | none | Meanwhile it was alone and on the floor, so it revoked all loans | A router without live links revokes nothing |
+| 94400005, on a branch | `containment` | A new controller adopted a forgotten generation from a router without links, and announced it to a router that it revokes | It adopts none from a disconnected router |
+
+The first diagnosis of 71000469 was wrong. It blamed an overbooked table, and proposed intermediate plans. The table showed that the router's own bridge covered its
+whole target, so no reservation had withheld anything. Two seeds of `--inheritance` passed with the same change.
+
+On processes, a hello also carries the echo. That takes 0.2 s between machines, but up to 4 s on one machine. The gain was measured only in that one simulation.
+
+## Traced, and not fixed
+
+| Schedule | Cause | Why it stays |
+| --- | --- | --- |
+| 71000036 (`floor`) | A vote that times out sets a running clock back, which restarts the floor | The share agent needs a clock that never steps. Holding the clock still would avoid the step, but would delay every timer by up to 2 s, and neighbours would copy a time that is about to change |
+| 81000371, 94100129 (`floor`) | A link heals 1 to 2 s after the fault, and the revocation follows the last change by 3 s. Share messages took 0.4 s each, so the rounds did not finish first | A shorter delay would end all loans for 20 s after returns that the rounds now handle |
+| 81000137 (`containment`) | A member on its safe plan returns from a partition with a generation that revokes a running router | The router cannot know that no plan for the member is in flight; see [the limits of elections](limits-of-elections.md) |
+| 81000098 (`containment`) | Both running routers had lost a finished migration with their disks. When it returns, their old plans are limited to the new safe allowance, which the schedule makes empty | The new deployment's controller may have given away all the rest |
+
+Any change of the protocol shifts a schedule's later draws, so three of these seeds began to pass by chance. They are now scripted expected failures.
+81000371 had been suspected of following from a clock fix. No clock takes part in it.
+
+## A second reading of two clock fixes
+
+7d7de9ff detects a neighbour's restart by the router's own vote in that neighbour's table. But a restarted neighbour can send other routers' votes before it has measured this one.
+A unit test then produced the same step of 2 s. The votes of such an update are now ignored if it seems over 0.25 s late. Asking for a response instead would add work exactly when routers are late.
+
+By reading, that check can also mistake an honest estimate on a link with a round trip above 0.25 s. That costs one request per round trip until the vote ends, and no traffic.
+
+281b5123 is sound: a step moves each vote's estimate with it or toward zero, so the median cannot move back.
+
+## The checker's exemptions
+
+| Exemption | Before | Now |
+| --- | --- | --- |
+| A device lags | Its router counted as disconnected, so `containment` protected neither it nor the routers behind it | It keeps its stable bundles. It still brings none up and passes no time on |
+| The deadline of `limits` | Any call to any device restarted the second, for up to 24 s, even after it had passed | The second only pauses while a device is behind, and nothing revives it |
+| No router on a path can act | It ended when a router resumed, and the restarted deadline covered the rest | It ends when that router's device has caught up. Without this, 92001640 failed 11 ms after a resume |
+| A vote's timeout | It applies only if no majority supports the median | Unchanged; [no rule is right in both cases](schedules-with-skewed-clocks.md#the-vote) |
+
+A livelock used to hang a campaign. It now violates `quiescence`.
+
+## CPU time
+
+The profile is flat: 36% in routers, 22% in controllers and about 40% in checks. The checks repeated the sum of allowances for each changed router and each owner, and rebuilt the down links after every event.
+
+| Change | CPU time of eight schedules, one run each |
+| --- | --- |
+| None | 40.6 s |
+| Each check once per state | 34.1 s |
+| And a garbage collection per 100,000 allocations | 31.9 s |
+
+Their event logs are identical. Skipping the steps of superseded timers was rejected: each step draws a crash, so every recorded seed would change.
