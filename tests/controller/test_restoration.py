@@ -1,12 +1,17 @@
 """At the end of a large outage, the routings from before it need no solve."""
 
+from dataclasses import replace
+
+import numpy as np
 import pytest
 
+from geltrun.controller.restoration import Restoration
 from geltrun.model.events import PlanAccepted
 from geltrun.model.intent import IntentKind
 from geltrun.model.settings import LEASE_CYCLES
 from tests.controller.scripted_cluster import (
     SETTINGS,
+    build_cluster,
     list_events,
     run_cycles,
     run_seconds,
@@ -91,3 +96,10 @@ def test_routings_from_before_a_drain_are_not_restored():
     assert compute_used_share(cluster, SITES[:2]) == pytest.approx(1)
     run_seconds(cluster, 3 * SOLVE_DURATION_S)
     assert list_kinds(cluster, SITES) == ["plan"] * len(SITES)
+
+
+@pytest.mark.filterwarnings("error")
+def test_the_infinite_share_of_a_rogue_controller_gives_no_invalid_weights():
+    config = build_cluster(3).deployment.build_controller_config(0)
+    restoration = Restoration(replace(config, share=np.full_like(config.share, np.inf)), 1.0)
+    assert restoration.due_at_s == np.inf

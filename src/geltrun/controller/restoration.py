@@ -50,8 +50,8 @@ class Restoration:
         site_fraction = site_fraction / topology.site_router_count.clip(min=1)
         self._source_fraction = source_fraction[self._routers]
         self._target_fraction = site_fraction[topology.router_site]
-        budget_gbps = config.share @ topology.compute_arc_capacity()
-        self._arc_weight = config.share / (budget_gbps + EPSILON_GBPS)
+        share = config.share.clip(max=1.0)  # An emulated rogue controller's is infinite.
+        self._arc_weight = share / (share @ topology.compute_arc_capacity() + EPSILON_GBPS)
         self._inputs = PlanningInputs()
         self._earlier: tuple[PlanningResult, _Coverage] | None = None  # before the outage, if any
         self._installed: _Coverage | None = None  # of the last result; None without an outage
