@@ -83,6 +83,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Fewer wake-ups, and a faster start](process-plumbing.md)
 - [Flooding that does not collapse when routers return](flooding.md)
 - [Controllers that do less under overload](recovery-of-controllers.md)
+- [Regions that return: reuse the solutions from before the outage](returning-regions.md)
 - [Recovery on four cores](recovery-on-four-cores.md)
 - [Faults of elections and leases that stay open](limits-of-elections.md)
 - [Electing one time](electing-one-time.md)

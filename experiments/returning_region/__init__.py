@@ -1,0 +1,1 @@
+"""Measurements of a region's return. See journal/returning-regions.md."""

@@ -1,0 +1,70 @@
+# Regions that return: reuse the solutions from before the outage
+
+## The problem
+
+In [the drill of 1,000 routers](fleet-drill.md), a returning region admitted nothing for 13 to 20 s, and the network needed 40 s to be within 1% of the optimum.
+We blamed the scheduler's 8 s of collection, and a solve that shared the GIL with a busy event loop.
+
+Three tools found the causes. Each figure in this section is from a single run on a busy machine.
+
+- One real controller of `fleet` (seed 9412) beside modelled routers, on a virtual clock that its own CPU time advances.
+- `experiments.returning_region.namespaces`: 56 routers as processes in four network namespaces, with standbys. Its partition drops packets, and so also cuts controllers off.
+- The logs of the demo on 22 machines, which have real round trips and no shortage of CPU time.
+
+| Cause | Evidence |
+| --- | --- |
+| **A solve for a half-returned network is slow,** with or without an event loop. That network is overloaded, so the classes compete | the table below. With the drill's shifted traffic, 4 to 11 s |
+| **A relay's bid for the outage gives the returning routers' shares away,** and its next two bids take longer than everything else | the table below. The relay then paused for up to 10 s between them |
+| A controller replaces the channel to a returning router, which cancelled the open fence. The retry came 2 s later, and the campaign held back the whole slice's plans | on 22 machines: links up at 536.6 s, fence at 538.4 s, first plan at 539.4 s |
+| A new cycle repeats the revocation. Each returning router aborted it and started another campaign | with returns spread over 28 s, the slice sent no plan for 14 s |
+| TCP backs off during a partition, for connections and for data | in namespaces, a heal's links came up over 2.4 s |
+| Each restarted router rebuilt the controller's link-state database, and each healed link scanned all down links | 2.3 of the loop's 7.0 s under the profiler; 0.9 s afterwards |
+
+`python -m experiments.returning_region.solve_times`, for the forecast, on one core:
+
+| Of the region's routers are down | None, first call | All | Half | A tenth | None |
+| --- | --- | --- | --- | --- | --- |
+| a controller's solve, s | 0.6 | 0.9 | **4.4** | 0.7 | 0.5 |
+| a relay's bid, s | 5.3 | 2.9 | **10.6** | 4.3 | 3.3 |
+
+## Options
+
+The time is the median from the first router's start to a returning router's first plan, in the model, with 32 of the slice's 121 routers returning over 4 s.
+
+| Option | First plan | |
+| --- | --- | --- |
+| Collect changes, then solve (281b5123) | 6.4 s | the model has no GIL contention, and no shares that lag |
+| Solve as soon as waiting has lost 0.1 s of the traffic | **11.1 s** | the early solve is the slow one, and the right one waits for it |
+| Roll out the result from before the outage instead | 3.5 s | chosen |
+| Solve at once, as if every link were up | not built | it needs an estimate for routers that are out of service, and costs a solve more |
+
+The earlier routings need no link state. An allowance is a fraction of the live capacity and scales with the slice's share, and a headend uses each path once its links are up.
+If only a part returns, the others run as they did just after the failure, on local repair, until the solve that always follows. The reservation table limits these plans like any others,
+and a bid only divides what is not retained. So neither adds a safety argument.
+
+A relay does the same with its bid, but only if its solves are slow enough to lose 0.05 s of the traffic. It then starts no job until the return has paused for 2 s.
+A region can also fail in steps of under 5%, each of which would replace the kept solution. So steps within 60 s count together.
+
+## What each change gains
+
+| Change | Alone |
+| --- | --- |
+| earlier routings | the table above |
+| earlier bid | simulated, with bids of 8 s: 4 to 8 s after its return, a lender's router admits 45 of 45 Gbps instead of 1.5, and a borrower's 70 of 70 instead of 50 |
+| a deferred repetition of the revocation | in the model, with returns over 28 s that cross a cycle's start: the median first plan comes after 16 s instead of 26 s, which is as fast as the routers return |
+| the fence moves to the new channel | in namespaces, one run each: the return lost 40 Tb instead of 55, and the heal 27 instead of 29 |
+| retransmissions every second; the loop's pause after a long pass; the cache of decoded advertisements | not timed alone |
+
+## Wrong guesses
+
+- The GIL. The slow solve takes as long in an idle process.
+- A returned slice's new relay continues its predecessor's loans, so we expected it to keep the small grant that ends its floor. No simulation showed that, and the change was dropped.
+- The interim routings that are built on the event loop played no part: a slice with a valid result never builds them.
+
+## What is left
+
+- **A solve during a slow failure or return still takes 4 to 11 s,** and so does a cycle that starts then. An outdated solve cannot be cancelled.
+- While routers keep failing, each restarts the revocation, which needs a cut that is 1 s old. In the model, a slice sent no plan for the last 10 s of a failure that took 25 s.
+- A controller or relay that started during the outage has nothing to reuse. Neither has a slice that was drained or frozen meanwhile.
+- At a heal, a router that hears of the later generation is `empty` until its next plan. The controller also forgets its generation there if a router answers before it has heard of it, which costs two campaigns.
+- On few cores the routers' CPU time is the limit. In a heal of `backbone`, no function has over 9% of it, and most routers stay on the floor for 8 s.
