@@ -101,3 +101,7 @@ No smaller cluster gives each of 1,000 routers its own machine. The commands are
 
 The drill now has 14 cycles. A fault takes up to 30 s to reach 1,000 machines, so the region's outage lasts 40 s, and the partition lasts 45 s and begins a cycle later.
 At the end both controllers of one slice stop until their leases have expired, since no rehearsal exercised the fallback.
+
+The request for 1,000 machines was refused: clusters of more than 500 were not available. A machine for each router is therefore out of reach.
+What fewer machines can still answer is the same question with a core for each router. We ask for about 230: five routers of different sites on five cores, and a machine of its own for each controller
+and for each router that loses power alone. Up to 256 machines, a fault reaches all of them at once and the network adds no delay to the first packet after a pause, so 500 would measure recovery less well.
