@@ -29,7 +29,10 @@ from geltrun.protocols.rpc.streams import ForwardingClient, StreamReceiver
 from geltrun.router.data_plane import DataPlane, DataPlaneListener
 from geltrun.router.pauses import MIN_PAUSE_S
 
-MAX_SCHEDULED_CONDITIONS = 8
+# This only bounds the memory. A replayer paces conditions by its own clock, which may be ahead, and
+# each router of the site that returns or fails adds one.
+MAX_SCHEDULED_CONDITIONS = 256
+MAX_PAST_CONDITIONS = 8
 
 
 class EmulatedDataPlane(DataPlane):
@@ -45,7 +48,7 @@ class EmulatedDataPlane(DataPlane):
         self._expires_at_s = math.inf
         self._scheduled_conditions: dict[float, SiteConditions] = {}  # by effective_at_s
         self.conditions = SiteConditions(-math.inf, np.zeros(self._topology.site_count), ())
-        self._past_conditions = deque[SiteConditions](maxlen=MAX_SCHEDULED_CONDITIONS)
+        self._past_conditions = deque[SiteConditions](maxlen=MAX_PAST_CONDITIONS)
         # Only the latest update is kept, so a slow or paused neighbour takes bounded memory.
         self._flow_updates: dict[int, FlowUpdate] = {}  # by neighbour
         self._flows_changed = defaultdict[int, asyncio.Event](asyncio.Event)
@@ -130,7 +133,7 @@ class EmulatedDataPlane(DataPlane):
         self._topology = topology
         self.conditions = resize_conditions(self.conditions)
         self._past_conditions = deque(
-            map(resize_conditions, self._past_conditions), MAX_SCHEDULED_CONDITIONS
+            map(resize_conditions, self._past_conditions), MAX_PAST_CONDITIONS
         )
         scheduled = self._scheduled_conditions.items()
         self._scheduled_conditions = {time_s: resize_conditions(each) for time_s, each in scheduled}

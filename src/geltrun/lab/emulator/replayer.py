@@ -24,7 +24,7 @@ from geltrun.protocols.rpc.streams import ForwardingClient
 from geltrun.protocols.rpc.telemetry_service import TelemetryService
 from geltrun.storage.deployment import read_network
 
-# Conditions are sent up to half a cycle ahead. A router holds a few more than this many.
+# Conditions are sent up to half a cycle ahead. A router of 0.5.0 holds only two more.
 MAX_PENDING_CONDITIONS = 6
 
 
