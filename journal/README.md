@@ -162,6 +162,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [How the central baseline is replayed](central-baseline.md)
 - [Measuring a failure from the event](failure-loss.md)
 - [The baseline](baseline.md)
+- [Figures of earlier releases](figures-of-earlier-releases.md)
 - [Real packets through Open vSwitch](open-vswitch.md)
 - [The emulator's counters during a drain](emulated-drains.md)
 
