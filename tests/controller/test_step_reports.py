@@ -29,7 +29,14 @@ KEY = 3 * CLASS_COUNT + TrafficClass.DEFAULT
         pytest.param({10: 0, 20: 50}, {10: 0, 20: 50}, id="pause"),
         pytest.param({10: 60, 20: 46}, {}, id="noise"),
         pytest.param({10: np.nan, 10.5: 90}, {10.5: 90}, id="lost reading"),
-        pytest.param({10: 1, 20: 3}, {10: 1}, id="small part of the traffic"),
+        pytest.param({10: 1, 20: 1.5}, {10: 1}, id="small part of the traffic"),
+        pytest.param({10: 1, 20: 3}, {10: 1, 20: 3}, id="small step"),
+        pytest.param(
+            {10: 1, 20: 3, 29.5: 90}, {10: 1, 20: 3, 29.5: 90}, id="large step after a small one"
+        ),
+        pytest.param(
+            {10: 1, 20: 3, 22: 1, 40: 3, 60: 90}, {10: 1, 20: None, 60: 90}, id="brief small steps"
+        ),
         pytest.param({10: 90, 19.5: 5, 20: 5}, {10: 90, 20: 5}, id="one report in 10 s"),
         pytest.param({10: 90, 12: 5, 40: 90, 400: 5}, {10: None, 400: 5}, id="brief steps"),
         pytest.param({900: 90, 10: 90, 20: 5}, {900: 90, 20: 5}, id="clock steps back"),

@@ -17,9 +17,10 @@ from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.traffic import MIN_READ_INTERVAL_S
 from geltrun.te.traffic_change import find_router_steps
 
-MIN_STEP_FRACTION = 0.15  # of the router's traffic, summed over the pairs
-# In scenario seconds. After a briefer step, a router withdraws its report and sends none for one
-# cycle, since plans would follow such steps in antiphase.
+# Of the router's traffic, summed over the pairs. Small steps never delay or suppress a large one.
+SMALL_STEP_FRACTION, LARGE_STEP_FRACTION = 0.03, 0.15
+# In scenario seconds. After a briefer step, a router withdraws its report and sends none of that
+# size for one cycle, since plans would follow such steps in antiphase.
 MIN_STEP_DURATION_S = 9.0
 _TIME_TOLERANCE_S = 1e-3
 
@@ -27,6 +28,8 @@ _TIME_TOLERANCE_S = 1e-3
 class StepDetector:
     _read_at_s: float
     _suppressed_until_s: float
+    _small_suppressed_until_s: float
+    _is_report_large: bool
     # In the shape of a reading:
     _rate_gbps: FloatArray  # of the last reading; NaN without any
     _step_at_s: FloatArray  # of the last step
@@ -57,19 +60,28 @@ class StepDetector:
         self._rate_gbps = np.where(np.isnan(new_gbps), old_gbps, new_gbps)
         has_step = find_router_steps(old_gbps, new_gbps)
         change_gbps = np.where(has_step, np.abs(new_gbps - old_gbps), 0.0)
-        min_change_gbps = MIN_STEP_FRACTION * max(np.nansum(old_gbps), np.nansum(self._rate_gbps))
+        total_gbps = max(np.nansum(old_gbps), np.nansum(self._rate_gbps))
+        small_gbps, large_gbps = SMALL_STEP_FRACTION * total_gbps, LARGE_STEP_FRACTION * total_gbps
         is_brief = time_s < self._step_at_s + MIN_STEP_DURATION_S * settings.reaction_scale
         if time_s >= self._suppressed_until_s:
             self._unreported_gbps[has_step] = change_gbps[has_step]
-        if change_gbps[is_brief].sum() > min_change_gbps:
+        if (brief_gbps := change_gbps[is_brief].sum()) > small_gbps:
+            self._small_suppressed_until_s = time_s + settings.cycle_s
+        if brief_gbps > large_gbps:
             self._suppressed_until_s = time_s + settings.cycle_s
             self._unreported_gbps[:] = 0.0
+        if brief_gbps > (large_gbps if self._is_report_large else small_gbps):
             self.report = self.report and StepReport(self.report.time_s, ())
         self._step_at_s[has_step] = time_s
 
-        is_large = self._unreported_gbps.sum() > min_change_gbps
-        if is_large and self.report is None and settings.mode is Mode.BUDGETED:
-            self.report = self._build_report(time_s)
+        unreported_gbps = self._unreported_gbps.sum()
+        if is_large := bool(unreported_gbps > large_gbps):
+            is_due = not (self.report and self._is_report_large)
+        else:
+            is_due = unreported_gbps > small_gbps and time_s >= self._small_suppressed_until_s
+            is_due &= self.report is None
+        if is_due and settings.mode is Mode.BUDGETED:
+            self.report, self._is_report_large = self._build_report(time_s), is_large
             self._unreported_gbps[:] = 0.0
 
     def _build_report(self, time_s: float) -> StepReport:
@@ -79,8 +91,8 @@ class StepDetector:
         return StepReport(time_s, tuple(sorted(rates_gbps)))
 
     def _reset_state(self, shape: tuple[int, ...]) -> None:
-        self.report = None
-        self._read_at_s = self._suppressed_until_s = -math.inf
+        self.report, self._is_report_large = None, False
+        self._read_at_s = self._suppressed_until_s = self._small_suppressed_until_s = -math.inf
         self._rate_gbps = np.full(shape, np.nan)
         self._step_at_s = np.full(shape, -np.inf)
         self._unreported_gbps = np.zeros(shape)
