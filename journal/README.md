@@ -79,6 +79,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Less traffic between controllers and routers](controller-traffic.md)
 - [The roofline of a cycle](cycle-roofline.md)
 - [Where a cluster of processes spends its CPU time](process-roofline.md)
+- [The second cycle that was slower than the first](lease-requests.md)
 - [One light transport between nodes](framed-transport.md)
 - [Fewer wake-ups, and a faster start](process-plumbing.md)
 - [Flooding that does not collapse when routers return](flooding.md)

@@ -91,7 +91,7 @@ Durability and overload held in every run, and isolation and fallback were not e
 That run's cause was not examined. The third run of 887d9316 printed a `ConnectionResetError` from a child process, and still completed with status 0.
 
 The ranges of the two versions overlap in p50, p99, the nodes' CPU time and the use of the cores, so **these runs show no gain in them**. The first cycle uses less CPU time, the evaluation is faster, and memory is 0.7 GiB higher.
-Routers use 94% of the nodes' CPU time. In every run of fbe4453b the second cycle used more CPU time than the first and had the slowest rollout. Two cycles do not show whether that growth continues.
+Routers use 94% of the nodes' CPU time. In every run of fbe4453b the second cycle used more CPU time than the first and had the slowest rollout. [The cause was a feedback loop](lease-requests.md) in the emulated data plane.
 
 ## The question for 1,000 machines
 

@@ -16,8 +16,9 @@ from geltrun.node import context as context_module
 from geltrun.node.certificates import issue_certificates
 from geltrun.node.frames import channel as channel_module
 from geltrun.node.frames.channel import NodeChannel
-from geltrun.node.frames.connection import FRAME_HEADER, PREFACE, CallHeader, FrameKind
+from geltrun.node.frames.connection import FRAME_HEADER, PREFACE, CallHeader, FrameKind, encode_call
 from geltrun.node.frames.grpc_relay import GrpcRelay
+from geltrun.node.frames.server import FrameServer
 from geltrun.node.frames.sockets import TCP_RTO_MAX_MS, connect_tcp, create_socket
 from geltrun.node.transport import OBSERVER, OPERATOR, read_credentials
 from geltrun.protocols.rpc.clients import RouterClient
@@ -244,6 +245,26 @@ async def test_a_call_that_ends_is_cancelled_and_delays_no_other(tmp_path, expec
         assert (await call).name == expected_code
         await router.is_cancelled.wait()
         await channel.close()
+
+
+@run_in_event_loop
+async def test_a_caller_that_exits_before_the_response_is_no_error_of_the_method(caplog):
+    class ClosingRouter(EchoRouter):
+        async def GetTime(self, request, call):  # noqa: N802 (gRPC dictates the name)
+            client_socket.close()  # The server's event loop reads nothing before it responds.
+            return await super().GetTime(request, call)
+
+    async def read_request(_call):
+        return b""
+
+    client_socket, server_socket = socket.socketpair()
+    server_socket.setblocking(False)
+    server, router = FrameServer(None, None, read_request, None), ClosingRouter()
+    router.add_to_server(server)
+    client_socket.send(encode_call(CallHeader("/geltrun.v1.Router/GetTime")))
+    await server._serve_calls(server_socket, lambda _: "replayer-0")
+    assert router.call_count == 1
+    assert not caplog.records
 
 
 @run_in_event_loop

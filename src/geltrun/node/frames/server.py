@@ -193,11 +193,12 @@ class FrameServer:
                 async with aclosing(handler.stream_stream(None, call)) as responses:
                     async for response in responses:
                         content = handler.response_serializer(response)
-                        await connection.send(encode_frame(FrameKind.MESSAGE, content))
+                        await _send_response(connection, encode_frame(FrameKind.MESSAGE, content))
             else:
                 content = handler.response_serializer(await handler.stream_unary(None, call))
                 frames = encode_frame(FrameKind.MESSAGE, content)
-            await connection.send(frames + encode_status(Status(0, "", call.trailing_metadata)))
+            status = Status(0, "", call.trailing_metadata)
+            await _send_response(connection, frames + encode_status(status))
         finally:
             for callback in call.done_callbacks:
                 callback(call)
@@ -214,6 +215,15 @@ class FrameServer:
             ):
                 self._handlers[path] = method
         return self._handlers.get(path)
+
+
+async def _send_response(connection: Connection, frames: bytes) -> None:
+    """A caller that has exited closes the connection, and is no failure of the method."""
+    try:
+        await connection.send(frames)
+    except OSError:
+        connection.close()
+        raise
 
 
 def _check_kind(kind: int, expected_kind: FrameKind) -> None:
