@@ -57,6 +57,12 @@ Our first profile showed routers that were late while only 4 to 6 cores were in 
 - **Giving a drained router no allowance** marks such plans without any state in the router, and removed the last 16 Gb of an undrain on twelve routers. We reverted it:
   a real router's traffic can linger after its withdrawal, and the fault checker rightly reported a router that admits nothing.
 
+### A pending change ended the wait
+
+A later run of `operations/drain-precedes-its-loans` lost 0.27 and 0.08 s. The slice with the traffic had planned 0.1 s after the drain, and only the idle slices had waited.
+The estimate of the gain counts a drained link's traffic as lost, so any counter read that had caused no plan now justified one at once. Replans for demand and shares
+now wait as long as the drain's own plan. Three runs then lost 0.00 s. By reading, a cycle's first plan still ends the wait.
+
 ### What remains
 
 A plan for the drain that arrives after the undrain still attracts traffic, which happens on saturated cores. On full links two routers that need each other's allowances still dip.

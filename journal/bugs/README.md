@@ -397,7 +397,7 @@
 - [A link of high latency was never lent](shares-never-lend-long-link.md)
 - [One shift between slices cost a tenth of a cycle](shift-between-slices-costs-a-tenth.md)
 - [A controller's pause of under a cycle was missing from the history](short-controller-pause-fails-throughput.md)
-- [Interactive traffic was dropped after a short dip](short-dip-drops-interactive.md)
+- [Interactive traffic was dropped after a short dip (open)](short-dip-drops-interactive.md)
 - [Short-lived series made their pair idle](short-lived-series-idle-their-pair.md)
 - [Traffic between recreated series counted twice](recreated-series-count-twice.md)
 - [A relay that was briefly short of CPU time ended its slice's loans](short-overload-ends-loans.md)

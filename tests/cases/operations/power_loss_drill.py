@@ -17,9 +17,12 @@ from contextlib import suppress
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+import psutil
+
 from harness.circuit_cluster import CircuitCluster
 from harness.workspace import (
     enter_private_namespaces,
+    kill_processes,
     print_log,
     run_program,
     run_reproduction,
@@ -38,8 +41,9 @@ def cut_power(cluster, image_path):
     descriptor = os.open(cluster.root, os.O_RDONLY)
     fcntl.ioctl(descriptor, FS_IOC_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
     os.close(descriptor)
+    # A relay's solver is a child process, and also keeps the file system busy.
+    kill_processes(psutil.Process().children(recursive=True))
     for process in processes:
-        process.kill()
         process.wait()
     cluster.processes.clear()
     run_program("umount", cluster.root)
