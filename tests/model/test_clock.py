@@ -82,3 +82,18 @@ def test_votes_of_a_neighbour_that_restarted_with_an_earlier_clock_cause_no_step
     assert clocks.record_update(1, update, 10.01) == has_own_vote
     clocks.select_time(1, is_starting=False)
     assert clocks.correction_s == 0
+
+
+def test_votes_in_a_response_that_a_slow_device_has_held_cause_no_step():
+    """Routers 1 and 2 are 1 s behind, and the others 1 s ahead. The round trip hides that."""
+    topology = build_topology([(1, other, 100, 10) for other in (0, 2, 3, 4, 5)])
+    clocks = ClockVoting(1.0, topology, 0, is_first_start=False)
+    response = LinkStateUpdate(
+        clock_s=8.0,
+        is_clock_provisional=True,
+        clock_voters=frozenset([1, 2]),
+        clock_vote_offsets_s=dict.fromkeys([3, 4, 5], 2.0),
+    )
+    assert clocks.record_sample(1, response, 3.1, 10.01)
+    clocks.select_time(1, is_starting=False)
+    assert clocks.correction_s == 0

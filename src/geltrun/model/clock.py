@@ -125,6 +125,17 @@ class _Sample(NamedTuple):
         """The estimated delay of the response."""
         return min(self.round_trip_s / 2, self.max_latency_s)
 
+    def select_certain_votes(self, votes: Votes, peer_vote_s: float) -> Votes:
+        """Omit those of the peer's ``votes`` that a slow response may have misplaced."""
+        shift_s = self.vote_offset_s - peer_vote_s
+        peer_offset_s = self.estimate_offset(self.vote_offset_s) - peer_vote_s
+        offsets_s = {
+            voter: offset_s
+            for voter, offset_s in votes.offsets_s.items()
+            if abs(self.estimate_offset(shift_s + offset_s) - peer_offset_s - offset_s) < MIN_STEP_S
+        }
+        return Votes(votes.voters - (votes.offsets_s.keys() - offsets_s.keys()), offsets_s)
+
     def apply_step(self, step_s: float) -> "_Sample":
         """Keep the vote's estimate across a step of this node's clock, or steps could alternate."""
         vote_offset_s = self.estimate_offset(self.vote_offset_s) - self.min_offset_s - self.delay_s
@@ -518,6 +529,8 @@ class ClockVoting(PeerClocks):
         if not -max_delay_s <= min_offset_s - offset_s <= MAX_UPDATE_ERROR_S:
             return False
         votes = Votes(update.clock_voters, update.clock_vote_offsets_s)
+        if sample and sample.round_trip_s > MIN_STEP_S:
+            votes = sample.select_certain_votes(votes, update.clock_vote_s)
         self.table.merge_votes(peer, votes, offset_s)
         return True
 
