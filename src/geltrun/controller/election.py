@@ -330,9 +330,16 @@ class Election:
         store. It is then forgotten, as at a restart, and announced only if it is reported again.
         """
         is_revoking = self._revoking_routers and self._generation.generation_id == self.election_id
-        can_forget = not is_revoking and now_s > self._forgotten_at_s + MAX_REPORT_AGE_S
+
+        def has_forgotten(router: int) -> bool:
+            """A member that has joined awaits the announcement, unless it has lost its fence."""
+            status = self.sessions[router].status
+            is_joined = is_revoking and status and status.election_id == self.election_id
+            return not is_joined and self._lacks_generation(router)
+
         connected_routers = self.sessions.keys() - self.disconnected_routers
-        if can_forget and any(map(self._lacks_generation, connected_routers)):
+        can_forget = now_s > self._forgotten_at_s + MAX_REPORT_AGE_S
+        if can_forget and any(map(has_forgotten, connected_routers)):
             self._reported_generation = Generation(self._config.slice_index)
             self._forgotten_at_s = now_s
         previous, self._generation = self._generation, self._reported_generation
