@@ -11,6 +11,8 @@ nodes' state after every event. Seeds are those of `--mixed`.
 | 91002272 | `floor` | A returning router held its links for 3.45 s. It awaited the echoes of a new generation, and the flooding tree does not cross a held link | An echo has the short repair delay toward a neighbour outside the tree. The hold is 0.37 s |
 | the same | none | Meanwhile it was alone and on the floor, so it revoked all loans | A router without live links revokes nothing |
 | 94400005, on a branch | `containment` | A new controller adopted a forgotten generation from a router without links, and announced it to a router that it revokes | It adopts none from a disconnected router |
+| 93002197 | `containment` | An instance was cut off during an announcement. It later repeated that to a member that had lost its disk and had a plan of another instance | It discards its generation if a member has lost the fence |
+| `--inheritance --devices` 71062 | `clock` | A slow device held a response for 3.1 s, which hid an offset of 2 s. The votes in that response were placed 2 s too high, and elected a time 2 s ahead | A vote does not count if the response's round trip leaves its position uncertain by over 0.25 s |
 
 The first diagnosis of 71000469 was wrong. It blamed an overbooked table, and proposed intermediate plans. The table showed that the router's own bridge covered its
 whole target, so no reservation had withheld anything. Two seeds of `--inheritance` passed with the same change.
@@ -22,11 +24,11 @@ On processes, a hello also carries the echo. That takes 0.2 s between machines, 
 | Schedule | Cause | Why it stays |
 | --- | --- | --- |
 | 71000036 (`floor`) | A vote that times out sets a running clock back, which restarts the floor | The share agent needs a clock that never steps. Holding the clock still would avoid the step, but would delay every timer by up to 2 s, and neighbours would copy a time that is about to change |
-| 81000371, 94100129 (`floor`) | A link heals 1 to 2 s after the fault, and the revocation follows the last change by 3 s. Share messages took 0.4 s each, so the rounds did not finish first | A shorter delay would end all loans for 20 s after returns that the rounds now handle |
+| 81000371, 91005377, 94100129 (`floor`) | A link heals 1 to 2 s after the fault, and the revocation follows the last change by 3 s. Most schedules delay each share message by 0.4 s, so the rounds do not finish first | A shorter delay would end all loans for 20 s after returns that the rounds now handle |
 | 81000137 (`containment`) | A member on its safe plan returns from a partition with a generation that revokes a running router | The router cannot know that no plan for the member is in flight; see [the limits of elections](limits-of-elections.md) |
 | 81000098 (`containment`) | Both running routers had lost a finished migration with their disks. When it returns, their old plans are limited to the new safe allowance, which the schedule makes empty | The new deployment's controller may have given away all the rest |
 
-Any change of the protocol shifts a schedule's later draws, so three of these seeds began to pass by chance. They are now scripted expected failures.
+Any change of the protocol shifts a schedule's later draws, so the first seed of each row began to pass by chance. They are now scripted expected failures.
 81000371 had been suspected of following from a clock fix. No clock takes part in it.
 
 ## A second reading of two clock fixes

@@ -10,13 +10,14 @@ from checking.dynamic_shares import SHARE_SETTINGS, DynamicShareCluster
 from checking.fuzzing import SETTINGS
 from checking.invariants import CheckedCluster, InvariantError
 from checking.liveness import LivenessChecker
-from checking.operator import MigratingDeployment, migrate_slices, set_flag
+from checking.operator import MigratingDeployment, OperatedCluster, migrate_slices, set_flag
 from checking.random_environment import RandomEnvironment
 from geltrun.lab.simulation.environment import Environment, WriteOutcome
 from geltrun.model.codec import compute_digest, decode_value
 from geltrun.model.intent import IntentKey, IntentKind, Version
 from geltrun.model.messages import Fence
 from geltrun.model.migration import Step
+from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind
 from geltrun.model.shares import ShareMode
 from geltrun.ops.operations.commands import change_share_mode
@@ -258,3 +259,28 @@ def test_a_timer_that_stays_due_violates_quiescence(monkeypatch):
     router.run_step(lambda _: None)
     with pytest.raises(InvariantError, match="quiescence"):
         cluster.run_until(cluster.scheduler.now_s + 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its new safe allowance is empty")
+def test_a_router_that_learns_of_a_forgotten_migration_keeps_admitting_traffic():
+    cluster = start_cluster(OperatedCluster)
+    for sequence, step in enumerate(Step, start=1):
+        command = migrate_slices(cluster.deployment, [step], "reversed", [0, 1], Version(sequence))
+        outcomes = cluster.start_command(command, {})
+        cluster.finish_commands()
+        cluster.run_until(cluster.scheduler.now_s + 10)
+        if outcomes != [None]:
+            pytest.fail(f"step {step} has the outcome {outcomes}")
+    for site in SITE, *HUBS:
+        cluster.stop_router(site)
+    for site in HUBS:
+        cluster.log_external_fault(FaultKind.ROUTER_DISK_LOSS, site, is_active=True)
+        cluster.machines[NodeId(Role.ROUTER, site)].record = None
+        cluster.start_router(site)
+    cluster.run_until(cluster.scheduler.now_s + 30)
+    core = cluster.routers[HUBS[1]].core
+    if core.config.deployment_id != "contended" or not core.allowance.fraction.any():
+        pytest.fail("the hubs have no plans of the first deployment")
+    cluster.start_router(SITE)
+    cluster.run_until(cluster.scheduler.now_s + 0.1)
+    assert core.allowance.fraction.any()

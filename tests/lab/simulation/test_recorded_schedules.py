@@ -112,11 +112,6 @@ def test_a_slow_response_causes_no_endless_clock_steps():
     schedule.run()
 
 
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="its new safe allowance is empty")
-def test_a_router_that_learns_of_a_forgotten_migration_keeps_admitting_traffic():
-    DynamicShareSchedule(81000098, None, ()).run()
-
-
 def test_an_interrupted_announcement_revokes_no_member_that_has_lost_its_disk(monkeypatch):
     monkeypatch.undo()
     OperatorSchedule(93002197, None, ()).run()
