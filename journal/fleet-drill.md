@@ -57,7 +57,7 @@ We expected those sets to be enough, since they run in C. But each still cost 0.
    returned could get their last routings meanwhile, as they do when no result is usable.
 2. **A controller's event loop is the limit in large events.** In the heal it decodes every advertisement again, since its cache holds one version per origin and the two sides differ.
    Otherwise a third of its time estimates gains. Interim routings are still built in Python on that loop.
-3. **After the shift the network stays at 98.8 to 99.2% of the optimum,** so "within 1%" is met only at times, and the shift's own cycle carries 97.4%.
+3. **After the shift the network stays at 98.8 to 99.2% of the optimum,** so "within 1%" is met only at times, and the shift's own cycle carries 97.4%. [A later entry](shift-on-the-fleet.md) has the causes.
 4. **A cycle takes 2.4 s,** of which the read and the solve are about one and the two phases the rest.
 5. Ten routers exceeded 128 MiB, the largest at 156. The busiest used 28% of a core.
 6. False timeouts, from the hypervisor's pauses, still start replans. In the first run there were eight per second, and each held the scheduler's collection open.

@@ -42,6 +42,11 @@ The busy slice now loses 73% of a withdrawn router's traffic until its next plan
 
 We had suspected the share rule. On the drill's seed, the best routings inside the settled shares lose only 0.04 points more than the optimum.
 
+## On real machines
+
+The next run of the drill had both changes, and a core for each router. The shift's cycle carried 100.06% of central and 98.7% of the optimum, and the later cycles without a region's fault 99.3 to 99.9% of the optimum.
+It had more machines and other fixes too, so it does not isolate these.
+
 ## What remains
 
 | Cause | Points of a cycle |
@@ -51,5 +56,20 @@ We had suspected the share rule. On the drill's seed, the best routings inside t
 | The next 9 s, until the controllers read their counters | 0.2 |
 | The estimates' bias, and the margin of `interactive` traffic, on full links | 0.1 to 0.3 |
 
-The overloaded rows of `backbone` have neither siblings nor CPU time, so these changes do not affect them.
+The overloaded rows of `backbone` have neither siblings nor CPU time, so the two changes above do not affect them.
 
+## Smaller steps
+
+Between two rows, 3% of the traffic changes by over 35%. A router reported such steps only if they summed to 15% of its traffic, so most waited 10 s for the counters. The threshold is now 3%.
+That came after the run above. On `backbone`, seed 7, two cycles:
+
+| Workload | Of the optimum | p1 satisfaction | Churn | Plans per router |
+| --- | --- | --- | --- | --- |
+| `on-off`, before | 99.55% | 91% | 63.6% | 38.9 |
+| `on-off`, a single threshold of 3% | 99.72% | 96% | 59.7% | 40.3 |
+| `on-off-1.3`, before | 96.86% | 63% | 177.5% | 47.3 |
+| `on-off-1.3`, a single threshold of 3% | 97.73% | 72% | 164.9% | 46.0 |
+| `on-off-1.3`, as built | 97.74% | 72% | 164.7% | 46.0 |
+
+The shift's rows on 250 routers gain about 0.03 points. Four rows of `demo` (seed 211) keep their throughput within 0.01 points, with 1 to 2% more plans and up to 4% more churn.
+With a single threshold, brief small steps would suppress the reports of large ones for a cycle, and a small report would delay a large one by up to 10 s. So the detector keeps both thresholds.

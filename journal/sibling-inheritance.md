@@ -36,9 +36,17 @@ Single runs on the 12 routers of `tests/lab/simulation/test_several_routers.py`.
 On processes, at a lower load and with a power loss, the sibling's limits rose from 742 to 784 Gbps after 1.6 s. The returning router had its allowance 0.07 s after its links.
 
 The expected failure had compared the loss with that of an intact network. Controllers miss that limit too, because the other slice's 1.5% of the two links is within the relays' threshold for publishing.
-The test now compares with the same drain under controllers.
+The test now compares with the same drain under controllers. Its former assertion would still fail, with 15.3 Gbps against a limit of 3.7, so a drain on safe plans is not free of loss.
 
-The sibling schedules seldom reach a safe plan, so `--inheritance` stops the controllers at the start.
+Offline on `fleet`, safe plans lose 0.2% of a withdrawn router's traffic instead of 29%, and 40% of a failed one's with its transit instead of 50%.
+
+The sibling schedules seldom reach a safe plan, so `--inheritance` stops the controllers at the start. An heir starts to use an allowance about four times per schedule. None exceeded a share:
+
+| Schedules | Count | Violations |
+| --- | --- | --- |
+| All kinds of fault, from seed 70000 | about 148 | two of `containment`: a controller sent a plan without any allowance, and no claim applied. A fix to the release phase ended both |
+| The same with devices, from 71000 | about 79 | one of `clock` in the first 4 s (71062); not traced |
+| Only pauses, crashes, outages and failed links, from 72000 | 52 | none |
 
 ## What is left
 
