@@ -22,6 +22,7 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import breadth_first_order
 
 from experiments.promise_audit import check_record, save_record
+from experiments.promises.analysis import LEASE_CYCLES
 from experiments.promises.commands import Operator
 from experiments.promises.machines import configure_machines, map_stopped_time
 from experiments.promises.recording import Action, Record, poll_cluster
@@ -54,7 +55,8 @@ class Drills:
         self._generator = random.Random(seed)
         self._machines, self._record, self._network = machines, record, machines.network
         self._operator = Operator(machines.directory, record)
-        self._epoch_s = machines.directory.read_manifest().settings.epoch_s
+        settings = machines.directory.read_manifest().settings
+        self._epoch_s, self._cycle_s = settings.epoch_s, settings.cycle_s
 
     async def reboot_slice_without_one_router(self):
         missing, *others = self._list_nodes(Role.ROUTER, self._find_largest_slice())
@@ -195,6 +197,22 @@ class Drills:
             for _ in range(6):
                 await self._reboot_nodes([self._generator.choice(self._list_nodes(Role.ROUTER, 1))])
 
+    async def fail_siblings_on_safe_plans(self):
+        """Siblings inherit allowances. One router is still down when the controllers return."""
+        topology, generator = self._network.topology, self._generator
+        is_redundant = topology.site_router_count[topology.router_site] > 1
+        routers = [node for node in self._list_nodes(Role.ROUTER) if is_redundant[node.index]]
+        async with AsyncExitStack() as last_outage:
+            async with self._power_off(self._list_nodes(Role.CONTROLLER)):
+                await asyncio.sleep(LEASE_CYCLES * self._cycle_s)
+                for start_fault in (self._pause_node, lambda node: self._power_off([node])) * 2:
+                    async with start_fault(generator.choice(routers)):
+                        await asyncio.sleep(OBSERVATION_S / 2)
+                    await asyncio.sleep(OBSERVATION_S / 2)
+                await last_outage.enter_async_context(self._power_off([generator.choice(routers)]))
+                await asyncio.sleep(OBSERVATION_S / 2)
+            await asyncio.sleep(OBSERVATION_S / 2)
+
     async def kill_solvers(self):
         """Kill every relay's solver just before a shift. No node fails, so nothing is excused."""
         await self._sleep_until(SHIFT_PERIOD_S - 1)
@@ -306,6 +324,7 @@ SUITES = {
     "partitions": [Drills.fail_nodes_in_partitions],  # in cycles of at most PARTITION_S
     "standbys": [Drills.kill_leaders, Drills.pause_leader, Drills.kill_leaders_with_router],
     "outages": [Drills.reboot_in_share_outages],
+    "siblings": [Drills.fail_siblings_on_safe_plans],  # needs --routers, and short cycles
     "solvers": [Drills.kill_solvers, Drills.pause_solver],
 }
 CONTROLLERS_PER_SLICE = {"standbys": 3, "random": 2, "partitions": 2}

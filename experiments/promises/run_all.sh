@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the whole audit in about 25 minutes, as two sequences on separate cores.
+# Runs the whole audit in about 30 minutes, as two sequences on separate cores.
 #
 #   experiments/promises/run_all.sh OUTPUT_DIRECTORY SEED RELEASE_0_5_PROGRAM CORES OTHER_CORES [STORED...]
 #
@@ -20,7 +20,10 @@ run_audit() {  # NAME MODULE ARGUMENT...
     run_audit commands promise_audit --run "$output/commands" --seed "$seed" --cycles 26 \
         --cycle-seconds 20 --controllers 2 --polls-per-second 100 --routers 24 --policy
     run_audit shadow promises.shadow "$output/shadow" --seed $((seed + 1))
-    run_audit cycles promises.cycle_lengths "$output/cycles" --seed $((seed + 2)) --cycle-seconds 20
+    run_audit partitions promises.drills partitions "$output/partitions" --seed $((seed + 5)) \
+        --cycle-seconds 30 --routers 24 --policy --operate
+    run_audit siblings promises.drills siblings "$output/siblings" --seed $((seed + 6)) \
+        --cycle-seconds 20 --routers 24 --policy --no-shifts
 ) &
 (
     cores=$second_cores
@@ -31,5 +34,6 @@ run_audit() {  # NAME MODULE ARGUMENT...
         run_audit "$(basename "$directory")" promises.stored_data check "$directory" &
     done
     wait
+    run_audit cycles promises.cycle_lengths "$output/cycles" --seed $((seed + 2)) --cycle-seconds 20
 ) &
 wait
