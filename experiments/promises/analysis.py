@@ -23,6 +23,7 @@ HOLD_TIME_S = 3.0
 MAX_STALL_S = 0.5
 RECONNECTION_DELAY_S = 1.0
 MAX_REFIT_DELAY_S = 2.5
+MAX_INHERITANCE_S = 8.0  # after a sibling's fault: its start, and the withdrawal of the claim
 STORE_LOSSES = ("wipe_store", "corrupt_store", "restore_store")
 
 
@@ -102,6 +103,23 @@ class Audit:
                 is_last = step.name.startswith(("migrate finish", "circuit")) and not step.error
                 return not (is_last and step.end_s < start_s)
         return len(self.deployments) > 1 and not self.record.commands
+
+    def may_inherit(self, router, time_s):
+        """Return whether its site has just had a router on a safe plan, and one out of service."""
+        start_s, site = time_s - MAX_INHERITANCE_S, self.topology.router_site[router]
+        siblings = self.topology.find_site_routers(site)
+        drained_routers = (self.find_intent(each)["router_drain"] for each in (start_s, time_s))
+        is_absent = any(not each.isdisjoint(siblings) for each in drained_routers)
+        is_absent |= self.has_fault([NodeId(Role.ROUTER, e) for e in siblings], start_s, time_s)
+        return (
+            len(siblings) > 1
+            and is_absent
+            and any(
+                start_s < call.received_s <= time_s and call.reply.status.kind == "safe"
+                for each in siblings
+                for call in self.replies[each]
+            )
+        )
 
     def has_wrong_clock(self, call):
         error_s = 2 * self.settings.clock_error_s

@@ -136,7 +136,7 @@ def check_plan_identity(audit):
 
 
 def check_plan_allowances(audit):
-    """2, 4: outside migrations, a version or the safe plan is one fraction of the slice's share"""
+    """2, 4: outside migrations, a version or a safe plan without heirs is one part of the share"""
     fractions, deployments = {}, {each.deployment_id: each for each in audit.deployments}
 
     def compute_fraction(allowance, share):
@@ -160,6 +160,7 @@ def check_plan_allowances(audit):
             expected = fractions.setdefault(key, np.full(len(share), np.nan))
             np.copyto(expected, fraction, where=is_known & np.isnan(expected))
             is_held = np.allclose(expected[is_known], fraction[is_known], rtol=1e-9)
+            is_held = is_held or audit.may_inherit(router, time_s)
             yield is_held, time_s, f"router-{router} changed the allowance of version {key[1]}"
 
 
