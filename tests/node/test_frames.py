@@ -230,6 +230,34 @@ async def test_calls_in_sequence_share_a_connection(tmp_path, monkeypatch, has_t
         assert await RouterClient(channel).get_time(TIMEOUT_S) == 4
 
 
+@run_in_event_loop
+async def test_calls_that_have_waited_for_a_server_connect_together(tmp_path, monkeypatch):
+    """After the first connection, the other handshakes end only once all have begun."""
+
+    async def connect_after_outage(*address):
+        if not has_healed.is_set():
+            attempts.put_nowait(None)
+            raise ConnectionRefusedError
+        addresses.append(address)
+        if len(addresses) > 1:
+            await handshakes.wait()
+        return await connect_tcp(*address)
+
+    addresses, attempts, has_healed = [], asyncio.Queue(), asyncio.Event()
+    handshakes, cluster = asyncio.Barrier(3), LoopbackCluster(tmp_path, [])
+    monkeypatch.setattr(channel_module, "connect_tcp", connect_after_outage)
+    async with (
+        cluster._build_context("router-0").serve(EchoRouter().add_to_server),
+        cluster._build_context("replayer-0").open_channel(ROUTER) as channel,
+    ):
+        calls = [asyncio.create_task(channel._take_client(True)) for _ in range(4)]
+        await attempts.get(), await attempts.get()
+        has_healed.set()
+        for client in await asyncio.wait_for(asyncio.gather(*calls), TIMEOUT_S):
+            await client.aclose()
+    assert len(addresses) == 4
+
+
 @pytest.mark.parametrize("expected_code", ["DEADLINE_EXCEEDED", "CANCELLED"])
 @run_in_event_loop
 async def test_a_call_that_ends_is_cancelled_and_delays_no_other(tmp_path, expected_code):

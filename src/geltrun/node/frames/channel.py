@@ -279,24 +279,35 @@ class NodeChannel:
             self._timeouts.discard(timeout)
 
     async def _take_client(self, waits_for_ready: bool) -> _Client:
-        """While the server is down, only one of the calls that wait for it tries to connect."""
-        try:
-            if not (waits_for_ready and self._retry_lock.locked()):
-                return await self._reuse_or_connect()
-        except OSError as error:
-            if not waits_for_ready:
-                reason = error.strerror or str(error) or f"no response in {CONNECT_TIMEOUT_S:g} s"
-                detail = f"cannot connect to {self._entry.address}: {reason}"
-                raise _build_error(grpc.StatusCode.UNAVAILABLE, detail) from error
-            self._backoff_s = self._backoff_s or MIN_BACKOFF_S
+        """While the server is down, only one of the calls that wait for it tries to connect.
+
+        The others then connect together, since each handshake takes several round trips.
+        """
+        while True:
+            try:
+                if not (waits_for_ready and self._backoff_s and self._retry_lock.locked()):
+                    return await self._reuse_or_connect()
+            except OSError as error:
+                if not waits_for_ready:
+                    reason = error.strerror or str(error)
+                    reason = reason or f"no response in {CONNECT_TIMEOUT_S:g} s"
+                    detail = f"cannot connect to {self._entry.address}: {reason}"
+                    raise _build_error(grpc.StatusCode.UNAVAILABLE, detail) from error
+                self._backoff_s = self._backoff_s or MIN_BACKOFF_S
+            if client := await self._retry_connection():
+                return client
+
+    async def _retry_connection(self) -> _Client | None:
+        """Return None if another call has connected."""
         async with self._retry_lock:
-            while True:
+            while self._backoff_s:
                 jitter = random.uniform(1 - BACKOFF_JITTER, 1 + BACKOFF_JITTER)
                 await asyncio.sleep(self._backoff_s * jitter)
                 with suppress(OSError):
                     return await self._reuse_or_connect()
                 backoff_s = max(BACKOFF_MULTIPLIER * self._backoff_s, MIN_BACKOFF_S)
                 self._backoff_s = min(backoff_s, MAX_BACKOFF_S)
+        return None
 
     async def _reuse_or_connect(self) -> _Client:
         while self._idle_clients:
