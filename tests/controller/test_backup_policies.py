@@ -5,10 +5,14 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from geltrun.controller.backup_policies import add_backup_policies
 from geltrun.controller.scheduler import PlanningScheduler
 from geltrun.model.classes import TrafficClass
+from geltrun.model.deployment import Network
 from geltrun.model.link_state import LinkState
+from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, Routing
 from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.model.topology import Routers
 from geltrun.router.headend import fit_policies
 from geltrun.te.plan_check import verify_routings
 from geltrun.te.planner import Planner
@@ -59,3 +63,15 @@ def test_a_site_that_only_a_drained_site_connects_has_a_backup_policy():
     policies = plan_routings(LinkState(frozenset([1]), drained_sites=frozenset([1])))[0].policies
     assert list(policies.endpoint) == [1, 2, 3]
     assert np.isin(policies.paths.arc, TOPOLOGY.link_arcs[1]).any()
+
+
+def test_a_backup_policy_ends_at_no_drained_router():
+    """Routers 1 and 2 form the site that is cut off. Router 1 is nearer, and drained."""
+    topology = build_topology([(0, 1, 100, 1), (0, 2, 100, 5), (1, 2, 100, 0)], site_count=2)
+    topology = replace(topology, routers=Routers(("a", "b1", "b2"), np.array([0, 1, 1], np.int32)))
+    network, drained = Network(topology, 1, np.zeros(3, int), 8, 100), frozenset([1])
+    link_state = LinkState(frozenset([0, 1]), drained_sites=drained, withdrawn_routers=drained)
+    routings = {0: Routing(NO_POLICIES, NO_ALLOWANCE)}
+    share, matrix_gbps = np.ones(topology.arc_count), np.ones((3, 2))
+    paths = add_backup_policies(network, routings, link_state, share, matrix_gbps)[0].policies.paths
+    assert topology.arc_head[paths.arc[paths.path_offset[1:] - 1]].tolist() == [2]

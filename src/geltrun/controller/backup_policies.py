@@ -38,6 +38,7 @@ def add_backup_policies(
     is_in_service = topology.compute_arc_capacity(link_state.drained_links) > 0
     is_live = topology.compute_arc_capacity(link_state.down_links | link_state.drained_links) > 0
     constraints = network.build_path_constraints(link_state)
+    is_in_service &= constraints.find_egress_routers(topology)[topology.arc_head]
     tables: dict[int, PolicyTable] = {}  # by router, those that gain a policy
     request_gbps: dict[int, FloatArray] = {}
     for router, routing in routings.items():
