@@ -5,9 +5,12 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from geltrun.controller.restoration import Restoration
-from geltrun.model.events import PlanAccepted
+from benchmarks.fault_events import find_boundary_links
+from geltrun.controller.planning_job import PlanningInputs, PlanningResult
+from geltrun.controller.restoration import MAX_HOLD_S, Restoration
+from geltrun.model.events import FenceAccepted, PlanAccepted
 from geltrun.model.intent import IntentKind
+from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import LEASE_CYCLES
 from tests.controller.scripted_cluster import (
     SETTINGS,
@@ -103,3 +106,55 @@ def test_the_infinite_share_of_a_rogue_controller_gives_no_invalid_weights():
     config = build_cluster(3).deployment.build_controller_config(0)
     restoration = Restoration(replace(config, share=np.full_like(config.share, np.inf)), 1.0)
     assert restoration.due_at_s == np.inf
+
+
+def restore_routings():
+    """Return a ``Restoration`` whose earlier routings are in force from 100 s on, and those."""
+    config = build_cluster(len(SITES)).deployment.build_controller_config(0)
+    capacity_gbps, restoration = (
+        config.network.topology.compute_arc_capacity(),
+        Restoration(config, 1),
+    )
+    routings = dict.fromkeys(SITES)
+    result = PlanningResult(
+        PlanningInputs(0), "telemetry", 0, routings, {}, None, None, capacity_gbps
+    )
+    restoration.record_result(result, 0)
+    restoration.record_result(replace(result, routings=dict.fromkeys(SITES[:2])), 50)
+    assert restoration.take_result(0, "router_state", 100, 100).routings is routings
+    return restoration, result
+
+
+def test_a_result_for_shares_that_have_since_returned_is_superseded():
+    restoration, earlier = restore_routings()
+    full_gbps, low_gbps = earlier.capacity_gbps, 0.7 * earlier.capacity_gbps
+    result = replace(earlier, routings=dict(earlier.routings), capacity_gbps=low_gbps)
+    assert restoration.is_superseded(result, full_gbps)
+    assert not restoration.is_superseded(result, low_gbps)
+    restoration.record_result(result, 101)
+    assert not restoration.is_superseded(result, full_gbps)
+
+
+def test_a_slow_solver_waits_a_while_for_the_shares_of_the_earlier_routings():
+    restoration, earlier = restore_routings()
+    full_gbps, low_gbps = earlier.capacity_gbps, 0.7 * earlier.capacity_gbps
+    assert restoration.compute_hold_time(lambda: low_gbps, 0.1, 100) == pytest.approx(101)
+    assert restoration.compute_hold_time(lambda: low_gbps, 9.0, 100) == 100 + MAX_HOLD_S
+    assert restoration.compute_hold_time(lambda: full_gbps, 9.0, 100) == -np.inf
+
+
+def test_a_router_that_answers_before_it_hears_of_its_revocation_causes_no_campaign():
+    """Routers 5 and 6 are linked. The controller reaches them 3 s before the hubs' link state."""
+    cluster, sites = start_cluster(len(SITES), instance_count=2, has_chain=True), SITES[3:]
+    topology = cluster.deployment.network.topology
+    links = find_boundary_links(topology, np.array(sites))
+    cluster.environment.delays_s |= {NodeId(Role.ROUTER, site): None for site in sites}
+    set_links_failed(cluster, links, True)
+    run_seconds(cluster, 20)
+    election_id = list_events(cluster, FenceAccepted)[-1].election_id
+    cluster.environment.delays_s.clear()
+    run_seconds(cluster, 3)
+    set_links_failed(cluster, links, False)
+    run_seconds(cluster, 20)
+    assert list_kinds(cluster, SITES) == ["plan"] * len(SITES)
+    assert list_events(cluster, FenceAccepted)[-1].election_id == election_id

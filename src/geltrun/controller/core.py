@@ -221,6 +221,8 @@ class Controller:
     def start_planning(self, now_s: float) -> PlanningJob | None:
         """A standby plans too, so that it has a result when it takes over."""
         self._now_s = now_s
+        if now_s < self._compute_hold_time():
+            return None
         job = self._scheduler.start_job(self._compute_available_share, now_s)
         if job:
             self._log_estimate(job.estimate, now_s)
@@ -234,12 +236,13 @@ class Controller:
         self._scheduler.set_installing(True, now_s)  # No estimate of a gain delays the plans.
         if not self._scheduler.finish_job(result):
             return
-        if result.routings and self._restoration.is_superseded(result):
+        capacity_gbps = self._scheduler.compute_capacity()
+        if result.routings and self._restoration.is_superseded(result, capacity_gbps):
             self._scheduler.record_reservation_change(now_s)
             if self._rollout and self._rollout.result.inputs.cycle == result.inputs.cycle:
                 return
             result = self._restoration.take_result(
-                result.inputs.cycle, result.trigger, result.triggered_at_s
+                result.inputs.cycle, result.trigger, result.triggered_at_s, now_s
             )
         rollout = self._build_rollout(result, now_s)
         predates_freeze = self.is_frozen and result.inputs.frozen_routings is None
@@ -272,8 +275,14 @@ class Controller:
 
     def get_next_deadline(self) -> float:
         """Return when to call ``advance`` and ``start_planning``."""
-        start_s = self._scheduler.get_start_time(self._now_s)
+        start_s = max(self._scheduler.get_start_time(self._now_s), self._compute_hold_time())
         return min(self._batch_at_s, self._timer_at_s, self._monitor.get_next_deadline(), start_s)
+
+    def _compute_hold_time(self) -> float:
+        scheduler = self._scheduler
+        return self._restoration.compute_hold_time(
+            scheduler.compute_capacity, scheduler.solve_s, self._now_s
+        )
 
     def _is_installing(self) -> bool:
         """Return whether most routers have an open request, or are about to get a next phase."""
@@ -448,7 +457,7 @@ class Controller:
         self._restoration.set_inputs(self._scheduler.inputs, now_s)
         if self._rollout and self._restoration.due_at_s <= now_s <= self._result_expires_at_s:
             cycle = self._rollout.result.inputs.cycle
-            result = self._restoration.take_result(cycle, "router_state", now_s)
+            result = self._restoration.take_result(cycle, "router_state", now_s, now_s)
             self._log_rollout(now_s)
             self._rollout = self._unlogged_rollout = self._build_rollout(result, now_s)
             self._scheduler.record_reservation_change(now_s)

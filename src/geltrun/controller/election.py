@@ -91,6 +91,7 @@ class Election:
         self._is_table_built = self._is_migrating = False
         self._generation = self._reported_generation = Generation(config.slice_index)
         self._forgotten_at_s = self._heal_timeout_at_s = -math.inf
+        self._generation_reported_at_s = -math.inf  # that of this election, by a connected router
         self._announced = Stamp()  # when this instance last announced one
         self.disconnected_routers: frozenset[int] = frozenset()  # see ``controller.monitor``
         self.revocable_at_s = -math.inf  # likewise
@@ -135,6 +136,8 @@ class Election:
         generation = status.find_generation(self._config.slice_index)
         if status.router not in self.disconnected_routers:
             self._reported_generation = max(self._reported_generation, generation)
+            if generation.generation_id == self.election_id:
+                self._generation_reported_at_s = status.clock_s
         self._highest_id = max(self._highest_id, generation.generation_id)
 
     def find_revocable_routers(self) -> set[int]:
@@ -328,8 +331,10 @@ class Election:
 
         If a connected router lacks this one, every router that knew it may be down or have lost its
         store. It is then forgotten, as at a restart, and announced only if it is reported again.
+        But at a heal a revoked router can answer before flooding reaches it, while members know it.
         """
-        is_revoking = self._revoking_routers and self._generation.generation_id == self.election_id
+        is_own = self._generation.generation_id == self.election_id
+        is_revoking = is_own and self._revoking_routers
 
         def has_forgotten(router: int) -> bool:
             """A member that has joined awaits the announcement, unless it has lost its fence."""
@@ -338,6 +343,8 @@ class Election:
             return not is_joined and self._lacks_generation(router)
 
         connected_routers = self.sessions.keys() - self.disconnected_routers
+        if is_own and now_s < self._generation_reported_at_s + MAX_REPORT_AGE_S:
+            connected_routers.difference_update(self._generation.revoked_sites)
         can_forget = now_s > self._forgotten_at_s + MAX_REPORT_AGE_S
         if can_forget and any(map(has_forgotten, connected_routers)):
             self._reported_generation = Generation(self._config.slice_index)

@@ -7,7 +7,7 @@ See journal/returning-regions.md.
 """
 
 import math
-from collections.abc import Set
+from collections.abc import Callable, Set
 from dataclasses import replace
 from typing import NamedTuple
 
@@ -23,6 +23,9 @@ from geltrun.model.packing import EPSILON_GBPS
 
 # What the wait for a solve may lose, in scenario seconds of the slice's traffic.
 MAX_WAIT_LOSS_S = 0.1
+# A solve for too little capacity takes this many times as long as another. While the earlier
+# routings are in force and lack their capacity, no solve starts for that long, up to the maximum.
+OVERLOAD_SOLVE_FACTOR, MAX_HOLD_S = 10.0, 6.0
 
 
 class _Coverage(NamedTuple):
@@ -42,6 +45,7 @@ class Restoration:
         self._topology = topology = network.topology
         self._routers = network.find_slice_routers(config.slice_index)
         self._max_loss_s = MAX_WAIT_LOSS_S * reaction_scale
+        self._max_hold_s = MAX_HOLD_S * reaction_scale
         # The estimate omits the routers that are out of service, so the forecast weighs the pairs.
         fraction = forecast.rate_gbps * np.isin(forecast.source, self._routers)
         fraction = fraction / (fraction.sum() + EPSILON_GBPS)
@@ -58,6 +62,7 @@ class Restoration:
         self._onset = OutageOnset()
         self._gain = self._loss_s = 0.0
         self._updated_at_s = -math.inf
+        self._restored_at_s = -math.inf  # while the earlier routings are in force
 
     @property
     def due_at_s(self) -> float:
@@ -76,6 +81,8 @@ class Restoration:
         coverage = self._build_coverage(result.inputs.link_state.down_links, result.routings.keys())
         lost_fraction, self._gain, self._loss_s = self._measure_loss(coverage), 0.0, 0.0
         self._installed = coverage if is_outage(lost_fraction) else None
+        if not (self._earlier and result.routings is self._earlier[0].routings):
+            self._restored_at_s = -math.inf
         if result.inputs.frozen_routings is not None:
             self._earlier = self._installed = None
         elif self._onset.record_solution(lost_fraction, now_s) or (
@@ -84,18 +91,49 @@ class Restoration:
             self._earlier, self._installed = (result, coverage), None
         self._update_gain(now_s)
 
-    def take_result(self, cycle: int, trigger: Trigger, triggered_at_s: float) -> PlanningResult:
+    def take_result(
+        self, cycle: int, trigger: Trigger, triggered_at_s: float, now_s: float
+    ) -> PlanningResult:
         assert self._earlier, "due_at_s is finite, or a result is superseded"
-        self._installed, self._gain, self._loss_s = None, 0.0, 0.0
+        self._installed, self._gain, self._loss_s, self._restored_at_s = None, 0.0, 0.0, now_s
         result = replace(self._earlier[0], trigger=trigger, triggered_at_s=triggered_at_s)
         return replace(result, inputs=replace(result.inputs, cycle=cycle))
 
-    def is_superseded(self, result: PlanningResult) -> bool:
-        """Return whether the earlier routings or equal ones are in force, and serve much more."""
+    def compute_hold_time(
+        self, compute_capacity: Callable[[], FloatArray], solve_s: float, now_s: float
+    ) -> float:
+        """Return until when no solve should start. The capacity is that which a job would have."""
+        end_s = self._restored_at_s + min(OVERLOAD_SOLVE_FACTOR * solve_s, self._max_hold_s)
+        if now_s >= end_s or (earlier_gbps := self._get_restored_capacity()) is None:
+            return -math.inf
+        missing_fraction = float((earlier_gbps - compute_capacity()) @ self._arc_weight)
+        return end_s if is_outage(missing_fraction) else -math.inf
+
+    def is_superseded(self, result: PlanningResult, capacity_gbps: FloatArray) -> bool:
+        """Return whether the earlier routings or equal ones are in force, and serve much more.
+
+        They also do if the slice has regained shares since the job started. ``capacity_gbps`` is
+        that which a job would have now.
+        """
         if self._installed is not None or not self._earlier:
             return False
+        earlier_gbps = self._get_restored_capacity()
+        if earlier_gbps is not None and result.capacity_gbps is not None:
+            regained_gbps = np.minimum(earlier_gbps, capacity_gbps) - result.capacity_gbps
+            if is_outage(float(regained_gbps.clip(min=0.0) @ self._arc_weight)):
+                return True
         coverage = self._build_coverage(result.inputs.link_state.down_links, result.routings.keys())
         return is_outage(self._compute_gain(coverage))
+
+    def _get_restored_capacity(self) -> FloatArray | None:
+        """Return what the earlier routings were planned for, if they are and may stay in force."""
+        earlier = self._get_usable_result()
+        return earlier.capacity_gbps if earlier and self._restored_at_s > -math.inf else None
+
+    def _get_usable_result(self) -> PlanningResult | None:
+        inputs = self._inputs
+        is_usable = inputs.frozen_routings is None and not self._has_other_drains(inputs)
+        return self._earlier[0] if self._earlier and is_usable else None
 
     def _update_gain(self, now_s: float) -> None:
         self._loss_s += self._gain and self._gain * max(now_s - self._updated_at_s, 0.0)
@@ -105,11 +143,7 @@ class Restoration:
     def _compute_gain(self, coverage: _Coverage) -> float:
         """Return the fraction that the earlier routings would now serve beyond ``coverage``."""
         inputs = self._inputs
-        if (
-            not self._earlier
-            or inputs.frozen_routings is not None
-            or self._has_other_drains(inputs)
-        ):
+        if not (self._earlier and self._get_usable_result()):
             return 0.0
         routers, earlier = set(self._routers) - inputs.unresponsive_routers, self._earlier[1]
         current = self._build_coverage(inputs.link_state.down_links, routers)

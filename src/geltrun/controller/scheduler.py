@@ -103,12 +103,17 @@ class PlanningScheduler:
         self._steps_collected_at_s: float | None = None  # None without a step since the last job
         self._has_discarded_result = self._has_reservation_change = False
         self._installing_since_s: float | None = None
+        self.solve_s = 0.0  # of the last job
         self._busy_s = 0.0  # of the last job's solve and rollout
 
     @property
     def inputs(self) -> PlanningInputs:
         """Those of the next job. The object is replaced when they change."""
         return self._inputs
+
+    def compute_capacity(self) -> FloatArray:
+        """Return ``PlanningJob.capacity_gbps`` for the current link state and shares."""
+        return self._shares.compute_capacity(self._inputs.link_state)
 
     def set_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
         self._estimate = estimate
@@ -216,7 +221,8 @@ class PlanningScheduler:
         self._budget.record_sent(routers, now_s)
 
     def record_solve_end(self, now_s: float) -> None:
-        self._add_busy_time(now_s - self._policy.start_times_s[-1], now_s)
+        self.solve_s = now_s - self._policy.start_times_s[-1]
+        self._add_busy_time(self.solve_s, now_s)
 
     def defer_gain(self) -> None:
         """Let all changes until the next ``set_installing`` share one estimate of the gain."""
@@ -263,7 +269,7 @@ class PlanningScheduler:
             self._planner,
             self._estimate,
             self._build_matrix(self._estimate),
-            self._shares.compute_capacity(inputs.link_state),
+            self.compute_capacity(),
             compute_available_share(inputs.unresponsive_routers, now_s),
             sorted(set(self._routers) - inputs.unresponsive_routers),
             partial,
@@ -429,8 +435,7 @@ class PlanningScheduler:
         )
         if self._estimate and self._inputs.frozen_routings is None and not self._is_gain_outdated:
             self._charge_wait(now_s)
-            capacity_gbps = self._shares.compute_capacity(self._inputs.link_state)
-            self._policy.update_gain(self._build_matrix(self._estimate), capacity_gbps)
+            self._policy.update_gain(self._build_matrix(self._estimate), self.compute_capacity())
             max_wait_s = self._budget.compute_max_wait(self._policy.gained_fraction, now_s)
             # The gain omits a returning arc, on which the installed plans have no allowance.
             if "link_state" in self._requests and self._policy.loss_fraction > MAX_REPAIR_LOSS:
