@@ -9,6 +9,7 @@ import pytest
 from geltrun.controller.scheduler import PlanningScheduler
 from geltrun.model.link_state import LinkState
 from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.model.shares import quantize_shares
 from geltrun.te.planner import Planner
 from tests.te.test_planner import LADDER, build_config, build_estimate
 
@@ -157,3 +158,20 @@ def test_a_change_among_sites_that_no_planned_router_reaches_causes_no_plan():
     assert run_job(scheduler, 2) == "link_state"
     scheduler.set_link_state(LinkState(links), 20)
     assert scheduler.get_start_time(20) == math.inf
+
+
+@pytest.mark.parametrize("is_first", [True, False])
+def test_a_first_result_for_shares_that_have_since_grown_is_solved_again(is_first):
+    def report_share(fraction, now_s):
+        units = quantize_shares(np.full(LADDER.arc_count, fraction)).tobytes()
+        scheduler.set_granted_units(0, units, now_s)
+
+    config = build_config(LADDER, build_estimate({(0, 3): 2, (1, 3): 10}))
+    scheduler = PlanningScheduler(config, ClusterSettings(), Planner(config, Mode.BUDGETED))
+    scheduler = scheduler if is_first else start_scheduler()
+    report_share(0.03, 300)
+    set_rates(scheduler, 2, 10, 300)
+    job = start_job(scheduler, 330)
+    report_share(0.9, 331)
+    assert scheduler.finish_job(job.run()) is not is_first
+    assert not is_first or run_job(scheduler, 332) == "telemetry"

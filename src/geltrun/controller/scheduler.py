@@ -58,6 +58,7 @@ REPAIR_COST_S = 0.008
 STABLE_DURATION_S = 8.0
 REPAIR_DURATION_S = 7.0  # after a change of link state; a plan then waits for no transfer to end
 MIN_REPAIR_BUDGET = 0.005  # the added fraction of the slice's budget that then requires a plan
+MAX_FIRST_ADDED_BUDGET = 0.25  # of the current budget; see ``finish_job``
 # If a cycle's first read shows no gain, its plan waits for the second read, which then needs no
 # plan of its own. It does so only if that read is overdue within this fraction of the cycle.
 MAX_DEFERRED_FRACTION = 0.1
@@ -101,7 +102,7 @@ class PlanningScheduler:
         self._drain_deadline_s = -math.inf  # of the pending plan, if it is only for a drain
         self._moved_at_s = -math.inf  # until then, a withdrawn router needs its allowance
         self._steps_collected_at_s: float | None = None  # None without a step since the last job
-        self._has_discarded_result = self._has_reservation_change = False
+        self._has_discarded_result = self._has_reservation_change = self._has_rolled_out = False
         self._installing_since_s: float | None = None
         self.solve_s = 0.0  # of the last job
         self._busy_s = 0.0  # of the last job's solve and rollout
@@ -186,7 +187,7 @@ class PlanningScheduler:
             due_at_s = min(now_s + SHARE_TRANSFER_S / 2 * scale, self._drain_deadline_s)
             self._requests["link_state"] = drain._replace(due_at_s=max(drain.due_at_s, due_at_s))
             return
-        added_gbps = np.maximum(self._shares.share - self._planned_share, 0.0) @ self._capacity_gbps
+        added_gbps = self._compute_added_budget()
         is_large = added_gbps > MIN_REPAIR_BUDGET * (self._planned_share @ self._capacity_gbps)
         if is_large and now_s < self._policy.link_state_at_s + REPAIR_DURATION_S * scale:
             self._request_job("shares", now_s, MIN_REPAIR_DELAY_S, is_paced=True)
@@ -278,7 +279,11 @@ class PlanningScheduler:
         return self._job
 
     def finish_job(self, result: PlanningResult) -> bool:
-        """Return whether to roll ``result`` out. A failure preempts it, but not twice in a row."""
+        """Return whether to roll ``result`` out. A failure preempts it, but not twice in a row.
+
+        So do new shares preempt an instance's first result. That may have been planned for the
+        floor after a restart, and would replace the better plans that the routers have resumed.
+        """
         self._planner, self._result = result.planner, result
         for row, router in enumerate(self._routers):
             if (
@@ -293,10 +298,20 @@ class PlanningScheduler:
         elif "link_state" in self._requests:
             self._update_gain(self._policy.start_times_s[-1])
         is_stale = not self._inputs.link_state.down_links <= result.inputs.link_state.down_links
+        if not self._has_rolled_out and self._shares.granted_units:
+            budget_gbps = float(self._shares.share @ self._capacity_gbps)
+            is_stale |= self._compute_added_budget() > MAX_FIRST_ADDED_BUDGET * budget_gbps
         self._has_discarded_result = is_stale and not self._has_discarded_result
         if self._has_discarded_result:
             self._requests[result.trigger] = _Request(result.triggered_at_s, result.triggered_at_s)
+        self._has_rolled_out |= not self._has_discarded_result
         return not self._has_discarded_result
+
+    def _compute_added_budget(self) -> float:
+        """Return the Gbps by which the shares have grown since the last job started."""
+        return float(
+            np.maximum(self._shares.share - self._planned_share, 0.0) @ self._capacity_gbps
+        )
 
     def _get_due_time(self, is_budgeted: bool) -> float:
         idle_until_s = self._steps_collected_at_s or self._idle_until_s
