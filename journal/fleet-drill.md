@@ -105,3 +105,36 @@ At the end both controllers of one slice stop until their leases have expired, s
 The request for 1,000 machines was refused: clusters of more than 500 were not available. A machine for each router is therefore out of reach.
 What fewer machines can still answer is the same question with a core for each router. We ask for about 230: five routers of different sites on five cores, and a machine of its own for each controller
 and for each router that loses power alone. Up to 256 machines, a fault reaches all of them at once and the network adds no delay to the first packet after a pause, so 500 would measure recovery less well.
+
+## On 227 machines
+
+The rehearsal ran the demo on 22 machines at 281b5123, and held all five promises. The large run used `fleet` with seed 9517, which no fix had seen, at ef5eced1.
+Every machine had the TCP settings of [the deployment guide](../docs/guides/deployment.md) for long round trips, and packets of up to 60,000 bytes. The hypervisor withheld a quarter of the CPU time that the machines asked for.
+
+All five promises held, the throughput promise by a quarter of a point. The commit has the fixes for [returning regions](restored-regions.md), but the cluster and the drill differ from the rehearsals' too, so this does not show what they gain alone.
+
+| Cycle | Event | Of central | Slowest of the cycle's own rollouts |
+| --- | --- | --- | --- |
+| 0 | the start | 99.62% | 3.4 s |
+| 1 | the shift | 100.06% | 1.6 s |
+| 2 | 27 links cut and repaired | 99.87% | 1.5 s |
+| 3 | ten machines lose power, one of them with a relay | 99.64% | 1.5 s |
+| 4 | a lost disk, and a killed controller | 99.97% | 1.6 s |
+| 5 | three drained reboots | 99.63% | 1.7 s |
+| 6 | 257 routers and four controllers lose power, and return | 95.73% | 24 s |
+| 7 | | 99.41% | 22 s |
+| 8 | a region is cut off | 99.26% | 1.6 s |
+| 9 | the heal, which came at the cycle's start | 95.25% | 15 s |
+| 10 to 13 | a slice without controllers falls back, and they return | 99.69 to 99.93% | 3.6 s |
+
+Of the returned routers, 119 had new plans 3 to 4 s after their start, where the rehearsals took 13 to 20 s. The other 138 were a whole slice, which resumed its stored plans.
+Its restarted controller solved for 21 s on shares that had since grown, and installed plans for 26 of its 67 Tbps for a second. The heal still lost 1,774 Tb, and the controllers' logs showed why:
+
+- In two of the three slices that had a leader on each side, one yielded at the heal, the other did not take over, and the first led again after 7 to 8 s.
+- The cycle's solve began with the shares of the partition. It ended 3 to 12 s later, and replaced the restored routings: one slice then had plans for 19 of its 66 Tbps.
+
+Two routers also kept their old traffic for one row. Eight siblings had returned within 0.2 s, each return moves the site's traffic, and an emulated router held only eight changes ahead.
+The replayer paces them by its own clock, which we infer was 0.1 s ahead. The limit is now 256.
+
+The killed controller of cycle 4 was a standby, because the slice's second controller had won the first election. The region's outage did kill leaders.
+A power loss here kills the programs and drops unsynced writes, but the machine then resets connections, so neighbours notice it sooner than a real one.
