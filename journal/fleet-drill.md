@@ -111,7 +111,7 @@ and for each router that loses power alone. Up to 256 machines, a fault reaches 
 The rehearsal ran the demo on 22 machines at 281b5123, and held all five promises. The large run used `fleet` with seed 9517, which no fix had seen, at ef5eced1.
 Every machine had the TCP settings of [the deployment guide](../docs/guides/deployment.md) for long round trips, and packets of up to 60,000 bytes. The hypervisor withheld a quarter of the CPU time that the machines asked for.
 
-All five promises held, the throughput promise by a quarter of a point. The commit has the fixes for [returning regions](restored-regions.md), but the cluster and the drill differ from the rehearsals' too, so this does not show what they gain alone.
+All five promises held, the throughput promise by a quarter of a point. The commit has the fixes for [returning regions](returning-regions.md), but the cluster and the drill differ from the rehearsals' too, so this does not show what they gain alone.
 
 | Cycle | Event | Of central | Slowest of the cycle's own rollouts |
 | --- | --- | --- | --- |
@@ -138,3 +138,9 @@ The replayer paces them by its own clock, which we infer was 0.1 s ahead. The li
 
 The killed controller of cycle 4 was a standby, because the slice's second controller had won the first election. The region's outage did kill leaders.
 A power loss here kills the programs and drops unsynced writes, but the machine then resets connections, so neighbours notice it sooner than a real one.
+
+## The question for a second run
+
+The throughput promise held by a quarter of a point, and [the three causes](returning-regions.md) were then fixed in the transport, the elections and the controller. Those fixes have only scripted tests:
+one machine has no round trips and saturates at this size. Do they give the heal a margin, and do they break nothing at 1,000 routers? The second run keeps the seed, the machines and the times of the first, so that the two compare.
+A smaller cluster would change the CPU time per router too.
