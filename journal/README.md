@@ -78,6 +78,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [One flooding tree, and groups that return at once](flooding-tree.md)
 - [Less traffic between controllers and routers](controller-traffic.md)
 - [The roofline of a cycle](cycle-roofline.md)
+- [The cycle against its targets](cycle-against-its-targets.md)
 - [Where a cluster of processes spends its CPU time](process-roofline.md)
 - [The second cycle that was slower than the first](lease-requests.md)
 - [One light transport between nodes](framed-transport.md)

@@ -76,3 +76,34 @@ These did not help:
 The time target is missed for a single cycle, and by a factor of three with large faults. There, decoding takes 40% and the replay of the tables 27%.
 A table takes about 1.6 times as long in order of time as with a warm cache, because each change belongs to another router. Replaying one slice at a time
 would keep a 32nd of the data in use, but the arcs' sums would then need a second merge.
+
+## Third attempt: thousands of link events
+
+The drill with 250 routers (seed 9411), as processes on six cores, collapses: links flap all the time. Its report took over four minutes, and the work for each event grows with the network.
+We tuned on these logs and had no others. 281b5123 and 36d2f2a0 alternated, with six workers on a busy machine:
+
+| | Wall time, s | CPU s | Largest process, MiB |
+| --- | --- | --- | --- |
+| before | 255, 260, 270 | 661, 658, 668 | 686 |
+| after | 133, 142, 139 | 478, 508, 507 | 607 |
+
+The verdicts are equal, and the cycles' throughput and baselines agree within 0.03%. The parts below are CPU seconds in single profiles, in which unchanged code varied by a quarter.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The conditions at one time come from arrays of the faults, not from a loop over them | 55 | 19 |
+| No solve of a class's optimum if the central baseline delivers all of its connected traffic | 71 | 20 |
+| A link event reroutes only the headends on that link, and keeps the other drops. Latencies follow every 0.2 s | 126 | 81 |
+| An event is measured on its own part of the timeline, in the parent process | 35 | 22 |
+| Unsolved states within 0.2 s share a bound, if they connect the same routers | 48 | 47 |
+| A further pass for an uncertain verdict keeps the solved states | not timed alone | |
+| One job per cycle, the most eventful first. Nine cycles on six workers had been five jobs | a third of the wall time, by subtraction | |
+
+These failed:
+
+- **Solving only the states that last 1% of a cycle.** The looser bounds left verdicts uncertain, so cycles were solved again with four times the states: 329 s for the baselines against 226.
+- **Sharing a bound across changes of connectivity.** It cut the bounds to 13 s, but raised a cycle's central baseline by up to 2.7%. With the restriction it gains nothing on these logs, where routers are cut off constantly.
+  It should where a region's links return one by one, but we did not measure that.
+
+The solves are now 35% of the time, and the replay a quarter. On the logs of 1,000 routers `verify` takes 54 CPU s per cycle, five times its target and six times the floor above.
+It takes as long as `report` on 8 cores, presumably because one cycle decides both. Dividing a cycle among workers is the next step. A check still holds one whole log in memory.
