@@ -17,11 +17,12 @@ SHARE_FAULTS = ["share_partition", "share_isolation", "share_owner_restart", "sh
 SHARE_FAULTS += ["share_replay", "crash", "mass_reboot", "router_pause"]
 
 
-@pytest.fixture(autouse=True)
-def keep_random_draws(monkeypatch):
-    """The seeds predate ``controller.restoration``, whose plans would shift their later faults."""
-    monkeypatch.setattr("geltrun.model.outages.MIN_OUTAGE_FRACTION", math.inf)
-    monkeypatch.setattr("geltrun.controller.election.RETURN_QUIET_TIME_S", -math.inf)
+@pytest.fixture(autouse=True, params=["shipped", "without-restoration"])
+def select_configuration(request, monkeypatch):
+    """Most seeds predate ``controller.restoration``, whose plans shift their later faults."""
+    if request.param == "without-restoration":
+        monkeypatch.setattr("geltrun.model.outages.MIN_OUTAGE_FRACTION", math.inf)
+        monkeypatch.setattr("geltrun.controller.election.RETURN_QUIET_TIME_S", -math.inf)
 
 
 def test_a_router_with_siblings_keeps_admitting_traffic_after_clock_faults():
@@ -112,6 +113,5 @@ def test_a_slow_response_causes_no_endless_clock_steps():
     schedule.run()
 
 
-def test_an_interrupted_announcement_revokes_no_member_that_has_lost_its_disk(monkeypatch):
-    monkeypatch.undo()
+def test_an_interrupted_announcement_revokes_no_member_that_has_lost_its_disk():
     OperatorSchedule(93002197, None, ()).run()
