@@ -55,6 +55,20 @@ A region can also fail in steps of under 5%, each of which would replace the kep
 | the fence moves to the new channel | in namespaces, one run each: the return lost 40 Tb instead of 55, and the heal 27 instead of 29 |
 | retransmissions every second; the loop's pause after a long pass; the cache of decoded advertisements | not timed alone |
 
+## What 1,000 routers then showed
+
+The drill ran with those changes (ef5eced1) on 227 machines. The throughput promise held, but only just: the cycles of the return and the heal carried 95.7% and 95.25% of central.
+The heal came 1 s before a cycle's start. Its logs showed four more causes, none of which appears without round trips or slow solves.
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| The polls that had waited during the partition made their handshakes one after another, under the channel's lock. The fence was last | fences reached the other side 2 to 7 s late. In two slices the deposed instance therefore took over again | they connect together |
+| A revoked router answered before flooding had reached it, so the controller forgot its generation | two further campaigns, each with a write on every router | not while a member has just reported it |
+| The cycle's solve began with the partition's shares, took up to 12 s, and replaced the restored routings | one plan carried 19 of 67 Tbps | a result is superseded by returned shares too, and no solve starts for up to 6 s while they are missing |
+| A restarted controller solved for the floor, and replaced the plans that its routers had resumed | 21 s, and 26 of 67 Tbps | its first result is discarded if the shares have grown by a quarter |
+
+Each has a test that fails without it. None was timed alone, since this machine's kernel cannot add delay to a link.
+
 ## Wrong guesses
 
 - The GIL. The slow solve takes as long in an idle process.
@@ -66,5 +80,7 @@ A region can also fail in steps of under 5%, each of which would replace the kep
 - **A solve during a slow failure or return still takes 4 to 11 s,** and so does a cycle that starts then. An outdated solve cannot be cancelled.
 - While routers keep failing, each restarts the revocation, which needs a cut that is 1 s old. In the model, a slice sent no plan for the last 10 s of a failure that took 25 s.
 - A controller or relay that started during the outage has nothing to reuse. Neither has a slice that was drained or frozen meanwhile.
-- At a heal, a router that hears of the later generation is `empty` until its next plan. The controller also forgets its generation there if a router answers before it has heard of it, which costs two campaigns.
+- At a heal, a router that hears of the later generation is `empty` until its next plan.
+- The audit `random` still violates promise 5, in one run of each seed on 3 cores: 86.1% with seed 827 (87.9% before), and 94.5% with 929, whose other slices had 93.8% (91.8% before).
+  We expected these to share the cause. But solves for 20 routers are fast, so reuse saves little there. In seed 827 the time goes to the grants and plans for one large returning router.
 - On few cores the routers' CPU time is the limit. In a heal of `backbone`, no function has over 9% of it, and most routers stay on the floor for 8 s.

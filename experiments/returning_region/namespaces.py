@@ -23,7 +23,7 @@ from geltrun.lab.generator.presets import PRESETS
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.storage.deployment import read_network
 
-OUTAGE_S, PARTITION_S, END_S = (10, 35), (55, 80), 100
+OUTAGE_S, PARTITION_S, END_S = (15, 45), (75, 105), 2 * drill.CYCLE_S + 2
 REGIONS, HUB = range(drill.REGION_COUNT), 9  # The hub routes, and runs the replayers.
 SHAPE = NetworkShape(site_count=20, bundle_count=60, link_count=200, mean_utilization=0.73)
 
