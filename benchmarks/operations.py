@@ -61,10 +61,11 @@ def list_commands(scenario: Scenario) -> list[str]:
         f"undrain out --site {site}",
         "freeze out --slice 0",
         "unfreeze out --slice 0",
+        # A deployment from before a change of a circuit is refused.
+        *(f"migrate {step} out --to new" for step in ("prepare", "commit", "finish")),
         f"circuit add out NEW-1 {ends} --capacity-gbps 400 --latency-ms 20",
         "circuit resize out NEW-1 --capacity-gbps 100",
         "circuit retire out NEW-1",
-        *(f"migrate {step} out --to new" for step in ("prepare", "commit", "finish")),
     ]
 
 
@@ -122,6 +123,8 @@ def run_commands(scenario: Scenario, root: Path, cycle_s: float) -> None:
     headers = "command", "exit status", "seconds", "mean admitted (%)", "least admitted (%)"
     print(tabulate(rows, headers, "github", floatfmt=".2f"))
     print(describe_links(scenario, directory))
+    if failed_commands := [command for command, status, *_ in rows if status]:
+        sys.exit(f"failed: {', '.join(failed_commands)}")
 
 
 def main(argv: Sequence[str] | None = None) -> None:
