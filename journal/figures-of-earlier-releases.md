@@ -5,8 +5,8 @@ The tables depend on those mechanisms, so they no longer describe the product. T
 and for comparison. "This release" in them is an early 0.6.0.
 
 Measuring again showed three benchmarks that no longer ran correctly, although the tests import every one. `circuit_changes` never prepared its migration,
-`offline_commands` imported 42% of the demo's traffic once its links joined routers, and `operations` went on sending commands after its cluster had ended.
-`python -m benchmarks all --quick` finds such faults, in about half an hour on one core.
+`offline_commands` imported 42% of the demo's traffic once its links joined routers, and `operations` ignored that its migration was refused, and that its cluster had ended.
+`python -m benchmarks all --quick` finds the faults that end in an error, in about half an hour on one core.
 
 ## Traffic classes, 0.4.0 and 0.5.0
 
