@@ -62,3 +62,21 @@ The profile is flat: 36% in routers, 22% in controllers and about 40% in checks.
 | And a garbage collection per 100,000 allocations | 31.9 s |
 
 Their event logs are identical. Skipping the steps of superseded timers was rejected: each step draws a crash, so every recorded seed would change.
+
+## The batches
+
+The machine was saturated by other work, so far fewer than the 20,000 schedules of the target ran. Each batch has consecutive seeds of `--mixed`, counted to its last full hundred.
+
+| Commit | First seed | Schedules | Violations |
+| --- | --- | --- | --- |
+| 281b5123 | 91000000 | 300 | |
+| the same, with the rollout's fix | 91001100 | 400 | |
+| 68b169bd | 91002000 | 1,000 | 91002272 |
+| 68b169bd | 93000000 | 200 | |
+| two drafts of 0b8d66ff | 93001000, 91004000 | 100, 300 | |
+| 0b8d66ff | 91005000 | 400 | 91005377 |
+| 0b8d66ff | 93002000 | 200 | 93002197 |
+| 3332891c and its draft | 93003000, 91006000 | 100, 200 | |
+
+Another 200 schedules with devices tested the narrower exemptions, and 120 of `--loans` had no violation. The other seeds on this page come from runs that tested other changes.
+They include both violations of safety, so the table's lack of those is weak evidence.
