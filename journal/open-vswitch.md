@@ -64,7 +64,7 @@ Metering over 0.5 s alone raised delivery from 97.8% to 99.6%. A router at a low
 ## Two sets of runs
 
 The first set drained the buckets only of policies that were already dropping packets. Two of its six runs exceeded 105%. Our guess: a limit that falls below its traffic is refitted several
-times before the counters show a drop. The driver now also drains a policy whose new limit is below its traffic, and the second set, which the benchmark page has, exceeded 105% in none of eight runs.
+times before the counters show a drop. The driver now also drains a policy whose new limit is below its traffic, and the second set exceeded 105% in none of eight runs. On six cores, its rollouts and drains lost up to 0.18%, and its cuts were repaired in 0.1 to 0.3 s.
 
 The sets are not comparable for loss: the VM waited for its host's CPUs 0.5 to 8 s per batch of runs in the first, and 64 to 360 s in the second. Alternated on four busy cores, two cycles of the demo lost
 0.34, 0.35 and 0.38% without the change, and 0.58, 0.55 and 0.46% with it. So it costs about 0.2 points, probably where noise puts the traffic above a tight limit. We kept it for promise 3.
@@ -80,11 +80,42 @@ The sets are not comparable for loss: the VM waited for its host's CPUs 0.5 to 8
 | In an agent's restart | 0.003% | 0.002% | 0.009% |
 | Repair of the cut | 0.8 s | none is possible | 0.1 s |
 
+## Fewer drained buckets
+
+The second set's rule drained a bucket whenever 0.3 s of traffic exceeded the limit by 1%, or had lost a packet. A pair of 10 Gbps sends five packets in that time, so counting noise was enough, and the drop
+that a drain caused led to the next drain. The driver now drains only if the traffic exceeds the new limit by more than one frame, or exceeds it over 1 s and is being dropped. It drains a policer's bucket
+by the same rule; without that, a share that changes often passes more than its rate.
+
+A router's drain had a second cause. Its sibling raised its limits in time, and lowered them 0.07 s later to a reading from before the move, because the wait was compressed with the cycle and the driver's
+metering is not. With a driver, the raised rates now hold for three readings.
+
+Both changes were measured together, on four busy cores, in adjacent runs. The logs show the second one's effect directly: the sibling's limits covered 89% of the site's traffic for 0.7 s before, and all of it after.
+
+| Seed | Driver | Rollout | A bundle's drain | A router's drain | An agent's restart |
+| --- | --- | --- | --- | --- | --- |
+| 103 | before | 0.170% | 0.210% | 0.402% | 0.176% |
+| 103 | after | **0.532%** | 0.045% | 0.295% | 0.041% |
+| 104 | before | 0.108% | 0.154% | 0.256% | 0.148% |
+| 104 | after | 0.031% | 0.025% | 0.051% | 0.156% |
+
+On the demo with its faults, the worst link was **105.5%** and 103.7% before (seeds 101 and 102), and 104.0% and 103.1% after. Two further runs after the change reached 104.8% and 104.9%.
+Those peaks alternate between 0.8 and 1.2 of the capacity from one 0.1 s to the next, which suggests a switch that waited for its core.
+
+We also fitted the limits to the highest of the last three readings, since noise in one reading leaves single policies short. Delivery on the demo was the same (97.00% and 98.69%, against 96.85% and 98.68%),
+and one link reached 106.6%. We did not keep it.
+
+Where we traced a remaining loss, it was in the rate limits themselves: a rollout's first phase left one router 40% short for 0.6 s, and routers whose paths had ended at the drained router were short until
+later plans. A simulation of seeds 111 to 113, which charges no CPU time, recovers from the cut in 0.4 to 0.6 s and loses at most 23 Gb in a router's drain or undrain. We did not trace the 0.77% of seed 111.
+
+## Classes in the slice policer
+
+An Open vSwitch meter can only drop, and its bucket cannot go into debt, so a higher class cannot take tokens from a lower one's meter once that is empty. Hierarchical queues in the kernel could do it, but
+the driver would have to program them, and their counters are our independent judge. We built neither. While a slice exceeds its policer, the driver sets a meter in front of it for each lower class, to the
+policer's rate less 110% of the higher classes' measured load. That follows a change after a few polls, and does nothing while the agent is down. The policer still bounds the sum.
+
 ## Left
 
-- Drain a policy that is not dropping only if its traffic over 1 s exceeds the new limit by 5%. That should recover most of the 0.2 points.
-- A router's drain loses 0.08 to 0.18% of 10 s. We did not diagnose it. Its sibling's traffic doubles at once, and it measures that only 0.5 s later.
 - With 75 routers, rollouts take 6 to 10 s although about half of the cores are idle on average. We did not profile it. Every controller reads every router over gNMI twice a second.
 - A refit of a `backbone` router replaces about 3,000 flows, because each split has a match per weight bit for TCP and for UDP. A table that copies the port into a register would halve that.
 - A purge can still overlap a round of the revalidator, which then logs `Failed to acquire udpif_key`. We saw no other effect. The lab restarts a switch that ends.
-- The slice policer does not prefer a class, and its bucket is refilled at each change of a share.
+- The lab of `geltrun run` cannot add links or routers in a migration. One test adds a circuit to switches that were cabled beforehand; adding a router is untested.
