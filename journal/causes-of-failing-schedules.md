@@ -13,6 +13,7 @@ nodes' state after every event. Seeds are those of `--mixed`.
 | 94400005, on a branch | `containment` | A new controller adopted a forgotten generation from a router without links, and announced it to a router that it revokes | It adopts none from a disconnected router |
 | 93002197 | `containment` | An instance was cut off during an announcement. It later repeated that to a member that had lost its disk and had a plan of another instance | It discards its generation if a member has lost the fence |
 | `--inheritance --devices` 71062 | `clock` | A slow device held a response for 3.1 s, which hid an offset of 2 s. The votes in that response were placed 2 s too high, and elected a time 2 s ahead | A vote does not count if the response's round trip leaves its position uncertain by over 0.25 s |
+| 94500071 | `division`, by 1.3% | Two routers started alone with clocks before time 0. The time until which leases are released began at 0, so a lender took all of its leases for released | It begins at -inf. On a real machine, this needs a clock before 1970 |
 
 The first diagnosis of 71000469 was wrong. It blamed an overbooked table, and proposed intermediate plans. The table showed that the router's own bridge covered its
 whole target, so no reservation had withheld anything. Two seeds of `--inheritance` passed with the same change.

@@ -15,7 +15,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
+from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.intent import IntentRecord
 from geltrun.model.messages import GrantReset, LoanRevocation
 from geltrun.model.shares import ShareMode
@@ -87,7 +87,7 @@ class RevocationState:
             own = replace(own, sequence=max(known.sequence + 1, first_sequence))
         self.advertisement = own
         self.policed_until_s = max(self.policed_until_s, self.advertisement.released_until_s)
-        known_s = resize_with_zeros(self.released_until_s, router_count)
+        known_s = _resize_times(self.released_until_s, router_count)
         self.released_until_s = np.maximum(known_s, released_s)
         is_pending = self.advertisement.released_until_s < self.advertisement.until_s
         until_s = self._awaited_until_s[is_awaited & is_pending]
@@ -115,11 +115,15 @@ class RevocationState:
 
     def _find_awaited_routers(self, is_reachable: BoolArray, now_s: float) -> BoolArray:
         """A router that has only just become unreachable may in fact have another route."""
-        missing_count = max(len(is_reachable) - len(self._awaited_until_s), 0)
-        until_s = np.pad(self._awaited_until_s, (0, missing_count), constant_values=-math.inf)
-        until_s = until_s[: len(is_reachable)].clip(max=now_s + 2 * FLOODING_BOUND_S)
+        until_s = _resize_times(self._awaited_until_s, len(is_reachable))
+        until_s = until_s.clip(max=now_s + 2 * FLOODING_BOUND_S)
         self._awaited_until_s = np.where(is_reachable, math.inf, until_s)
         return self._awaited_until_s > now_s
+
+
+def _resize_times(times_s: FloatArray, count: int) -> FloatArray:
+    """New entries are -inf, since a wrong clock can be before 0."""
+    return np.concatenate([times_s[:count], np.full(max(count - len(times_s), 0), -math.inf)])
 
 
 def _get_first_sequence(entry: LoanRevocation, resets: Mapping[int, GrantReset]) -> int:
