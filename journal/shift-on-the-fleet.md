@@ -72,4 +72,5 @@ That came after the run above. On `backbone`, seed 7, two cycles:
 | `on-off-1.3`, as built | 97.74% | 72% | 164.7% | 46.0 |
 
 The shift's rows on 250 routers gain about 0.03 points. Four rows of `demo` (seed 211) keep their throughput within 0.01 points, with 1 to 2% more plans and up to 4% more churn.
+Of 300 new random networks (from seeds 61000 and 62000), none has a cycle under 96.8% of central.
 With a single threshold, brief small steps would suppress the reports of large ones for a cycle, and a small report would delay a large one by up to 10 s. So the detector keeps both thresholds.

@@ -45,8 +45,9 @@ The sibling schedules seldom reach a safe plan, so `--inheritance` stops the con
 | Schedules | Count | Violations |
 | --- | --- | --- |
 | All kinds of fault, from seed 70000 | about 148 | two of `containment`: a controller sent a plan without any allowance, and no claim applied. A fix to the release phase ended both |
-| The same with devices, from 71000 | about 79 | one of `clock` in the first 4 s (71062); not traced |
+| The same with devices, from 71000 | about 79 | one of `clock` in the first 4 s (71062), from a slow response that misplaced votes; since fixed |
 | Only pauses, crashes, outages and failed links, from 72000 | 52 | none |
+| `--siblings`, from 73000 | 60 | none |
 
 ## What is left
 
