@@ -1,5 +1,6 @@
 """Changing the operator's policy on a running cluster: in one slice, in all, and back."""
 
+import time
 from dataclasses import replace
 
 import pytest
@@ -13,6 +14,7 @@ from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.plan import NO_POLICIES, Routing
 from geltrun.router.migration import build_forwarding_config
 from geltrun.storage.deployment import read_deployment, read_network
+from geltrun.storage.run_directory import RunDirectory
 from tests.commands import list_events, read_view, run_command, wait_until
 from tests.ops.operations.separate_nodes import start_separate_nodes, verify_collected_logs
 from tests.ops.operations.test_added_site import run_step
@@ -90,6 +92,8 @@ def test_a_policy_is_applied_to_one_slice_then_to_all_and_rolled_back(cluster, c
     cluster.wait_for_plans()
     assert run_step("finish", "new") == 0
     assert count_routers() == {policy: 4}
+    settings = RunDirectory(cluster.root / "cluster").read_manifest().settings
+    first_cycle = settings.get_cycle(time.time() + settings.cycle_s / 2) + 1
     wait_for_delivery()
     assert not read_subsea_load(cluster, "nyc", "fra").any()
     assert run_command("drain", "cluster", "--link", "TAT-2") == 2
@@ -102,6 +106,8 @@ def test_a_policy_is_applied_to_one_slice_then_to_all_and_rolled_back(cluster, c
     assert run_step("prepare", "stale") == 2
     assert "lacks the change to the policy" in capsys.readouterr().err
 
+    # ``verify`` judges a ceiling only in a cycle that is wholly under the policy.
+    wait_until(lambda: settings.get_cycle(time.time() - settings.cycle_s / 2) > first_cycle, 60)
     for step in "prepare", "commit", "finish":
         assert run_step(step, "cluster/deployment") == 0
         cluster.wait_for_plans()
