@@ -28,8 +28,9 @@ On processes, a hello also carries the echo. That takes 0.2 s between machines, 
 | 81000371, 91005377, 94100129 (`floor`) | A link heals 1 to 2 s after the fault, and the revocation follows the last change by 3 s. Most schedules delay each share message by 0.4 s, so the rounds do not finish first | A shorter delay would end all loans for 20 s after returns that the rounds now handle |
 | 81000137 (`containment`) | A member on its safe plan returns from a partition with a generation that revokes a running router | The router cannot know that no plan for the member is in flight; see [the limits of elections](limits-of-elections.md) |
 | 81000098 (`containment`) | Both running routers had lost a finished migration with their disks. When it returns, their old plans are limited to the new safe allowance, which the schedule makes empty | The new deployment's controller may have given away all the rest |
+| 95000365 (`containment`) | A router held its link to a returning hub for 4.4 s, awaiting the echoes of revoked routers behind other held links, and was revoked meanwhile. The schedule has devices. A slow one may have held an echo, or an unreachable router's echo had the long repair delay; which was not established | It was found last |
 
-Any change of the protocol shifts a schedule's later draws, so the first seed of each row began to pass by chance. They are now scripted expected failures.
+Any change of the protocol shifts a schedule's later draws, so the first seed of each of the first four rows began to pass by chance. They are now scripted expected failures.
 81000371 had been suspected of following from a clock fix. No clock takes part in it.
 
 ## A second reading of two clock fixes
@@ -66,7 +67,7 @@ Their event logs are identical. Skipping the steps of superseded timers was reje
 
 ## The batches
 
-The machine was saturated by other work, so far fewer than the 20,000 schedules of the target ran. Each batch has consecutive seeds of `--mixed`, counted to its last full hundred.
+The machine was saturated by other work, so far fewer than the 20,000 schedules of the target ran. Each batch has consecutive seeds of `--mixed`, counted to its last full hundred. The last one ended just after its violation.
 
 | Commit | First seed | Schedules | Violations |
 | --- | --- | --- | --- |
@@ -78,6 +79,7 @@ The machine was saturated by other work, so far fewer than the 20,000 schedules 
 | 0b8d66ff | 91005000 | 400 | 91005377 |
 | 0b8d66ff | 93002000 | 200 | 93002197 |
 | 3332891c and its draft | 93003000, 91006000 | 100, 200 | |
+| 29600e62 | 95000000 | about 350 | 95000365 |
 
 Another 200 schedules with devices tested the narrower exemptions, and 120 of `--loans` had no violation. The other seeds on this page come from runs that tested other changes.
 They include both violations of safety, so the table's lack of those is weak evidence.

@@ -115,3 +115,10 @@ def test_a_slow_response_causes_no_endless_clock_steps():
 
 def test_an_interrupted_announcement_revokes_no_member_that_has_lost_its_disk():
     OperatorSchedule(93002197, None, ()).run()
+
+
+@pytest.mark.xfail(strict=True, raises=InvariantError, reason="the awaited echoes take 4 s")
+def test_a_returning_hub_leaves_no_running_router_to_be_revoked():
+    schedule = OperatorSchedule(95000365, None, ())
+    add_devices(schedule, 95000365)
+    schedule.run()
