@@ -7,7 +7,7 @@ We blamed the scheduler's 8 s of collection, and a solve that shared the GIL wit
 
 Three tools found the causes. Each figure in this section is from a single run on a busy machine.
 
-- One real controller of `fleet` (seed 9412) beside modelled routers, on a virtual clock that its own CPU time advances.
+- One real controller of `fleet` (seed 9412) beside modelled routers, on a virtual clock that its own CPU time advances. That script was not kept.
 - `experiments.returning_region.namespaces`: 56 routers as processes in four network namespaces, with standbys. Its partition drops packets, and so also cuts controllers off.
 - The logs of the demo on 22 machines, which have real round trips and no shortage of CPU time.
 
@@ -68,6 +68,25 @@ The heal came 1 s before a cycle's start. Its logs showed four more causes, none
 | A restarted controller solved for the floor, and replaced the plans that its routers had resumed | 21 s, and 26 of 67 Tbps | its first result is discarded if the shares have grown by a quarter |
 
 Each has a test that fails without it. None was timed alone, since this machine's kernel cannot add delay to a link.
+
+## On few cores: no gain
+
+`experiments.fault_costs --faults region-outage:22 region-cut:22 --cycle-seconds 30 --warm-up-seconds 15`: `backbone` as processes on 8 cores, while the other cores were busy.
+281b5123 and 29600e62 alternated, and other changes landed between them. Seed 9421 had one earlier pair of runs, for a profile. A cell has the seconds until throughput stays within 1% of the optimum, and the lost Tb.
+
+| Seed | Version | 45 routers stop | They return | They are cut off | The cut heals | Plans |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9421 | old | 6.7; 94 | over 22; 3,091 | 12.7; 152 | 12.3; 1,512 | 5,217 |
+| 9421 | new | 4.9; 70 | 14.5; 2,418 | 4.8; 58 | 18.3; 1,731 | 6,041 |
+| 9422 | old | 12.5; 240 | over 22; 5,385 | 15.8; 425 | 18.5; 2,176 | 5,432 |
+| 9422 | new | 8.6; 161 | 21.9; 3,630 | 12.8; 212 | 16.6; 1,976 | 6,625 |
+| 9423 | old | 5.3; 55 | 15.7; 2,843 | 8.2; 84 | 10.5; 1,244 | 5,227 |
+| 9423 | new | 4.4; 46 | over 22; 3,453 | 16.7; 249 | 16.4; 1,697 | 6,200 |
+
+The ranges overlap in every column but the last. **The heal's median is worse, 16.6 s against 12.3 s, and routers get 16 to 22% more plans.** Here a solve is fast and the routers' CPU time is the limit,
+so the further rollout may cost more than it gains. A relay already reuses its bid only if its solves are slow. The same condition for controllers is the next thing to try.
+
+In namespaces, one pair of runs (seed 9431, before the changes for the heal) lost 52 Tb at the return with the old version, and 44 Tb with the new one. That comparison was not completed.
 
 ## Wrong guesses
 
