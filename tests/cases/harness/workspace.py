@@ -126,8 +126,12 @@ class Workspace:
     def __enter__(self):
         return self
 
-    def __exit__(self, *_):
-        self.close()
+    def __exit__(self, error_type, *_):
+        try:
+            for path in sorted(self.root.glob("*.out")) if error_type else ():
+                print(f"the end of {path.name}:", self.read_output(path.stem)[-600:], sep="\n")
+        finally:
+            self.close()
 
     def allocate_port(self):
         for port in random.sample(PORT_RANGE, len(PORT_RANGE)):
