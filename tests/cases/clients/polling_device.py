@@ -10,7 +10,8 @@ from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
-from device_driver import Device
+
+from clients.device_driver import Device
 
 
 class PollingDevice(Device):
@@ -42,9 +43,9 @@ class PollingDevice(Device):
 def start_devices(cluster, **schedule):
     """Like ``device_driver.start_devices``, with this driver."""
     (cluster.workspace.root / "schedule.json").write_text(json.dumps(schedule))
-    environment = {"PYTHONPATH": str(Path(__file__).parent), "PYTHONDONTWRITEBYTECODE": "1"}
+    environment = {"PYTHONPATH": str(Path(__file__).parents[1]), "PYTHONDONTWRITEBYTECODE": "1"}
     cluster.start_node("controller-0")
     for name in cluster.routers:
-        driver = "polling_device:PollingDevice"
+        driver = "clients.polling_device:PollingDevice"
         cluster.start_node(name, "--data-plane", driver, environment=environment)
     cluster.wait_for_plans()
