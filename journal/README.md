@@ -170,6 +170,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Audits
 
+- [The final audit of 0.6.0](final-audit.md)
 - [An audit of policies, operator commands and upgrades](audit-of-policies.md)
 - [Enforcing the policy against faults, and narrowing its checks](policy-enforcement.md)
 - [The drill of 1,000 routers, and what did not scale](fleet-drill.md)
