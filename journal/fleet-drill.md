@@ -144,3 +144,22 @@ A power loss here kills the programs and drops unsynced writes, but the machine 
 The throughput promise held by a quarter of a point, and [the three causes](returning-regions.md) were then fixed in the transport, the elections and the controller. Those fixes have only scripted tests:
 one machine has no round trips and saturates at this size. Do they give the heal a margin, and do they break nothing at 1,000 routers? The second run keeps the seed, the machines and the times of the first, so that the two compare.
 A smaller cluster would change the CPU time per router too.
+
+## The second run
+
+At e9775738, which has other changes too, among them more frequent reports of steps in traffic. The hypervisor again withheld a quarter of the CPU time, and the machines were new ones.
+
+| | First | Second |
+| --- | --- | --- |
+| promises | all five held | all five held |
+| the region's outage and return, of central | 95.73% | 96.57% |
+| the heal's cycle | 95.25% | 96.28% |
+| the worst other cycle | 99.26% | 99.38% |
+| lost in the outage; the return; the heal | 620; 932; 1,774 Tb | 407; 867; 1,376 Tb |
+| cycle latency, p50 and p99 | 1.24 s, 20.5 s | 1.29 s, 4.8 s |
+| plans per router and cycle | 14.9 | 17.3 |
+| discarded changes of traffic | 20 | 0 |
+
+These are single runs, and the heal came 1.5 s later in the second: just after the cycle's start, not just before it. That alone may explain part of the lower p99.
+The controllers' logs do show that no slice changed its leader twice, in the three that had two leaders. The restored routings were still complete only 5 to 7 s after the heal in those slices, against 1.4 s in one with a single leader.
+That wait, in which the winner must fence the other side, is the next thing to shorten. In the heal's cycle the routers' counters show 92.5% of the offered traffic and the replay 94.7%; we did not trace the difference.

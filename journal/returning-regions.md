@@ -103,3 +103,8 @@ In namespaces, one pair of runs (seed 9431, before the changes for the heal) los
 - The audit `random` still violates promise 5, in one run of each seed on 3 cores: 86.1% with seed 827 (87.9% before), and 94.5% with 929, whose other slices had 93.8% (91.8% before).
   We expected these to share the cause. But solves for 20 routers are fast, so reuse saves little there. In seed 827 the time goes to the grants and plans for one large returning router.
 - On few cores the routers' CPU time is the limit. In a heal of `backbone`, no function has over 9% of it, and most routers stay on the floor for 8 s.
+
+## The slow simulated return
+
+One of three simulated returns of 45 sites (`benchmarks.failure_loss --seed 307 --count 3 --kinds region-outage --shard 2 3`) is within 1% of the optimum only after 61 s. We suspected the reuse of earlier solutions.
+At dc6d7890 it takes 61.3 s both with the reuse and with `MIN_OUTAGE_FRACTION` infinite, so the cause is another. The return loses 696,000 Gb with the reuse, and 789,000 without.
