@@ -492,19 +492,20 @@ def test_a_restore_that_preserves_file_times_is_no_lost_write(run, has_valid_mar
     assert verdict.status == "held", verdict.detail
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(AssertionError, match="restarted with version 0 after acknowledging 1"),
-    reason="on a clock before cycle 0, an empty disk is logged as the store of a first start",
+@pytest.mark.parametrize(
+    ("file_id", "corrupt_name", "expected_status"),
+    [(8, "", "held"), (7, "", "violated"), (0, "", "violated"), (8, "store.corrupt", "violated")],
 )
-def test_an_empty_disk_on_a_clock_before_cycle_0_is_no_lost_write(run):
+def test_an_empty_disk_on_a_clock_before_cycle_0_is_no_lost_write(
+    run, file_id, corrupt_name, expected_status
+):
     run.log_router(0, events.StoreOpened(2, "boot", True, "", 7))
     run.log_router(0, events.RouterStarted(60 - 3600, True, 0, ""))
-    run.log_router(0, events.StoreOpened(60 - 3600, "boot", True, "", 8, 0))
+    run.log_router(0, events.StoreOpened(60 - 3600, "boot", True, corrupt_name, file_id, 0))
     run.log_router(0, events.RouterStarted(60.2 - 3600, False, 0, "", is_erasure=True))
     run.log_router(0, events.ClockStepped(60.3, 3600))
     verdict = check_durability(build_history(run))
-    assert verdict.status == "held", verdict.detail
+    assert verdict.status == expected_status, verdict.detail
 
 
 def test_files_that_are_overwritten_just_after_a_power_loss_count_as_restored(run):

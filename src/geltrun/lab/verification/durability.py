@@ -239,10 +239,16 @@ def _find_store_faults(history: History, router: int) -> dict[Event, _StoreFault
             has_lost_power = store.boot_id != previous.boot_id or any(
                 fault.end_s == start.time_s for fault in power_losses
             )
-            if not start.has_store and store.corrupt_name not in ("", previous.corrupt_name):
+            # On a clock before cycle 0, a router takes an empty disk for a first start's store.
+            is_recreated = (
+                start.has_store and start.version == 0 and _is_other_file(store, previous)
+            )
+            has_no_store = is_recreated or not start.has_store
+            if has_no_store and store.corrupt_name not in ("", previous.corrupt_name):
                 faults[start] = _StoreFault.CORRUPT
-            elif start.has_store and _is_restored(
-                store, previous, last_records.get(start), has_lost_power
+            elif is_recreated or (
+                start.has_store
+                and _is_restored(store, previous, last_records.get(start), has_lost_power)
             ):
                 faults[start] = _StoreFault.RESTORED
         elif isinstance(event, RouterStarted) and not event.is_erasure:
@@ -250,6 +256,10 @@ def _find_store_faults(history: History, router: int) -> dict[Event, _StoreFault
         elif store and store.has_valid_marker and store.time_s >= start.time_s:
             faults[event] = _StoreFault.ERASED
     return faults
+
+
+def _is_other_file(store: StoreOpened, previous: StoreOpened) -> bool:
+    return bool(store.file_id and previous.file_id and store.file_id != previous.file_id)
 
 
 def _is_restored(
@@ -261,8 +271,7 @@ def _is_restored(
     """
     if store.has_valid_marker:
         return False
-    is_other_file = store.file_id and previous.file_id and store.file_id != previous.file_id
-    if is_other_file or store.has_copied_marker:
+    if _is_other_file(store, previous) or store.has_copied_marker:
         return True
     # The router logs each write, but a power loss drops the records since the last sync.
     is_complete = isinstance(last_record, ProcessExited) or not has_lost_power
