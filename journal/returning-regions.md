@@ -108,3 +108,5 @@ In namespaces, one pair of runs (seed 9431, before the changes for the heal) los
 
 One of three simulated returns of 45 sites (`benchmarks.failure_loss --seed 307 --count 3 --kinds region-outage --shard 2 3`) is within 1% of the optimum only after 61 s. We suspected the reuse of earlier solutions.
 At dc6d7890 it takes 61.3 s both with the reuse and with `MIN_OUTAGE_FRACTION` infinite, so the cause is another. The return loses 696,000 Gb with the reuse, and 789,000 without.
+The controllers' logs show where: from 5 s after the return one slice can plan only 74.8 of its 78.9 Tbps, and its shares do not change until 62 s, when those of all slices do.
+So the relays' first bids after the return were short, and nothing asked for new ones. We suspect the returned routers' first readings, and did not confirm that.
