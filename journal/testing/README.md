@@ -37,3 +37,4 @@
 - [Testing dated counters and filled gaps](dated-counters-and-filled-gaps.md)
 - [Testing changing series, imports and clients' records](changing-series-and-client-records.md)
 - [A second reading of the checks that policies and drivers changed](second-reading-of-policy-and-drivers.md)
+- [Running every case again, on one harness](every-case-on-one-harness.md)
