@@ -83,3 +83,15 @@ The machine was saturated by other work, so far fewer than the 20,000 schedules 
 
 Another 200 schedules with devices tested the narrower exemptions, and 120 of `--loans` had no violation. The other seeds on this page come from runs that tested other changes.
 They include both violations of safety, so the table's lack of those is weak evidence.
+
+## The last batch
+
+About 3,700 schedules from seed 96000000 ran at b403d6bd, which lacks only the fix for clocks before time 0 among the later changes to routers and controllers. Seven violated an invariant.
+96000167 is of the kind of 81000137. The others are expected failures in `tests/lab/simulation/test_open_schedules.py`, and four of them are not traced.
+
+96002405 and 96003465 violate `device share`, and their histories have one pattern. A router is revoked while its agent is down or paused, and its device keeps the allowance behind its neighbours' blocked links.
+Its agent starts, and leaves the device as it is for up to 2 s. A neighbour starts at the same time, and its first state unblocks their link. We read this from the histories, and did not confirm it with a fix.
+The probable cause is that a starting router accepts a neighbour that is not yet synchronized, which is safe only if such a neighbour admits nothing, as an emulated one does.
+
+Holding every starting router's response until its device is programmed should end it, but would empty the device at each restart of its agent, which is an outage. The response should instead say that the device may
+hold an earlier process's state, so that the neighbour keeps the link blocked if it may have been. That changes the protocol, and is not built.

@@ -1,0 +1,55 @@
+"""Fault schedules that still violate an invariant; see journal/causes-of-failing-schedules.md.
+
+A change of the protocol shifts a schedule's random draws, so an unexpected pass proves no fix.
+"""
+
+import pytest
+
+from checking.devices import add_devices
+from checking.dynamic_shares import DynamicShareSchedule
+from checking.invariants import InvariantError
+from checking.operator import MigrationSchedule
+from checking.siblings import SiblingSchedule
+
+
+def build_case(schedule_type, seed, invariant, reason):
+    raises = pytest.RaisesExc(InvariantError, match=f"^{invariant} violated")
+    mark = pytest.mark.xfail(strict=True, raises=raises, reason=reason)
+    return pytest.param(schedule_type, seed, marks=mark, id=str(seed))
+
+
+def run_schedule(schedule_type, seed):
+    """Give it devices as ``benchmarks.fault_schedules --mixed`` does."""
+    schedule = schedule_type(seed, None, ())
+    if seed % 5 == 0:
+        add_devices(schedule, seed)
+    schedule.run()
+
+
+JOINT_RESTART = (
+    "a restarted neighbour opens its link before the revoked router's device has changed"
+)
+
+
+@pytest.mark.parametrize(
+    ("schedule_type", "seed"),
+    [
+        build_case(SiblingSchedule, 96002405, "device share", JOINT_RESTART),
+        build_case(MigrationSchedule, 96003465, "device share", JOINT_RESTART),
+    ],
+)
+def test_the_device_of_a_revoked_router_stays_cut_off_in_a_joint_restart(schedule_type, seed):
+    run_schedule(schedule_type, seed)
+
+
+@pytest.mark.parametrize(
+    ("schedule_type", "seed"),
+    [
+        build_case(DynamicShareSchedule, 96002024, "containment", "not traced"),
+        build_case(SiblingSchedule, 96002657, "floor", "not traced"),
+        build_case(SiblingSchedule, 96002819, "progress", "not traced"),
+        build_case(DynamicShareSchedule, 96003020, "containment", "not traced"),
+    ],
+)
+def test_every_router_admits_its_traffic_after_overlapping_faults(schedule_type, seed):
+    run_schedule(schedule_type, seed)
