@@ -26,7 +26,7 @@ Six open cases showed their bugs: `interactive-dropped-beside-own-bulk`, `slow-r
 `full-disk-on-idle-router-idles-link` and `retire-precedes-its-loans`. The seventh, `gradual-shift-inside-slice-loses-throughput`, depends on timing and just passed at 95.0%.
 
 **The regression.** At five times real time, a lender with periodic bursts admits 89.4 to 90.7% of its traffic in three runs. On 0.5.0 it admits 91.5 to 91.9%, in three runs that overlapped them.
-The cause was not traced, because the source was frozen. I had dismissed it earlier as lack of CPU time, since one repetition gave 96.0%. A case with a narrow margin needs several.
+One run in real time admitted 92.6%. The cause was not traced, because the source was frozen. I had dismissed it earlier as lack of CPU time, since one repetition gave 96.0%. A case with a narrow margin needs several.
 
 **The unreachable nodes** looked like a failed restart, since two cases saw them after one. In eight restarts on saturated cores, the restarted router always returned.
 Two other routers missed the 2 s timeout of `status`, for up to a minute.
@@ -66,6 +66,7 @@ A case uses about 30 CPU seconds in 100 s, so the runner now lets cases share co
 | 203 of those | 3 | 1 |
 | 173 without a narrow margin, on the final code | 3.2 | 1 |
 
-The last failure was that of `shadow`, so its 16 cases were left out too. CI gives each core 1.5 cases. Cases that measure throughput, need a wrong clock, XFS or an old release, or take over 135 s stay manual.
+The last failure was that of `shadow`, so its 16 cases were left out too. CI gives each core 1.5 cases, and all 157 passed in its first run.
+Cases that measure throughput, need a wrong clock, XFS or an old release, or take over 135 s stay manual.
 
 With `PYTHONDONTWRITEBYTECODE` set, every process compiled numpy and gRPC again. Importing a node took 2.6 to 3.1 CPU seconds instead of 1.0, in single runs. CI now compiles the bytecode first.
