@@ -66,7 +66,7 @@ A case uses about 30 CPU seconds in 100 s, so the runner now lets cases share co
 | 203 of those | 3 | 1 |
 | 173 without a narrow margin, on the final code | 3.2 | 1 |
 
-The last failure was that of `shadow`, so its 16 cases were left out too. CI gives each core 1.5 cases, and all 157 passed in its first run.
+The last failure was that of `shadow`, so its 16 cases were left out too. CI gives each core 1.5 cases, and its first run, which still had the 173, passed them all in 344 s.
 Cases that measure throughput, need a wrong clock, XFS or an old release, or take over 135 s stay manual.
 
 With `PYTHONDONTWRITEBYTECODE` set, every process compiled numpy and gRPC again. Importing a node took 2.6 to 3.1 CPU seconds instead of 1.0, in single runs. CI now compiles the bytecode first.
