@@ -86,7 +86,7 @@ They include both violations of safety, so the table's lack of those is weak evi
 
 ## The last batch
 
-About 3,700 schedules from seed 96000000 ran at b403d6bd, which lacks only the fix for clocks before time 0 among the later changes to routers and controllers. Seven violated an invariant.
+About 3,700 schedules from seed 96000000 ran at b403d6bd, after the last change to routers and controllers. Seven violated an invariant.
 96000167 is of the kind of 81000137. The others are expected failures in `tests/lab/simulation/test_open_schedules.py`, and four of them are not traced.
 
 96002405 and 96003465 violate `device share`, and their histories have one pattern. A router is revoked while its agent is down or paused, and its device keeps the allowance behind its neighbours' blocked links.
