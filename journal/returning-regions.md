@@ -110,3 +110,9 @@ One of three simulated returns of 45 sites (`benchmarks.failure_loss --seed 307 
 At dc6d7890 it takes 61.3 s both with the reuse and with `MIN_OUTAGE_FRACTION` infinite, so the cause is another. The return loses 696,000 Gb with the reuse, and 789,000 without.
 The controllers' logs show where: from 5 s after the return one slice can plan only 74.8 of its 78.9 Tbps, and its shares do not change until 62 s, when those of all slices do.
 So the relays' first bids after the return were short, and nothing asked for new ones. We suspect the returned routers' first readings, and did not confirm that.
+
+## The final source on 10 cores
+
+Three clusters of `events` ran side by side on an otherwise idle machine, without an older version; [the benchmark page](../docs/benchmarks/recovery.md) has the table. The hypervisor withheld 250 CPU s.
+Against the figures of 5f4c36b2, on other seeds and another day, a pause and a stop recover sooner. A return takes 14.3 s against 10.5 s, with 47,000 messages against 31,000, a cut 12.7 s against 4.6 s, and a full restart 17 s against 14 s.
+281b5123 had the slow cut too, in the runs above, so that part predates the reuse of plans. We did not bisect either.
