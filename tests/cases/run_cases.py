@@ -114,7 +114,8 @@ def run_case(
     namespaces = PROCESS_NAMESPACE + ([] if name in INSTALLING_CASES else NETWORK_NAMESPACE)
     with core_pool.borrow_cores(core_count, bool(dedicated_count)) as cores:
         start_s = time.monotonic()
-        command = ["taskset", "-c", ",".join(map(str, cores)), *namespaces, sys.executable, "-B"]
+        interpreter = ["sh"] if script.suffix == ".sh" else [sys.executable, "-B"]
+        command = ["taskset", "-c", ",".join(map(str, cores)), *namespaces, *interpreter]
         verdict, cpu_s = run_script([*command, script, *options], log_path, arguments.timeout)
     is_expected = verdict in expected_verdicts
     label = verdict
@@ -129,11 +130,11 @@ def run_case(
 
 def list_scripts(arguments: argparse.Namespace) -> list[Path]:
     directory = arguments.directory.resolve()
+    scripts = sorted([*directory.glob("*/*/reproduce.py"), *directory.glob("*/*/check.sh")])
     if arguments.open or arguments.ci:
-        names = [*OPEN_CASES, *SCHEDULE["ci"] * arguments.ci]
-        scripts = [directory / name / "reproduce.py" for name in names]
+        scripts_by_name = {get_case_name(script): script for script in scripts}
+        scripts = [scripts_by_name[name] for name in [*OPEN_CASES, *SCHEDULE["ci"] * arguments.ci]]
     else:
-        scripts = sorted(directory.glob("*/*/reproduce.py"))
         # Later, each would have to wait until other cases had left its cores.
         scripts.sort(key=lambda script: not count_dedicated_cores(script))
     return [
@@ -165,6 +166,8 @@ def main() -> None:
     if not runs:
         parser.error(f"no case matches {arguments.patterns}")
     arguments.output.mkdir(parents=True, exist_ok=True)
+    # A `check.sh` runs the `geltrun` of this environment.
+    os.environ["PATH"] = f"{Path(sys.executable).parent}:{os.environ['PATH']}"
     # A shell's background job ignores SIGINT, and the cases would inherit that.
     signal.signal(signal.SIGINT, signal.default_int_handler)
     core_pool = CorePool(arguments.cases_per_core)
