@@ -3,7 +3,7 @@
     python -m experiments.fault_costs GELTRUN_EXECUTABLE SEED OUTPUT_DIRECTORY [--faults NAME ...]
 
 It runs any release, and imports geltrun only to read event logs. The scenario is the peak matrix of
-`geltrun generate backbone`, held constant, in uncompressed cycles. With --two-hosts the
+`geltrun generate PRESET`, held constant, in uncompressed cycles. With --two-hosts the
 region's routers have their own supervisor and address, so their adjacencies use gRPC and hellos.
 If a phase's `final %` is below 99, its loss continues into the next phase; run that fault alone.
 
@@ -59,7 +59,7 @@ def parse_options() -> argparse.Namespace:
     parser.add_argument(
         "--recovery-seconds", type=int, default=190, help="the longest wait after a fault has ended"
     )
-    parser.add_argument("--preset", default="backbone")
+    parser.add_argument("--preset", default="backbone", help="such as backbone or fleet")
     parser.add_argument("--shares", choices=["dynamic", "static"], default="dynamic")
     parser.add_argument(
         "--standbys", action="store_true", help="add one standby controller per slice"

@@ -122,6 +122,24 @@ class UsageSampler:
         return sample | {"new_processes": new_processes}
 
 
+def read_scheduler_times(cluster_directory: Path) -> dict[str, list]:
+    """Return, by node, its process ID and three cumulative times in seconds.
+
+    They are the CPU time of all threads, the part of it in the kernel, and the time for which
+    the main thread was runnable without a core.
+    """
+    times, tick_s = {}, 1 / os.sysconf("SC_CLK_TCK")
+    for entry in json.loads((cluster_directory / "processes.json").read_text()):
+        with suppress(OSError, TypeError):
+            process_id = entry["pid"]
+            cpu_s = time.clock_gettime(~process_id << 3 | 2)
+            fields = Path(f"/proc/{process_id}/stat").read_text().rpartition(")")[2].split()
+            queued_ns = int(Path(f"/proc/{process_id}/schedstat").read_text().split()[1])
+            values = cpu_s, int(fields[12]) * tick_s, queued_ns / 1e9
+            times[entry["node"]] = [process_id, *(round(value, 4) for value in values)]
+    return times
+
+
 def sample_resources(cluster_directory: Path) -> list[dict]:
     samples = []
     for entry in json.loads((cluster_directory / "processes.json").read_text()):
@@ -188,6 +206,12 @@ async def record_cluster(options, schedule: dict, addresses: dict[str, str], rec
             write_record("usage", **sampler.read_sample())
             record_file.flush()
 
+    async def poll_scheduler() -> None:
+        while True:
+            await asyncio.sleep(1 - (time.time() - epoch_s) % 1)
+            with suppress(OSError, ValueError):
+                write_record("scheduler", nodes=read_scheduler_times(options.cluster_directory))
+
     async def poll_resources() -> None:
         while True:
             with suppress(OSError, ValueError):
@@ -218,7 +242,10 @@ async def record_cluster(options, schedule: dict, addresses: dict[str, str], rec
     duration_s = epoch_s + schedule["cycle_count"] * schedule["cycle_s"] + 2 - time.time()
     with suppress(TimeoutError):
         await asyncio.wait_for(
-            asyncio.gather(*pollers, poll_usage(), poll_resources(), poll_status()), duration_s
+            asyncio.gather(
+                *pollers, poll_usage(), poll_scheduler(), poll_resources(), poll_status()
+            ),
+            duration_s,
         )
 
 
@@ -228,6 +255,7 @@ def run_cluster(options, schedule: dict, addresses: dict[str, str]) -> None:
     environment = os.environ | {
         "PYTHONPATH": str(Path(__file__).with_name("instrumentation")),
         "FAULT_COSTS_COUNTERS": str(counters_path),
+        "FAULT_COSTS_SPANS": str(options.output_directory / "spans"),
     }
     if options.profile:
         (options.output_directory / "profile").mkdir()

@@ -16,6 +16,8 @@ from experiments.fault_costs.schedule import (
     read_json_lines,
     run_geltrun,
 )
+from geltrun.model.events import IngressChanged
+from geltrun.storage.event_log import read_events
 
 
 def read_node_logs(options) -> dict[str, list[dict]]:
@@ -37,8 +39,8 @@ def list_outages(
     """Return (start_s, end_s, "site" or "bundle", index). An outage ends at RouterStarted."""
     outages = []
     for event in schedule["events"]:
-        if "site" in event:
-            site = network.site_names.index(event["site"])
+        if network.router_key in event:
+            site = network.site_names.index(event[network.router_key])
             start_s = event["start_cycle"] * schedule["cycle_s"] + event["offset_s"]
             end_s = (
                 event.get("end_cycle", event["start_cycle"]) * schedule["cycle_s"]
@@ -81,25 +83,40 @@ def list_blocked_bundles(
     return outages
 
 
+def list_ingress_moves(options, network: Network) -> list[tuple[float, np.ndarray]]:
+    """Return (time_s, fraction[site]) of each division of the locations' traffic among routers."""
+    paths = (options.cluster_directory / "logs").glob("replayer-*.events")
+    events = [event for path in paths for event in read_events(path, [IngressChanged])]
+    is_in_service, epoch_s = np.ones(network.site_count), read_epoch(options)
+    moves = [(-math.inf, network.compute_ingress_fractions(is_in_service))]
+    for event in sorted(events, key=lambda event: event.moves_at_s):
+        is_in_service[list(event.routers)] = event.is_in_service
+        moves.append((event.moves_at_s - epoch_s, network.compute_ingress_fractions(is_in_service)))
+    return moves
+
+
 def extract_flows(network: Network, trace: dict, change: int) -> tuple:
-    """Return rate_gbps[path], first_hop[path] and arc[hop] of the paths that `change` loads."""
+    """Return rate_gbps[2, path], first_hop[path] and arc[hop] of the paths that `change` loads.
+
+    The rates are the path's parts of the location's whole demand, and of the rate limit.
+    """
     first, last = trace["change_policy_offset"][change : change + 2]
     path_offset = trace["policy_path_offset"][first : last + 1]
     path_policy = np.repeat(np.arange(last - first), np.diff(path_offset))
     weight = trace["path_weight"][path_offset[0] : path_offset[-1]].astype(float)
-    demand_gbps = network.demand_gbps[
-        trace["change_site"][change], trace["policy_target"][first:last]
+    demand_gbps = network.location_gbps[
+        network.site_location[trace["change_site"][change]], trace["policy_target"][first:last]
     ]
-    admitted_gbps = np.minimum(demand_gbps, trace["policy_rate_limit_gbps"][first:last])
+    limit_gbps = np.minimum(demand_gbps, trace["policy_rate_limit_gbps"][first:last])
     weight_sum = np.bincount(path_policy, weight, last - first)
-    rate_gbps = weight * (admitted_gbps / np.maximum(weight_sum, 1e-30))[path_policy]
-    paths = np.flatnonzero(rate_gbps > 0)
+    rate_gbps = weight * ([demand_gbps, limit_gbps] / np.maximum(weight_sum, 1e-30))[:, path_policy]
+    paths = np.flatnonzero(rate_gbps[1] > 0)
     site_offset = trace["path_site_offset"][path_offset[0] + paths]
     hop_count = trace["path_site_offset"][path_offset[0] + paths + 1] - site_offset - 1
     first_hop = np.cumsum(hop_count) - hop_count
     position = np.repeat(site_offset - first_hop, hop_count) + np.arange(hop_count.sum())
     return (
-        rate_gbps[paths],
+        rate_gbps[:, paths],
         first_hop,
         network.arc_index[trace["path_site"][position], trace["path_site"][position + 1]],
     )
@@ -115,7 +132,13 @@ def extract_final_state(network: Network, trace_path: Path) -> tuple[dict, dict]
 
 
 def replay_cycle(
-    network: Network, trace_path: Path, flows: dict, shares: dict, outages: list, cycle_s: int
+    network: Network,
+    trace_path: Path,
+    flows: dict,
+    shares: dict,
+    outages: list,
+    moves: list,
+    cycle_s: int,
 ) -> list[dict]:
     """Return one sample per SAMPLE_INTERVAL_S. Its `utilization` is the maximum over every change.
 
@@ -123,7 +146,10 @@ def replay_cycle(
     delivers the fraction that its most restrictive slice policer passes.
     """
     trace, start_s = dict(np.load(trace_path)), int(trace_path.stem[6:]) * cycle_s
-    arc_count, no_flows = len(network.arc_tail), (np.zeros(0), np.zeros(0, int), np.zeros(0, int))
+    arc_count, no_flows = (
+        len(network.arc_tail),
+        (np.zeros((2, 0)), np.zeros(0, int), np.zeros(0, int)),
+    )
     share = np.array([shares.get(arc, np.zeros(network.slice_count)) for arc in range(arc_count)]).T
     share_arc, share_index = network.arc_index[trace["share_source"], trace["share_target"]], 0
     site_load_gbps, slice_load_gbps = (
@@ -133,10 +159,11 @@ def replay_cycle(
     admitted_gbps, live_rates_gbps = np.zeros(network.site_count), {}
     group_count, target_groups = network.site_group.max() + 1, {}
     is_site_down, is_arc_down = np.zeros(network.site_count, bool), np.zeros(arc_count, bool)
+    fraction = [fraction for time_s, fraction in moves if time_s <= start_s][-1].copy()
 
     def update_site(site: int) -> None:
-        rate_gbps, first_hop, arc = flows.setdefault(site, no_flows)
-        rate_gbps = rate_gbps * (not is_site_down[site])
+        (demand_gbps, limit_gbps), first_hop, arc = flows.setdefault(site, no_flows)
+        rate_gbps = np.minimum(demand_gbps * fraction[site], limit_gbps) * (not is_site_down[site])
         hop_count, down_count = (
             np.diff(first_hop, append=len(arc)),
             np.cumsum(np.r_[0, is_arc_down[arc]]),
@@ -184,6 +211,11 @@ def replay_cycle(
     }
     steps = [(time_s, 0, 0) for time_s in boundaries_s]
     steps += [
+        (time_s, -1, index)
+        for index, (time_s, _) in enumerate(moves)
+        if 0 < time_s - start_s < cycle_s
+    ]
+    steps += [
         (start_s + time_s, 1, change)
         for change, time_s in enumerate(trace["change_time_s"].tolist())
     ]
@@ -200,7 +232,12 @@ def replay_cycle(
     }
     samples, peak_utilization, utilization, is_stale = [], 0.0, 0.0, True
     for time_s, step_kind, change in sorted(steps):
-        if step_kind == 0:
+        if step_kind == -1:
+            moved_sites = np.flatnonzero(moves[change][1] != fraction).tolist()
+            fraction[:] = moves[change][1]
+            for site in moved_sites:
+                update_site(site)
+        elif step_kind == 0:
             if time_s in restarted_sites:
                 flows[restarted_sites[time_s]] = no_flows
             update_topology(time_s)
@@ -243,14 +280,16 @@ def replay_cycle(
 
 def replay_trace(options, network: Network, outages: list, cycle_s: int) -> dict[str, np.ndarray]:
     trace_paths = sorted((options.cluster_directory / "trace").glob("cycle-*.npz"))
-    flows, shares, futures = {}, {}, []
+    flows, shares, futures, moves = {}, {}, [], list_ingress_moves(options, network)
     with ProcessPoolExecutor(options.workers) as executor:
         final_states = list(
             executor.map(extract_final_state, [network] * len(trace_paths), trace_paths)
         )
         for trace_path, (final_flows, final_shares) in zip(trace_paths, final_states, strict=False):
             futures.append(
-                executor.submit(replay_cycle, network, trace_path, flows, shares, outages, cycle_s)
+                executor.submit(
+                    replay_cycle, network, trace_path, flows, shares, outages, moves, cycle_s
+                )
             )
             flows, shares = flows | final_flows, shares | final_shares
         samples = [sample for future in futures for sample in future.result()]
@@ -259,7 +298,7 @@ def replay_trace(options, network: Network, outages: list, cycle_s: int) -> dict
 
 def compute_optimum(options, network: Network, down_sites: tuple, down_bundles: tuple) -> dict:
     """Return the summary of `geltrun plan` without `down_sites` and `down_bundles`."""
-    arguments = [f"--fail-site={network.site_names[site]}" for site in down_sites]
+    arguments = [f"--fail-{network.router_key}={network.site_names[site]}" for site in down_sites]
     arguments += [
         f"--fail-link={link}" for bundle in down_bundles for link in network.bundle_links[bundle]
     ]

@@ -36,12 +36,21 @@ MAX_RELAY_PEER_COUNT = 96
 
 
 class Network:
-    """The topology, slices and peak matrix of a fixture. Bundle b has the arcs 2b and 2b + 1."""
+    """The topology, slices and peak matrix of a fixture. Bundle b has the arcs 2b and 2b + 1.
+
+    A `site` of this package is a router. The scenario's sites, which may have several routers and
+    between which its traffic flows, are `locations`.
+    """
 
     def __init__(self, fixture_directory: Path) -> None:
-        self.site_names = [
-            row["site"] for row in read_rows(fixture_directory / "generated/sites.csv")
-        ]
+        location_rows = read_rows(fixture_directory / "generated/sites.csv")
+        location_index = {row["site"]: index for index, row in enumerate(location_rows)}
+        routers_path = fixture_directory / "generated/routers.csv"
+        # The key that names one router in a scenario's event and in `plan --fail-KEY`.
+        self.router_key = "router" if routers_path.exists() else "site"
+        router_rows = read_rows(routers_path) if routers_path.exists() else location_rows
+        self.site_names = [row[self.router_key] for row in router_rows]
+        self.site_location = np.array([location_index[row["site"]] for row in router_rows])
         self.site_count = site_count = len(self.site_names)
         site_index = {name: index for index, name in enumerate(self.site_names)}
         self.arc_index = np.full((site_count, site_count), -1)
@@ -67,18 +76,22 @@ class Network:
         self.capacity_gbps = np.repeat(capacities_gbps, 2)
         self.distance_ms = shortest_path(latency_ms)
         slice_rows = read_rows(fixture_directory / "simulation/slices.csv")
-        self.site_slice = np.array([int(row["slice"]) for row in slice_rows])
+        self.site_slice = np.array([int(row["slice"]) for row in slice_rows])[self.site_location]
         self.slice_count = int(self.site_slice.max()) + 1
         self.traffic = dict(np.load(fixture_directory / "generated/traffic.npz"))
         self.peak_row = int(self.traffic["rate_gbps"].sum(axis=1).argmax())
         sources, targets = (
-            [site_index[name] for name in self.traffic[key]] for key in ("source", "target")
+            [location_index[name] for name in self.traffic[key]] for key in ("source", "target")
         )
-        self.demand_gbps = np.zeros((site_count, site_count))
-        self.demand_gbps[sources, targets] = self.traffic["rate_gbps"][self.peak_row]
+        self.location_gbps = np.zeros((len(location_rows), len(location_rows)))
+        self.location_gbps[sources, targets] = self.traffic["rate_gbps"][self.peak_row]
+        # [site, site], in equal parts at both ends; where traffic really ends depends on its paths.
+        fraction = self.compute_ingress_fractions(np.ones(site_count))
+        self.demand_gbps = self.location_gbps[np.ix_(self.site_location, self.site_location)]
+        self.demand_gbps *= np.outer(fraction, fraction)
         self.relays = self.find_relays()
         sites = np.argsort(-self.demand_gbps.sum(axis=1)).tolist()
-        self.region = self.find_adjacent_sites(sites[0], site_count // 4)
+        self.region = self.find_adjacent_sites(sites[0], site_count // 4, is_region=True)
         self.router = next(site for site in sites if site not in self.relays + self.region)
         self.relay = next(site for site in sites if site in self.relays)
         self.machine = self.find_adjacent_sites(self.router, min(6, len(self.region)), self.relays)
@@ -86,6 +99,11 @@ class Network:
         groups = [self.router], [self.relay], self.machine, self.region
         memberships = np.array([np.isin(np.arange(site_count), group) for group in groups])
         self.site_group = np.unique(memberships, axis=1, return_inverse=True)[1].ravel()
+
+    def compute_ingress_fractions(self, is_in_service: np.ndarray) -> np.ndarray:
+        """Return each router's part of its location's traffic."""
+        router_count = np.bincount(self.site_location, is_in_service)
+        return is_in_service / np.maximum(router_count, 1)[self.site_location]
 
     def find_relays(self) -> list[int]:
         """Return each slice's most central router, which is its relay."""
@@ -99,13 +117,25 @@ class Network:
         )
         return [int(order[self.site_slice[order] == index][0]) for index in range(self.slice_count)]
 
-    def find_adjacent_sites(self, centre: int, site_count: int, excluded_sites=()) -> list[int]:
-        """Return a connected set of `site_count` sites, added in order of latency from `centre`."""
-        sites = [centre]
+    def find_adjacent_sites(
+        self, centre: int, site_count: int, excluded_sites=(), is_region=False
+    ) -> list[int]:
+        """Return a connected set of `site_count` sites, added in order of latency from `centre`.
+
+        A region has all routers of its locations, and so may be larger.
+        """
+
+        def list_added_sites(site: int) -> list[int]:
+            is_sibling = self.site_location == self.site_location[site]
+            return np.flatnonzero(is_sibling).tolist() if is_region else [site]
+
+        sites = list_added_sites(centre)
         while len(sites) < site_count:
             frontier = set(self.arc_head[np.isin(self.arc_tail, sites)].tolist())
             candidates = sorted(frontier - {*sites, *excluded_sites})
-            sites.append(min(candidates, key=lambda site: self.distance_ms[centre, site]))
+            sites += list_added_sites(
+                min(candidates, key=lambda site: self.distance_ms[centre, site])
+            )
         return sites
 
 
@@ -163,6 +193,9 @@ def build_schedule(options, network: Network) -> dict:
             {"kind": kind, **target, "start_cycle": int(cycle), "offset_s": offset_s, **end}
         )
 
+    def add_router_event(kind: str, start_s: float, site: int, cycle_count: int = 0) -> None:
+        add_event(kind, start_s, cycle_count, **{network.router_key: network.site_names[site]})
+
     def add_phase(name: str, duration_s: int, sites, down_sites=(), down_bundles=()) -> None:
         nonlocal now_s
         phases.append(
@@ -179,7 +212,7 @@ def build_schedule(options, network: Network) -> dict:
 
     def add_outage(name: str, kind: str, sites: list[int], recovery_s: int) -> None:
         for site in sites:
-            add_event(kind, now_s, 1, site=network.site_names[site])
+            add_router_event(kind, now_s, site, 1)
         add_phase(f"{name}: down", cycle_s, sites, sites)
         add_phase(f"{name}: return", recovery_s, sites)
 
@@ -197,7 +230,7 @@ def build_schedule(options, network: Network) -> dict:
     for name, _, seconds in (fault.partition(":") for fault in options.faults):
         wait_s = int(seconds or min(RECOVERY_WAITS_S[name], options.recovery_seconds))
         if name == "router-restart":
-            add_event("router_restart", now_s, site=network.site_names[router])
+            add_router_event("router_restart", now_s, router)
             add_phase(name, wait_s, [router])
         elif name in ("router-outage", "relay-outage"):
             add_outage(
@@ -225,12 +258,12 @@ def build_schedule(options, network: Network) -> dict:
                 names = f"{name}: down {index}", f"{name}: up {index}"
                 add_link_outage(names, [bundle], all_sites, up_s)
         elif name == "full-restart":
-            for site_name in network.site_names:
-                add_event("router_restart", now_s, site=site_name)
+            for site in all_sites:
+                add_router_event("router_restart", now_s, site)
             add_phase(name, wait_s, all_sites)
         elif name == "rolling-restart":
-            for index, site_name in enumerate(network.site_names):
-                add_event("router_restart", now_s + index, site=site_name)
+            for site in all_sites:
+                add_router_event("router_restart", now_s + site, site)
             add_phase(name, network.site_count + wait_s, all_sites)
         elif name == "idle":
             add_phase(name, wait_s, all_sites)
@@ -260,7 +293,12 @@ def configure_cluster(options, network: Network, schedule: dict) -> dict[str, st
         scenario_directory / "traffic.npz",
         **network.traffic | {"rate_gbps": rate_gbps, "interval_s": float(schedule["cycle_s"])},
     )
-    lines = ["format_version = 3", f"slice_count = {network.slice_count}", f"seed = {options.seed}"]
+    format_version = 4 if network.router_key == "router" else 3
+    lines = [
+        f"format_version = {format_version}",
+        f"slice_count = {network.slice_count}",
+        f"seed = {options.seed}",
+    ]
     lines.append(f"controllers_per_slice = {1 + options.standbys}")
     for event in schedule["events"]:
         lines += ["[[events]]", *(f"{key} = {json.dumps(value)}" for key, value in event.items())]

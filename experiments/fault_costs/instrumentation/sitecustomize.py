@@ -2,6 +2,8 @@
 
 Python imports this module in each process of a cluster, because PYTHONPATH names its directory.
 FAULT_COSTS_COUNTERS names a file of int64 counters [process ID % SLOT_COUNT, kind].
+FAULT_COSTS_SPANS names a file that gets a line for each call of TIMED_METHODS: its kind, the
+process ID, its start, and its wall and CPU seconds.
 If FAULT_COSTS_PROFILE names a directory, each forked node appends its samples to a file there.
 """
 
@@ -22,6 +24,11 @@ MESSAGE_KINDS = {
 }
 KIND_NAMES = "link_state", "share", "request"
 PROFILE_INTERVAL_S = 0.004
+TIMED_METHODS = {  # by module: the class, its method and the span's kind
+    "geltrun.storage.store": ("SqliteStore", "save", "save"),
+    "geltrun.controller.planning_job": ("PlanningJob", "run", "plan"),
+    "geltrun.te.shares.bidder": ("SliceBidder", "_solve_network", "bid"),
+}
 
 
 def wrap_with_counter(method, counters: memoryview, kind: int):
@@ -44,13 +51,34 @@ class CountingLoader(importlib.machinery.SourceFileLoader):
                 setattr(module.RouterRuntime, name, wrap_with_counter(method, counters, kind))
 
 
+class TimingLoader(importlib.machinery.SourceFileLoader):
+    def exec_module(self, module) -> None:
+        super().exec_module(module)
+        class_name, method_name, kind = TIMED_METHODS[module.__name__]
+        owner = getattr(module, class_name, None)
+        if not (method := getattr(owner, method_name, None)):
+            return
+
+        @functools.wraps(method)
+        def time_call(*arguments, **keywords):
+            start_s, start_cpu_s = time.time(), time.thread_time()
+            result = method(*arguments, **keywords)
+            wall_s, cpu_s = time.time() - start_s, time.thread_time() - start_cpu_s
+            with open(os.environ["FAULT_COSTS_SPANS"], "a") as file:  # noqa: PTH123
+                file.write(f"{kind} {os.getpid()} {start_s:.4f} {wall_s:.5f} {cpu_s:.5f}\n")
+            return result
+
+        setattr(owner, method_name, time_call)
+
+
 class RuntimeFinder:
     @staticmethod
     def find_spec(name: str, path, target=None):
-        if name != "geltrun.router.runtime":
+        if name != "geltrun.router.runtime" and name not in TIMED_METHODS:
             return None
         specification = importlib.machinery.PathFinder.find_spec(name, path)
-        specification.loader = CountingLoader(name, specification.origin)
+        loader_class = TimingLoader if name in TIMED_METHODS else CountingLoader
+        specification.loader = loader_class(name, specification.origin)
         return specification
 
 
