@@ -66,6 +66,11 @@ class PathConstraints:
         """Return the routers at which a path should end."""
         return self.compute_drain_groups(topology) < topology.site_count
 
+    def find_drained_ends(self, topology: Topology, paths: PathSet) -> BoolArray:
+        """Return the paths that end at a drained router whose siblings replace it."""
+        last_router = topology.arc_head.take(paths.arc.take(paths.path_offset[1:] - 1))
+        return ~self.find_egress_routers(topology).take(last_router)
+
     def find_transit_routers(self, topology: Topology, source: int) -> BoolArray:
         """Return the routers that a path from ``source`` may leave."""
         group = self.compute_drain_groups(topology)
@@ -195,8 +200,7 @@ class PathConstraints:
         if self.exclusions:
             is_violating |= self.find_excluded_paths(topology, paths, traffic_class)
         if self.drained_routers:
-            last_router = topology.arc_head.take(paths.arc.take(paths.path_offset[1:] - 1))
-            is_violating |= ~self.find_egress_routers(topology).take(last_router)
+            is_violating |= self.find_drained_ends(topology, paths)
             is_violating |= self.find_drained_transits(topology, paths)
         return is_violating
 

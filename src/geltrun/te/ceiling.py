@@ -47,7 +47,6 @@ def compute_planned_ceiling(
     ceilings, rate_gbps = finder.network.arc_ceilings, finder.demands.rate_gbps
     if not ceilings.has_soft_ceiling or not rate_gbps.any():
         return ceilings.soft
-    finder = replace(finder, capacity_gbps=budget_gbps)
     soft_gbps, hard_gbps = ceilings.soft * budget_gbps, ceilings.hard * budget_gbps
     curvature = EXCESS_PRICE_RANGE / np.where(budget_gbps > soft_gbps, budget_gbps - soft_gbps, 1.0)
     paths, flow_gbps = _select_first_flows(finder, start)

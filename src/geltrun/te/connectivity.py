@@ -10,7 +10,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, expand_classes
-from geltrun.solver.paths import compute_distances
+from geltrun.solver.paths import search_paths
 
 
 def list_all_pairs(topology: Topology, has_classes: bool) -> Demands:
@@ -22,10 +22,17 @@ def list_all_pairs(topology: Topology, has_classes: bool) -> Demands:
 
 
 def count_hops(topology: Topology, pairs: Demands, constraints: PathConstraints) -> FloatArray:
-    """Return the least hop count of each pair over the arcs with capacity, or ``inf``."""
+    """Return the least hop count of each pair over the arcs with capacity, or ``inf``.
+
+    A drained router is about to be shut down, so a pair that can reach only that one has ``inf``.
+    """
     weight = np.where(topology.compute_arc_capacity() > 0, 1.0, np.inf)
-    ends = pairs.source, pairs.target
-    return compute_distances(topology, weight, *ends, constraints, pairs.traffic_class)
+    ends, max_hops = (pairs.source, pairs.target), np.inf if constraints.drained_routers else 0.0
+    paths, hop_count = search_paths(
+        topology, weight, *ends, max_hops, constraints, pairs.traffic_class
+    )
+    hop_count[paths.path_demand[constraints.find_drained_ends(topology, paths)]] = np.inf
+    return hop_count
 
 
 def find_disconnected_pairs(

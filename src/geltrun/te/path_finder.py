@@ -96,7 +96,26 @@ class PathFinder:
     def find_cheapest_paths(
         self, arc_weight: FloatArray, max_weight: FloatArray | float = np.inf
     ) -> PathSet:
-        """Return each demand's path of least weight, if that is below ``max_weight``."""
+        """Return each demand's path of least weight, if that is below ``max_weight``.
+
+        A live arc of infinite weight is full. That leaves a demand without a path, and does not
+        make a drained router its last resort.
+        """
+        paths = self._search_paths(arc_weight, max_weight)
+        if self.constraints.drained_routers and np.isinf(arc_weight[self.capacity_gbps > 0]).any():
+            is_drained = self.constraints.find_drained_ends(self.network.topology, paths)
+            if is_drained.any():
+                paths = paths.select_paths(~is_drained | self._is_last_resort[paths.path_demand])
+        return paths
+
+    @cached_property
+    def _is_last_resort(self) -> BoolArray:
+        """[demand], whether only a drained router of its target has a permitted live path."""
+        paths = self.shortest_paths
+        is_drained = self.constraints.find_drained_ends(self.network.topology, paths)
+        return paths.sum_by_demand(1.0 * is_drained) > 0
+
+    def _search_paths(self, arc_weight: FloatArray, max_weight: FloatArray | float) -> PathSet:
         demands, weight = self.demands, self._close_dead_arcs(arc_weight)
         index: DemandIndex = slice(None)
         if isinstance(max_weight, np.ndarray) and not (is_searched := max_weight > 0).all():

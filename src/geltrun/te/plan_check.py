@@ -2,10 +2,12 @@
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.deployment import Network
 from geltrun.model.errors import RunError
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.plan import PolicyTable, Routing
+from geltrun.model.topology import Topology
 from geltrun.solver.compilation import compile_checked
 
 
@@ -55,6 +57,44 @@ def verify_paths(network: Network, headend: int, policies: PolicyTable) -> Float
     ):
         raise PlanningError(f"headend {headend} has a path over a link that the policy excludes")
     return load_gbps
+
+
+def verify_drains(
+    topology: Topology,
+    constraints: PathConstraints,
+    is_live: BoolArray,
+    headend: int,
+    policies: PolicyTable,
+) -> None:
+    """Check that no path transits a drained router, or ends at one while a sibling is reachable.
+
+    ``is_live`` is by arc, and holds for a full arc too.
+    """
+    if not constraints.drained_routers:
+        return
+    paths = policies.paths
+    if constraints.find_drained_transits(topology, paths).any():
+        raise PlanningError(f"headend {headend} has a path through a drained router")
+    index = paths.path_demand[constraints.find_drained_ends(topology, paths)]
+    if not len(index):
+        return
+    endpoint = policies.endpoint[index]
+    is_live = is_live & constraints.find_transit_routers(topology, headend)[topology.arc_tail]
+    for members, is_excluded in constraints.group_by_exclusions(
+        topology, np.full(len(index), headend), endpoint, policies.policy_class[index]
+    ):
+        is_reached = np.arange(topology.router_count) == headend
+        for _ in range(constraints.get_max_hops(topology)):
+            is_leaving = is_live & ~is_excluded & is_reached[topology.arc_tail]
+            is_reached[topology.arc_head[is_leaving]] = True
+        has_egress = topology.find_sites_with(
+            is_reached & constraints.find_egress_routers(topology)
+        )
+        if len(sites := endpoint[members][has_egress[endpoint[members]]]):
+            raise PlanningError(
+                f"headend {headend} has a path that ends at a drained router of site {sites[0]}, "
+                "although it can reach another router of that site"
+            )
 
 
 @compile_checked

@@ -21,7 +21,7 @@ from geltrun.te.latency import compute_latency_cost
 from geltrun.te.objective import compute_curvature
 from geltrun.te.pairs import complete_estimate
 from geltrun.te.path_finder import PathFinder
-from geltrun.te.plan_check import PlanningError, verify_paths
+from geltrun.te.plan_check import PlanningError, verify_drains, verify_paths
 from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
 from geltrun.te.policies import build_policy_tables
 from geltrun.te.policy_paths import PolicyPaths
@@ -167,6 +167,7 @@ class Planner:
         routings = {}
         for router, table in build_policy_tables(routers, traffic, paths, class_flow_gbps).items():
             verify_paths(self._network, router, table)
+            verify_drains(self._topology, constraints, finder.capacity_gbps > 0, router, table)
             policies = replace(table, rate_limit_gbps=np.full(len(table.endpoint), np.inf))
             routings[router] = Routing(policies, Allowance.from_dense(np.zeros(0)))
         return routings

@@ -20,7 +20,7 @@ from geltrun.te.ceiling import compute_planned_ceiling
 from geltrun.te.objective import compute_slice_curvature
 from geltrun.te.pairs import SliceTraffic, complete_estimate
 from geltrun.te.path_finder import PathFinder
-from geltrun.te.plan_check import verify_routings
+from geltrun.te.plan_check import verify_drains, verify_routings
 from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
 from geltrun.te.policy_paths import PolicyPaths, select_policy_paths
 
@@ -84,6 +84,8 @@ def route_slice(
     selection = select_policy_paths(allocation, previous, settings)
     routings = build_routings(routers, traffic, selection, capacity_gbps, share, settings)
     verify_routings(network, routings, capacity_gbps, share)
+    for router, routing in routings.items():
+        verify_drains(network.topology, constraints, capacity_gbps > 0, router, routing.policies)
     rate_gbps, solutions = traffic.demands.rate_gbps, allocation.solutions
     diagnostics = {
         "estimated_gbps": rate_gbps.sum(),

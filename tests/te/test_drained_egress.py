@@ -1,0 +1,84 @@
+"""A drained router receives traffic only if no permitted path leads to a sibling."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from geltrun.model.classes import TrafficClass
+from geltrun.model.link_state import LinkState
+from geltrun.model.path_constraints import PathConstraints
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import PolicyTable
+from geltrun.model.policy import ExclusionRule
+from geltrun.model.settings import Mode
+from geltrun.model.traffic import Demands, TrafficSeries
+from geltrun.te.connectivity import find_disconnected_pairs
+from geltrun.te.plan_check import PlanningError, verify_drains
+from geltrun.te.planner import Planner
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from tests.solver.test_anycast import build_router_topology
+from tests.te.test_planner import build_estimate
+
+# Router 1 is behind router 0, which has a link to each of the routers 2 and 3 of site 2.
+LINKS = [(1, 0, 100, 5), (0, 2, 100, 10), (0, 3, 100, 10), (2, 3, 400, 0.1)]
+TOPOLOGY = build_router_topology(LINKS, [0, 1, 2, 2])
+DRAINED_ROUTER, SIBLING_ARC, DRAINED_ARC = 3, 2, 4
+DRAINS = LinkState(drained_sites=frozenset([3]), withdrawn_routers=frozenset([3]))
+CONSTRAINTS = PathConstraints(12).replace_drains(DRAINS)
+SOURCE, TARGET = np.int32([0, 0, 1, 1, 1, 1]), np.int32([2, 2, 0, 0, 2, 2])
+CLASSES = np.int8([TrafficClass.INTERACTIVE, TrafficClass.DEFAULT] * 3)
+
+
+@pytest.fixture(scope="module")
+def config():
+    history = TrafficSeries(SOURCE, TARGET, np.full((1, 6), 20.0), 0, 300, CLASSES)
+    return provision_deployment(TOPOLOGY, history, ProvisionSettings(1)).build_controller_config(0)
+
+
+def list_egress_routers(config, rate_gbps, capacity_gbps, share):
+    estimate = build_estimate(Demands(SOURCE, TARGET, np.array(rate_gbps, float), CLASSES))
+    planner, egress_routers = Planner(config, Mode.BUDGETED), set()
+    for _ in range(2):
+        result = planner.compute_routings(estimate, capacity_gbps, share, [0, 1], DRAINS)
+        for routing in result.routings.values():
+            egress_routers.update(TOPOLOGY.arc_head[routing.policies.paths.arc].tolist())
+    return egress_routers & {2, 3}
+
+
+def test_interactive_traffic_that_fills_the_link_to_the_sibling_moves_no_lower_class(config):
+    rate_gbps, capacity_gbps = [150, 20, 150, 20, 50, 20], TOPOLOGY.compute_arc_capacity()
+    assert list_egress_routers(config, rate_gbps, capacity_gbps, config.share) == {2}
+
+
+def test_a_share_of_zero_on_the_link_to_the_sibling_moves_no_traffic(config):
+    share = np.where(np.arange(TOPOLOGY.arc_count) == SIBLING_ARC, 0.0, config.share)
+    assert list_egress_routers(config, [20] * 6, TOPOLOGY.compute_arc_capacity(), share) == {2}
+
+
+def test_the_drained_router_is_the_last_resort_once_the_link_to_its_sibling_fails(config):
+    capacity_gbps = TOPOLOGY.compute_arc_capacity([1])
+    assert list_egress_routers(config, [150] * 6, capacity_gbps, config.share) == {DRAINED_ROUTER}
+
+
+def test_the_check_of_a_plan_accepts_a_drained_egress_only_without_a_path_to_the_sibling():
+    table = PolicyTable.from_flows(np.int32([2]), PathSet.from_lists([[[DRAINED_ARC]]]), np.ones(1))
+    verify_drains(TOPOLOGY, CONSTRAINTS, TOPOLOGY.compute_arc_capacity([1]) > 0, 0, table)
+    with pytest.raises(PlanningError, match="ends at a drained router of site 2"):
+        verify_drains(TOPOLOGY, CONSTRAINTS, TOPOLOGY.compute_arc_capacity() > 0, 0, table)
+
+
+def test_the_check_of_a_plan_refuses_a_drained_transit():
+    paths = PathSet.from_lists([[[DRAINED_ARC ^ 1, 1]]])  # from router 3 over router 0 to router 1
+    table = PolicyTable.from_flows(np.int32([1]), paths, np.ones(1))
+    constraints = PathConstraints(drained_routers=frozenset([0]))
+    with pytest.raises(PlanningError, match="through a drained router"):
+        verify_drains(TOPOLOGY, constraints, TOPOLOGY.compute_arc_capacity() > 0, 3, table)
+
+
+def test_a_pair_whose_exclusions_leave_only_a_drained_egress_is_disconnected():
+    topology = replace(TOPOLOGY, link_tags={"satellite": (1,)})
+    rules = (ExclusionRule(("satellite",), (TrafficClass.INTERACTIVE,)),)
+    pairs = find_disconnected_pairs(topology, replace(CONSTRAINTS, exclusions=rules), True)
+    assert {(0, 2), (1, 2)} <= set(zip(pairs.source, pairs.target, strict=True))
+    assert set(pairs.pair_class) == {TrafficClass.INTERACTIVE}
