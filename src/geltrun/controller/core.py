@@ -37,7 +37,6 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import ControllerConfig
-from geltrun.model.ingress import find_routers_in_service
 from geltrun.model.intent import IntentRecord
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import Refusal, RouterReply, RouterRequest, RouterStatus, StepReport
@@ -397,10 +396,7 @@ class Controller:
         topology, cycle = self.config.network.topology, self._estimated_cycle
         if not topology.has_routers:
             return
-        unusable_links = link_state.down_links | link_state.drained_links
-        is_in_service = find_routers_in_service(
-            topology, unusable_links, link_state.withdrawn_routers
-        )
+        is_in_service = link_state.find_routers_in_service(topology)
         time_s = self._settings.to_scenario_seconds(now_s)
         if self._estimator.set_routers_in_service(is_in_service, time_s) and cycle >= 0:
             self._scheduler.set_moved_estimate(self._estimator.compute_estimate(cycle))

@@ -126,6 +126,16 @@ def compute_ingress_fractions(
     return fraction
 
 
+def compute_offered_fractions(topology: Topology, is_in_service: BoolArray) -> FloatArray:
+    """Like ``compute_ingress_fractions``, but every site's parts sum to 1.
+
+    The traffic of a site without a router in service is offered and lost. It counts equally for the
+    site's routers.
+    """
+    is_served = topology.find_sites_with(is_in_service)[topology.router_site]
+    return compute_ingress_fractions(topology, is_in_service | ~is_served)
+
+
 def split_demands(
     demands: Demands, topology: Topology, is_in_service: BoolArray | None = None
 ) -> Demands:

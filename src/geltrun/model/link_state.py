@@ -11,8 +11,10 @@ from collections.abc import Collection, Hashable, Iterable, Sequence
 from dataclasses import dataclass, replace
 from itertools import compress, count
 
+import numpy as np
+
 from geltrun.model.arrays import BoolArray
-from geltrun.model.ingress import find_stranded_routers
+from geltrun.model.ingress import find_routers_in_service, find_stranded_routers
 from geltrun.model.intent import TURN_KEY, Intent, IntentRecord
 from geltrun.model.limits import MAX_SITE_COUNT, MAX_TIME_S
 from geltrun.model.messages import (
@@ -26,6 +28,7 @@ from geltrun.model.messages import (
     LoanRevocation,
     ShareRecord,
 )
+from geltrun.model.path_constraints import NO_CONSTRAINTS
 from geltrun.model.topology import Topology
 
 MAX_SEQUENCE = 2**62
@@ -40,7 +43,7 @@ class LinkState:
     drained_sites: frozenset[int] = frozenset()  # the routers that must carry no transit traffic
     unverified_links: frozenset[int] = frozenset()  # see ``LinkAdvertisement``
     withdrawn_routers: frozenset[int] = frozenset()  # the drained ones that take no ingress traffic
-    stranded_routers: frozenset[int] = frozenset()  # see ``LinkStateDatabase.routing_state``
+    stranded_routers: frozenset[int] = frozenset()  # see ``add_stranded_routers``
 
     def has_other_drains(self, other: "LinkState") -> bool:
         return (self.drained_links, self.drained_sites, self.withdrawn_routers) != (
@@ -48,6 +51,39 @@ class LinkState:
             other.drained_sites,
             other.withdrawn_routers,
         )
+
+    def find_routers_in_service(self, topology: Topology) -> BoolArray:
+        """Return whether each router takes a part of its site's traffic.
+
+        Without routers.csv a site's only router keeps its traffic, also if it is cut off.
+        """
+        if not topology.has_routers:
+            return ~np.isin(np.arange(topology.router_count), list(self.withdrawn_routers))
+        unusable_links = self.down_links | self.drained_links
+        return find_routers_in_service(topology, unusable_links, self.withdrawn_routers)
+
+    def add_stranded_routers(self, topology: Topology) -> "LinkState":
+        """Return this state, in which a router that needs a drained sibling is drained too."""
+        if not (self.withdrawn_routers and topology.has_routers):
+            return self
+        links = self.down_links | self.drained_links
+        if not (routers := find_stranded_routers(topology, links, self.withdrawn_routers)):
+            return self
+        drained_routers = self.drained_sites | routers
+        return replace(self, drained_sites=drained_routers, stranded_routers=frozenset(routers))
+
+    def list_avoided_routers(
+        self, topology: Topology, source: int, drained_routers: frozenset[int] | None = None
+    ) -> frozenset[int]:
+        """Return the routers that a path from ``source`` may not leave.
+
+        Call it on the result of ``add_stranded_routers``. ``drained_routers`` replaces
+        ``drained_sites``, for a plan that follows only the enforced drains.
+        """
+        constraints = NO_CONSTRAINTS.replace_drains(self)
+        if drained_routers is not None:
+            constraints = replace(constraints, drained_routers=drained_routers)
+        return constraints.list_avoided_routers(topology, source)
 
 
 INTACT_LINK_STATE = LinkState()
@@ -105,14 +141,7 @@ class LinkStateDatabase:
     def routing_state(self) -> LinkState:
         """``link_state``, in which a router that needs a drained sibling counts as drained too."""
         if self._routing_state is None:
-            state = self._routing_state = self.link_state
-            if state.withdrawn_routers and self.topology.has_routers:
-                links = state.down_links | state.drained_links
-                if routers := find_stranded_routers(self.topology, links, state.withdrawn_routers):
-                    drained_routers = state.drained_sites | routers
-                    self._routing_state = replace(
-                        state, drained_sites=drained_routers, stranded_routers=frozenset(routers)
-                    )
+            self._routing_state = self.link_state.add_stranded_routers(self.topology)
         return self._routing_state
 
     def set_topology(self, topology: Topology) -> None:

@@ -55,8 +55,17 @@ class Identifiers:
 DERIVED_IDENTIFIERS = Identifiers()
 
 
-def derive_identifiers(topology: Topology) -> Identifiers:
+def derive_identifiers(topology: Topology, first_topology: Topology) -> Identifiers:
+    """No migration from ``first_topology`` changes the address of a router.
+
+    If that has no routers.csv, a router with the index of its site keeps the site's address.
+    """
     if not topology.has_routers:
         return DERIVED_IDENTIFIERS
-    routers = range(topology.router_count)
-    return Identifiers(router_addresses=tuple(_FIRST_ROUTER_ADDRESS + each for each in routers))
+    addresses = (
+        _FIRST_SITE_ADDRESS + site
+        if router == site and not first_topology.has_routers
+        else _FIRST_ROUTER_ADDRESS + router
+        for router, site in enumerate(topology.router_site.tolist())
+    )
+    return Identifiers(router_addresses=tuple(addresses))

@@ -25,7 +25,6 @@ from geltrun.model.deployment import RouterConfig
 from geltrun.model.device import NO_LIMITS, DeviceLimits
 from geltrun.model.ingress import MOVE_DELAY_S
 from geltrun.model.link_state import LinkState
-from geltrun.model.path_constraints import NO_CONSTRAINTS
 from geltrun.model.plan import (
     NO_ALLOWANCE,
     NO_POLICIES,
@@ -196,10 +195,7 @@ class Forwarding:
         if not routers:
             return routers
         topology = migration.build_forwarding_config(inputs.config).network.topology
-        constraints = replace(
-            NO_CONSTRAINTS.replace_drains(inputs.link_state), drained_routers=routers
-        )
-        return constraints.list_avoided_routers(topology, inputs.config.router)
+        return inputs.link_state.list_avoided_routers(topology, inputs.config.router, routers)
 
     def expire_policies(self, now_s: float) -> None:
         """If a timer is late, log that the data plane has already expired the policies."""

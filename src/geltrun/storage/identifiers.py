@@ -1,5 +1,6 @@
 """The operator's addresses, SIDs and colors in a cluster directory."""
 
+import logging
 from collections.abc import Iterable
 from dataclasses import dataclass
 from ipaddress import IPv4Address
@@ -13,8 +14,11 @@ from geltrun.model.codec import decode_value, encode_value
 from geltrun.model.errors import InputError
 from geltrun.model.segments import NO_LABEL, Identifiers, derive_identifiers
 from geltrun.model.topology import Topology
+from geltrun.storage.deployment import read_network
 from geltrun.storage.files import read_file, replace_file
 from geltrun.storage.run_directory import RunDirectory
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, eq=False)
@@ -40,7 +44,7 @@ def read_identifiers(
 ) -> Identifiers:
     """Return the identifiers for ``topology``, with the binding SIDs of ``headends``."""
     if not directory.identifier_path.exists():
-        return derive_identifiers(topology)
+        return derive_identifiers(topology, _read_first_topology(directory, topology))
     try:
         tables = decode_value(read_file(directory.identifier_path), IdentifierTables)
     except (msgspec.DecodeError, ValueError, TypeError) as error:
@@ -55,3 +59,12 @@ def read_identifiers(
         {(headend, endpoint, each): label for headend, endpoint, each, label in rows},
         tuple(map(IPv4Address, tables.router_addresses)) or None,
     )
+
+
+def _read_first_topology(directory: RunDirectory, default: Topology) -> Topology:
+    """A node that runs a later deployment keeps running if the first one's files are damaged."""
+    try:
+        return read_network(directory.deployment_directory).topology
+    except InputError as error:
+        logger.error("the derived BGP identifiers may differ from the first ones: %s", error)
+        return default

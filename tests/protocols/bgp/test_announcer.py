@@ -30,6 +30,7 @@ from tests.protocols.bgp.gobgp_pair import (
     wait_for_policies,
 )
 from tests.topologies import build_topology
+from tests.triangle_network import write_router_triangle
 
 TABLE = PolicyTable(
     np.int32([1, 2, 300]),
@@ -271,6 +272,27 @@ def test_enforced_drain_applies_to_a_router_without_a_new_plan(
     )
     assert send_changes(announcer, daemons[0]) == 1
     wait_for_policies(daemons[1], {0: replace(SPLIT_TABLE, weight=np.uint32(expected_weights))})
+
+
+@pytest.mark.parametrize(("withdrawn_names", "expected_weights"), [([], [9, 4]), (["a1"], [0, 4])])
+def test_a_drained_site_keeps_the_paths_through_its_own_routers(
+    daemons, tmp_path, withdrawn_names, expected_weights
+):
+    topology = write_router_triangle(tmp_path)
+    headend = topology.get_router_index("a2")
+    routers = frozenset(topology.find_site_routers(topology.get_site_index("A")))
+    withdrawn = frozenset(map(topology.get_router_index, withdrawn_names))
+    hops = [("a2", "a1"), ("a1", "b1")], [("a2", "c"), ("c", "b2")]
+    paths = PathSet.from_lists([[[topology.find_arc(*hop) for hop in path] for path in hops]])
+    table = replace(SPLIT_TABLE, paths=paths, weight=np.uint32([9, 4]))
+    announcer = Announcer([headend], 0.0, topology=topology)
+    announcer.record_acknowledged(build_plan(headend, 1, table))
+    announcer.set_link_state(
+        LinkState(drained_sites=routers, withdrawn_routers=withdrawn),
+        Intent(drained_sites=routers, enforced_routers=routers, withdrawn_routers=withdrawn),
+    )
+    send_changes(announcer, daemons[0])
+    wait_for_policies(daemons[1], {headend: replace(table, weight=np.uint32(expected_weights))})
 
 
 def test_inherited_policies_of_adjacent_drained_sites_end_once_both_are_cut_off(daemons):

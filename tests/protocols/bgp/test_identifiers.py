@@ -8,11 +8,14 @@ from geltrun.model.codec import encode_value
 from geltrun.model.errors import InputError
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import PolicyTable
+from geltrun.model.topology import Routers
 from geltrun.ops.formats.identifiers_csv import import_identifiers
 from geltrun.protocols.bgp.sr_policy import decode_nlri, encode_policies
 from geltrun.protocols.gnmi.tree import build_columns
+from geltrun.storage.deployment import write_deployment
 from geltrun.storage.identifiers import read_identifiers, write_identifiers
 from geltrun.storage.run_directory import RunDirectory
+from tests.router.loopback_cluster import DEPLOYMENT
 from tests.triangle_network import write_router_triangle, write_triangle
 
 # From A, directly to B and to C.
@@ -102,3 +105,12 @@ def test_a_stored_file_of_version_1_opens(tmp_path):
     del fields["router_addresses"]
     directory.identifier_path.write_bytes(encode_value(fields))
     assert str(read_identifiers(directory, topology).get_router_address(1)) == "192.0.2.2"
+
+
+def test_a_migration_that_introduces_routers_keeps_the_derived_identifiers(tmp_path):
+    directory, first = RunDirectory(tmp_path), DEPLOYMENT.network.topology
+    write_deployment(DEPLOYMENT, directory.deployment_directory)
+    routers = Routers((*first.site_names, "second"), np.int32([0, 1, 2, 3, 1]))
+    identifiers = read_identifiers(directory, replace(first, routers=routers))
+    addresses = [str(identifiers.get_router_address(router)) for router in range(5)]
+    assert addresses == ["10.0.0.1", "10.0.0.2", "10.0.0.3", "10.0.0.4", "10.128.0.5"]

@@ -26,7 +26,7 @@ from geltrun.lab.emulator.observation import (
 )
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.classes import select_classes
-from geltrun.model.ingress import IngressTimeline, compute_ingress_fractions
+from geltrun.model.ingress import IngressTimeline, compute_offered_fractions
 from geltrun.model.scenario import ROUTER_CRASHES, Scenario, TelemetryModel
 from geltrun.model.settings import TIME_TOLERANCE_S
 from geltrun.model.traffic import (
@@ -121,8 +121,7 @@ class TelemetryFeed:
         topology = self._scenario.topology
         is_ingress = self._timeline.get_state(cycle * self._scenario.cycle_s + offset_s)
         # A view has the true demand of every pair, also of a site with no router in service.
-        is_ingress |= ~topology.find_sites_with(is_ingress)[topology.router_site]
-        fraction = compute_ingress_fractions(topology, is_ingress)
+        fraction = compute_offered_fractions(topology, is_ingress)
         rate_gbps = self._pairs.split_rates(demands.rate_gbps * factor, fraction)
         return DemandView(cycle, self._pairs.build_demands(rate_gbps))
 

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from geltrun.clock import node_clock
 from geltrun.model import events
@@ -33,6 +34,7 @@ class MonitoredEventLog(BackgroundEventLog):
         self._grants: events.GrantsChanged | None = None
         self._load: events.LinkLoadChanged | None = None
         self._policed_gigabits: FloatArray = np.zeros(1)  # [slice], until the time of _load
+        self._is_load_known = True
 
     def append(self, event: events.Event) -> None:
         super().append(event)
@@ -47,6 +49,10 @@ class MonitoredEventLog(BackgroundEventLog):
             case events.LinkLoadChanged():
                 self._policed_gigabits = self._compute_policed_gigabits(event.time_s)
                 self._load = event
+            case events.DriverStatusChanged():
+                self._policed_gigabits = self._compute_policed_gigabits(event.time_s)
+                self._load = self._load and replace(self._load, time_s=event.time_s)
+                self._is_load_known = event.is_readable
             case events.GrantsChanged():
                 self._grants = event
             case events.LeadershipChanged():
@@ -63,7 +69,7 @@ class MonitoredEventLog(BackgroundEventLog):
             modes = ((mode.value, mode is self._grants.mode) for mode in ShareMode)
             yield from label_samples(Metric.ROUTER_SHARE_MODE, modes)
             yield Sample(Metric.ROUTER_UNGRANTED_ARCS, self._grants.ungranted_arc_count)
-        if self._load:
+        if self._load and self._is_load_known:
             byte_counts = enumerate(
                 self._compute_policed_gigabits(node_clock.read_time()) * BYTES_PER_GIGABIT
             )
@@ -75,7 +81,7 @@ class MonitoredEventLog(BackgroundEventLog):
             yield from _collect_rollout_samples(self._rollout)
 
     def _compute_policed_gigabits(self, now_s: float) -> FloatArray:
-        if self._load is None:
+        if self._load is None or not self._is_load_known:
             return self._policed_gigabits
         drop_gbps: FloatArray = np.nansum(self._load.policer_drop_gbps, axis=1)
         return self._policed_gigabits + drop_gbps * max(now_s - self._load.time_s, 0.0)

@@ -20,7 +20,7 @@ UNDERUSED_UTILIZATION = 0.8
 def collect_router_samples(
     config: RouterConfig, state: RouterState, is_measured: bool = True
 ) -> Iterator[Sample]:
-    status, state = state.status, _omit_local_traffic(state)
+    status, state = state.status, _omit_local_traffic(config, state)
     lease_states = [kind for kind in ForwardingKind if kind is not ForwardingKind.REPAIR]
     has_lease = status.kind in (ForwardingKind.PLAN, ForwardingKind.BRIDGE)
     remaining_s = max(status.safe_at_s - state.time_s, 0.0) if has_lease else 0.0
@@ -44,10 +44,10 @@ def collect_router_samples(
         yield from _collect_class_samples(state)
 
 
-def _omit_local_traffic(state: RouterState) -> RouterState:
+def _omit_local_traffic(config: RouterConfig, state: RouterState) -> RouterState:
     """Traffic to the router's own site has no policy, and no rate limit drops it."""
     byte_count = state.offered_byte_count.copy()
-    byte_count[..., state.status.router] = 0
+    byte_count[..., config.network.topology.router_site[config.router]] = 0
     return replace(state, offered_byte_count=byte_count)
 
 

@@ -71,6 +71,7 @@ class Announcer:
         self._sites = frozenset(sites)
         self._path_id = PATH_ID + 1 + slice_index
         self._link_state, self._intent = LinkState(), Intent()
+        self._routing_state = self._link_state
         self._offline_routers: frozenset[int] = frozenset()  # drained, and cut off
         self._inherited_until_s = inherited_until_s
         self._identifiers = identifiers
@@ -106,6 +107,8 @@ class Announcer:
         if self._topology is None or (link_state, intent) == (self._link_state, self._intent):
             return
         previous_intent, self._link_state, self._intent = self._intent, link_state, intent
+        previous_stranded_routers = self._routing_state.stranded_routers
+        self._routing_state = link_state.add_stranded_routers(self._topology)
         # No router reports a link between two sites that are switched off.
         sites = self._topology.linked_routers
         is_online = self._topology.find_reachable_routers(
@@ -113,7 +116,8 @@ class Announcer:
             self._topology.compute_arc_capacity(link_state.down_links) > 0,
         )
         self._offline_routers = link_state.drained_sites - set(np.flatnonzero(is_online).tolist())
-        if intent != previous_intent:
+        stranded_routers = self._routing_state.stranded_routers
+        if (intent, stranded_routers) != (previous_intent, previous_stranded_routers):
             for plan, announcement in list(self._plans.values()):
                 self.record_acknowledged(plan, announcement.election_round)
 
@@ -124,9 +128,10 @@ class Announcer:
             return policies
         links = self._intent.enforced_links & self._link_state.drained_links
         capacity_gbps = topology.compute_arc_capacity(links.union(plan.drained_links))
-        is_drained = np.isin(
-            topology.arc_tail, list(self._intent.enforced_routers - {plan.headend})
+        routers = self._routing_state.list_avoided_routers(
+            topology, plan.headend, self._intent.enforced_routers
         )
+        is_drained = np.isin(topology.arc_tail, list(routers))
         weight = avoid_dead_arcs(policies, capacity_gbps * ~is_drained).weight
         has_flow = policies.paths.sum_by_demand(policies.weight.astype(np.float64)) > 0
         return replace(policies, weight=weight * has_flow[policies.paths.path_demand])
