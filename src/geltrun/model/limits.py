@@ -23,6 +23,8 @@ MAX_LOAD = 1000
 MAX_FILE_BYTES = 256 * 2**20
 # The largest message is one cycle's counter reads, at 24 bytes per pair.
 MAX_MESSAGE_BYTES = 64 * 2**20
+# The largest advertisement is a copy of a slice's grants, at 2 bytes per arc and 16 per router.
+MAX_ADVERTISEMENT_BYTES = 2 * 2**20
 
 
 def check_count(origin: object, noun: str, count: int, minimum: int, maximum: int) -> None:

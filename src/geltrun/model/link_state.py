@@ -9,7 +9,7 @@ import math
 import operator
 from collections.abc import Collection, Hashable, Iterable, Sequence
 from dataclasses import dataclass, replace
-from itertools import compress, count
+from itertools import chain, compress, count, pairwise, starmap
 
 import numpy as np
 
@@ -200,7 +200,10 @@ class LinkStateDatabase:
 
     def is_newer(self, advertisement: Advertisement) -> bool:
         current = self.advertisements.get(advertisement.key)
-        if advertisement is current or advertisement == current:
+        # Equal generations can differ in their routers, on which all databases must agree.
+        if advertisement is current or (
+            advertisement == current and not isinstance(advertisement, Generation)
+        ):
             return False
         if isinstance(advertisement, IntentRecord):
             is_valid = advertisement.is_valid
@@ -230,6 +233,7 @@ class LinkStateDatabase:
                 0 <= advertisement.slice_index < self.topology.router_count
                 and advertisement.generation_id > 0
                 and math.isfinite(advertisement.until_s)
+                and are_ascending_routers(advertisement.revoked_sites)
             )
         else:
             # The origin may be a router of a migration that this router has yet to apply.
@@ -293,6 +297,10 @@ def select_changed_entries(
 def is_later_version(advertisement: Advertisement, current: Advertisement | None) -> bool:
     """Both have the same key."""
     return current is None or [*vars(advertisement).values()] > [*vars(current).values()]
+
+
+def are_ascending_routers(routers: Iterable[int]) -> bool:
+    return all(starmap(operator.lt, pairwise(chain([-1], routers, [MAX_SITE_COUNT]))))
 
 
 def select_own_links(topology: Topology, router: int, links: Iterable[int]) -> list[int]:

@@ -35,6 +35,7 @@ from geltrun.model.shares import RouterShares, ShareMode
 from geltrun.model.software import SOFTWARE_VERSION
 from geltrun.model.write_marker import WriteMarker
 from geltrun.router import migration
+from geltrun.router.announcements import AnnouncementRate
 from geltrun.router.drains import DrainFilter
 from geltrun.router.forwarding import Forwarding, ForwardingInputs
 from geltrun.router.ingress import IngressAnnouncement
@@ -98,6 +99,7 @@ class ControlState:
         self._witnesses.heard_sequences |= self._record.witnessed_sequences
         self._intent = IntentReplica(config, self._database, self._record, load_config, log)
         self._reconnection = ReconnectionDelay(config.router, self._database)
+        self._announcement_rate = AnnouncementRate(settings)
         self._drains = DrainFilter(self._database)
         self._ingress = IngressAnnouncement(config.router, self._database)
         flood = self.synchronizer.merge_advertisements
@@ -383,6 +385,7 @@ class ControlState:
             self._recovery.start_quarantine(now_s)
             self._flood_stored_generation(not synchronizer.clocks.is_provisional)
         self._recovery.follow_generation(self._generation)
+        self._announcement_rate.record_generation(self._generation, now_s)
         self._recovery.limit_quarantine(not synchronizer.clocks.is_provisional, now_s)
         is_revoking = self._generation is not None and now_s < self._generation.until_s
         is_member = self._record.is_member(self._generation) and not was_starting

@@ -19,12 +19,14 @@ from geltrun.model.codec import compute_digest, encode_value
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.messages import (
     Fence,
+    Generation,
     Refusal,
     RouterReply,
     RouterRequest,
     is_status_poll,
 )
 from geltrun.model.plan import Allowance, ForwardingKind, Plan, Routing
+from geltrun.router.announcements import validate_announcement
 from geltrun.router.control_state import ControlState
 from geltrun.router.lease import RouterRecord
 from geltrun.router.recovery import StoreState
@@ -156,8 +158,8 @@ class Router(ControlState):
             is_linked = self.config.router in self.config.network.topology.linked_routers
             has_current_clock = self.synchronizer.has_adjacency or not is_linked
             is_recent = self._now_s < request.announce_until_s and has_current_clock
-            if request.generation and is_recent:
-                self.receive_advertisements([request.generation], self._now_s)
+            if request.generation and request.generation != self._generation and is_recent:
+                self._announce_generation(request.generation)
             if request.generation != self._generation:
                 detail = f"generation is {request.generation}; expected {self._generation}"
                 raise RefusalError(Refusal.FENCED, detail)
@@ -180,6 +182,13 @@ class Router(ControlState):
         topology = self.config.network.topology
         self._drains.accept_plan(request, topology, self.get_operational_state)
         return record
+
+    def _announce_generation(self, generation: Generation) -> None:
+        known_generations = self._database.generations.values()
+        validate_announcement(generation, self.config.network, known_generations, self._now_s)
+        if self._database.is_newer(generation):
+            self._announcement_rate.check_announcement(self._now_s)
+            self.receive_advertisements([generation], self._now_s)
 
     def _is_resumption(self, request: RouterRequest) -> bool:
         is_requested = isinstance(request, Fence) and request.resumed_boot_nonce == self._boot_nonce

@@ -158,7 +158,10 @@ class Flooder:
                 self._unmerged[key] = advertisement
                 self._informants.add(sender)
                 self._schedule_merge(priority, now_s)
-            if (queued := backlog.get(key)) is advertisement or queued == advertisement:
+            if (queued := backlog.get(key)) is advertisement or (
+                # Equal generations can differ in their routers.
+                queued == advertisement and not is_later_version(queued, advertisement)
+            ):
                 del backlog[key]
         if not backlog:
             self._send_at_s.pop(sender, None)

@@ -10,7 +10,7 @@ from dataclasses import fields
 from functools import lru_cache
 from typing import Any, TypeVar, get_origin
 
-from geltrun.model.limits import MAX_SITE_COUNT
+from geltrun.model.limits import MAX_ADVERTISEMENT_BYTES, MAX_SITE_COUNT
 from geltrun.model.messages import (
     Advertisement,
     FrozenShares,
@@ -70,13 +70,16 @@ def add_advertisements(message: Carrier, advertisements: Collection[Advertisemen
 
 
 def decode_advertisements(message: Carrier) -> tuple[Advertisement, ...]:
+    """Skip an oversized one, as the database ignores an invalid one."""
     advertisements: list[Advertisement] = [*decode_intent(message.intent)] if message.intent else []
     encoded = _ENCODED_TYPES[type(message)].FromString(message.SerializeToString())
     decode = _decode_reported if isinstance(message, control_pb2.RouterStatus) else _decode_content
     for field, contents in encoded.ListFields():
         decodings = _decodings[value_type := _VALUE_TYPES[field.name]]
         advertisements += [
-            decodings.get(content) or decode(content, value_type) for content in contents
+            decodings.get(content) or decode(content, value_type)
+            for content in contents
+            if len(content) <= MAX_ADVERTISEMENT_BYTES
         ]
     return tuple(advertisements)
 

@@ -16,7 +16,7 @@ import numpy as np
 
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.errors import InputError
-from geltrun.model.limits import MAX_LINK_COUNT, check_count
+from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_COUNT, check_count
 from geltrun.model.messages import (
     Fence,
     Generation,
@@ -77,6 +77,8 @@ def decode_request(
     """``policies`` are those of a plan that omits its own."""
     fence, plan = message.fence, message.plan
     if message.HasField("fence"):
+        router_count = len(fence.generation.revoked_sites)
+        check_count("the generation", "revoked routers", router_count, 0, MAX_SITE_COUNT)
         has_generation = fence.HasField("generation")
         generation = decode_advertisement(fence.generation, Generation) if has_generation else None
         nonce = fence.resumed_boot_nonce if fence.HasField("resumed_boot_nonce") else None
