@@ -296,7 +296,8 @@ def select_upgrades(
     It may take any number of each of ``candidates``, which are by default like the existing links.
     ``failures``, the sweep for the same arguments, saves repeating it.
     """
-    candidates = list_circuits(topology) if candidates is None else candidates
+    candidates = list_circuits(topology) if candidates is None else list(candidates)
+    failures = None if failures is None else list(failures)
     for circuit in candidates:
         circuit.check_values(topology)
     predictor, intact, damaged = _build_predictor(topology, demands, options)
@@ -399,8 +400,8 @@ def _select_routers(topology: Topology, name: str) -> BoolArray:
 
 
 def _list_items(items: Collection[Item]) -> Collection[Item | str]:
-    """A string is one item, and not a collection of characters."""
-    return [items] if isinstance(items, str) and items else items
+    """A string is one item, and not a collection of characters. An iterator is read once."""
+    return [items] if isinstance(items, str) and items else list(items)
 
 
 def _apply_what_if(
@@ -439,6 +440,9 @@ def _build_predictor(
     priority = options.get("class_priority", ClassPriority.NETWORK)
     if priority not in list(ClassPriority):
         raise InputError(f"class_priority is {priority!r}; expected {', '.join(ClassPriority)}")
+    options = options.copy()  # These two are read again for another numbering.
+    options["down_links"] = _list_items(options.get("down_links", ()))
+    options["down_groups"] = _list_items(options.get("down_groups", ()))
     damaged, demands = _apply_what_if(topology, demands, options, PlanOptions.__optional_keys__)
     earlier = [
         _apply_what_if(topology, matrix, {"load": options.get("load", 1.0)})[1]
