@@ -16,7 +16,7 @@ from geltrun.model.alignment import align_scenario
 from geltrun.model.deployment import Deployment
 from geltrun.model.migration import extend_slices
 from geltrun.model.policy import NO_POLICY
-from geltrun.model.topology import Topology
+from geltrun.model.topology import Topology, list_member_names
 from geltrun.ops.formats.scenario import read_scenario
 from geltrun.storage.deployment import (
     check_replaceable,
@@ -131,15 +131,23 @@ def _print_changes(previous: Topology, topology: Topology) -> None:
         if any(old) and any(new) and old != new:
             change = f"from {_format_capacity(old)} to {_format_capacity(new)} Gbps"
             print(f"Resized {topology.describe_link(link)} {change}")
-    link_names = map(topology.describe_link, range(topology.link_count))
-    site_names = (f"site {name!r}" for name in topology.site_names)
-    for subject, *tags in (
-        *zip(link_names, previous.list_link_tags(), topology.list_link_tags(), strict=False),
-        *zip(site_names, previous.list_site_tags(), topology.list_site_tags(), strict=False),
+    latencies_ms = zip(previous.link_latency_ms, topology.link_latency_ms, strict=False)
+    for link, (old_ms, new_ms) in enumerate(latencies_ms):
+        if old_ms != new_ms:
+            change = f"from {old_ms:g} to {new_ms:g} ms"
+            print(f"Changed the latency of {topology.describe_link(link)} {change}")
+    link_names = list(map(topology.describe_link, range(topology.link_count)))
+    site_names = [f"site {name!r}" for name in topology.site_names]
+    groups = (list_member_names(e.group_links, e.link_count) for e in (previous, topology))
+    for noun, subjects, old_names, new_names in (
+        ("shared-risk groups", link_names, *groups),
+        ("tags", link_names, previous.list_link_tags(), topology.list_link_tags()),
+        ("tags", site_names, previous.list_site_tags(), topology.list_site_tags()),
     ):
-        if tags[0] != tags[1]:
-            old_text, new_text = (";".join(names) or "none" for names in tags)
-            print(f"Changed the tags of {subject} from {old_text} to {new_text}")
+        for subject, before, after in zip(subjects, old_names, new_names, strict=False):
+            if before != after:
+                old_text, new_text = (";".join(each) or "none" for each in (before, after))
+                print(f"Changed the {noun} of {subject} from {old_text} to {new_text}")
 
 
 def _format_capacity(direction_gbps: list[float]) -> str:

@@ -2,7 +2,7 @@
 
 Drains, link state and plans refer to sites and links by index, so a migration may only append.
 Sites and routers are matched by name, and links by circuit ID. A deployed link that the export
-lacks is retired: it keeps its row, with a capacity of 0.
+lacks is retired: it keeps its row, tags and shared-risk groups, with a capacity of 0.
 """
 
 from collections import defaultdict
@@ -156,6 +156,19 @@ def renumber_members(
     }
 
 
+def _merge_members(
+    deployed_members: dict[str, tuple[int, ...]] | UnsetType,
+    export_members: dict[str, tuple[int, ...]] | UnsetType,
+    link_index: IntArray,
+) -> dict[str, tuple[int, ...]]:
+    """Return the export's links of each group or tag, and the deployed links that it lacks."""
+    members, exported_rows = renumber_members(export_members, link_index), set(link_index.tolist())
+    for name, rows in (deployed_members or {}).items():
+        if absent_rows := set(rows) - exported_rows:
+            members[name] = tuple(sorted(absent_rows.union(members.get(name, ()))))
+    return members
+
+
 def _renumber(
     deployed: Topology,
     export: Topology,
@@ -186,8 +199,8 @@ def _renumber(
         capacity_gbps[:, 0],
         latency_ms,
         dict(sorted((row, circuit_id) for circuit_id, row in rows_by_id.items())) or UNSET,
-        renumber_members(export.risk_groups, link_index) or UNSET,
+        _merge_members(deployed.risk_groups, export.risk_groups, link_index) or UNSET,
         routers=routers if export.has_routers or deployed.has_routers else UNSET,
-        link_tags=renumber_members(export.link_tags, link_index) or UNSET,
+        link_tags=_merge_members(deployed.link_tags, export.link_tags, link_index) or UNSET,
         site_tags=renumber_members(export.site_tags, site_index) or UNSET,
     ).replace_capacity(capacity_gbps)
