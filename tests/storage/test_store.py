@@ -75,12 +75,12 @@ def test_newer_format_is_refused_and_kept(path):
         for name in "user_version", "application_id":
             connection.execute(f"PRAGMA {name} = {FORMAT_VERSION + 1}")
     content = path.read_bytes()
-    with pytest.raises(InputError, match="has format 3"):
+    with pytest.raises(InputError, match=f"has format {FORMAT_VERSION + 1}"):
         SqliteStore(path)
     assert path.read_bytes() == content
 
 
-@pytest.mark.parametrize("version", [0, 1, 3, 6, 130, 258])
+@pytest.mark.parametrize("version", [0, 1, 2, 4, 6, 130, 258])
 def test_store_with_a_damaged_format_number_counts_as_lost(path, version):
     with path.open("r+b") as file:
         file.seek(60)
@@ -90,6 +90,22 @@ def test_store_with_a_damaged_format_number_counts_as_lost(path, version):
         store.save(b"next plan")
     assert load_record(path) == b"next plan"
     assert len(list(path.parent.glob("*.corrupt-*"))) == 1
+
+
+def test_store_of_format_2_gets_a_format_that_earlier_versions_refuse(path):
+    def read_versions():
+        with closing(sqlite3.connect(path)) as connection:
+            names = "user_version", "application_id"
+            return [connection.execute(f"PRAGMA {name}").fetchone()[0] for name in names]
+
+    with closing(sqlite3.connect(path)) as connection:
+        connection.executescript("PRAGMA user_version = 2; PRAGMA application_id = 0")
+    with closing(SqliteStore(path)) as store:
+        assert (store.load(), store.is_converted) == (RECORD, False)
+        assert store.marker is not WriteMarker.INVALID
+        store.save(b"next plan")
+    assert read_versions() == [3, 3]
+    assert load_record(path) == b"next plan"
 
 
 def test_later_format_that_repeats_its_number_is_refused(path):

@@ -17,9 +17,11 @@ from geltrun.storage.files import sync_path
 from geltrun.storage.marker_files import MarkerFile
 from geltrun.storage.store_upgrade import delete_old_markers, upgrade_record
 
-# No checksum covers the format number. Each format after this one must repeat its number in
+# No checksum covers the format number. From format 3 on it is repeated in
 # ``PRAGMA application_id``, and any other number is a damaged header.
-FORMAT_VERSION = 2
+# Format 3 has the tables of format 2, and kinds of intent that earlier versions misread.
+FORMAT_VERSION = 3
+MARKER_FORMAT_VERSION = 2  # the first with write markers
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 CORRUPT_READ_COUNT = 3  # after which a store counts as corrupt
 
@@ -74,7 +76,7 @@ class SqliteStore:
                     raise
                 logger.error("cannot open store %s for writing: %s", path, error)
                 self._load_without_writing()
-            self.is_converted = self._format_version < FORMAT_VERSION
+            self.is_converted = self._format_version < MARKER_FORMAT_VERSION
             self.marker = self._read_marker()  # as of the opening
         except _ERRORS as error:
             raise StoreError(f"cannot open store {path}: {error}") from error
@@ -140,9 +142,11 @@ class SqliteStore:
         try:
             with connection:
                 execute("BEGIN")
-                if self._format_version < FORMAT_VERSION:
+                if self._format_version < MARKER_FORMAT_VERSION:
                     execute("ALTER TABLE state ADD COLUMN marker_time_ns INTEGER")
+                if self._format_version < FORMAT_VERSION:
                     execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+                    execute(f"PRAGMA application_id = {FORMAT_VERSION}")
                 execute(statement, (write_count, zlib.crc32(record), record, marker_time_ns))
         except sqlite3.Error:
             # A commit whose fsync failed stays in the write-ahead log, and a restart would recover
@@ -160,7 +164,7 @@ class SqliteStore:
     def _renew_unused_marker(self) -> None:
         """This invalidates every backup of the previous record."""
         self._has_unused_marker = False
-        if self._format_version == FORMAT_VERSION and self._may_have_old_markers:
+        if self._format_version >= MARKER_FORMAT_VERSION and self._may_have_old_markers:
             delete_old_markers(self.path)
             self._may_have_old_markers = False
         self._get_marker(self._write_count + 1).recreate_file()
@@ -171,7 +175,7 @@ class SqliteStore:
 
     def _read_marker(self) -> WriteMarker:
         """This also converts a record of format 1."""
-        if self._record and self._format_version < FORMAT_VERSION:
+        if self._record and self._format_version < MARKER_FORMAT_VERSION:
             record, is_verified = upgrade_record(self._record, self.path)
             with suppress(*_ERRORS):  # On a full disk, the next write saves the conversion.
                 self._write_record(record, is_verified)
@@ -253,7 +257,8 @@ class SqliteStore:
             connection.executescript(
                 "BEGIN; CREATE TABLE state"
                 " (id INTEGER PRIMARY KEY, checksum INTEGER, record BLOB, marker_time_ns INTEGER);"
-                f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT"
+                f"PRAGMA user_version = {FORMAT_VERSION};"
+                f"PRAGMA application_id = {FORMAT_VERSION}; COMMIT"
             )
         return connection
 
@@ -295,7 +300,8 @@ class SqliteStore:
         if execute("PRAGMA quick_check").fetchone() != ("ok",):
             raise _CorruptionError("the file fails SQLite's integrity check")
         (repeated_version,) = execute("PRAGMA application_id").fetchone()
-        if version < 0 or (version > FORMAT_VERSION and version != repeated_version):
+        is_repeated = version > MARKER_FORMAT_VERSION or repeated_version == FORMAT_VERSION
+        if version < 0 or (is_repeated and version != repeated_version):
             raise _CorruptionError(f"it has format {version}")
         if version > FORMAT_VERSION:
             raise InputError(
