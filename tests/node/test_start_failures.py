@@ -15,6 +15,7 @@ import grpc
 import pytest
 
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
+from geltrun.model.codec import compute_digest
 from geltrun.model.errors import InputError
 from geltrun.model.events import ControllerStarted, RouterStarted
 from geltrun.model.node import NodeId
@@ -24,7 +25,9 @@ from geltrun.node.inventory import Inventory, InventoryEntry, read_inventory
 from geltrun.node.transport import OBSERVER, Connector
 from geltrun.ops.operations.client import OperatorClient
 from geltrun.protocols.rpc.clients import RouterClient
+from geltrun.storage.deployment import read_deployment, write_deployment
 from geltrun.storage.run_directory import RunDirectory
+from geltrun.storage.selection import DeploymentCatalog
 from tests.bottleneck_network import NODES, write_bottleneck_scenario
 from tests.commands import list_events, run_command, start_command, wait_until
 from tests.programs import require_program
@@ -170,6 +173,34 @@ def test_router_starts_without_any_copy_of_its_file_of_the_first_deployment(
             wait_until(lambda: list_events(machine, ROUTER, RouterStarted) or process.poll())
             if process.poll():
                 pytest.fail(process.stdout.readlines()[-1])
+
+
+def test_router_starts_on_a_substitute_if_another_version_has_computed_its_file(cluster):
+    deployment = read_deployment(cluster / "deployment")
+    routings = tuple(
+        replace(each, allowance=replace(each.allowance, fraction=each.allowance.fraction / 2))
+        for each in deployment.safe_routings
+    )
+    write_deployment(replace(deployment, safe_routings=routings), cluster / "deployment")
+    path = cluster / "deployment/router-0.msgpack.zst"
+    original = path.read_bytes()
+    path.write_bytes(b"damaged")
+    machine = shutil.copytree(cluster, cluster.with_name("machine"))
+    (machine / "deployment/controller-0.msgpack.zst").unlink()
+    with start_command("node", cluster, "router-1") as peer:
+        wait_until_listening(cluster, "router-1", peer)
+        with start_command("node", machine, ROUTER) as process:
+            wait_until(lambda: list_events(machine, ROUTER, RouterStarted) or process.poll())
+            assert process.poll() is None, process.stdout.read()
+
+    def read_safe_routing():
+        catalog = DeploymentCatalog(machine / "deployment")
+        return catalog.read_router_config(0, catalog.read_selection(ROUTER)).safe_routing
+
+    assert compute_digest(read_safe_routing().allowance) == compute_digest(routings[0].allowance)
+    assert set(read_safe_routing().policies.endpoint) == set(routings[0].policies.endpoint)
+    (machine / "deployment" / path.name).write_bytes(original)
+    assert compute_digest(read_safe_routing()) == compute_digest(routings[0])
 
 
 READ_ONLY_MAIN = """

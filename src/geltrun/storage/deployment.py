@@ -111,9 +111,13 @@ def read_network(directory: Path) -> Network:
     return _PartReader(directory).read_part("network", Network)
 
 
-def read_router_config(directory: Path, router: int) -> RouterConfig:
+def read_router_config(directory: Path, router: int, substitute: bytes = b"") -> RouterConfig:
+    """``substitute``, from ``encode_router_file``, replaces the router's own file."""
     reader = _PartReader(directory)
-    router_part = reader.read_part(f"router-{router}", _RouterPart)
+    if substitute:
+        router_part = decode_value(zstandard.decompress(substitute), _RouterPart)
+    else:
+        router_part = reader.read_part(f"router-{router}", _RouterPart)
     network = reader.read_part("network", Network)
     return RouterConfig(
         reader.manifest.deployment_id,

@@ -172,6 +172,30 @@ class DeploymentCatalog:
             ):
                 raise InputError(f"{name} does not match its checksum in the first deployment")
 
+    def find_damaged_controller_file(self, router: int) -> str:
+        """Like ``find_damaged_first_file``, for the file with the router's safe allowance."""
+        name = f"controller-{read_network(self._first_directory).router_slice[router]}{PART_SUFFIX}"
+        return name if _is_missing(self._first_directory, name) else ""
+
+    def write_substitute(self, router: int, content: bytes) -> None:
+        """Store what the router uses while its file of the first deployment is damaged."""
+        with stage_files(self._directory) as staging_directory:
+            path = staging_directory / self._get_substitute_path(router).name
+            path.write_bytes(hashlib.sha256(content).digest() + content)
+
+    def read_substitute(self, router: int) -> bytes:
+        """Return nothing if it is absent or damaged, or if the original is intact."""
+        path = self._get_substitute_path(router)
+        if not (
+            path.exists() and _is_missing(self._first_directory, f"router-{router}{PART_SUFFIX}")
+        ):
+            return b""
+        stored, size = read_file(path), hashlib.sha256().digest_size
+        return stored[size:] if hashlib.sha256(stored[size:]).digest() == stored[:size] else b""
+
+    def _get_substitute_path(self, router: int) -> Path:
+        return self._directory / f"{self._first_id}.router-{router}.substitute"
+
     def read_file(self, deployment_id: str, name: str) -> bytes:
         """An empty ``deployment_id`` stands for the first deployment."""
         directory = self.get_directory(deployment_id or self._first_id)
@@ -185,14 +209,18 @@ class DeploymentCatalog:
         return [self._first_directory, *(path.parent for path in manifest_paths)]
 
     def read_router_config(self, router: int, selection: LoadedDeployments) -> RouterConfig:
-        config = read_router_config(self.get_directory(selection.active_id), router)
+        def read_config(deployment_id: str) -> RouterConfig:
+            substitute = self.read_substitute(router) if deployment_id == self._first_id else b""
+            return read_router_config(self.get_directory(deployment_id), router, substitute)
+
+        config = read_config(selection.active_id)
         config = replace(config, first_deployment_id=self._first_id)
         if not selection.other_id:
             return config
         other_directory = self.get_directory(selection.other_id)
         if router >= read_manifest(other_directory).get_router_count():
             return replace(config, unloaded_id=selection.other_id)
-        other = read_router_config(other_directory, router)
+        other = read_config(selection.other_id)
         check_compatible(config.network, other.network)
         return replace(config, other=other, is_prepared=selection.is_prepared)
 

@@ -1,7 +1,8 @@
 """Replaces a starting node's damaged files of the first deployment with other nodes' copies.
 
 That deployment has no mirrors, because each machine needs only its own parts. Any node may hold a
-copy, so all are asked. A router's own file is recomputed if none has it.
+copy, so all are asked. A router's own file is recomputed if none has it. If the result differs
+from the original, as after an upgrade, the router starts on a substitute.
 """
 
 import asyncio
@@ -29,6 +30,8 @@ REPAIR_TIMEOUT_S = 10.0
 CALL_TIMEOUT_S = 3.0
 CONCURRENT_PEER_COUNT = 16
 
+_PROGRAM_ERRORS = subprocess.CalledProcessError, InputError, OSError
+
 logger = logging.getLogger(__name__)
 
 
@@ -53,24 +56,37 @@ def repair_first_deployment(options: NodeOptions) -> Iterator[None]:
 
 
 def _rebuild_router_file(options: NodeOptions, catalog: DeploymentCatalog) -> None:
-    """Another process computes it, since a router loads no solver. Its checksum must match."""
     directory, name = options.directory.deployment_directory, f"{options.node}{PART_SUFFIX}"
-    if (
-        read_manifest(directory).deployment_id
-        not in catalog.read_selection(options.node).deployment_ids
-    ):
+    router, loaded_ids = options.node.index, catalog.read_selection(options.node).deployment_ids
+    if read_manifest(directory).deployment_id not in loaded_ids or catalog.read_substitute(router):
         return
     asyncio.run(_fetch_files(options, catalog, catalog.find_damaged_planning_input))
     if catalog.find_damaged_planning_input():
         return
     logger.warning("no responding node has %s; recomputing it", name)
-    command = [sys.executable, "-P", "-m", "geltrun.te.provision.rebuild"]
-    command += map(str, (directory, options.node.index, os.getpid()))
     try:
-        result = subprocess.run(command, capture_output=True, check=True)
-        catalog.restore_first_file(name, result.stdout)
-    except (subprocess.CalledProcessError, InputError, OSError) as error:
+        catalog.restore_first_file(name, _run_program("geltrun.te.provision.rebuild", options))
+        return
+    except _PROGRAM_ERRORS as error:
         logger.warning("cannot recompute %s: %s", name, error)
+    find_name = partial(catalog.find_damaged_controller_file, router)
+    asyncio.run(_fetch_files(options, catalog, find_name))
+    try:
+        catalog.write_substitute(
+            router, _run_program("geltrun.controller.substitute_file", options)
+        )
+    except _PROGRAM_ERRORS as error:
+        cause = f"no responding node has {find_name()}" if find_name() else error
+        logger.warning("cannot build a substitute for %s: %s", name, cause)
+    else:
+        logger.warning("using other safe paths, within the same allowance, until %s returns", name)
+
+
+def _run_program(module_name: str, options: NodeOptions) -> bytes:
+    """Another process computes a router's file, since a router loads no solver."""
+    arguments = options.directory.deployment_directory, options.node.index, os.getpid()
+    command = [sys.executable, "-P", "-m", module_name, *map(str, arguments)]
+    return subprocess.run(command, capture_output=True, check=True).stdout
 
 
 async def _fetch_files(
