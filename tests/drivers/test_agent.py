@@ -226,3 +226,19 @@ async def test_a_router_refuses_a_deployment_that_its_device_cannot_hold(tmp_pat
     monkeypatch.setattr(FakeDriver, "limits", DeviceLimits(max_segment_depth=3))
     with pytest.raises(InputError, match="--max-segment-depth 3"):
         FakeCluster(tmp_path, 60.0).start_node("router-0")
+
+
+@run_in_event_loop
+async def test_counters_and_failed_links_supply_what_a_driver_does_not_measure(
+    tmp_path, monkeypatch
+):
+    def get_counters(driver, now_s):
+        return replace(get_measurements(driver, now_s), offered_gbps=np.zeros(4))
+
+    get_measurements = FakeDriver.get_measurements
+    monkeypatch.setattr(FakeDriver, "get_measurements", get_counters)
+    async with start_cluster(tmp_path) as cluster:
+        expected_gbps = pytest.approx(OFFERED_GBPS, rel=0.2)
+        await cluster.wait_for_state("router-0", lambda e: e.offered_gbps[3] == expected_gbps)
+        cluster.network.failed_links.add(0)
+        await cluster.wait_for_state("router-0", lambda state: not state.capacity_gbps.all())

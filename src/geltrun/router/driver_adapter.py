@@ -81,15 +81,27 @@ class DriverAdapter:
             self._listener.set_conditions(self._offered_gbps, self._failed_links)
 
     def get_measurements(self, config: RouterConfig, now_s: float) -> Measurements:
-        """The device can be a migration step behind ``config``, whose shapes the result has."""
+        """The device can be a migration step behind ``config``, whose shapes the result has.
+
+        A driver may leave the idle values in place of the offered rates and the capacities. Its
+        counters and its failed links then supply them.
+        """
         if self._report_error:
             raise ConnectionError(self._report_error)
-        measurements, idle = self._driver.get_measurements(now_s), build_idle_measurements(config)
+        measurements = self._driver.get_measurements(now_s)
+        has_same_classes = self._offered_gbps.ndim == measurements.offered_byte_count.ndim
+        if has_same_classes and not measurements.offered_gbps.any():
+            measurements = replace(measurements, offered_gbps=self._offered_gbps)
+        link_count = config.network.topology.link_count
+        failed_links = [link for link in self._failed_links or () if link < link_count]
+        idle = build_idle_measurements(config, failed_links)
         resized = {
             name: resize_with_zeros(getattr(measurements, name), array.shape[-1])
             for name, array in vars(idle).items()
             if isinstance(array, np.ndarray)
         }
+        if failed_links:
+            resized["capacity_gbps"] = np.minimum(resized["capacity_gbps"], idle.capacity_gbps)
         return replace(measurements, **resized)  # type: ignore[arg-type]  # all are arrays
 
     async def _apply_states(self) -> None:
