@@ -8,17 +8,22 @@ from geltrun.model.ingress import IngressState
 from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, Version
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import LinkAdvertisement
-from geltrun.model.plan import NO_POLICIES, Allowance, Routing
+from geltrun.model.node import NodeId, Role
+from geltrun.model.plan import Allowance, Routing
 from geltrun.router.ingress import IngressAnnouncement
+from tests.simulated_sites import CYCLE_S, SimulatedSites, build_scenario
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
 
 
 def test_a_returning_router_attracts_no_traffic_until_it_is_granted_an_allowance():
     def compute_state(fraction, is_empty=False):
-        routing = Routing(NO_POLICIES, Allowance.from_dense(np.array([fraction])))
+        routing = Routing(policies, Allowance.from_dense(np.array([fraction])))
         return announcement.compute_state(
-            True, is_empty, SimpleNamespace(routing=routing, version=1, slice_index=0)
+            True, is_empty, SimpleNamespace(routing=routing, drained_links=())
         )
 
+    policies = build_sibling_network(1)[1].safe_routings[0].policies
     announcement = IngressAnnouncement(0, LinkStateDatabase(build_sibling_network(1)[0].topology))
     assert compute_state(0.0) is IngressState.UNREADY
     assert compute_state(0.1) is IngressState.READY
@@ -37,31 +42,67 @@ def test_a_router_whose_only_exit_is_a_drained_sibling_attracts_no_traffic():
     assert IngressAnnouncement(0, database).compute_state(True, False, None) is IngressState.UNREADY
 
 
+SHARED_LINKS = [("a1", "hub", 400), ("a2", "hub", 400), ("hub", "d", 100)]
+
+
+@pytest.mark.parametrize("fault", ["freeze", "stopped_controller", "restarted_controller", "none"])
+@pytest.mark.parametrize("restarts_router", [False, True])
 @pytest.mark.parametrize(
-    ("drained_version", "is_frozen", "expected_state"),
+    ("kind", "extra_links"),
     [
-        (2, False, IngressState.UNREADY),
-        (1, False, IngressState.READY),
-        (2, True, IngressState.READY),
+        (IntentKind.ROUTER_DRAIN, [("a1", "a2", 400)]),
+        (IntentKind.ROUTER_DRAIN, [("a1", "a3", 400)]),
+        (IntentKind.LINK_DRAIN, []),
     ],
 )
-def test_an_undrained_router_waits_for_a_plan_if_its_last_one_was_for_the_drain(
-    drained_version, is_frozen, expected_state
+def test_an_undrained_router_attracts_traffic_only_with_a_plan_for_it(
+    kind, extra_links, restarts_router, fault
 ):
-    def compute_state(version):
-        routing = Routing(NO_POLICIES, Allowance.from_dense(np.array([0.1])))
-        plan = SimpleNamespace(routing=routing, version=version, slice_index=0)
-        return announcement.compute_state(True, False, plan)
+    cluster = SimulatedSites(build_scenario(SHARED_LINKS + extra_links, {("a", "d"): 80}))
+    cluster.write_flag(kind, 0)
+    if fault.endswith("controller"):
+        cluster.stop_controllers()
+    cluster.write_flag(IntentKind.FREEZE, 0, fault == "freeze")
+    cluster.write_flag(kind, 0, is_set=False)
+    if restarts_router:
+        cluster.stop_router(0)
+        cluster.start_router(0)
+    cluster.run_seconds(CYCLE_S)  # A frozen controller renews the plans.
+    assert cluster.compute_admitted_gbps() == pytest.approx(80)
+    assert cluster.get_offered_rates(0).any() == (fault == "none")
+    if fault == "freeze":
+        cluster.write_flag(IntentKind.FREEZE, 0, is_set=False)
+    elif fault == "stopped_controller":
+        cluster.run_seconds(3 * CYCLE_S)
+    elif fault == "restarted_controller":
+        cluster.start_controller(cluster.machines[NodeId(Role.CONTROLLER, 0)])
+        cluster.run_seconds(20)
+    assert cluster.compute_admitted_gbps() == pytest.approx(80)
+    assert cluster.routers[0].core.ingress_state is IngressState.READY
 
-    def set_flag(kind, time_ms, is_set):
-        database.merge_advertisements([IntentRecord(IntentKey(kind, 0), Version(time_ms), is_set)])
 
-    database = LinkStateDatabase(build_sibling_network(1)[0].topology)
-    announcement = IngressAnnouncement(0, database)
-    set_flag(IntentKind.FREEZE, 1, is_frozen)
-    assert compute_state(1) is IngressState.READY
-    set_flag(IntentKind.ROUTER_DRAIN, 1, True)
-    assert compute_state(drained_version) is IngressState.DRAINED
-    set_flag(IntentKind.ROUTER_DRAIN, 2, False)
-    assert compute_state(drained_version) is expected_state
-    assert compute_state(3) is IngressState.READY
+def test_an_undrained_router_attracts_traffic_at_once_with_its_plan_from_before_the_drain():
+    cluster = SimulatedSites(build_scenario(SHARED_LINKS, {("a", "d"): 80}))
+    cluster.write_flag(IntentKind.FREEZE, 0)
+    cluster.write_flag(IntentKind.ROUTER_DRAIN, 0)
+    cluster.write_flag(IntentKind.ROUTER_DRAIN, 0, is_set=False, duration_s=0)
+    assert cluster.routers[0].core.ingress_state is IngressState.READY
+
+
+def test_a_router_attracts_no_traffic_while_its_plan_avoids_an_undrained_link():
+    cluster = SimulatedSites(build_scenario(SHARED_LINKS, {("a", "d"): 40}))
+    cluster.write_flag(IntentKind.FREEZE, 0)
+    cluster.write_flag(IntentKind.LINK_DRAIN, 0)
+    cluster.stop_controllers()
+    cluster.write_flag(IntentKind.LINK_DRAIN, 0, is_set=False)
+    assert cluster.compute_admitted_gbps() == pytest.approx(40)
+
+
+def test_a_router_with_a_plan_for_its_drain_carries_traffic_as_a_last_resort():
+    cluster = SimulatedSites(build_scenario(SHARED_LINKS, {("a", "d"): 10}))
+    cluster.write_flag(IntentKind.ROUTER_DRAIN, 0)
+    cluster.stop_controllers()
+    cluster.write_flag(IntentKind.ROUTER_DRAIN, 0, is_set=False)
+    cluster.stop_router(1)
+    cluster.run_seconds(5)
+    assert cluster.compute_admitted_gbps() == pytest.approx(10)

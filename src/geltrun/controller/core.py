@@ -222,6 +222,8 @@ class Controller:
         self._now_s = now_s
         if now_s < self._compute_hold_time():
             return None
+        if not self.is_frozen and self.config.network.topology.has_routers:
+            self._anticipate_returns(now_s)
         job = self._scheduler.start_job(self._compute_available_share, now_s)
         if job:
             self._log_estimate(job.estimate, now_s)
@@ -399,6 +401,23 @@ class Controller:
         is_in_service = link_state.find_routers_in_service(topology)
         time_s = self._settings.to_scenario_seconds(now_s)
         if self._estimator.set_routers_in_service(is_in_service, time_s) and cycle >= 0:
+            self._scheduler.set_moved_estimate(self._estimator.compute_estimate(cycle))
+
+    def _anticipate_returns(self, now_s: float) -> None:
+        """A router with an idle plan has no traffic to measure, but the next plan attracts it.
+
+        An instance's first job precedes the routers' reports of their plans.
+        """
+        if now_s < self._scheduler.get_start_time(now_s):
+            return
+        routings = self._last_routings.by_router
+        routers = [
+            router
+            for router in self._sessions.keys() - self._excluded_routers
+            if router not in routings or routings[router].policies.is_idle
+        ]
+        time_s, cycle = self._settings.to_scenario_seconds(now_s), self._estimated_cycle
+        if routers and self._estimator.anticipate_returns(routers, time_s):
             self._scheduler.set_moved_estimate(self._estimator.compute_estimate(cycle))
 
     def _close_request(self, session: RouterSession, reply: RouterReply, now_s: float) -> None:

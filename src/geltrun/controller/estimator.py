@@ -33,7 +33,7 @@ from geltrun.controller.trend import TrendTracker, compute_groups
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.deployment import ControllerConfig
-from geltrun.model.ingress import MOVE_DELAY_S, redivide_demands
+from geltrun.model.ingress import MOVE_DELAY_S, compute_ingress_fractions, redivide_demands
 from geltrun.model.messages import StepReport
 from geltrun.model.traffic import (
     BYTES_PER_GIGABIT,
@@ -68,6 +68,7 @@ _MIN_ELAPSED_CYCLES = 0.01  # a read sooner than this after the last one is a du
 _MAX_WRAP_GROWTH = 4.0  # a decrease is a wrap only if its rate is below this multiple of the level
 _MAX_OVERSUBSCRIPTION = 1000.0  # a rate above this multiple of the router's capacity is corrupt
 _MAX_OMISSION_COUNT = 6  # a pair is idle once its router has omitted it this often in a row
+_MAX_WAITING_FRACTION = 0.5  # of its part, in the estimate of a router that takes no traffic
 _MAX_MOVE_DURATION_S = 2 + MOVE_DELAY_S  # a router enters service only once it has a plan
 
 _READ = np.dtype([("byte_count", np.uint64), ("time_s", np.float64)])
@@ -156,10 +157,24 @@ class Estimator:
 
     def set_routers_in_service(self, is_in_service: BoolArray, time_s: float) -> bool:
         """Return whether the estimate has changed. ``time_s`` is the scenario time."""
-        topology, state = self._topology, self._filter
-        has_changed = topology.find_sites_with(is_in_service != self._is_in_service)
+        has_changed, self._is_in_service = is_in_service != self._is_in_service, is_in_service
+        return self._redivide_sites(has_changed, time_s)
+
+    def anticipate_returns(self, routers: list[int], time_s: float) -> bool:
+        """Likewise, if one of ``routers`` is in service but has yet to take its site's traffic."""
+        topology, is_in_service = self._topology, self._is_in_service
+        gbps = np.bincount(self._pairs.source, self._filter["level_gbps"], topology.router_count)
+        site_gbps = np.bincount(topology.router_site, gbps)[topology.router_site]
+        expected_gbps = site_gbps * compute_ingress_fractions(topology, is_in_service)
+        is_selected = np.isin(np.arange(topology.router_count), routers)
+        is_waiting = gbps < _MAX_WAITING_FRACTION * expected_gbps
+        return self._redivide_sites(is_selected & is_waiting, time_s)
+
+    def _redivide_sites(self, is_moved: BoolArray, time_s: float) -> bool:
+        """Divide the traffic of each site with a router of ``is_moved`` evenly again."""
+        topology, state, is_in_service = self._topology, self._filter, self._is_in_service
+        has_changed = topology.find_sites_with(is_moved)
         is_affected = (has_changed & (topology.site_router_count > 1))[topology.router_site]
-        self._is_in_service = is_in_service
         if not is_affected.any():
             return False
         pairs = np.flatnonzero(is_affected[self._pairs.source])

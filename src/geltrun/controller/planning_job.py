@@ -14,6 +14,7 @@ from geltrun.controller.reservations import admits_traffic
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
 from geltrun.model.events import Trigger
+from geltrun.model.ingress import find_routers_in_service
 from geltrun.model.link_state import LinkState
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.plan import NO_ALLOWANCE, Routing
@@ -131,7 +132,7 @@ class PlanningJob:
         planned = {
             router: self._drop_residue(router, each) for router, each in solution.routings.items()
         }
-        routings = dict(sorted((kept | planned).items()))
+        routings = dict(sorted((kept | self._clear_idle_limits(planned)).items()))
         if self.budgeted_network and link_state.down_links:
             topology = self.budgeted_network.topology
             matrix_gbps = self.estimate.demands.to_dense(topology.site_count, topology.router_count)
@@ -139,6 +140,26 @@ class PlanningJob:
                 self.budgeted_network, routings, link_state, self.available_share, matrix_gbps
             )
         return planner, SliceRouting(routings, solution.diagnostics)
+
+    def _clear_idle_limits(self, routings: dict[int, Routing]) -> dict[int, Routing]:
+        """Set the rate limits of the routers that are out of service to 0.
+
+        Such a router attracts no traffic while it holds this plan, also if it is renewed: see
+        ``router.ingress``. It raises the limits for traffic that still arrives.
+        """
+        network, link_state = self.budgeted_network, self.inputs.link_state
+        if not (network and network.topology.has_routers):
+            return routings
+        is_in_service = find_routers_in_service(
+            network.topology,
+            link_state.down_links | link_state.drained_links,
+            link_state.withdrawn_routers,
+        )
+        for router in (router for router in routings if not is_in_service[router]):
+            policies = routings[router].policies
+            policies = replace(policies, rate_limit_gbps=np.zeros(len(policies.endpoint)))
+            routings[router] = replace(routings[router], policies=policies)
+        return routings
 
     def _drop_residue(self, router: int, routing: Routing) -> Routing:
         """The solver can leave an allowance to a router that has none on its own arcs."""

@@ -116,6 +116,15 @@ def _list_site_arcs(topology: Topology, site: int) -> list[tuple[int, int, int]]
     return list(zip(link.tolist(), topology.arc_tail[arc].tolist(), head.tolist(), strict=True))
 
 
+def prefer_routers(
+    topology: Topology, is_candidate: BoolArray, is_preferred: BoolArray
+) -> BoolArray:
+    """Return the preferred candidates of each site, or all of its candidates if it has none."""
+    is_selected = is_candidate & is_preferred
+    has_selected = topology.find_sites_with(is_selected)[topology.router_site]
+    return np.where(has_selected, is_selected, is_candidate)
+
+
 def compute_ingress_fractions(
     topology: Topology, is_in_service: BoolArray | None = None
 ) -> FloatArray:

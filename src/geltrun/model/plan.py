@@ -83,6 +83,11 @@ class PolicyTable:
         return self.traffic_class is not NO_CLASSES
 
     @property
+    def is_idle(self) -> bool:
+        """Whether all rate limits are 0, as in the plan for a router that is out of service."""
+        return not self.rate_limit_gbps.any()
+
+    @property
     def policy_class(self) -> IntArray:
         """[policy]; ``DEFAULT`` without classes."""
         return fill_classes(self.traffic_class, len(self.endpoint))

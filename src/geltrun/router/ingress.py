@@ -1,18 +1,37 @@
 """Whether a router attracts its site's traffic, as a real one does by announcing routes. No I/O."""
 
+from collections.abc import Collection
+
+from geltrun.model.arrays import resize_with_zeros
 from geltrun.model.ingress import IngressState, find_routers_with_exit
 from geltrun.model.link_state import LinkState, LinkStateDatabase
-from geltrun.model.plan import Plan
+from geltrun.model.plan import Plan, PolicyTable
 from geltrun.model.topology import Topology
+
+
+def can_carry_ingress(
+    policies: PolicyTable, topology: Topology, unusable_links: Collection[int]
+) -> bool:
+    """Return whether a plan's ``policies`` were computed for traffic, and have a usable path.
+
+    The controller sets all rate limits of a router that is out of service to 0, since the router's
+    allowance has gone to its siblings.
+    """
+    if policies.is_idle:
+        return False
+    arc_count = max(topology.arc_count, int(policies.paths.arc.max(initial=0)) + 1)
+    links = [link for link in unusable_links if link < topology.link_count]
+    capacity_gbps = resize_with_zeros(topology.compute_arc_capacity(links), arc_count)
+    return bool(policies.paths.compute_path_minimum(capacity_gbps).any())
 
 
 class IngressAnnouncement:
     def __init__(self, router: int, database: LinkStateDatabase) -> None:
         self._router, self._database = router, database
-        self._link_state: LinkState | None = None  # that ``_has_exit`` was computed from
-        self._has_exit = self._has_admitted = self._has_allowance = False
-        # Of the last plan in service, and of the last one that may have been computed for a drain.
-        self._serving_version = self._drained_version = -1
+        # ``_can_forward`` was computed from these two.
+        self._link_state: LinkState | None = None
+        self._plan: Plan | None = None
+        self._can_forward = self._has_admitted = self._has_allowance = False
 
     def compute_state(
         self, admits_traffic: bool, is_empty: bool, plan: Plan | None
@@ -21,32 +40,28 @@ class IngressAnnouncement:
 
         Once it has admitted traffic, a resynchronization ends sooner than the traffic could move.
         So does a rollout's first phase, which can withhold all of the allowance of ``plan``.
-        That is None in the modes without allowances. After a drain, the router waits for a plan
-        that has room for its traffic again.
+        That is None on the safe plan, and in the modes without allowances.
         """
         self._has_admitted |= admits_traffic
         is_granted = self._has_allowance or not plan or bool(plan.routing.allowance.fraction.any())
         self._has_allowance = is_granted and not is_empty
         has_policies = self._has_admitted and self._has_allowance
         topology, link_state = self._database.topology, self._database.link_state
-        version = plan.version if plan else 0
         if self._router in link_state.withdrawn_routers:
-            self._drained_version = version if plan and version != self._serving_version else -1
             return IngressState.DRAINED
         if not topology.has_routers:  # No sibling could take its traffic.
             return IngressState.READY
-        is_frozen = plan is not None and plan.slice_index in self._database.intent.frozen_slices
-        if version == self._drained_version and not is_frozen:
-            return IngressState.UNREADY
-        self._serving_version = version
-        if has_policies and link_state is not self._link_state:
-            self._link_state = link_state
-            unusable_links = link_state.down_links | link_state.drained_links
+        if has_policies and (link_state is not self._link_state or plan is not self._plan):
+            self._link_state, self._plan = link_state, plan
+            links = link_state.down_links | link_state.drained_links
             site = topology.router_site.item(self._router)
-            self._has_exit = self._router in find_routers_with_exit(
-                topology, site, unusable_links, link_state.withdrawn_routers
+            self._can_forward = self._router in find_routers_with_exit(
+                topology, site, links, link_state.withdrawn_routers
             )
-        return IngressState.READY if has_policies and self._has_exit else IngressState.UNREADY
+            if plan and self._can_forward:
+                links = link_state.down_links.union(plan.drained_links)
+                self._can_forward = can_carry_ingress(plan.routing.policies, topology, links)
+        return IngressState.READY if has_policies and self._can_forward else IngressState.UNREADY
 
 
 class SiblingMoves:

@@ -1,7 +1,8 @@
 """Moves a site's traffic among its routers, as the networks that attach to them would.
 
 A router is out of service while the scenario has it down or without a live path to another site,
-and while it is drained. One that reports itself unready is avoided only if a sibling is ready.
+and while it is drained. One that reports itself unready is avoided only if a sibling is ready,
+and one that has stopped only if a sibling runs.
 
 An emulator hears the routers of its own slices. For the others it assumes that each is ready
 whenever the scenario allows it, which changes no site's total.
@@ -19,6 +20,7 @@ from geltrun.model.ingress import (
     IngressState,
     IngressTimeline,
     find_routers_in_service,
+    prefer_routers,
 )
 from geltrun.model.scenario import ROUTER_CRASHES, FaultKind, Scenario
 from geltrun.model.settings import TIME_TOLERANCE_S, ClusterSettings
@@ -47,7 +49,8 @@ class IngressEmulator:
         self.delay_s = max(MOVE_DELAY_S * settings.cycle_s / settings.interval_s, MIN_MOVE_DELAY_S)
         self.timeline = IngressTimeline(topology)
         self._own_routers = np.array(sorted(own_routers), np.intp)
-        self._is_drained, self._is_unready = np.zeros((2, topology.router_count), bool)
+        shape = 3, topology.router_count
+        self._is_drained, self._is_unready, self._is_stopped = np.zeros(shape, bool)
         added_routers = self._own_routers[self._own_routers >= (first_router_count or np.inf)]
         self._is_unready[added_routers] = True
         self._logged_state: tuple[bool, ...] | None = None
@@ -71,6 +74,7 @@ class IngressEmulator:
         if state is not None:
             self._is_drained[router] = state is IngressState.DRAINED
         self._is_unready[router] = state is not IngressState.READY
+        self._is_stopped[router] = state is None
 
     def restore_move(self, event: IngressChanged) -> None:
         """Take a move that an earlier process has logged, in the order of the log."""
@@ -83,10 +87,10 @@ class IngressEmulator:
         """Return the own routers whose part of the traffic changes at ``now_s + delay_s``."""
         topology, routers = self._topology, self._own_routers
         index = bisect_right(self._change_times_s, now_s + TIME_TOLERANCE_S)
-        is_candidate = self._is_available[index] & ~self._is_drained
-        is_ready = is_candidate & ~self._is_unready
-        has_ready_router = topology.find_sites_with(is_ready)[topology.router_site]
-        is_in_service = np.where(has_ready_router, is_ready, is_candidate)[routers]
+        is_in_service = self._is_available[index] & ~self._is_drained
+        for is_avoided in self._is_stopped, self._is_unready:
+            is_in_service = prefer_routers(topology, is_in_service, ~is_avoided)
+        is_in_service = is_in_service[routers]
         if (state := tuple(is_in_service.tolist())) == self._logged_state or not state:
             return []
         self._logged_state = state
