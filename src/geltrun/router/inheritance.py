@@ -32,9 +32,10 @@ import numpy as np
 from geltrun.model.codec import decode_value, encode_value
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.ingress import find_routers_with_exit
-from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import ShareRecord
 from geltrun.model.plan import Allowance, ForwardingKind
+from geltrun.model.topology import Topology
 from geltrun.router.shares.flooded import RecordKind
 from geltrun.router.shares.timing import FLOODING_BOUND_S
 
@@ -67,6 +68,20 @@ class Inheritance(NamedTuple):
 NO_INHERITANCE = Inheritance()
 
 
+def find_absent_routers(
+    config: RouterConfig, topology: Topology, link_state: LinkState
+) -> tuple[int, ...]:
+    """Return the siblings to inherit from: none in a migration, or if the router has no traffic."""
+    if config.other or not config.sibling_fractions:
+        return ()
+    site = topology.router_site.item(config.router)
+    routers = find_routers_with_exit(
+        topology, site, link_state.down_links, link_state.withdrawn_routers
+    )
+    is_in_service = config.router in routers
+    return tuple(sorted(config.sibling_fractions.keys() - routers)) if is_in_service else ()
+
+
 class SiblingClaims:
     """Call ``advance`` after each change of the database, and at ``next_deadline_s``."""
 
@@ -91,7 +106,8 @@ class SiblingClaims:
             self._flood_record(RecordKind.ACCEPTANCE, encode_value(claim_ids), now_s)
         is_claimed = self._router in claimed_routers
         is_heir = kind is ForwardingKind.SAFE and admits_traffic and not is_claimed
-        absent_routers = self._find_absent_routers(config) if is_heir else ()
+        topology, link_state = self._database.topology, self._database.link_state
+        absent_routers = find_absent_routers(config, topology, link_state) if is_heir else ()
         is_confirmed = self._advance_own_claim(config, absent_routers, now_s)
         self.inheritance = Inheritance(
             bool(claimed_routers), is_claimed, absent_routers if is_confirmed else ()
@@ -114,18 +130,6 @@ class SiblingClaims:
                     continue
             claimed_routers.update(_decode_integers(claim.payload))
         return claimed_routers, tuple(sorted(claim_ids))
-
-    def _find_absent_routers(self, config: RouterConfig) -> tuple[int, ...]:
-        """Return none during a migration, or if this router takes no traffic itself."""
-        if config.other or not config.sibling_fractions:
-            return ()
-        topology, link_state = self._database.topology, self._database.link_state
-        site = topology.router_site.item(self._router)
-        routers = find_routers_with_exit(
-            topology, site, link_state.down_links, link_state.withdrawn_routers
-        )
-        is_in_service = self._router in routers
-        return tuple(sorted(config.sibling_fractions.keys() - routers)) if is_in_service else ()
 
     def _advance_own_claim(
         self, config: RouterConfig, absent_routers: tuple[int, ...], now_s: float

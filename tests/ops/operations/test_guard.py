@@ -75,6 +75,7 @@ class Cluster(ScriptedRouters):
             kind=ForwardingKind.SAFE if site in self.expired_routings else ForwardingKind.PLAN,
             safe_at_s=LEASE_CYCLES * SETTINGS.cycle_s,
             granted_units=b"",
+            has_failed_write=False,
         )
         return SimpleNamespace(
             status=status,

@@ -146,6 +146,7 @@ def test_a_drain_is_refused_if_the_sibling_admits_no_traffic(kind):
                 kind=kind if router == 2 else ForwardingKind.SAFE,
                 safe_at_s=0.0,
                 granted_units=b"",
+                has_failed_write=False,
             ),
             time_s=0.0,
             offered_gbps=np.full(3, PAIR_GBPS * {2: 0, 3: 1}.get(router, 0.5)),

@@ -186,16 +186,23 @@ class OperatorClient:
             self.extend_inventory(Inventory(entries))
         write_deployment(deployment, self.catalog.get_directory(deployment_id))
 
-    async def fetch_router_states(self, routers: Collection[int]) -> list[RouterState]:
-        """Return the forwarding states of the routers that respond."""
-        calls = (self._fetch_router_state(NodeId(Role.ROUTER, router)) for router in routers)
-        return [state for state in await asyncio.gather(*calls) if state]
+    async def fetch_router_states(
+        self, routers: Collection[int], timeout_s: float = 0.0, allows_unmeasured: bool = False
+    ) -> list[RouterState]:
+        """Return the forwarding states of the routers that respond.
 
-    async def _fetch_router_state(self, node: NodeId) -> RouterState | None:
-        with suppress(InputError, RunError):
-            call = RouterClient(self._get_channel(node)).get_state(self.timeout_s)
-            return await _await_response(node, call)
-        return None
+        Without ``allows_unmeasured``, one whose device cannot be read counts as not responding.
+        """
+
+        async def fetch_state(node: NodeId) -> RouterState | None:
+            with suppress(InputError, RunError):
+                client = RouterClient(self._get_channel(node))
+                call = client.get_state(timeout_s or self.timeout_s, allows_unmeasured)
+                return await _await_response(node, call)
+            return None
+
+        calls = (fetch_state(NodeId(Role.ROUTER, router)) for router in routers)
+        return [state for state in await asyncio.gather(*calls) if state]
 
     def list_controllers(self) -> list[NodeId]:
         nodes = map(NodeId.from_name, self._connector.inventory.entries)

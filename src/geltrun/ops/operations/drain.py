@@ -1,10 +1,12 @@
 """Drain and freeze on a running cluster."""
 
 import asyncio
+import time
 import zlib
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from dataclasses import replace
+from itertools import chain
 
 from geltrun.model.deployment import Network
 from geltrun.model.errors import RunError
@@ -18,9 +20,10 @@ from geltrun.model.intent import (
     Version,
 )
 from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_COUNT
+from geltrun.model.messages import RouterState
 from geltrun.model.migration import get_topology_size
 from geltrun.model.topology import Topology
-from geltrun.ops.operations.client import RETRY_DELAY_S, OperatorClient
+from geltrun.ops.operations.client import PROBE_TIMEOUT_S, RETRY_DELAY_S, OperatorClient
 from geltrun.ops.operations.commands import (
     Command,
     States,
@@ -97,23 +100,39 @@ def write_undrains(
     yield from write_flags(states, [*_list_keys(links, sites, routers), *name_keys], False, version)
 
 
-async def wait_until_withdrawn(client: OperatorClient, routers: Collection[int]) -> None:
-    """Return once no traffic enters at those of ``routers`` that respond."""
+async def wait_until_withdrawn(
+    client: OperatorClient, routers: Collection[int], running_routers: Collection[int]
+) -> None:
+    """Return once the device of each of ``routers`` reports that no traffic enters there.
+
+    A router that is not in ``running_routers`` counts as switched off, unless it responds.
+    """
     first_gbps: dict[int, float] = {}
-    try:
-        async with asyncio.timeout(client.timeout_s):
-            while routers:
-                states = await client.fetch_router_states(routers)
-                rates_gbps = {e.status.router: float(e.offered_gbps.sum()) for e in states}
-                first_gbps = rates_gbps | first_gbps
-                routers = [
-                    router
-                    for router, gbps in rates_gbps.items()
-                    if gbps > MAX_INGRESS_FRACTION * first_gbps[router]
-                ]
-                await asyncio.sleep(RETRY_DELAY_S * bool(routers))
-    except TimeoutError:
-        raise RunError(f"traffic still enters at {format_routers(routers)}") from None
+
+    def find_failure(router: int, state: RouterState | None) -> str:
+        if state is None:
+            return "no response from" if router in running_routers else ""
+        if state.device_error or state.data_plane_error:
+            return "the agent cannot program or read the device of"
+        rate_gbps = float(state.offered_gbps.sum())
+        max_gbps = MAX_INGRESS_FRACTION * first_gbps.setdefault(router, rate_gbps)
+        return "traffic still enters at" if rate_gbps > max_gbps else ""
+
+    timeout_at_s = time.monotonic() + client.timeout_s
+    while True:
+        responses = await client.fetch_router_states(routers, PROBE_TIMEOUT_S, True)
+        states = {state.status.router: state for state in responses}
+        routers_by_failure: dict[str, list[int]] = {}
+        for router in routers:
+            if failure := find_failure(router, states.get(router)):
+                routers_by_failure.setdefault(failure, []).append(router)
+        if not (routers := list(chain(*routers_by_failure.values()))):
+            return
+        if time.monotonic() > timeout_at_s:
+            texts = (f"{text} {format_routers(each)}" for text, each in routers_by_failure.items())
+            raise RunError("; ".join(texts))
+        running_routers = routers
+        await asyncio.sleep(RETRY_DELAY_S)
 
 
 def find_inherited_drains(states: States, source: Topology, target: Topology) -> Intent:
@@ -177,8 +196,8 @@ def _reassign_drains(
 
 def wait_until_drained(
     states: States, networks: Mapping[str, Network], records: tuple[IntentRecord, ...]
-) -> Command[None]:
-    """Return once every headend avoids the links and routers of ``records``.
+) -> Command[States]:
+    """Return the states once every headend avoids the links and routers of ``records``.
 
     ``networks`` has the loaded deployments by ID. Each call repeats ``records``, so a router that
     has responded refuses any plan that would undo them.
@@ -200,7 +219,7 @@ def wait_until_drained(
             find_missing_routers(routers, replies),
         )
         if not links and len(sites) == 1:
-            missing_routers -= sites
+            missing_routers -= sites - drains.withdrawn_routers
         groups = [{int(topology.link_source[e]), int(topology.link_target[e])} for e in links]
         for router in sites & silent_routers:
             groups.append(set(topology.arc_head[topology.find_outgoing_arcs(router)].tolist()))
@@ -213,19 +232,7 @@ def wait_until_drained(
     states = yield from wait_for_routers(routers, has_rerouted, failure, records, find_missing)
     if len(states) < topology.router_count:
         yield from enforce_drains(states, records)
-
-
-def awaits_new_plans(network: Network, slice_index: int, states: States) -> bool:
-    """Return whether a plan of the slice may predate a link's drain or the slice's commit."""
-    links = collect_intent(states).drained_links.intersection(range(network.topology.link_count))
-    for router in network.topology.linked_routers.intersection(
-        network.find_slice_routers(slice_index)
-    ):
-        state = states.get(router)
-        avoided_links = state.avoided_links if state and not state.lacks_plan else frozenset()
-        if links - avoided_links or (state and state.has_foreign_lease):
-            return True
-    return False
+    return states
 
 
 def _get_plan_deployment_id(state: OperationalState) -> str:

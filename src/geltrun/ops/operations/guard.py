@@ -18,7 +18,8 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import resize_with_zeros
+from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.intent import Intent
@@ -29,6 +30,7 @@ from geltrun.ops.operations.drain import find_inherited_drains, find_returning_d
 from geltrun.ops.operations.impact import (
     ClusterModel,
     Loss,
+    Reaction,
     check_connectivity,
     find_router_links,
     has_lower_share,
@@ -39,6 +41,8 @@ from geltrun.ops.operations.snapshot import Fault, FaultKind, Faults, Snapshot
 # Of one search. It suffices for all subsets of five faults that each lose traffic by themselves.
 MAX_BOUND_COUNT = 64
 MAX_NAMED_FAULT_COUNT = 5
+# Of a slice's traffic. By promise 5, current plans carry at most so much less than the optimum.
+MAX_PLAN_SHORTFALL = 0.05
 # In order, these remain of a slice that gets new plans, renews a frozen plan, or falls back.
 _PLAN_FAULT_KINDS = (), (FaultKind.FREEZE,), (FaultKind.FREEZE, FaultKind.CONTROLLER)
 
@@ -87,7 +91,7 @@ class Change:
 
     @cached_property
     def is_reduction(self) -> bool:
-        """False for a migration that keeps the policy, and lowers no capacity, share or depth."""
+        """False for a migration that keeps the policy, and lowers no capacity, share or limit."""
         if not self.migration:
             return True
         source, target = self.migration
@@ -95,6 +99,8 @@ class Change:
         return (
             bool(np.any(resize_with_zeros(new_gbps, old_gbps.shape[1]) < old_gbps))
             or target.network.max_segment_depth < source.network.max_segment_depth
+            or (target.network.max_paths_per_policy or np.inf)
+            < (source.network.max_paths_per_policy or np.inf)
             or has_lower_share(target, source)
             or bool(self.added_siblings)
             or (
@@ -137,7 +143,7 @@ class Guard:
     def predict_loss(self) -> Loss:
         """Return the change's own loss with the present faults, in its worst outcome."""
         losses = (
-            Loss.from_models([(each.before, each.after)], self.change.migrated_routers)
+            self._compute_loss([(each.before, each.after)])
             for each in self._get_outcomes(self._transient_faults)
         )
         return max(losses, key=lambda loss: (loss.interactive_gbps, loss.total_gbps))
@@ -165,11 +171,14 @@ class Guard:
             )
 
     def _check_known_plans(self) -> None:
-        """A frozen plan keeps crossing a drained router, so that drain does not depend on it."""
+        """A frozen plan keeps crossing a drained router, so that drain does not depend on it.
+
+        In a freeze that overtakes no command, the safe plan stands for an unknown one.
+        """
         snapshot, change = self.snapshot, self.change
         slices = set(snapshot.intent.frozen_slices)
         if change.frozen_slice is not None:
-            slices = {change.frozen_slice}
+            slices = set(filter(self._has_outdated_plans, [change.frozen_slice]))
         elif not (change.migration or change.links - snapshot.intent.drained_links):
             return
         routers = self.deployment.network.topology.linked_routers - change.migrated_routers
@@ -184,6 +193,24 @@ class Guard:
                     f"the router nor controller-{index} reports it; start both, or leave slice "
                     f"{index} unfrozen"
                 )
+
+    def _has_outdated_plans(self, index: int) -> bool:
+        """Return whether a plan of the slice may predate a drain or the slice's commit."""
+        snapshot, intent = self.snapshot, self.snapshot.intent
+        topology = self.deployment.network.topology
+        links = intent.drained_links.intersection(range(topology.link_count))
+
+        def is_outdated(router: int) -> bool:
+            routing, state = snapshot.headends[router].routing, self.states.get(router)
+            if router in intent.withdrawn_routers and not (routing and routing.policies.is_idle):
+                return True
+            if state is None or state.lacks_plan:
+                return bool(links)
+            is_crossing = not state.transit_sites.isdisjoint(intent.drained_sites)
+            return is_crossing or state.has_foreign_lease or not links <= state.avoided_links
+
+        members = topology.linked_routers.intersection(snapshot.network.find_slice_routers(index))
+        return any(map(is_outdated, members))
 
     def _check_siblings(self) -> None:
         """The predictions assume that a drained router's siblings take all of its traffic."""
@@ -244,14 +271,32 @@ class Guard:
 
     def _check_loss(self, remaining: Faults, undecided: Faults) -> None:
         """A change that loses anything also answers for the changes since its command's start."""
-        routers = self.change.migrated_routers
         for variants in self._bound_outcomes(remaining, undecided):
-            loss = Loss.from_models([(each.before, each.after) for each in variants], routers)
+            loss = self._compute_loss([(each.before, each.after) for each in variants])
             loss.check_limits(variants[0].context)
             if loss.total_gbps and variants[0].start:
                 models = [(each.start or each.before, each.after) for each in variants]
                 context = "together with the changes of other commands since its start, "
-                Loss.from_models(models, routers).check_limits(context)
+                self._compute_loss(models).check_limits(context)
+
+    def _compute_loss(self, variants: list[tuple[ClusterModel, ClusterModel]]) -> Loss:
+        return Loss.from_models(variants, self.change.migrated_routers, self._plan_shortfall_gbps)
+
+    @cached_property
+    def _plan_shortfall_gbps(self) -> FloatArray:
+        """[class]: how much less than the optimum the plans to be frozen carry now.
+
+        The controller's next plans would rest on noisy estimates too, so a freeze does not cause
+        that loss. It does if the plans predate a command.
+        """
+        if (index := self.change.frozen_slice) is None or self._has_outdated_plans(index):
+            return np.zeros(CLASS_COUNT)
+        faults = self._transient_faults - {Fault(FaultKind.CONTROLLER, index)}
+        before, after, *_ = self._get_outcomes(faults)[0]
+        routers = before.deployment.network.find_slice_routers(index)
+        gbps = (before.delivered_gbps - after.delivered_gbps)[routers].sum(axis=0).clip(min=0.0)
+        max_gbps = MAX_PLAN_SHORTFALL * before.delivered_gbps[routers].sum()
+        return np.asarray(gbps * (gbps.sum() <= max_gbps))
 
     def _bound_outcomes(self, remaining: Faults, undecided: Faults) -> Iterator[list[_Outcome]]:
         """Yield each outcome, in one variant for each kind of plan that a slice can have."""
@@ -296,7 +341,9 @@ class Guard:
             self.snapshot.build_model(deployment_id, each)
             for each in (faults, faults | {Fault(FaultKind.FREEZE, index)})
         )
-        return [_Outcome(before, after, "it has no plans yet for a drain or a migration, so ")]
+        return [
+            _Outcome(before, after, "it has no plans yet for the drains, faults or traffic, so ")
+        ]
 
     def _build_drain_outcomes(self, faults: Faults) -> list[_Outcome]:
         """In an open migration, the drain applies to both deployments and the prepared shares."""
@@ -328,13 +375,27 @@ class Guard:
             )
             for each in (*models.values(), *limited_models)
         }
-        return [outcomes[each] for each in (*models.values(), *limited_models)]
+        settled = [outcomes[each] for each in (*models.values(), *limited_models)]
+        return settled + [self._build_interim_outcome(each) for each in settled if added[2]]
+
+    def _build_interim_outcome(self, settled: _Outcome) -> _Outcome:
+        """A drained router's traffic moves before any lease ends, and before any heir inherits."""
+        topology = self.snapshot.network.topology
+        sites = topology.router_site[list(self.change.withdrawn_routers)]
+        siblings = np.flatnonzero(np.isin(topology.router_site, sites)).tolist()
+        return _Outcome(
+            settled.before.keep_plans(Reaction.SAFE_PLAN),
+            settled.after.keep_plans(Reaction.SAFE_PLAN).end_inheritance(siblings),
+            f"{settled.context}until the safe plans follow the drain, ",
+        )
 
     def _build_migration_outcomes(
         self, source: Deployment, target: Deployment, faults: Faults
     ) -> list[_Outcome]:
         change, states = self.change, self.states
         before = self.snapshot.build_model(source.deployment_id, faults)
+        if any(each.selection.other_id for each in states.values()):
+            before = before.end_inheritance(before.headends)
         after = self.snapshot.build_model(target.deployment_id, faults)
         siblings = self.snapshot.headends.keys() & change.added_siblings
         added_headends = {router: self.snapshot.headends[router] for router in siblings}
@@ -371,7 +432,7 @@ class Guard:
             ]
         if has_lower_share(target, source) and not is_prepared:
             if before.settings.share_mode is ShareMode.STATIC:  # No controller plans for a prepare.
-                before = before.keep_plans()
+                before = before.keep_plans(Reaction.NEW_PLAN)
             context = "on the smaller of the old and new shares until the commit, "
             outcomes.append(_Outcome(before, before.prepare_slices(target), context))
         return [*outcomes, unfinished]

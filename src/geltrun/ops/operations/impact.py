@@ -17,18 +17,22 @@ from geltrun.controller.last_routings import can_renew_policies, fit_routing
 from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.deployment import Deployment, Network
+from geltrun.model.device import DeviceLimits
 from geltrun.model.errors import InputError
-from geltrun.model.ingress import compute_ingress_fractions, find_routers_in_service
+from geltrun.model.ingress import compute_ingress_fractions, prefer_routers
 from geltrun.model.link_state import LinkState
 from geltrun.model.migration import copy_policy
 from geltrun.model.path_constraints import NOT_DRAINED, PathConstraints
-from geltrun.model.plan import Routing
+from geltrun.model.plan import Allowance, Routing
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.shares import ShareMode
 from geltrun.model.topology import Topology, compute_utilization
 from geltrun.model.traffic import Demands
 from geltrun.router.headend import fit_policies
+from geltrun.router.ingress import can_carry_ingress
+from geltrun.router.inheritance import Inheritance, find_absent_routers
 from geltrun.router.migration import compute_safe_allowance, rescale_allowance
+from geltrun.router.rounding import round_policies
 from geltrun.te.connectivity import find_disconnected_pairs
 from geltrun.te.offline.prediction import Predictor
 
@@ -56,6 +60,7 @@ class Headend:
     routing: Routing | None
     network: Network | None = None  # the largest that is loaded, if ``routing`` may need it
     is_expired: bool = False  # that plan is no longer in force
+    can_inherit: bool = True  # its absent siblings' allowances, once its slice has only safe plans
 
 
 @dataclass(frozen=True, eq=False)
@@ -64,7 +69,7 @@ class ClusterModel:
 
     deployment: Deployment
     settings: ClusterSettings  # with the share mode in force
-    link_state: LinkState
+    link_state: LinkState  # without stranded routers, which depend on the drains
     headends: Mapping[int, Headend]  # by router, of those that are up
     held_share: FloatArray | None = None  # [slice, arc], the current shares of the frozen slices
     other_deployment: Deployment | None = None  # whose safe allowances limit every router too
@@ -80,12 +85,21 @@ class ClusterModel:
         return self.deployment.network.topology.fail_links(unusable_links)
 
     @cached_property
+    def routing_state(self) -> LinkState:
+        return self.link_state.add_stranded_routers(self.deployment.network.topology)
+
+    @cached_property
     def is_in_service(self) -> BoolArray:
-        """[router]. Traffic is offered to a site's only router even if that has no link."""
-        topology, withdrawn_routers = self.usable_topology, self.link_state.withdrawn_routers
-        if topology.has_routers:
-            return find_routers_in_service(topology, (), withdrawn_routers)
-        return ~np.isin(np.arange(topology.router_count), list(withdrawn_routers))
+        """[router]. One whose frozen plan cannot carry traffic gets it only as a last resort."""
+        topology, state = self.deployment.network.topology, self.link_state
+        is_candidate = state.find_routers_in_service(topology)
+        is_ready = is_candidate.copy()
+        for router, headend in self.headends.items():
+            is_frozen = headend.reaction is Reaction.FROZEN_PLAN and router < topology.router_count
+            if is_frozen and topology.has_routers and (routing := self._find_plan_routing(router)):
+                links = state.down_links | state.drained_links
+                is_ready[router] &= can_carry_ingress(routing.policies, topology, links)
+        return prefer_routers(topology, is_candidate, is_ready)
 
     @cached_property
     def offered_gbps(self) -> dict[int, FloatArray]:
@@ -141,22 +155,33 @@ class ClusterModel:
         down_links = state.down_links | find_router_links(topology, routers)
         return replace(self, link_state=replace(state, down_links=down_links))
 
-    def keep_plans(self) -> "ClusterModel":
-        """Return the cluster in which the routers fit the plans that they have in force."""
+    def keep_plans(self, reaction: Reaction) -> "ClusterModel":
+        """Return the cluster in which the routers with ``reaction`` fit their plans in force."""
         headends = {
             router: replace(each, reaction=Reaction.FROZEN_PLAN)
             for router, each in self.headends.items()
-            if each.reaction is Reaction.NEW_PLAN and each.routing and not each.is_expired
+            if each.reaction is reaction and each.routing and not each.is_expired
         }
-        return replace(self, headends={**self.headends, **headends})
+        return replace(self, headends={**self.headends, **headends}) if headends else self
+
+    def end_inheritance(self, routers: Collection[int]) -> "ClusterModel":
+        """Return the cluster in which ``routers`` have only their own safe allowances."""
+        headends = {
+            router: replace(headend, can_inherit=False)
+            for router, headend in self.headends.items()
+            if headend.reaction is Reaction.SAFE_PLAN and router in routers
+        }
+        return replace(self, headends={**self.headends, **headends}) if headends else self
 
     def prepare_slices(self, target: Deployment) -> "ClusterModel":
         """Return the cluster before the commit, or itself if that limits no traffic.
 
         Dynamic shares lend the capacity that the slices give up, but safe plans still shrink.
         """
-        is_limited = self.settings.share_mode is ShareMode.STATIC or self._has_safe_plans
-        is_limited &= has_lower_share(target, self.deployment)
+        is_static = self.settings.share_mode is ShareMode.STATIC
+        is_limited = self._has_safe_plans or (
+            is_static and has_lower_share(target, self.deployment)
+        )
         share = limit_shares(self.deployment, target)
         return replace(self, other_deployment=target, usable_share=share) if is_limited else self
 
@@ -188,7 +213,7 @@ class ClusterModel:
             demands,
             deployment,
             share_mode=self.settings.share_mode,
-            drains=self.link_state,
+            drains=self.routing_state,
             held_share=self.held_share,
             class_priority=self.settings.class_priority,
         )
@@ -211,7 +236,8 @@ class ClusterModel:
     def find_routed_pairs(self) -> BoolArray:
         """Return ``[source site, target site]``: whether all of the pair's traffic has a path."""
         topology, network = self.usable_topology, self.deployment.network
-        is_routed = find_connected_pairs(topology, network.build_path_constraints(self.link_state))
+        constraints = network.build_path_constraints(self.routing_state)
+        is_routed = find_connected_pairs(topology, constraints)
         for site, headend in self.headends.items():
             if headend.reaction is not Reaction.NEW_PLAN and site < topology.router_count:
                 _, routing, capacity_gbps = self._select_routing(site, topology)
@@ -240,7 +266,7 @@ class ClusterModel:
         routing = fit_routing(network, headend.routing, router)
         if routing and headend.is_expired:
             can_renew = can_renew_policies(
-                routing.policies, network.topology, router, self.link_state
+                routing.policies, network.topology, router, self.routing_state
             )
             return routing if can_renew else None
         return routing
@@ -257,8 +283,7 @@ class ClusterModel:
         network = copy_policy(self.deployment.network, network)
         if routing is None:
             network, routing = self.deployment.network, self.deployment.safe_routings[router]
-            constraints = network.build_path_constraints(self.link_state)
-            avoided_routers = list(constraints.list_avoided_routers(topology, router))
+            avoided_routers = list(self.routing_state.list_avoided_routers(topology, router))
             capacity_gbps[np.isin(topology.arc_tail, avoided_routers)] = 0.0
         return network, routing, resize_with_zeros(capacity_gbps, network.topology.arc_count)
 
@@ -274,23 +299,40 @@ class ClusterModel:
         traffic_class = pair_class.astype(np.int8) if network.has_classes else NO_CLASSES
         return Demands(source, target, rate_gbps[source, target, pair_class], traffic_class)
 
+    def _compute_safe_allowance(self, router: int) -> Allowance:
+        network, other = self.deployment.network, self.other_deployment
+        config = self.deployment.build_router_config(router)
+        if other and router < other.network.topology.router_count:
+            config = replace(config, other=other.build_router_config(router))
+        members = self.headends.keys() & network.find_slice_routers(config.slice_index)
+        is_heir = self.headends[router].can_inherit and all(
+            self.headends[member].reaction is Reaction.SAFE_PLAN for member in members
+        )
+        routers = find_absent_routers(config, network.topology, self.link_state) if is_heir else ()
+        inheritance = Inheritance(absent_routers=routers)
+        return inheritance.compute_allowance(compute_safe_allowance(config), config)
+
     def _fit_headend(self, router: int, topology: Topology, share: FloatArray) -> FloatArray:
         """Return what a router without a new plan admits of each class under ``share``."""
         deployment = self.deployment
         network, routing, capacity_gbps = self._select_routing(router, topology)
         index, routing_share = deployment.network.router_slice[router], np.ones(len(capacity_gbps))
-        allowance, target = routing.allowance, self.other_deployment
+        allowance = routing.allowance
         if routing is deployment.safe_routings[router]:
-            routing_share = deployment.share[index]
-            if target and router < target.network.topology.router_count:
-                config, other = (each.build_router_config(router) for each in (deployment, target))
-                allowance = compute_safe_allowance(replace(config, other=other))
+            routing_share, allowance = deployment.share[index], self._compute_safe_allowance(router)
         allowance = rescale_allowance(allowance, routing_share, share[index])
         budget_gbps = allowance.to_dense(len(capacity_gbps)) * capacity_gbps
         if self.settings.mode is not Mode.BUDGETED:
             budget_gbps = np.where(capacity_gbps > 0, np.inf, 0.0)
         offered_gbps = resize_with_zeros(self.offered_gbps[router], network.topology.site_count)
         policies = fit_policies(routing.policies, budget_gbps, offered_gbps, network)
+        if max_count := deployment.network.max_paths_per_policy:
+            limits = DeviceLimits(max_paths_per_policy=max_count)
+            rates_gbps = budget_gbps, policies.select_rates(offered_gbps)
+            is_budgeted = self.settings.mode is Mode.BUDGETED
+            policies = round_policies(
+                policies, limits, policies.paths, rates_gbps if is_budgeted else None
+            )
         admitted_gbps = policies.paths.sum_by_demand(policies.compute_path_flow(offered_gbps))
         if not policies.has_classes:
             return _divide_by_class(admitted_gbps, offered_gbps[:, policies.endpoint])
@@ -331,10 +373,12 @@ class Loss:
         cls,
         variants: Sequence[tuple[ClusterModel, ClusterModel]],
         unchanged_routers: Collection[int] = (),
+        unrelated_gbps: FloatArray | None = None,
     ) -> "Loss":
         """Each slice counts with its highest loss in any variant of the cluster before and after.
 
         The routers of ``unchanged_routers`` already run the change, so they lose nothing more.
+        ``unrelated_gbps[class]`` is a part of the difference that the change does not cause.
         """
         rates_gbps = (each.sum(axis=1) for each in variants[0][0].offered_gbps.values())
         offered_gbps = sum(rates_gbps, np.zeros(CLASS_COUNT))
@@ -352,6 +396,9 @@ class Loss:
             min(((gbps * mask) @ is_member).max(axis=0).sum() for mask in (True, is_changed))
             for gbps in (lost_gbps.sum(axis=1), lost_gbps[:, TrafficClass.INTERACTIVE])
         )
+        if unrelated_gbps is not None:
+            total_gbps -= unrelated_gbps.sum()
+            interactive_gbps -= unrelated_gbps[TrafficClass.INTERACTIVE]
         tolerance_gbps = MIN_INTERACTIVE_LOSS_FRACTION * offered_gbps[TrafficClass.INTERACTIVE]
         interactive_gbps *= interactive_gbps > tolerance_gbps
         total_gbps *= total_gbps > MIN_LOSS_FRACTION * offered_gbps.sum()

@@ -139,8 +139,7 @@ async def _run_drain(
         return
     wait, routers = result
     try:
-        await client.run_command(wait)
-        await drain.wait_until_withdrawn(client, routers)
+        await drain.wait_until_withdrawn(client, routers, await client.run_command(wait))
     except (InputError, RunError) as error:
         raise RunError(f"the drain is recorded, but not complete: {error}") from error
     if equipment.routers:
@@ -154,7 +153,7 @@ async def _run_drain(
 
 async def _record_drain(
     client: OperatorClient, equipment: _Equipment, options: PreviewOptions, states: States
-) -> tuple[Command[None], frozenset[int]] | None:
+) -> tuple[Command[States], frozenset[int]] | None:
     """Return the command that waits for the drain, and the withdrawn routers; None in a dry run."""
     targets = _find_targets(client, equipment, states)
     from geltrun.ops.operations.guard import Change  # loads the solver
@@ -224,14 +223,12 @@ async def _run_freeze(
     index: int, is_frozen: bool, is_checked: bool, client: OperatorClient
 ) -> None:
     async def apply_change(states: States) -> None:
-        is_new = is_checked and index not in collect_intent(states).frozen_slices
-        if is_new and drain.awaits_new_plans(client.catalog.read_active_network(), index, states):
+        if is_checked and index not in collect_intent(states).frozen_slices:
             from geltrun.ops.operations.guard import Change  # loads the solver
             from geltrun.ops.operations.preview import fetch_preview
 
             preview = await fetch_preview(client, Change(frozen_slice=index), states)
-            await preview.check_change()
-            await preview.repeat_check()
+            await preview.review_change({})
         await drain.set_freeze(client, states, index, is_frozen)
 
     if index not in range(slice_count := client.catalog.read_active_network().slice_count):

@@ -26,8 +26,8 @@ MAX_RECHECK_COUNT = 3
 REACTION_WARNINGS = {
     Reaction.FROZEN_PLAN: "Slice {} is frozen: {} routers keep their paths, "
     "including those through a drained site.",
-    Reaction.SAFE_PLAN: "Slice {} has no controller that plans for {} routers. "
-    "They follow the change only on their safe plans.",
+    Reaction.SAFE_PLAN: "Slice {} has no controller that plans for {} routers, or they cannot "
+    "store its plans. They follow the change only on their safe plans.",
 }
 
 
@@ -118,6 +118,12 @@ async def _fetch_guard(
         reached_routers = await client.probe_routers(
             node, responding_routers := router_indexes & routers.keys()
         )
+        # A router refuses the plans of a controller that has not loaded its deployment.
+        reached_routers = [
+            router
+            for router in reached_routers
+            if routers[router].status.deployment_id == deployment_id
+        ]
         if 2 * len(reached_routers) >= len(responding_routers):  # Otherwise it has no quorum.
             served_routers.update(router_indexes - responding_routers, reached_routers)
         is_frozen = node.index in {*snapshot.intent.frozen_slices, change.frozen_slice}

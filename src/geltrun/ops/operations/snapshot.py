@@ -15,7 +15,6 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.deployment import Deployment, Network
-from geltrun.model.ingress import find_routers_in_service
 from geltrun.model.intent import Intent
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import RouterState
@@ -41,7 +40,7 @@ MIN_ROLLOUT_TIMEOUT_S = 3.0  # A compressed cycle does not shorten a rollout.
 class FaultKind(Enum):
     ROUTER = "router-{} is down"
     LINK = "link {} is down"
-    CONTROLLER = "slice {} has no working controller"
+    CONTROLLER = "slice {} has a router that gets no plans"
     FREEZE = "slice {} is frozen and gets no new plans"
 
 
@@ -152,6 +151,12 @@ class Snapshot:
             if headend.reaction is Reaction.FROZEN_PLAN and share is not None:
                 share = resize_with_zeros(share, held_share.shape[1])
                 np.maximum(held_share[index], share, out=held_share[index])
+        # A router that starts holds a slice's provisioned share for a freeze that it has missed.
+        # One that is silent may have stopped before its neighbours have noticed.
+        is_silent = np.isin(deployment.network.topology.arc_tail, list(self.silent_sites))
+        for index in select_targets(FaultKind.FREEZE, faults - self.faults):
+            provisioned_share = deployment.share[index] * is_silent
+            np.maximum(held_share[index], provisioned_share, out=held_share[index])
         model = ClusterModel(
             deployment,
             replace(self.settings, share_mode=self.intent.share_mode or self.settings.share_mode),
@@ -236,9 +241,8 @@ class Snapshot:
         """[router]"""
         self._database.set_topology(topology := self.network.topology)
         state = self._database.link_state
-        unusable_links = state.down_links | state.drained_links
-        unusable_links |= find_router_links(topology, self.stopped_routers)
-        return find_routers_in_service(topology, unusable_links, state.withdrawn_routers)
+        down_links = state.down_links | find_router_links(topology, self.stopped_routers)
+        return replace(state, down_links=down_links).find_routers_in_service(topology)
 
     def _find_offered_rates(self, router: int) -> FloatArray:
         """Return ``Headend.offered_gbps``, from what the routers of the same site measure.
@@ -275,6 +279,9 @@ def _divide_allowance(routing: Routing, share: FloatArray) -> Routing:
 
 
 def _has_current_plan(state: RouterState, settings: ClusterSettings) -> bool:
+    """Return whether the router's controller still replaces its plans."""
+    if state.status.has_failed_write:
+        return False
     age_cycles = LEASE_CYCLES - (state.status.safe_at_s - state.time_s) / settings.cycle_s
     max_age_cycles = max(MAX_PLAN_AGE_CYCLES, 1 + MIN_ROLLOUT_TIMEOUT_S / settings.cycle_s)
     return state.status.kind is ForwardingKind.PLAN and age_cycles <= max_age_cycles

@@ -12,7 +12,7 @@ from itertools import pairwise
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets
-from geltrun.model.classes import LatencyBound
+from geltrun.model.classes import CLASS_COUNT, LatencyBound
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.ingress import find_routers_in_service, redivide_demands
 from geltrun.model.link_state import INTACT_LINK_STATE, LinkState
@@ -36,6 +36,7 @@ from geltrun.te.offline.routing import (
     select_used_paths,
 )
 from geltrun.te.path_finder import PathFinder
+from geltrun.te.policy_paths import limit_weighted_paths
 from geltrun.te.shares.settled import compute_settled_shares, replay_relays
 
 # Of a hard ceiling. It leaves room for the solver's residual, for which ``apply_splits`` would
@@ -223,7 +224,8 @@ class Predictor:
             prices += [solution.limit_price for solution in allocations[-1].solutions]
             first_paths, first_gbps = round_flows(finder, allocations[-1])
             paths, flow_gbps = reroute_classes(finder, first_paths, first_gbps)
-            unrefined_gbps[demand_slice == index] = paths.sum_by_demand(flow_gbps)
+            limited_gbps = _apply_path_limit(finder, paths, flow_gbps)
+            unrefined_gbps[demand_slice == index] = paths.sum_by_demand(limited_gbps)
             if is_refined:
                 # Rerouting can spread a small loss over too many demands for the exact program.
                 refined = refine_routing(finder, first_paths, first_gbps)
@@ -234,7 +236,7 @@ class Predictor:
                 is_optimal &= is_slice_optimal
             if network.arc_ceilings.has_soft_ceiling:
                 paths, flow_gbps = _apply_soft_ceiling(finder, allocations[-1], paths, flow_gbps)
-            results.append(select_used_paths(paths, flow_gbps))
+            results.append(select_used_paths(paths, _apply_path_limit(finder, paths, flow_gbps)))
         return NetworkRouting(
             network.topology,
             demands,
@@ -283,6 +285,17 @@ def find_routed_demands(demands: Demands) -> BoolArray:
     """Return which demands between sites use a link."""
     is_routed: BoolArray = (demands.rate_gbps > 0) & (demands.source != demands.target)
     return is_routed
+
+
+def _apply_path_limit(finder: PathFinder, paths: PathSet, flow_gbps: FloatArray) -> FloatArray:
+    """Return the flows that remain on the paths to which a controller may give a weight."""
+    if not (max_count := finder.network.max_paths_per_policy):
+        return flow_gbps
+    is_in_class = finder.demands.pair_class[paths.path_demand] == np.arange(CLASS_COUNT)[:, None]
+    class_gbps = limit_weighted_paths(
+        paths, flow_gbps * is_in_class, finder.capacity_gbps, max_count
+    )
+    return np.asarray(class_gbps.sum(axis=0))
 
 
 def _apply_soft_ceiling(
