@@ -11,6 +11,7 @@ from benchmarks.exclusions import build_policy, draw_tags
 from benchmarks.simulated_run import provision_scenario, simulate_in_directory
 from checking.operator import MigratingDeployment, OperatedCluster, migrate_slices
 from geltrun.controller.core import Controller
+from geltrun.controller.last_routings import fit_routing
 from geltrun.lab.evaluation.report import EvaluationOptions, compute_report
 from geltrun.lab.generator.classes import assign_classes
 from geltrun.lab.generator.presets import generate_scenario
@@ -20,7 +21,8 @@ from geltrun.model.intent import IntentRecord, Version
 from geltrun.model.link_state import LinkState
 from geltrun.model.messages import Refusal
 from geltrun.model.migration import LoadedDeployments, Step
-from geltrun.model.plan import ForwardingKind, Plan
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import ForwardingKind, Plan, PolicyTable
 from geltrun.model.policy import ExclusionRule, LatencyRule, OperatorPolicy, SitePairs
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.ops.formats.scenario import write_scenario
@@ -175,6 +177,22 @@ def test_a_router_refuses_a_plan_with_an_excluded_path():
         validate_plan(plan, new, SETTINGS, None)
     assert error.value.refusal is Refusal.OVER_LIMIT
     validate_plan(replace(plan, routing=new.safe_routing), new, SETTINGS, None)
+
+
+def test_a_plan_without_classes_is_bound_by_the_exclusions_of_every_class():
+    """A frozen slice has such a plan after a migration to classes."""
+    config = provision_policy(NEW_POLICY).build_router_config(0)
+    paths = PathSet.from_lists([[[0, DIRECT_ARC], [0, DETOUR_ARC, DETOUR_ARC + 2]]])
+    table = PolicyTable.from_flows(np.int32([3]), paths, np.array([20.0, 10.0]))
+    routing = replace(config.safe_routing, policies=table)
+    plan = Plan(config.deployment_id, 0, 0, 1, 1, 0, 10.0, 20.0, 1, routing)
+    with pytest.raises(RefusalError, match="the operator's policy excludes"):
+        validate_plan(plan, config, SETTINGS, None)
+    fitted = fit_routing(config.network, routing, 0)
+    validate_plan(replace(plan, routing=fitted), config, SETTINGS, None)
+    assert fitted.policies.traffic_class.tolist() == [INTERACTIVE, DEFAULT, BULK]
+    assert np.diff(fitted.policies.paths.demand_offset).tolist() == [1, 2, 1]
+    assert not list_excluded_paths(config.network.topology, NEW_POLICY, fitted.policies)
 
 
 class PolicyChange:

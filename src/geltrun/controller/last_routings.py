@@ -13,13 +13,14 @@ import numpy as np
 
 from geltrun.controller.interim_routing import build_interim_routing
 from geltrun.controller.reservations import ROUNDING_MARGIN
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import FloatArray, select_rows
+from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import ControllerConfig, Network
 from geltrun.model.limits import MAX_PATHS_PER_POLICY
 from geltrun.model.link_state import LinkState
 from geltrun.model.messages import RouterReply
 from geltrun.model.path_constraints import NO_CONSTRAINTS
-from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable, Routing
+from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable, Routing, round_down
 from geltrun.model.settings import Mode
 from geltrun.model.topology import Topology
 
@@ -179,6 +180,8 @@ def fit_routing(network: Network, routing: Routing, router: int) -> Routing | No
 
     Return None if a policy would lose all of its paths.
     """
+    if network.has_classes and len(routing.policies.endpoint) and not routing.policies.has_classes:
+        routing = Routing(_split_classes(routing.policies), routing.allowance)
     policies, paths = routing.policies, routing.policies.paths
     is_kept = np.diff(paths.path_offset) <= network.max_segment_depth
     is_kept &= paths.rank_paths(-1.0 * policies.weight) < MAX_PATHS_PER_POLICY
@@ -195,6 +198,21 @@ def fit_routing(network: Network, routing: Routing, router: int) -> Routing | No
         routing = Routing(replace(policies, paths=kept, weight=weight), routing.allowance)
     is_valid = has_known_endpoints and routing.policies.has_valid_paths(network.topology, router)
     return routing if is_valid else None
+
+
+def _split_classes(policies: PolicyTable) -> PolicyTable:
+    """Give each class a copy of each policy, so that its priority and its rules can apply.
+
+    The copies divide the rate limit equally, until the headend fits them to its traffic.
+    """
+    index, traffic_class = np.divmod(np.arange(CLASS_COUNT * len(policies.endpoint)), CLASS_COUNT)
+    return PolicyTable(
+        policies.endpoint[index],
+        round_down(policies.rate_limit_gbps[index] / CLASS_COUNT),
+        policies.paths.select_demands(index),
+        policies.weight[select_rows(policies.paths.demand_offset, index)[1]],
+        traffic_class.astype(np.int8),
+    )
 
 
 def can_renew_policies(

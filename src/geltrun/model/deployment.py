@@ -7,10 +7,10 @@ import numpy as np
 from msgspec import UNSET, UnsetType
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
-from geltrun.model.classes import LatencyBound
+from geltrun.model.classes import LatencyBound, TrafficClass
 from geltrun.model.path_constraints import Drains, PathConstraints
 from geltrun.model.paths import PathSet
-from geltrun.model.plan import Allowance, Routing
+from geltrun.model.plan import Allowance, PolicyTable, Routing
 from geltrun.model.policy import NO_POLICY, ArcCeilings, OperatorPolicy
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import DemandEstimate, Demands
@@ -51,6 +51,20 @@ class Network:
         exclusions = self.get_operator_policy().exclusions
         constraints = PathConstraints(self.max_segment_depth, exclusions=exclusions)
         return constraints if drains is None else constraints.replace_drains(drains)
+
+    def find_excluded_hops(self, policies: PolicyTable) -> IntArray:
+        """Return the indexes in ``policies.paths.arc`` of the arcs that their policy must avoid.
+
+        A table without classes carries every class of the network.
+        """
+        if not (constraints := self.build_path_constraints()).exclusions:
+            return np.zeros(0, np.intp)
+        classes = [policies.traffic_class]
+        if self.has_classes and not policies.has_classes:
+            classes = [np.full(len(policies.endpoint), each, np.int8) for each in TrafficClass]
+        return np.concatenate(
+            [constraints.find_excluded_hops(self.topology, policies.paths, e) for e in classes]
+        )
 
     def compute_latency_bound(
         self, lowest_latency_ms: FloatArray, source: IntArray | int, target: IntArray

@@ -117,12 +117,8 @@ class RoutingBudget:
         The migration has ended, so its exclusions do not wait for the router's next plan.
         """
         table, network = self.fitter.policies, self.config.network
-        arcs = table.paths.arc[
-            network.build_path_constraints().find_excluded_hops(
-                network.topology, table.paths, table.traffic_class
-            )
-        ]
-        return np.isin(self.fitter.arcs, arcs)
+        hops = network.find_excluded_hops(table)
+        return np.isin(self.fitter.arcs, table.paths.arc[hops])
 
     def _select_own_links(self, links: frozenset[int]) -> frozenset[int]:
         """During a migration, the link state can name links of a later topology."""

@@ -128,8 +128,9 @@ def _validate_segment_lists(policies: PolicyTable, config: RouterConfig) -> None
     is_outside = head_site != path_endpoint.repeat(depth)
     is_outside[last_hop] = True
     _check_all("arc", paths.arc, is_outside, "a path that ends where it enters its endpoint")
-    constraints = config.network.build_path_constraints()
-    is_permitted = ~constraints.find_excluded_paths(topology, paths, policies.traffic_class)
+    hops = config.network.find_excluded_hops(policies)
+    is_permitted = np.ones(paths.path_count, bool)
+    is_permitted[offset.searchsorted(hops, "right") - 1] = False
     expected = "a path without a link that the operator's policy excludes"
     _check_all("endpoint of path", path_endpoint, is_permitted, expected, Refusal.OVER_LIMIT)
 

@@ -50,11 +50,7 @@ def verify_paths(network: Network, headend: int, policies: PolicyTable) -> Float
             f"headend {headend} has a path of {depth} segments; "
             f"max_segment_depth is {network.max_segment_depth}"
         )
-    constraints, traffic_class = network.build_path_constraints(), policies.traffic_class
-    if (
-        constraints.exclusions
-        and constraints.find_excluded_hops(topology, paths, traffic_class).size
-    ):
+    if network.find_excluded_hops(policies).size:
         raise PlanningError(f"headend {headend} has a path over a link that the policy excludes")
     return load_gbps
 

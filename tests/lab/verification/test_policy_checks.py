@@ -178,6 +178,14 @@ def test_a_repair_that_uses_an_excluded_backup_for_a_millisecond_is_found(
     assert get_verdict(run, "exclusions").status == expected_status
 
 
+def test_a_table_without_classes_violates_the_exclusion_of_any_class(tmp_path):
+    run = RecordedRun(tmp_path, [[20, 20]] * 2)
+    policy = OperatorPolicy(exclusions=(ExclusionRule(("direct",), (TrafficClass.INTERACTIVE,)),))
+    run.deployment = add_policy(run.deployment, "test", policy)
+    run.install_plan(0, 1, build_table(20, (0, 3)))
+    assert get_verdict(run, "exclusions").status == "violated"
+
+
 @pytest.mark.parametrize(("limit_gbps", "expected_status"), [(5, "held"), (11, "violated")])
 def test_a_hard_ceiling_is_of_live_capacity_after_the_first_second(
     tmp_path, limit_gbps, expected_status

@@ -219,7 +219,8 @@ class _Rules:
         site = self._topology.router_site[router]
         for classes, is_pair, is_tagged, is_transit in self._exclusions:
             if (is_selected := is_pair[site, table.endpoint]).any():
-                is_selected &= np.isin(table.policy_class, classes)
+                if table.has_classes:  # Otherwise each of its policies carries every class.
+                    is_selected &= np.isin(table.policy_class, classes)
                 yield is_selected, is_tagged | is_transit & (self._tail_site != site)
 
     def list_excluded_arcs(self, router: int, table: PolicyTable, index: np.intp) -> BoolArray:
