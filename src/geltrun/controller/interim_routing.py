@@ -56,7 +56,7 @@ def build_interim_routing(config: ControllerConfig, router: int, drains: LinkSta
         site_paths = _complete_candidates(network, router, targets, permitted, masks)
         fastest_paths = {}
         if is_interactive[members].any():
-            latency_ms, depth = topology.arc_latency_ms, network.max_segment_depth
+            latency_ms, depth = topology.arc_max_latency_ms, network.max_segment_depth
             fastest_paths = ShortestPaths(
                 topology, router, latency_ms, masks[0], depth
             ).list_site_paths()
@@ -115,7 +115,7 @@ def _find_bounded_paths(
 ) -> BoolArray:
     """Select the usable paths within the latency bound; all paths of a policy without any."""
     is_usable_path = paths.compute_path_minimum(is_usable.astype(np.float64)) > 0
-    latency_ms = paths.sum_along_paths(network.topology.arc_latency_ms)
+    latency_ms = paths.sum_along_paths(network.topology.arc_max_latency_ms)
     latency_ms = np.where(is_usable_path, latency_ms, np.inf)
     lowest_ms = paths.compute_demand_minimum(latency_ms)
     bound_ms = network.compute_latency_bound(lowest_ms, pairs.source, pairs.target)

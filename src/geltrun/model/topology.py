@@ -125,6 +125,11 @@ class Topology:
         return self.compute_arc_latency()
 
     @cached_property
+    def arc_max_latency_ms(self) -> FloatArray:
+        """[arc], with every link up."""
+        return self.compute_arc_max_latency()
+
+    @cached_property
     def link_arcs(self) -> IntArray:
         """[link, direction], the arc from ``link_source`` and then the arc back."""
         first_arc = 2 * self.link_bundle
@@ -174,9 +179,22 @@ class Topology:
 
         An arc with no live capacity has the unweighted mean of all members, so it stays finite.
         """
-        weight = self.compute_link_capacity(down_links)
-        weight[self._sum_by_arc(weight)[self.link_arcs] == 0] = 1.0
+        weight = self._compute_member_weights(down_links)
         return self._sum_by_arc(weight * self.link_latency_ms[:, None]) / self._sum_by_arc(weight)
+
+    def compute_arc_max_latency(self, down_links: Collection[int] = ()) -> FloatArray:
+        """Return the latency in ms of each arc's slowest live member, or of all if none is live.
+
+        A bundle spreads each policy over all of them. So latency bounds and routing use this.
+        """
+        is_counted, latency_ms = (
+            self._compute_member_weights(down_links) > 0,
+            np.zeros(self.arc_count),
+        )
+        np.maximum.at(
+            latency_ms, self.link_arcs.ravel(), (is_counted * self.link_latency_ms[:, None]).ravel()
+        )
+        return latency_ms
 
     def fail_links(self, down_links: Collection[int]) -> "Topology":
         """Return a topology with the same indexes in which ``down_links`` have no capacity."""
@@ -335,6 +353,12 @@ class Topology:
         One change of link state has several callers, which share the result and must not modify it.
         """
         return _find_components(self, is_usable[::2].tobytes())
+
+    def _compute_member_weights(self, down_links: Collection[int]) -> FloatArray:
+        """Return ``[link, direction]``: the live capacity, or 1 in an arc that has none."""
+        weight = self.compute_link_capacity(down_links)
+        weight[self._sum_by_arc(weight)[self.link_arcs] == 0] = 1.0
+        return weight
 
     def _sum_by_arc(self, value: FloatArray) -> FloatArray:
         """``value`` is [link, direction]."""

@@ -61,6 +61,7 @@ LOSS_TOLERANCE = 1e-6  # a smaller part of a class's traffic does not justify a 
 MIN_MOVED_FRACTION = 0.01
 # The plan's paths above the bound stay if lower classes gain this part of what would leave them.
 MIN_DETOUR_GAIN = 0.1
+BOUNDED_LOAD_MARGIN = 1e-3  # of a raised soft budget, so that the fit does not spill a residual
 
 
 def fit_policies(
@@ -122,8 +123,8 @@ class PolicyFitter:
         if network.has_classes and (
             links := [e for e in unusable_links if e < topology.link_count]
         ):
-            return topology.compute_arc_latency(links).take(self.arcs)
-        return topology.arc_latency_ms.take(self.arcs)
+            return topology.compute_arc_max_latency(links).take(self.arcs)
+        return topology.arc_max_latency_ms.take(self.arcs)
 
     def compute_limit_load(self, policies: PolicyTable) -> FloatArray:
         """Return each arc's load at the rate limits of ``policies``, which has the same paths."""
@@ -142,12 +143,17 @@ class PolicyFitter:
     ) -> PolicyTable:
         """Return the result of ``fit_policies`` for a finite ``budget_gbps``.
 
-        Only traffic that does not fit ``soft_fraction[arc]`` of the budget uses the rest of it. So
-        do the rate limits, because a rise of the traffic is metered late.
+        Only traffic that does not fit ``soft_fraction[arc]`` of the budget, or not within its
+        latency bound, uses the rest of it. So do the rate limits, because a rise of the traffic is
+        metered late.
         """
+        if latency_ms is not self._traffic.arc_latency_ms:
+            self._traffic = self._traffic._replace(arc_latency_ms=latency_ms)
         if soft_fraction is None:
-            return self._fit_limits(budget_gbps, latency_ms)
-        policies = self._fit_limits(soft_fraction * budget_gbps, latency_ms)
+            return self._fit_limits(budget_gbps)
+        policies = self._fit_limits(
+            self._raise_soft_budget(soft_fraction * budget_gbps, budget_gbps)
+        )
         traffic, paths, usable_gbps = self._traffic, self._paths, USABLE_FRACTION * budget_gbps
         split = replace(policies, paths=paths).compute_splits()
         if (self.demand_gbps <= policies.rate_limit_gbps).all():
@@ -157,7 +163,7 @@ class PolicyFitter:
         flow_gbps = add_flows(traffic, flow_gbps, usable_gbps, np.ones(paths.path_count))
         if _compute_loss(traffic, flow_gbps) > LOSS_TOLERANCE * flow_gbps.sum():
             # Traffic inside the soft budget may have to move, or to yield to a higher class.
-            unrestricted = self._fit_limits(budget_gbps, latency_ms)
+            unrestricted = self._fit_limits(budget_gbps)
             gain_gbps = np.minimum(self.demand_gbps, unrestricted.rate_limit_gbps)
             gain_gbps -= np.minimum(self.demand_gbps, paths.sum_by_demand(flow_gbps))
             gain_gbps = np.bincount(self.policies.policy_class, gain_gbps).cumsum()
@@ -165,14 +171,29 @@ class PolicyFitter:
                 return unrestricted
         return self._build_policies(flow_gbps, policies.rate_limit_gbps, usable_gbps)
 
-    def _fit_limits(self, budget_gbps: FloatArray, arc_latency_ms: FloatArray) -> PolicyTable:
+    def _raise_soft_budget(self, soft_gbps: FloatArray, budget_gbps: FloatArray) -> FloatArray:
+        """Return ``soft_gbps``, raised as far as interactive traffic needs to keep its bound."""
+        paths, is_interactive = self._paths, self.policies.policy_class == TrafficClass.INTERACTIVE
+        if not (paths.path_count and is_interactive.any()):
+            return soft_gbps
+        traffic = self._traffic._replace(demand_gbps=self._traffic.demand_gbps * is_interactive)
+        is_bounded, flow_gbps = 1.0 * self._find_bounded_paths(budget_gbps), 0 * traffic.split
+        for limit_gbps in soft_gbps, budget_gbps:
+            flow_gbps = add_flows(traffic, flow_gbps, USABLE_FRACTION * limit_gbps, is_bounded)
+        load_gbps = (1 + BOUNDED_LOAD_MARGIN) * paths.compute_arc_load(flow_gbps, len(soft_gbps))
+        return np.where(
+            load_gbps > (1 + BOUNDED_LOAD_MARGIN) * soft_gbps,
+            np.minimum(load_gbps, budget_gbps),
+            soft_gbps,
+        )
+
+    def _fit_limits(self, budget_gbps: FloatArray) -> PolicyTable:
         policies, paths, demand_gbps = self.policies, self._paths, self.demand_gbps
         if paths.path_count == 0:
             return policies
         is_within_budget = bool((self._limit_load_gbps <= budget_gbps).all())
         limit_gbps = np.minimum(policies.rate_limit_gbps, budget_gbps.sum() + 1.0)
-        if arc_latency_ms is not (traffic := self._traffic).arc_latency_ms:
-            self._traffic = traffic = traffic._replace(arc_latency_ms=arc_latency_ms)
+        traffic = self._traffic
         is_bounded = is_unbounded = np.zeros(paths.path_count, bool)
         unbounded_gbps = 0.0
         if policies.has_classes:

@@ -204,11 +204,11 @@ def _solve_program(
 class PathPricer:
     def __init__(self, problem: RefinementProblem) -> None:
         self._problem, topology = problem, problem.topology
-        self._latency_ms = np.where(problem.capacity_gbps > 0, topology.arc_latency_ms, np.inf)
-        live_ms = np.sort(topology.arc_latency_ms[problem.capacity_gbps > 0])
+        self._latency_ms = np.where(problem.capacity_gbps > 0, topology.arc_max_latency_ms, np.inf)
+        live_ms = np.sort(topology.arc_max_latency_ms[problem.capacity_gbps > 0])
         longest_ms = live_ms[-topology.router_count :].sum()
         # The second term prefers few hops, also where every latency is 0.
-        relative = topology.arc_latency_ms / (longest_ms or 1.0) + 0.01 / topology.router_count
+        relative = topology.arc_max_latency_ms / (longest_ms or 1.0) + 0.01 / topology.router_count
         self._arc_cost = np.where(
             problem.capacity_gbps > 0, problem.latency_cost * relative, np.inf
         )

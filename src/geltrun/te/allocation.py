@@ -12,7 +12,7 @@ from functools import cached_property, partial
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
+from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import NO_CLASSES, ClassArray, TrafficClass
 from geltrun.model.packing import (
     EPSILON_GBPS,
@@ -142,7 +142,6 @@ def allocate_flows(
         traffic.class_gbps,
         budget_gbps,
         lower.arc_cost,
-        interactive.find_unbounded_paths,
         settings,
     )
     result = _reroute_interactive(problem, lower, result)
@@ -461,12 +460,12 @@ class _Interactive(_Stage):
     def _compute_path_cost(self, paths: PathSet) -> FloatArray:
         cost = paths.sum_along_paths(self.arc_cost)
         cost += np.minimum(paths.sum_along_paths(self._congestion_cost), _MAX_CONGESTION_COST)
-        return cost + _BOUND_COST * self.find_unbounded_paths(paths)
+        return cost + _BOUND_COST * self.finder.find_unbounded_paths(paths)
 
     def _search_paths(self, price: FloatArray, max_cost: FloatArray) -> PathSet:
         price = price + self._congestion_cost
         found = self.finder.find_cheapest_paths(price + self.arc_cost, max_cost)
-        is_unbounded = found.sum_by_demand(self.find_unbounded_paths(found) * 1.0) > 0
+        is_unbounded = found.sum_by_demand(self.finder.find_unbounded_paths(found) * 1.0) > 0
         is_repeated = is_unbounded & (max_cost > _HEADROOM_VALUE / 2)
         if not is_repeated.any():
             return found
@@ -477,14 +476,3 @@ class _Interactive(_Stage):
     @cached_property
     def _congestion_cost(self) -> FloatArray:
         return self.settings.congestion_cost * self.lower_price
-
-    @cached_property
-    def _max_latency_ms(self) -> FloatArray:
-        network, paths = self.finder.network, self.finder.shortest_paths
-        lowest_ms = paths.sum_by_demand(paths.sum_along_paths(network.topology.arc_latency_ms))
-        demands = self.finder.demands
-        return network.compute_latency_bound(lowest_ms, demands.source, demands.target)
-
-    def find_unbounded_paths(self, paths: PathSet) -> BoolArray:
-        latency_ms = paths.sum_along_paths(self.finder.network.topology.arc_latency_ms)
-        return latency_ms > self._max_latency_ms.take(paths.path_demand)

@@ -1,9 +1,9 @@
 """The utilization that a solve may plan on each arc, under the operator's ceilings.
 
-That is the soft ceiling, raised toward the hard one only where traffic would otherwise be dropped.
-One solve finds those arcs: it carries the most traffic, and pays a convex cost for each arc's load
-above its soft limit, so an excess spreads over parallel routes. All other solves then see ordinary
-limits. See journal/utilization-ceiling.md.
+That is the soft ceiling, raised toward the hard one only where traffic would otherwise be dropped,
+or interactive traffic would leave its latency bound. One solve finds those arcs: it carries the
+most traffic, and pays a convex cost for each arc's load above its soft limit, so an excess spreads
+over parallel routes. All other solves then see ordinary limits. See journal/utilization-ceiling.md.
 """
 
 from dataclasses import replace
@@ -12,17 +12,22 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, sum_by_index
-from geltrun.model.classes import ClassArray
+from geltrun.model.classes import CLASS_COUNT, ClassArray
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.paths import PathSet
-from geltrun.solver.compiled_paths import merge_paths
+from geltrun.solver.compiled_paths import merge_paths, stack_paths
 from geltrun.solver.flows import NewPaths, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution, SoftLimits, SolverSettings
+from geltrun.te.latency import compute_relative_latency
 from geltrun.te.path_finder import PathFinder
 
 # Of a Gbps above the soft limit, relative to a Gbps of traffic. The price rises by the second value
 # up to full utilization. Their sum is small, so that no path is worse than a drop.
 EXCESS_PRICE, EXCESS_PRICE_RANGE = 0.01, 0.09
+_TIER_VALUES = np.array([2.0, 1.0])  # of interactive traffic, and of the other classes
+# Of interactive traffic above its bound: more than an excess, and less than a drop of any class.
+_BOUND_COST = 0.9
+_LATENCY_WEIGHTS = (0.02, 0.2)  # relative, in the searches for a path within the bound
 # An excess gets this fraction more, for the solves that also have priorities and latency costs.
 EXCESS_MARGIN = 0.1
 _MIN_EXCESS = 2e-3  # of the soft limit; less is a residual of the solver
@@ -41,29 +46,37 @@ class StartFlows(NamedTuple):
 
 
 def compute_planned_ceiling(
-    finder: PathFinder, budget_gbps: FloatArray, start: StartFlows | None = None
+    finder: PathFinder,
+    budget_gbps: FloatArray,
+    start: StartFlows | None = None,
+    class_gbps: FloatArray | None = None,
 ) -> FloatArray:
-    """Return the fraction of ``budget_gbps[arc]`` in which to route ``finder.demands``."""
-    ceilings, rate_gbps = finder.network.arc_ceilings, finder.demands.rate_gbps
-    if not ceilings.has_soft_ceiling or not rate_gbps.any():
+    """Return the fraction of ``budget_gbps[arc]`` in which to route ``finder.demands``.
+
+    ``class_gbps[class, demand]`` divides their rates. It has one row without classes.
+    """
+    ceilings, total_gbps = finder.network.arc_ceilings, finder.demands.rate_gbps
+    if not ceilings.has_soft_ceiling or not total_gbps.any():
         return ceilings.soft
     soft_gbps, hard_gbps = ceilings.soft * budget_gbps, ceilings.hard * budget_gbps
     curvature = EXCESS_PRICE_RANGE / np.where(budget_gbps > soft_gbps, budget_gbps - soft_gbps, 1.0)
-    paths, flow_gbps = _select_first_flows(finder, start)
-    zeros, soft_limits = 0 * budget_gbps, SoftLimits(soft_gbps, EXCESS_PRICE, curvature)
-    problem = FlowProblem(paths, 0 * flow_gbps, rate_gbps[:, None], np.ones(1), hard_gbps, zeros)
-    problem = replace(problem, soft_limits=soft_limits)
-
-    def find_paths(least_price: FloatArray, price: FloatArray) -> NewPaths | None:
-        max_price = np.where(rate_gbps > 0, least_price - _MIN_PATH_GAIN, 0.0)
-        found = finder.find_cheapest_paths(price + _HOP_WEIGHT, max_price)
-        gain = max_price[found.path_demand] - found.sum_along_paths(price)
-        min_gain_gbps = _SOLVER_SETTINGS.gap_tolerance * rate_gbps.sum()
-        is_useful = gain @ rate_gbps[found.path_demand] > min_gain_gbps
-        return NewPaths(found, np.zeros(found.path_count)) if is_useful else None
-
+    has_classes = class_gbps is not None and len(class_gbps) == CLASS_COUNT
+    interactive_gbps = class_gbps[0] if class_gbps is not None and has_classes else 0 * total_gbps
+    search = _PathSearch(finder, interactive_gbps)
+    paths, flow_gbps = search.select_first_flows(start)
+    problem = FlowProblem(
+        paths,
+        search.compute_cost(paths),
+        search.tier_gbps,
+        _TIER_VALUES,
+        hard_gbps,
+        0 * budget_gbps,
+        soft_limits=SoftLimits(soft_gbps, EXCESS_PRICE, curvature),
+    )
     warm_start = FlowSolution.from_flows(problem, flow_gbps)
-    solution = solve_flows(problem, warm_start, _SOLVER_SETTINGS, find_paths, _MAX_PATH_ROUND_COUNT)
+    solution = solve_flows(
+        problem, warm_start, _SOLVER_SETTINGS, search.find_paths, _MAX_PATH_ROUND_COUNT
+    )
     load_gbps = solution.problem.paths.compute_arc_load(solution.flow_gbps, len(budget_gbps))
     excess = load_gbps / (budget_gbps + EPSILON_GBPS) - ceilings.soft
     excess *= (1 + EXCESS_MARGIN) * (excess > _MIN_EXCESS * ceilings.soft)
@@ -71,7 +84,56 @@ def compute_planned_ceiling(
     return ceiling
 
 
-def _select_first_flows(finder: PathFinder, start: StartFlows | None) -> tuple[PathSet, FloatArray]:
+class _PathSearch:
+    """The demands are those of ``finder``, followed by the interactive parts that they have."""
+
+    def __init__(self, finder: PathFinder, interactive_gbps: FloatArray) -> None:
+        self._finder, self._pairs = finder, np.flatnonzero(interactive_gbps > 0)
+        self._interactive = replace(finder, demands=finder.demands.select_pairs(self._pairs))
+        self._count = count = len(interactive_gbps)
+        self.tier_gbps = np.zeros((count + len(self._pairs), len(_TIER_VALUES)))
+        self.tier_gbps[:count, 1] = np.maximum(finder.demands.rate_gbps - interactive_gbps, 0.0)
+        self.tier_gbps[count:, 0] = interactive_gbps[self._pairs]
+        self._rate_gbps: FloatArray = self.tier_gbps.sum(axis=1)
+
+    def select_first_flows(self, start: StartFlows | None) -> tuple[PathSet, FloatArray]:
+        """Interactive traffic starts on its fastest path."""
+        paths, split = _select_first_splits(self._finder, start)
+        fastest = self._interactive.shortest_paths
+        paths, split = stack_paths(paths, fastest), np.append(split, np.ones(fastest.path_count))
+        return paths, split * self._rate_gbps[paths.path_demand]
+
+    def compute_cost(self, paths: PathSet) -> FloatArray:
+        interactive = paths.select_demands(np.arange(self._count, paths.demand_count))
+        cost = _BOUND_COST * self._interactive.find_unbounded_paths(interactive)
+        return np.append(np.zeros(paths.path_count - len(cost)), cost)
+
+    def find_paths(self, least_cost: FloatArray, price: FloatArray) -> NewPaths | None:
+        max_cost = np.where(self._rate_gbps > 0, least_cost - _MIN_PATH_GAIN, 0.0)
+        found = stack_paths(
+            self._finder.find_cheapest_paths(price + _HOP_WEIGHT, max_cost[: self._count]),
+            self._find_interactive_paths(price + _HOP_WEIGHT, max_cost[self._count :]),
+        )
+        cost = self.compute_cost(found)
+        gain = np.maximum(max_cost[found.path_demand] - cost - found.sum_along_paths(price), 0.0)
+        min_gain_gbps = _SOLVER_SETTINGS.gap_tolerance * self._rate_gbps.sum()
+        is_useful = gain @ self._rate_gbps[found.path_demand] > min_gain_gbps
+        return NewPaths(found.select_paths(gain > 0), cost[gain > 0]) if is_useful else None
+
+    def _find_interactive_paths(self, price: FloatArray, max_cost: FloatArray) -> PathSet:
+        """While a pair's path is above its bound, repeat its search with more weight on latency."""
+        finder, latency = self._interactive, compute_relative_latency(self._finder.network.topology)
+        found = [finder.find_cheapest_paths(price, max_cost)]
+        for weight in _LATENCY_WEIGHTS:
+            is_slow = found[-1].sum_by_demand(1.0 * finder.find_unbounded_paths(found[-1])) > 0
+            max_weight = np.where(is_slow, np.inf, 0.0)
+            found.append(finder.find_cheapest_paths(price + weight * latency, max_weight))
+        return merge_paths(*found).paths
+
+
+def _select_first_splits(
+    finder: PathFinder, start: StartFlows | None
+) -> tuple[PathSet, FloatArray]:
     """Divide each demand as in ``start``, or else put it on its shortest path."""
     rate_gbps, path_sets = finder.demands.rate_gbps, []
     old_gbps: FloatArray = np.zeros(0)
@@ -81,10 +143,9 @@ def _select_first_flows(finder: PathFinder, start: StartFlows | None) -> tuple[P
         )
         path_sets, old_gbps = [kept], start.flow_gbps[index]
     is_missing = (rate_gbps > 0) & (np.diff(path_sets[0].demand_offset) == 0 if start else True)
-    latency_ms = finder.network.topology.arc_latency_ms
+    latency_ms = finder.network.topology.arc_max_latency_ms
     path_sets.append(finder.find_cheapest_paths(latency_ms, np.where(is_missing, np.inf, 0.0)))
     paths, indexes = merge_paths(*path_sets)
     weight = np.append(old_gbps, np.ones(path_sets[-1].path_count))
     weight = sum_by_index(np.concatenate(indexes), weight, paths.path_count)
-    factor = rate_gbps / (paths.sum_by_demand(weight) + EPSILON_GBPS)
-    return paths, weight * factor[paths.path_demand]
+    return paths, weight / (paths.sum_by_demand(weight) + EPSILON_GBPS)[paths.path_demand]

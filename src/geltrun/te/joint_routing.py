@@ -6,7 +6,6 @@ Interactive headroom then gets only the budget that default traffic leaves.
 The same solve without the bound gives the maximum of ``priority_cost.py``.
 """
 
-from collections.abc import Callable
 from dataclasses import dataclass, replace
 from typing import NamedTuple
 
@@ -53,7 +52,6 @@ class JointProblem:
     class_gbps: FloatArray  # [class, pair]
     budget_gbps: FloatArray  # [arc]
     arc_cost: FloatArray  # [arc]
-    find_unbounded_paths: Callable[[PathSet], BoolArray]
     settings: PlannerSettings
 
 
@@ -64,7 +62,7 @@ def route_interactive_jointly(
 
     With their headroom, they are at most ``reserved_gbps[pair]``.
     """
-    bounded_gbps = class_flow_gbps[0] * ~problem.find_unbounded_paths(paths)
+    bounded_gbps = class_flow_gbps[0] * ~problem.finder.find_unbounded_paths(paths)
     fixed_gbps, rate_gbps = class_flow_gbps[0] - bounded_gbps, paths.sum_by_demand(bounded_gbps)
     budget_gbps = compute_spare(paths, fixed_gbps, problem.budget_gbps)
     solution = _solve_jointly(
@@ -78,7 +76,7 @@ def route_interactive_jointly(
         (paths, bounded_gbps), (paths, fixed_gbps), *flows
     )
     # The solver's result is scaled to fit the budget, which costs interactive traffic too.
-    for is_allowed in flow_gbps > 0, ~problem.find_unbounded_paths(paths):
+    for is_allowed in flow_gbps > 0, ~problem.finder.find_unbounded_paths(paths):
         flow_gbps = fill_flows(paths, flow_gbps, rate_gbps, budget_gbps, _FILL_ROUNDS, is_allowed)
     if np.any(paths.sum_by_demand(flow_gbps) < (1 - _MAX_SHORTFALL) * rate_gbps):
         flow_gbps = old_gbps
@@ -139,13 +137,13 @@ def _solve_jointly(
     tier_value = np.array([terms.value_factor * default_value, default_value, 1.0])
 
     def find_allowed_paths(interactive: PathSet) -> BoolArray:
-        return ~problem.find_unbounded_paths(interactive) | terms.may_exceed_bound
+        return ~problem.finder.find_unbounded_paths(interactive) | terms.may_exceed_bound
 
     def stack_with_cost(interactive: PathSet, lower: PathSet) -> tuple[PathSet, FloatArray]:
         interactive = interactive.select_paths(find_allowed_paths(interactive))
         stacked = stack_paths(interactive, lower)
         cost = stacked.sum_along_paths(problem.arc_cost)
-        is_unbounded = problem.find_unbounded_paths(interactive)
+        is_unbounded = problem.finder.find_unbounded_paths(interactive)
         cost[: interactive.path_count] += settings.bound_cost * is_unbounded
         return stacked, cost
 

@@ -18,7 +18,7 @@ def compute_relative_latency(topology: Topology) -> FloatArray:
     """Return each arc's latency over the mean lowest latency between sites; always positive."""
     latency_ms = compute_sample_latency(topology)
     mean_latency_ms = float(latency_ms[np.isfinite(latency_ms)].mean()) or 1.0
-    latency = topology.arc_latency_ms / mean_latency_ms + _HOP_LATENCY_FRACTION
+    latency = topology.arc_max_latency_ms / mean_latency_ms + _HOP_LATENCY_FRACTION
     latency.flags.writeable = False  # every caller receives this array
     return latency
 
@@ -33,7 +33,9 @@ def compute_sample_latency(topology: Topology) -> FloatArray:
     """Return the lowest ``latency_ms[sample router, router]``; inf where there is no path."""
     routers = np.arange(topology.router_count)
     sample = routers[:: max(len(routers) // _SAMPLE_ROUTER_COUNT, 1)]
-    return np.array([compute_distances_from(topology, topology.arc_latency_ms, s) for s in sample])
+    return np.array(
+        [compute_distances_from(topology, topology.arc_max_latency_ms, s) for s in sample]
+    )
 
 
 def compute_distances_from(topology: Topology, arc_cost: FloatArray, source: int) -> FloatArray:

@@ -95,7 +95,7 @@ def _check_known(noun: str, names: tuple[str, ...], known_names: tuple[str, ...]
 def _check_latency_bounds(policy: OperatorPolicy, topology: Topology) -> None:
     bound_ms = policy.compute_pair_latency_bounds(topology)[topology.router_site]
     source, target = np.array(np.nonzero(np.isfinite(bound_ms)), np.int32)
-    latency_ms = np.where(topology.compute_arc_capacity() > 0, topology.arc_latency_ms, np.inf)
+    latency_ms = np.where(topology.compute_arc_capacity() > 0, topology.arc_max_latency_ms, np.inf)
     constraints = PathConstraints(exclusions=policy.exclusions)
     traffic_class = np.full(len(source), TrafficClass.INTERACTIVE)
     lowest_ms = compute_distances(topology, latency_ms, source, target, constraints, traffic_class)

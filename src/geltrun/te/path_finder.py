@@ -35,7 +35,19 @@ class PathFinder:
     @cached_property
     def shortest_paths(self) -> PathSet:
         """Each demand's path of the lowest latency."""
-        return self.find_cheapest_paths(self.network.topology.arc_latency_ms)
+        return self.find_cheapest_paths(self.network.topology.arc_max_latency_ms)
+
+    @cached_property
+    def _max_latency_ms(self) -> FloatArray:
+        """[demand], the bound of its interactive traffic."""
+        network, paths, demands = self.network, self.shortest_paths, self.demands
+        lowest_ms = paths.sum_by_demand(paths.sum_along_paths(network.topology.arc_max_latency_ms))
+        return network.compute_latency_bound(lowest_ms, demands.source, demands.target)
+
+    def find_unbounded_paths(self, paths: PathSet) -> BoolArray:
+        """Return the paths above the latency bound of their demand's interactive traffic."""
+        latency_ms = paths.sum_along_paths(self.network.topology.arc_max_latency_ms)
+        return latency_ms > self._max_latency_ms.take(paths.path_demand)
 
     def has_same_graph(self, other: "PathFinder") -> bool:
         """Return whether both have the same pairs, and the same usable paths for them."""

@@ -137,8 +137,8 @@ class Planner:
         if unusable_links == self._unusable_links:
             return
         self._unusable_links = unusable_links
-        latency_ms = self._topology.compute_arc_latency(unusable_links)
-        if not np.allclose(latency_ms, self._network.topology.arc_latency_ms):
+        latency_ms = self._topology.compute_arc_max_latency(unusable_links)
+        if not np.allclose(latency_ms, self._network.topology.arc_max_latency_ms):
             topology = self._topology.fail_links(unusable_links)
             self._network, self._path_inputs = replace(self._network, topology=topology), ()
 

@@ -167,7 +167,7 @@ def _compute_expected_flows(
     lower_rows *= flow_gbps / (total_gbps + EPSILON_GBPS)
     flow_gbps += fixed_gbps
     shortest = paths.demand_offset.take(paths.path_demand)
-    latency_ms = paths.sum_along_paths(finder.network.topology.arc_latency_ms)
+    latency_ms = paths.sum_along_paths(finder.network.topology.arc_max_latency_ms)
     is_active = (flow_gbps > 0) & (allocation.traffic.resume_factor == 1).take(paths.path_demand)
     detours = np.flatnonzero(is_active & (latency_ms > max_stretch * latency_ms.take(shortest)))
     targets = compile_paths(paths).gather_paths(

@@ -74,7 +74,9 @@ def route_slice(
     finder = PathFinder(network, traffic.demands, capacity_gbps, constraints)
     planned_share = share if expected_share is None else expected_share
     start = old.get_start_flows() if old else None
-    ceiling = compute_planned_ceiling(finder, planned_share * capacity_gbps, start)
+    ceiling = compute_planned_ceiling(
+        finder, planned_share * capacity_gbps, start, traffic.class_gbps
+    )
     finder = replace(finder, capacity_gbps=(capacity_gbps := ceiling * capacity_gbps))
     if new_routers != routers:
         anchor = predict_anchor({s: states[s].routing for s in routers}, traffic, finder)

@@ -24,6 +24,7 @@ def test_random_changes_through_policing_and_overload(tmp_path, has_policer, dow
         return NetworkConditions(
             TOPOLOGY.compute_arc_capacity(down_links * rng.integers(2)),
             TOPOLOGY.arc_latency_ms,
+            TOPOLOGY.arc_max_latency_ms,
             is_first_second=rng.random(TOPOLOGY.arc_count) < 0.2,
             is_down=rng.random(4) < 0.1,
             is_rogue=np.array([rng.random() < 0.7, False]),
@@ -72,6 +73,7 @@ def test_random_failures_latencies_and_demands(tmp_path, has_policer, has_classe
         is_unknown, no_arcs = rng.random(4) < 0.1, np.zeros(TOPOLOGY.arc_count, bool)
         return NetworkConditions(
             TOPOLOGY.compute_arc_capacity(np.flatnonzero(rng.random(5) < 0.15).tolist()),
+            TOPOLOGY.arc_latency_ms * np.where(rng.random(TOPOLOGY.arc_count) < 0.1, 40, 1),
             TOPOLOGY.arc_latency_ms * np.where(rng.random(TOPOLOGY.arc_count) < 0.1, 40, 1),
             is_first_second=no_arcs,
             is_down=rng.random(4) < 0.05,

@@ -58,7 +58,8 @@ DOWN_CYCLE_FRACTION = 0.1
 @dataclass(frozen=True, eq=False)
 class NetworkConditions:
     capacity_gbps: FloatArray  # [arc]; 0 on the arcs of a router that is down
-    latency_ms: FloatArray  # [arc], of the live members
+    latency_ms: FloatArray  # [arc], the mean of the live members
+    max_latency_ms: FloatArray  # [arc], of the slowest live member
     is_first_second: BoolArray  # [arc], a member of the bundle has just failed
     is_down: BoolArray  # [router]
     is_rogue: BoolArray  # [slice]
@@ -268,6 +269,7 @@ class RunContext:
         return NetworkConditions(
             capacity_gbps,
             topology.compute_arc_latency(down_links),
+            topology.compute_arc_max_latency(down_links),
             np.repeat(is_first_second, 2),
             is_down,
             is_rogue,

@@ -15,7 +15,7 @@ from geltrun.lab.dataplane.links import compute_pass_fraction, limit_by_priority
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, ClassArray
 from geltrun.model.paths import PathSet
-from geltrun.solver.compilation import compile_kernel
+from geltrun.solver.compilation import compile_inline, compile_kernel
 
 # The fixed point is solved to this fraction of the traffic. Loads before drops do not depend on it.
 DROP_TOLERANCE = 1e-8
@@ -30,6 +30,7 @@ DELIVERED, DELAY, ABOVE_BOUND = 0, 1, 2
 class FlowClasses(NamedTuple):
     traffic_class: IntArray  # [demand], int8
     max_latency_ms: FloatArray  # [demand]
+    arc_max_latency_ms: FloatArray = np.zeros(0)  # [arc]; read only under a finite bound
 
 
 NO_FLOW_CLASSES = FlowClasses(np.zeros(0, np.int8), np.zeros(0))
@@ -67,6 +68,17 @@ class PathFlows(NamedTuple):
         )
 
 
+@compile_inline
+def exceeds_bound(
+    arc: IntArray, path_offset: IntArray, path: int, arc_max_latency_ms: FloatArray, bound_ms: float
+) -> bool:
+    latency_ms = 0.0
+    if bound_ms < np.inf:
+        for hop in range(np.uint32(path_offset[path]), np.uint32(path_offset[path + 1])):
+            latency_ms += arc_max_latency_ms[np.uint32(arc[hop])]
+    return latency_ms > bound_ms
+
+
 @compile_kernel
 def _forward_flows(
     demand_offset: IntArray,
@@ -76,6 +88,7 @@ def _forward_flows(
     unit_gbps: FloatArray,
     traffic_class: IntArray,
     max_latency_ms: FloatArray,
+    arc_max_latency_ms: FloatArray,
     pass_fraction: FloatArray,
     latency_ms: FloatArray,
     arriving_gbps: FloatArray,
@@ -96,7 +109,9 @@ def _forward_flows(
                     path_latency_ms += latency_ms[index]
                 delivered_gbps += rate_gbps
                 delay_gbps_ms += rate_gbps * path_latency_ms
-                if has_classes and path_latency_ms > max_latency_ms[demand]:
+                if has_classes and exceeds_bound(
+                    arc, path_offset, path, arc_max_latency_ms, max_latency_ms[demand]
+                ):
                     above_bound_gbps += rate_gbps
         if has_classes:
             output[ABOVE_BOUND, demand] = above_bound_gbps

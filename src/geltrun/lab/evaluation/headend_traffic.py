@@ -14,6 +14,7 @@ from geltrun.lab.evaluation.forwarding import (
     NO_FLOW_CLASSES,
     FlowClasses,
     PathFlows,
+    exceeds_bound,
 )
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import NO_CLASSES
@@ -81,7 +82,8 @@ class HeadendTraffic:
         admitted_gbps, drop_gbps, arc_count = _route_traffic(
             paths.demand_offset, paths.path_offset, paths.arc, table.weight, table.rate_limit_gbps,
             workspace.max_limit_gbps, self._offered_gbps, classes.max_latency_ms,
-            workspace.arcs, workspace.indexes, workspace.load, uses_arc, unit_gbps, output,
+            classes.arc_max_latency_ms, workspace.arcs, workspace.indexes, workspace.load, uses_arc,
+            unit_gbps, output,
         )  # fmt: skip
         if arc_count > len(self._load_buffer):
             self._load_buffer = np.empty(arc_count + arc_count // 4, LOAD)
@@ -123,6 +125,7 @@ def _route_traffic(
     max_limit_gbps: float,
     offered_gbps: FloatArray,
     max_latency_ms: FloatArray,
+    arc_max_latency_ms: FloatArray,
     arcs: Records,
     indexes: IntArray,
     load: Records,
@@ -158,7 +161,9 @@ def _route_traffic(
             continue
         output[DELIVERED, policy] += gbps
         output[DELAY, policy] += gbps * latency_ms
-        if len(max_latency_ms) and latency_ms > max_latency_ms[policy]:
+        if len(max_latency_ms) and exceeds_bound(
+            arc, path_offset, path, arc_max_latency_ms, max_latency_ms[policy]
+        ):
             output[ABOVE_BOUND, policy] += gbps
     for index in range(len(unit_gbps)):
         admitted_gbps = min(offered_gbps[index], rate_limit_gbps[index])

@@ -77,6 +77,7 @@ class NetworkState:
         """Without ``has_latency_bound``, no traffic counts as above it. That saves searches."""
         self._has_latency_bound = has_latency_bound
         self._latency_ms, self._is_bound_stale = conditions.latency_ms, False
+        self._arc_max_latency_ms = conditions.max_latency_ms
         tables, share, held_share = configuration
         self.loads = ArcLoads(conditions, share, held_share, context.has_policer)
         self._tables = tables  # updated in place, so that the caller holds no replaced table
@@ -130,12 +131,15 @@ class NetworkState:
     def set_conditions(self, conditions: NetworkConditions, keeps_latency: bool = False) -> None:
         """With ``keeps_latency``, arcs and the bound keep their latencies. Loads are exact."""
         old, old_latency_ms = self.conditions, self._workspace.arcs["latency_ms"].copy()
-        was_live = self._is_live
-        self._latency_ms = self._latency_ms if keeps_latency else conditions.latency_ms
+        was_live, old_max_latency_ms = self._is_live, self._arc_max_latency_ms
+        if not keeps_latency:
+            self._latency_ms = conditions.latency_ms
+            self._arc_max_latency_ms = conditions.max_latency_ms
         self._load_conditions(conditions)
         self.loads.set_conditions(conditions)
         is_changed = (old.is_down != conditions.is_down) | (old.is_unknown != conditions.is_unknown)
         is_arc_changed = self._workspace.arcs["latency_ms"] != old_latency_ms
+        is_arc_changed |= self._arc_max_latency_ms != old_max_latency_ms
         is_changed |= self._uses_arc[:, is_arc_changed].any(axis=1)
         self._is_bound_stale |= bool(is_arc_changed.any())
         if self._is_bound_stale and not keeps_latency and "_max_latency_ms" in vars(self):
@@ -179,7 +183,7 @@ class NetworkState:
         """[source, target], the bound of interactive traffic."""
         network = self._context.list_networks(self.conditions.time_s)[0]
         ends = np.indices((network.topology.router_count, network.topology.site_count))
-        arc_latency_ms = self._workspace.arcs["latency_ms"].copy()
+        arc_latency_ms = np.where(self._is_live, self._arc_max_latency_ms, np.inf)
         source, target = ends.reshape(2, -1)
         constraints = network.build_path_constraints().remove_hop_limit()
         options = constraints, np.full(len(source), TrafficClass.INTERACTIVE)
@@ -220,7 +224,7 @@ class NetworkState:
             return FlowClasses(table.policy_class, np.full(len(table.endpoint), np.inf))
         is_bounded = table.policy_class == TrafficClass.INTERACTIVE
         bound_ms = np.where(is_bounded, self._max_latency_ms[router, table.endpoint], np.inf)
-        return FlowClasses(table.policy_class, bound_ms)
+        return FlowClasses(table.policy_class, bound_ms, self._arc_max_latency_ms)
 
     def _forward_router(self, router: int, sign: float = 1.0) -> None:
         headend, slice_index = self._headends[router], self._router_slice[router]

@@ -107,7 +107,7 @@ class PolicyMonitor:
             self._split_rates(last_row, routers),
             self._split_rates(last_row.build_demands(last_row.rate_gbps - lowest_gbps), routers),
             configuration.share[index] * conditions.capacity_gbps,
-            conditions.latency_ms,
+            conditions.max_latency_ms,
             frozenset(drains.sites),
         )
 

@@ -58,7 +58,7 @@ class SettledSlice:
     offered_gbps: dict[int, FloatArray]  # by router, [class, site]
     growth_gbps: dict[int, FloatArray]  # the part of that which its controller may not have seen
     budget_gbps: FloatArray  # [arc], its share of the usable capacity
-    latency_ms: FloatArray  # [arc]
+    latency_ms: FloatArray  # [arc], of its slowest live member
     drained_routers: frozenset[int]
 
 

@@ -107,7 +107,7 @@ class JointClassSolver:
         return solve_flows(problem, None, solver, find_paths, settings.path_rounds)
 
     def _find_bounded_paths(self, paths: PathSet) -> BoolArray:
-        latency_ms = paths.sum_along_paths(self.finder.network.topology.arc_latency_ms)
+        latency_ms = paths.sum_along_paths(self.finder.network.topology.arc_max_latency_ms)
         return latency_ms <= self.problem.max_latency_ms.take(paths.path_demand)
 
     def _find_new_paths(

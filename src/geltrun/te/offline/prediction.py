@@ -304,7 +304,8 @@ def _apply_soft_ceiling(
     """Move flows that fit the hard ceiling toward the soft one, with equal carried rates."""
     hard_ceiling = finder.network.arc_ceilings.hard
     budget_gbps = finder.capacity_gbps / hard_ceiling
-    ceiling = compute_planned_ceiling(allocation.finder, budget_gbps, allocation.get_start_flows())
+    start, class_gbps = allocation.get_start_flows(), allocation.traffic.class_gbps
+    ceiling = compute_planned_ceiling(allocation.finder, budget_gbps, start, class_gbps)
     ceiling = np.minimum(ceiling, (1 - RESIDUAL_MARGIN) * hard_ceiling)
     limited = replace(finder, capacity_gbps=ceiling * budget_gbps)
     new_paths, new_gbps = round_flows(limited, route_demands(limited, allocation))

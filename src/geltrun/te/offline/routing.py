@@ -223,7 +223,7 @@ def _build_refinement_problem(finder: PathFinder, paths: PathSet) -> RefinementP
     if demands.has_classes:
         priority_gbps = np.where(demands.pair_class == TrafficClass.BULK, floor_gbps, rate_gbps)
         priority_value = compute_default_value(network, EXACT_SETTINGS)
-        latency_ms = paths.sum_along_paths(network.topology.arc_latency_ms)
+        latency_ms = paths.sum_along_paths(network.topology.arc_max_latency_ms)
         lowest_ms = compute_demand_minimum(paths, latency_ms)
         bound_ms = network.compute_latency_bound(lowest_ms, demands.source, demands.target)
         max_latency_ms[is_interactive] = bound_ms[is_interactive]

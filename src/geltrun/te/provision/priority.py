@@ -70,7 +70,7 @@ def _select_bounded_paths(network: Network, model: PlanningModel) -> PathSet:
     capacity_gbps = network.topology.compute_arc_capacity()
     finder = PathFinder(network, model.forecast, capacity_gbps, network.build_path_constraints())
     paths = merge_paths(finder.shortest_paths, model.paths).paths
-    latency_ms = paths.sum_along_paths(network.topology.arc_latency_ms)
+    latency_ms = paths.sum_along_paths(network.topology.arc_max_latency_ms)
     lowest_ms = compute_demand_minimum(paths, latency_ms)
     bound_ms = network.compute_latency_bound(
         lowest_ms, model.forecast.source, model.forecast.target

@@ -73,10 +73,12 @@ class ShareAllocator:
         source, target, row = np.indices(shape, np.int32).reshape(3, -1)
         traffic_class = row.astype(np.int8) if network.has_classes else NO_CLASSES
         demands = Demands(source, target, rate_gbps, traffic_class).select_pairs(rate_gbps > 0)
-        demands = traffic.constraints.merge_classes(network.topology, demands)
-        finder = PathFinder(network, demands, traffic.capacity_gbps, traffic.constraints)
+        merged = traffic.constraints.merge_classes(network.topology, demands)
+        class_gbps = traffic.constraints.compute_class_rates(network.topology, demands, merged)
+        finder = PathFinder(network, merged, traffic.capacity_gbps, traffic.constraints)
         budget_gbps = self._compute_pooled_share(traffic) * traffic.capacity_gbps
-        return compute_planned_ceiling(finder, budget_gbps, start and start.get_start_flows())
+        start_flows = start.get_start_flows() if start else None
+        return compute_planned_ceiling(finder, budget_gbps, start_flows, class_gbps)
 
     def allocate_flows(self, traffic: NetworkTraffic, peaks: FloatArray | None = None) -> Flows:
         """``peaks`` has each rate's distance from its recent maximum, and from a recent burst.

@@ -142,7 +142,10 @@ class _PathSearch:
         self, finder: PathFinder, arc_cost: FloatArray, demand_gbps: FloatArray, bound_cost: float
     ) -> None:
         self._finder, self._arc_cost, self._bound_cost = finder, arc_cost, bound_cost
-        self._demand_gbps, self._latency_ms = demand_gbps, finder.network.topology.arc_latency_ms
+        self._demand_gbps, self._latency_ms = (
+            demand_gbps,
+            finder.network.topology.arc_max_latency_ms,
+        )
         demands = finder.demands
         is_bounded = (demand_gbps > 0) & (demands.pair_class == TrafficClass.INTERACTIVE)
         self._fastest = paths = self._find_cheapest_paths(self._latency_ms, is_bounded)
