@@ -225,9 +225,9 @@ def test_a_log_continues_across_an_upgrade(path, monkeypatch, version):
     assert list(read_events(path)) == build_events(0, 6)
 
 
-def test_new_records_have_format_version_4(path):
+def test_new_records_have_format_version_5(path):
     append_events(path, build_events(0, 1))
-    assert path.read_bytes().startswith(b"\xf7GE\x04")
+    assert path.read_bytes().startswith(b"\xf7GE\x05")
 
 
 def test_a_newer_format_is_refused(tmp_path):

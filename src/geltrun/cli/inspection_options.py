@@ -40,10 +40,12 @@ def has_period(arguments: argparse.Namespace) -> bool:
     return any(vars(arguments)[name] is not None for name in ("cycle", "time", "since", "until"))
 
 
-def choose_period(recording: Recording, arguments: argparse.Namespace) -> tuple[float, float]:
-    """Return the start and the end on the node clock, clipped to the logs."""
+def choose_period(
+    recording: Recording, arguments: argparse.Namespace, first_s: float | None = None
+) -> tuple[float, float]:
+    """Return the start and the end on the node clock, clipped to ``first_s`` and to the logs."""
     settings, end_s = recording.settings, recording.history.end_s
-    since_s, until_s = settings.epoch_s, end_s
+    since_s, until_s = settings.epoch_s if first_s is None else first_s, end_s
     if arguments.cycle is not None or arguments.time is not None:
         cycle = settings.get_cycle(choose_time(recording, arguments))
         since_s, until_s = settings.get_cycle_start(cycle), settings.get_cycle_start(cycle + 1)

@@ -65,6 +65,7 @@ class IntentChanged(Event, frozen=True):
     drained_links: tuple[int, ...]
     drained_sites: tuple[int, ...]
     frozen_slices: tuple[int, ...]
+    withdrawn_routers: tuple[int, ...] = ()  # those of drained_sites that take no ingress traffic
 
 
 class CommandReceived(Event, frozen=True):
@@ -177,6 +178,7 @@ class OfferedRatesChanged(Event, frozen=True):
     """What a driver measures of the traffic that is offered to its router."""
 
     offered_gbps: FloatArray  # [site] or [class, site]
+    admitted_gbps: FloatArray | None = None  # see ``RouterState``
 
 
 class DriverStatusChanged(Event, frozen=True):

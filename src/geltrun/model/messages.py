@@ -261,6 +261,8 @@ class RouterState:
     data_plane_error: str = ""  # if not empty, the rates and counters are no measurements
     device_lag_s: float = 0.0  # the age of the oldest change that the device lacks
     device_error: str = ""  # of the last attempt to program the device, if that failed
+    # As offered_gbps, by a device's counters. NaN or None where only the policies tell.
+    admitted_gbps: FloatArray | None = None
 
 
 @dataclass(frozen=True)

@@ -423,7 +423,8 @@ class ControlState:
                 self.shares = RouterShares(b"", self.forwarding_config.policer_share)
             self.synchronizer.set_topology(self.forwarding_config.network.topology)
         link_state, intent = self._database.link_state, self._database.intent
-        flags = link_state.drained_links, link_state.drained_sites, intent.frozen_slices
+        drains = link_state.drained_links, link_state.drained_sites
+        flags = *drains, intent.frozen_slices, link_state.withdrawn_routers
         if (value := flags if any(flags) else None) != self._logged_values.get(
             events.IntentChanged
         ):

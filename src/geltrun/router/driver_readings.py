@@ -56,8 +56,10 @@ async def log_driver_readings(get_state: Callable[[], RouterState], log: EventSi
     logged_rates, logged_loads, has_warned = None, None, False
     async for state in _sample_states(get_state, status):
         offered_gbps = state.offered_gbps.astype(np.float32)
-        if (rates := offered_gbps.tobytes()) != logged_rates:
-            log(OfferedRatesChanged(state.time_s, offered_gbps))
+        admitted_gbps = None if (gbps := state.admitted_gbps) is None else gbps.astype(np.float32)
+        rates = [each.tobytes() for each in (offered_gbps, admitted_gbps) if each is not None]
+        if rates != logged_rates:
+            log(OfferedRatesChanged(state.time_s, offered_gbps, admitted_gbps))
         arrays = state.capacity_gbps, state.slice_load_gbps, state.policer_drop_gbps
         loads = [each.tobytes() for each in (*arrays, np.array(state.delivered_gbps))]
         if loads != logged_loads:

@@ -9,6 +9,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray
 from geltrun.model.limits import MAX_RATE_GBPS
 from geltrun.model.messages import RouterState
+from geltrun.router.admission_meter import AdmissionMeter
 from geltrun.router.counter_refreshes import RefreshTracker
 
 COUNTER_FIELDS = "offered_byte_count", "admitted_byte_count", "sent_byte_count"
@@ -19,11 +20,13 @@ class StateReader:
         self,
         get_state: Callable[[], RouterState],
         get_control_state: Callable[[], RouterState],
-        measures_deliveries: bool,
+        is_emulated: bool,
     ) -> None:
         self._get_state = get_state
         self._get_control_state = get_control_state
-        self._measures_deliveries = measures_deliveries
+        self._measures_deliveries = is_emulated
+        # The emulator admits exactly what its policies permit.
+        self._admissions = None if is_emulated else AdmissionMeter()
         self._refreshes = {name: RefreshTracker() for name in COUNTER_FIELDS}
 
     def read_measurements(self) -> RouterState:
@@ -43,6 +46,7 @@ class StateReader:
             slice_load_gbps=_mask_invalid_rates(state.slice_load_gbps),
             policer_drop_gbps=_mask_invalid_rates(state.policer_drop_gbps),
             delivered_gbps=delivered_gbps if self._measures_deliveries else math.nan,
+            admitted_gbps=self._admissions.measure_rates(state) if self._admissions else None,
             counted_at_s={name: t for name, t in times_s.items() if (t < state.time_s).any()},
         )
 

@@ -60,7 +60,7 @@ from geltrun.storage.log_segments import (
     list_segment_indexes,
 )
 
-FORMAT_VERSION = 4  # It adds record types, optional fields and checkpoint entries to version 3.
+FORMAT_VERSION = 5  # It adds optional fields to version 4.
 SIGNATURE = b"\xf7GE"
 MAGIC = SIGNATURE + bytes(
     [FORMAT_VERSION]

@@ -17,8 +17,8 @@ from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.ops.history.node_logs import NodeLog
 from geltrun.ops.history.reading import has_stopped
-from geltrun.ops.inspection.recording import NO_RECORDS, Recording
-from geltrun.ops.inspection.snapshot import Cluster
+from geltrun.ops.inspection.recording import Recording
+from geltrun.ops.inspection.snapshot import NO_RECORDS, Cluster
 from geltrun.ops.inspection.timeline import list_timeline
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.log_segments import Retention

@@ -8,6 +8,7 @@ import pytest
 from geltrun.model import events
 from geltrun.model.classes import TrafficClass
 from geltrun.model.deployment import Network
+from geltrun.model.intent import CommandOrigin
 from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.shares import ShareMode
@@ -19,7 +20,7 @@ from geltrun.ops.inspection.search import find_matches
 from geltrun.ops.inspection.snapshot import Cluster
 from tests.bottleneck_network import write_bottleneck_scenario
 from tests.commands import read_view, run_command
-from tests.recorded_runs import TOPOLOGY, RecordedRun, build_table
+from tests.recorded_runs import TOPOLOGY, RecordedRun, build_history, build_table
 
 
 @pytest.fixture
@@ -322,3 +323,36 @@ def test_search_finds_letters_that_unicode_does_not_decompose():
     network = Network(topology, 2, np.array([0, 1, 1, 1], np.int32), 8, 8)
     for query, name in names.items():
         assert (name,) in [match.sites for match in find_matches(network, query, 5)]
+
+
+def test_events_lists_the_commands_before_cycle_0(tmp_path, capsys):
+    run = RecordedRun(tmp_path, [[20, 20]])
+    origin = CommandOrigin(1, "ada", "freeze", "CHG-1")
+    run.log_router(2, events.CommandReceived(-4, origin, frozen_slices=(1,)))
+    run.log_router(2, events.IntentChanged(-4, (), (), (1,)))
+    run.log_router(2, events.IntentChanged(-2, (), (), ()))
+    run.write_directory()
+    entries = read_view(capsys, "events", tmp_path)["events"]
+    rows = [(each["kind"], each["start_cycle"], each["reason"]) for each in entries]
+    assert rows == [("command", -0.04, "CHG-1"), ("freeze", -0.04, "CHG-1")]
+    assert read_view(capsys, "events", tmp_path, "--cycle", 0)["events"] == []
+
+
+def test_a_neighbour_that_detects_a_pause_first_shows_no_link_failure(tmp_path):
+    run = RecordedRun(tmp_path, [[20, 20]], is_simulated=False)
+    run.log_router(1, events.Heartbeat(19.5))
+    run.log_router(2, events.NeighbourLost(19.98, 1, 19.7))
+    run.log_router(2, events.LinkStatusChanged(19.98, 1, is_up=False))
+    run.log_fault(FaultKind.ROUTER_PAUSE, 1, 20, 45, is_external=True)
+    run.log_router(1, events.Heartbeat(45))
+    run.log_router(2, events.LinkStatusChanged(45.5, 1, is_up=True))
+    kinds = [each.kind for each in build_history(run).faults if each.kind.target_key != "slice"]
+    assert kinds == [FaultKind.ROUTER_PAUSE]
+
+
+def test_a_past_status_has_what_the_device_admitted(tmp_path, capsys):
+    run = RecordedRun(tmp_path, [[20, 20]])
+    run.log_router(0, events.OfferedRatesChanged(1, *np.float32([[0, 0, 0, 25], [0, 0, 0, 15]])))
+    run.write_directory()
+    view = read_view(capsys, "show", tmp_path, "demand", "s0", "s3")
+    assert (view["offered_gbps"], view["admitted_gbps"], view["limited_by"]) == (25, 15, "device")

@@ -10,11 +10,15 @@ import numpy as np
 import pytest
 
 from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, Version
-from geltrun.model.messages import ControllerState
+from geltrun.model.messages import ControllerState, LinkAdvertisement
 from geltrun.model.node import NodeId
 from geltrun.ops.inspection import polling
+from geltrun.ops.inspection.demand import describe_demand
+from geltrun.ops.inspection.equipment import describe_link
 from geltrun.ops.inspection.status import describe_cluster
 from geltrun.ops.web import follower
+from geltrun.ops.web.live_history import LiveHistory
+from geltrun.protocols.rpc.control_messages import decode_state, encode_state
 from geltrun.router.data_plane import DataPlane
 from geltrun.router.service import RouterService
 from geltrun.storage.run_directory import RunManifest, write_json
@@ -107,3 +111,51 @@ async def test_a_device_that_is_behind_is_listed_with_its_error(tmp_path, lag_s,
         tmp_path, partial(replace, device_lag_s=lag_s, device_error=error)
     )
     assert [row.error for row in describe_cluster(snapshot, 5).lagging_devices or ()] == expected
+
+
+@run_in_event_loop
+async def test_what_a_device_drops_within_its_rate_limit_is_lost(tmp_path):
+    def add_traffic(state):
+        state = replace(
+            state,
+            status=replace(state.status, advertisements=()),
+            policies=ROUTING.policies,
+            allowance=ROUTING.allowance,
+            offered_gbps=np.array([0, 0, 0, 30.0]),
+            admitted_gbps=np.array([np.nan, np.nan, np.nan, 20.0]),
+            capacity_gbps=np.full(len(state.outgoing_arc), 100.0),
+            delivered_gbps=math.nan,
+        )
+        return decode_state(encode_state(state))
+
+    snapshot = await poll_replies(tmp_path, add_traffic)
+    status, demand = describe_cluster(snapshot, 5), describe_demand(snapshot, 0, 3)
+    assert (status.limited_gbps, status.slices[0].lost_gbps, status.delivered_gbps) == (10, 10, 20)
+    assert (demand.admitted_gbps, demand.limited_by, demand.paths[0].flow_gbps) == (
+        20,
+        "device",
+        20,
+    )
+
+
+@run_in_event_loop
+async def test_the_page_knows_no_load_while_every_device_is_unreadable(tmp_path):
+    snapshot = await poll_replies(tmp_path, lambda state: replace(state, data_plane_error="failed"))
+    router = snapshot.unreadable_routers[0]
+    snapshot = replace(
+        snapshot,
+        unreadable_routers=dict.fromkeys(range(4), router),
+        node_errors={NodeId.from_name(f"router-{index}"): "failed" for index in range(4)},
+    )
+    promises = LiveHistory(snapshot.cluster).add_snapshot(snapshot, None).promises
+    assert promises["overload"].status == promises["throughput"].status == "unknown"
+
+
+@run_in_event_loop
+async def test_a_blocked_link_has_no_capacity_although_its_device_has_a_signal(tmp_path):
+    def block_link(state):
+        status = replace(state.status, advertisements=(LinkAdvertisement(1, 1, (0,)),))
+        return replace(state, status=status, capacity_gbps=np.full(2, 100.0))
+
+    link = describe_link(await poll_replies(tmp_path, block_link), 0, 5)
+    assert (link.members[0].state, link.directions[0].capacity_gbps) == ("down", 0)

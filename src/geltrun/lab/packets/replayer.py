@@ -1,9 +1,10 @@
-"""The replayer of a packet network: it sends its slice's traffic, and answers no calls."""
+"""The replayer of a packet network: it sends its slice's traffic, and serves no counters."""
 
 import asyncio
 import math
 import os
 from contextlib import ExitStack, closing
+from typing import NoReturn
 
 from geltrun.clock import node_clock
 from geltrun.drivers.ovs.switch import ANNOUNCEMENT_INTERVAL_S
@@ -12,8 +13,10 @@ from geltrun.lab.packets.layout import Layout
 from geltrun.lab.packets.network import route_host_traffic
 from geltrun.lab.packets.sender import BATCH_INTERVAL_S, PacketSender
 from geltrun.lab.packets.system import schedule_packet_process
+from geltrun.model.errors import InputError
 from geltrun.model.scenario import Scenario
 from geltrun.node.context import NodeContext
+from geltrun.protocols.rpc.telemetry_service import TelemetryService
 from geltrun.storage.deployment import read_network
 
 ANNOUNCEMENT_TIMEOUT_S = 3 * ANNOUNCEMENT_INTERVAL_S
@@ -30,10 +33,15 @@ async def serve_packet_replayer(context: NodeContext, scenario: Scenario, layout
             router: stack.enter_context(closing(PacketSender(layout, scenario.topology, router)))
             for router in routers
         }
-        async with asyncio.TaskGroup() as tasks:
+        service = TelemetryService(context, _refuse_read)
+        async with context.serve(service.add_to_server), asyncio.TaskGroup() as tasks:
             if ingress.has_moves:
                 tasks.create_task(_follow_announcements(ingress, senders, layout, context))
             await _send_traffic(context, scenario, ingress, senders)
+
+
+async def _refuse_read(*_: object) -> NoReturn:
+    raise InputError("the replayer of a packet network has no counters; read the routers' by gNMI")
 
 
 async def _send_traffic(

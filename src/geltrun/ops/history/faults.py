@@ -100,7 +100,8 @@ def find_faults(
         if fault.kind is FaultKind.CONTROLLER_ROGUE and not manifest.is_simulated:
             fault = _end_rogue_period(fault, scheduled_faults, settings, end_s)
         faults.append(_correct_end(fault, logs, manifest))
-    faults = _merge_failed_starts(_correct_pause_start(fault, logs, faults) for fault in faults)
+    timeouts = _group_timeouts(logs)
+    faults = _merge_failed_starts(_correct_pause_start(f, logs, timeouts, faults) for f in faults)
     faults += list(_infer_router_outages(interruptions, faults, settings.epoch_s))
     faults[:0] = [
         applied
@@ -112,7 +113,7 @@ def find_faults(
         topology = network.topology
         losses = list_all_signal_losses(topology, logs)
         faults += list(_infer_link_failures(topology, settings, logs, losses, faults))
-        faults += list(_infer_pauses(topology, logs, losses, faults))
+        faults += list(_infer_pauses(topology, logs, losses, timeouts, faults))
         all_outages = _list_all_outages(topology, faults)
         faults = [_extend_pause(fault, topology, logs, losses, all_outages) for fault in faults]
         faults += list(_infer_one_way_cuts(topology, logs, losses, faults))
@@ -286,7 +287,11 @@ def _infer_one_way_cuts(
                 if is_reported and not merge_gaps(down_periods[link], start_s, end_s):
                     for period in subtract_gaps(LogGap(end_s, start_s), outages[peer]):
                         yield _build_link_failure(link, period)
-                if time_s is None or merge_gaps(outages[peer] + outages[router], start_s, time_s):
+                own_outages = outages[peer] + outages[router]
+                # A neighbour can detect a stopped process before a supervisor does.
+                if time_s is None or merge_gaps(
+                    own_outages, start_s, time_s + PAUSE_DETECTION_DELAY_S
+                ):
                     continue
                 for period in subtract_gaps(LogGap(end_s, start_s), down_periods[link]):
                     if period.time_s - period.since_s > MAX_RECONNECTION_S:
@@ -336,6 +341,7 @@ def _infer_pauses(
     topology: Topology,
     logs: NodeLogs,
     losses: Sequence[SignalLosses],
+    timeouts: dict[int, list[NeighbourLost]],
     known_faults: list[FaultInterval],
 ) -> Iterator[FaultInterval]:
     """Yield the pauses that no supervisor saw, as when a whole machine is suspended.
@@ -343,10 +349,7 @@ def _infer_pauses(
     The router ran a timer late and logged nothing. Meanwhile a neighbour's hold time expired, or
     it would have, but every neighbour was stopped or disconnected itself.
     """
-    timeouts, routers = defaultdict(list), range(topology.router_count)
-    for log in logs.by_writer.values():
-        for timeout in log.select_events(NeighbourLost):
-            timeouts[timeout.neighbour].append(timeout)
+    routers = range(topology.router_count)
     delays = [logs.get_router_log(router).select_events(TimerDelayed) for router in routers]
     stops_s = [[(delay.due_at_s, delay.time_s) for delay in delays[router]] for router in routers]
     known: list[list[FaultInterval]] = [[] for _ in routers]
@@ -400,8 +403,20 @@ def _list_live_events(log: NodeLog) -> list[Event]:
     ]
 
 
+def _group_timeouts(logs: NodeLogs) -> dict[int, list[NeighbourLost]]:
+    """Return them by the router that was lost, with a default of none."""
+    timeouts = defaultdict(list)
+    for log in logs.by_writer.values():
+        for timeout in log.select_events(NeighbourLost):
+            timeouts[timeout.neighbour].append(timeout)
+    return timeouts
+
+
 def _correct_pause_start(
-    fault: FaultInterval, logs: NodeLogs, faults: Sequence[FaultInterval]
+    fault: FaultInterval,
+    logs: NodeLogs,
+    timeouts: dict[int, list[NeighbourLost]],
+    faults: Sequence[FaultInterval],
 ) -> FaultInterval:
     """A supervisor that was itself down or paused reports a pause later than the logs show it."""
     is_router = fault.kind is FaultKind.ROUTER_PAUSE
@@ -425,12 +440,7 @@ def _correct_pause_start(
     # The time of each piece of evidence, and when the node last ran according to it.
     evidence = [(each.due_at_s, each.due_at_s) for each in log.select_events(TimerDelayed)]
     if is_router:
-        evidence += [
-            (timeout.time_s, timeout.heard_at_s)
-            for other_log in logs.by_writer.values()
-            for timeout in other_log.select_events(NeighbourLost)
-            if timeout.neighbour == fault.target
-        ]
+        evidence += [(timeout.time_s, timeout.heard_at_s) for timeout in timeouts[fault.target]]
     elif log.event_counts[Heartbeat]:
         evidence.append((alive_s + MAX_RECORD_INTERVAL_S, alive_s))
     starts_s = [

@@ -2,10 +2,14 @@
 
 import math
 from bisect import bisect_right
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
+import numpy as np
+
 from geltrun.model.events import IntentChanged, RouterStarted
+from geltrun.model.link_state import LinkState
+from geltrun.model.topology import Topology
 from geltrun.ops.history.node_logs import NodeLog, NodeLogs
 
 
@@ -14,11 +18,25 @@ class LoggedIntent(NamedTuple):
     links: frozenset[int] = frozenset()  # drained
     sites: frozenset[int] = frozenset()  # drained
     frozen_slices: frozenset[int] = frozenset()
+    withdrawn_routers: frozenset[int] = frozenset()  # see ``IntentChanged``
 
     @classmethod
     def from_event(cls, event: IntentChanged) -> "LoggedIntent":
         targets = event.drained_links, event.drained_sites, event.frozen_slices
-        return cls(event.time_s, *map(frozenset, targets))
+        return cls(event.time_s, *map(frozenset, (*targets, event.withdrawn_routers)))
+
+    def build_link_state(self, topology: Topology, down_links: Collection[int] = ()) -> LinkState:
+        """Logs before format 5 lack the kind of a drain. That of a site covers all its routers."""
+        is_drained = np.isin(np.arange(topology.router_count), list(self.sites))
+        is_withdrawn = is_drained & topology.find_sites_with(~is_drained)[topology.router_site]
+        drained_routers = frozenset(np.flatnonzero(is_drained).tolist())
+        withdrawn_routers = self.withdrawn_routers.union(np.flatnonzero(is_withdrawn).tolist())
+        return LinkState(
+            frozenset(down_links),
+            self.links.intersection(range(topology.link_count)),
+            drained_routers,
+            withdrawn_routers=withdrawn_routers & drained_routers,
+        )
 
 
 NO_INTENT = LoggedIntent(-math.inf)

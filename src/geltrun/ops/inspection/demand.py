@@ -13,7 +13,6 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import CLASS_COUNT, CLASS_NAMES, NO_CLASSES, ClassName, TrafficClass
-from geltrun.model.path_constraints import NO_CONSTRAINTS
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.settings import LEASE_CYCLES, Mode
 from geltrun.ops.inspection.snapshot import RouterSnapshot, Snapshot
@@ -42,6 +41,8 @@ class Cause(StrEnum):
     ESTIMATE = "estimate"
     ALLOWANCE = "allowance"
     RATE_LIMIT = "rate_limit"
+    DEVICE = "device"
+    OUT_OF_SERVICE = "out_of_service"
     UNKNOWN = "unknown"
 
 
@@ -63,6 +64,8 @@ EXPLANATIONS = {
     Cause.UNKNOWN: "the router that measures the limiting link does not respond",
     Cause.ALLOWANCE: "the rest of the slice's share is reserved for its other routers",
     Cause.RATE_LIMIT: "the paths have spare allowance, but the rate limit has not been raised",
+    Cause.DEVICE: "the device drops traffic that the rate limit permits",
+    Cause.OUT_OF_SERVICE: "every router of the source site is drained or cut off",
 }
 
 
@@ -104,9 +107,11 @@ def describe_demand(snapshot: Snapshot, source: int, target: int) -> DemandDetai
     excluded = network.get_operator_policy().compute_excluded_arcs(network.topology)
     groups = excluded.group[:, network.topology.router_site[source], target]
     groups = groups if len(offered_gbps) == CLASS_COUNT else groups[[TrafficClass.DEFAULT]]
+    permitted_gbps = np.atleast_1d(router.permitted_gbps[..., target])
+    class_rates_gbps = offered_gbps, admitted_gbps, permitted_gbps
     # With classes, the cause is that of the highest class that is limited.
     for name, is_excluded, *rates_gbps in zip(
-        CLASS_NAMES, excluded.is_excluded[groups], offered_gbps, admitted_gbps, strict=False
+        CLASS_NAMES, excluded.is_excluded[groups], *class_rates_gbps, strict=False
     ):
         own_paths = [path for path in paths if path.traffic_class in (name, NO_CLASSES)]
         cause, limiting_path = _find_cause(
@@ -137,6 +142,7 @@ def _find_cause(
     paths: list[PathRow],
     offered_gbps: float,
     admitted_gbps: float,
+    permitted_gbps: float,
 ) -> tuple[Cause, PathRow | None]:
     """Return the cause, and the path that loses traffic in transit or else carries the most."""
     router, capacity_gbps = snapshot.routers[pair[0]], snapshot.usable_capacity_gbps
@@ -149,6 +155,11 @@ def _find_cause(
     if not lossy_paths:
         if limited_gbps <= tolerance_gbps:
             return Cause.NONE, None
+        topology = snapshot.topology
+        if not topology.find_sites_with(snapshot.is_in_service)[topology.router_site[pair[0]]]:
+            return Cause.OUT_OF_SERVICE, None
+        if permitted_gbps - admitted_gbps > limited_gbps / 2:
+            return Cause.DEVICE, None
         if router.lease_state is ForwardingKind.EMPTY or _is_closed(router, paths):
             return Cause.RECOVERY, None
         is_live = capacity_gbps > 0
@@ -227,8 +238,9 @@ def _find_plan_cause(snapshot: Snapshot, pair: tuple[int, int], arc: int) -> Cau
 def _count_hops(snapshot: Snapshot, pair: tuple[int, int], is_usable: BoolArray) -> int:
     """Return the least number of arcs of ``is_usable`` that join ``pair``, or 0 if none do."""
     topology = snapshot.topology
-    constraints = NO_CONSTRAINTS.replace_drains(snapshot.link_state)
-    is_usable = is_usable & constraints.find_transit_routers(topology, pair[0])[topology.arc_tail]
+    routing_state = snapshot.link_state.add_stranded_routers(topology)
+    avoided_routers = routing_state.list_avoided_routers(topology, pair[0])
+    is_usable = is_usable & ~np.isin(topology.arc_tail, list(avoided_routers))
     is_reached, hop_count = np.arange(topology.router_count) == pair[0], 0
     while not topology.find_sites_with(is_reached)[pair[1]]:
         is_next = is_usable & is_reached[topology.arc_tail] & ~is_reached[topology.arc_head]

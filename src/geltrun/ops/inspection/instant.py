@@ -3,15 +3,16 @@
 import asyncio
 from collections.abc import Collection
 from contextlib import suppress
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from pathlib import Path
 
 from geltrun.model.errors import InputError, RunError
 from geltrun.ops.history.reading import has_stopped
+from geltrun.ops.inspection.missing_traffic import add_missing_traffic, find_incomplete_sites
 from geltrun.ops.inspection.offered_traffic import OfferedTraffic
 from geltrun.ops.inspection.polling import open_poller
-from geltrun.ops.inspection.recording import NO_RECORDS, Recording
-from geltrun.ops.inspection.snapshot import Cluster, Snapshot
+from geltrun.ops.inspection.recording import Recording
+from geltrun.ops.inspection.snapshot import NO_RECORDS, Cluster, Snapshot
 from geltrun.storage.run_directory import RunDirectory
 
 
@@ -49,20 +50,23 @@ def choose_time(recording: Recording, instant: Instant) -> float:
 def take_snapshot(cluster: Cluster, instant: Instant, site_names: Collection[str] = ()) -> Snapshot:
     """Return a snapshot that covers at least ``site_names``, or every node if it is empty."""
 
+    async def poll_routers(routers: Collection[int]) -> Snapshot:
+        async with open_poller(cluster, instant.timeout, routers) as poller:
+            return await poller.poll_snapshot()
+
     async def poll_once() -> Snapshot:
         topology = cluster.network.topology
         # A name that this deployment lacks may be of a site that a migration has added.
         are_known = set(site_names) <= set(topology.router_names)
-        sites = set(map(topology.get_router_index, site_names)) if are_known else ()
-        async with open_poller(cluster, instant.timeout, sites) as poller:
-            snapshot = await poller.poll_snapshot()
-        if snapshot.routers and snapshot.unreachable_sites:
-            with suppress(InputError):  # An observer's copy needs no scenario and no logs.
-                traffic = OfferedTraffic(cluster.directory)
-                return replace(
-                    snapshot, unreachable_gbps=traffic.find_unreachable_traffic(snapshot)
-                )
-        return snapshot
+        routers = set(map(topology.get_router_index, site_names)) if are_known else set()
+        snapshot = await poll_routers(routers)
+        if routers and not snapshot.is_in_service[list(routers)].all():
+            snapshot = await poll_routers(())  # Siblings may have their traffic.
+        if not (snapshot.routers and find_incomplete_sites(snapshot, snapshot.is_in_service)):
+            return snapshot
+        with suppress(InputError):  # An observer's copy needs no scenario and no logs.
+            return OfferedTraffic(cluster.directory).complete_snapshot(snapshot)
+        return add_missing_traffic(snapshot, {}, snapshot.is_in_service)
 
     if is_live(cluster, instant):
         return asyncio.run(poll_once())

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from functools import lru_cache
 
-from geltrun.ops.inspection.recording import Recording, lacks_router_records
+from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Snapshot
 
 MAX_SAMPLE_COUNT = 48
@@ -61,4 +61,4 @@ def _read_link_snapshots(recording: Recording, until_s: float, step_s: float) ->
     times_s = [until_s - step_s * index for index in reversed(range(MAX_SAMPLE_COUNT))]
     times_s = [time_s for time_s in times_s if time_s >= settings.epoch_s]
     snapshots = recording.read_snapshots(times_s, has_routers=False)
-    return [each for each in snapshots if not lacks_router_records(each)]
+    return [each for each in snapshots if not each.unrecorded_routers]

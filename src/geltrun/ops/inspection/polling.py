@@ -273,10 +273,14 @@ def _build_snapshot(
     if states:
         link_state = _add_cut_off_links(link_state, topology, node_errors)
     capacity_gbps = topology.compute_arc_capacity(link_state.down_links)
+    # A device reports the signal of a link that its agent or the other end keeps down.
+    max_gbps = np.where(capacity_gbps < topology.compute_arc_capacity(), capacity_gbps, np.inf)
     share, load_gbps, drop_gbps = np.full((3, *cluster.share.shape), np.nan)
     routers, unreadable_routers = dict[int, RouterSnapshot](), dict[int, RouterSnapshot]()
     for state in states:
-        capacity_gbps[state.outgoing_arc] = state.capacity_gbps
+        capacity_gbps[state.outgoing_arc] = np.minimum(
+            state.capacity_gbps, max_gbps[state.outgoing_arc]
+        )
         share[:, state.outgoing_arc] = cluster.share[:, state.outgoing_arc]
         if state.policer_share is not None:
             share[:, state.outgoing_arc] = state.policer_share
@@ -301,6 +305,7 @@ def _build_snapshot(
             Intent.from_records(records).share_mode or cluster.manifest.settings.share_mode,
             state.ungranted_arc_count,
             _describe_device_lag(state),
+            state.admitted_gbps,
         )
     delivered_gbps = np.nan if unreadable_routers else sum(each.delivered_gbps for each in states)
     return Snapshot(

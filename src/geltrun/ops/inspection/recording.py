@@ -14,7 +14,6 @@ import numpy as np
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.errors import InputError
-from geltrun.model.link_state import LinkState
 from geltrun.model.messages import ControllerState
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
@@ -37,11 +36,16 @@ from geltrun.ops.history.reading import (
 )
 from geltrun.ops.history.stale_traffic import StaleTraffic, list_stale_traffic
 from geltrun.ops.inspection.offered_traffic import OfferedTraffic
-from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot, omit_self_demand
+from geltrun.ops.inspection.snapshot import (
+    NO_RECORDS,
+    Cluster,
+    RouterSnapshot,
+    Snapshot,
+    omit_self_demand,
+)
 from geltrun.ops.inspection.times import Calendar
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 
-NO_RECORDS = "log_gap"  # the error of a node whose log lacks that time
 NOT_DEPLOYED = "not deployed"
 _SAMPLED_TYPES = (
     events.ForwardingChanged,
@@ -61,6 +65,7 @@ class _RouterSample:
     share: FloatArray | None = None  # [slice, outgoing arc]; None for the provisioned shares
     measurement: events.LinkLoadChanged | None = None
     offered_gbps: FloatArray | None = None  # only a driver logs it
+    admitted_gbps: FloatArray | None = None  # likewise
 
 
 class Recording:
@@ -122,12 +127,7 @@ class Recording:
 
     def read_snapshot(self, time_s: float) -> Snapshot:
         [snapshot] = self.read_snapshots([time_s], has_routers=True)
-        traffic_gbps = {
-            router: rate_gbps
-            for router, rate_gbps in self.traffic.find_unreachable_traffic(snapshot).items()
-            if snapshot.node_errors[NodeId(Role.ROUTER, router)] != NO_RECORDS
-        }
-        return replace(snapshot, unreachable_gbps=traffic_gbps)
+        return self.traffic.complete_snapshot(snapshot)
 
     def read_snapshots(self, times_s: Sequence[float], has_routers: bool) -> list[Snapshot]:
         """Read each log once for the ascending ``times_s``. Without routers, only links remain."""
@@ -188,11 +188,7 @@ class Recording:
             time_s,
             is_live=False,
             routers={},
-            link_state=LinkState(
-                down_links,
-                intent.links.intersection(range(topology.link_count)),
-                intent.sites.intersection(range(topology.router_count)),
-            ),
+            link_state=intent.build_link_state(topology, down_links),
             capacity_gbps=topology.replace_capacity(link_gbps).compute_arc_capacity(down_links),
             share=cluster.share.copy(),
             slice_load_gbps=np.zeros_like(cluster.share),
@@ -282,9 +278,12 @@ class Recording:
             elif isinstance(event, events.LeaseStateRetained):
                 sample = replace(sample, lease_state=event.kind)
             elif isinstance(event, events.OfferedRatesChanged):
-                sample = replace(sample, offered_gbps=event.offered_gbps.astype(np.float64))
+                offered_gbps = event.offered_gbps.astype(np.float64)
+                sample = replace(
+                    sample, offered_gbps=offered_gbps, admitted_gbps=event.admitted_gbps
+                )
             elif isinstance(event, events.ConditionsApplied):
-                sample = replace(sample, offered_gbps=None)
+                sample = replace(sample, offered_gbps=None, admitted_gbps=None)
             elif isinstance(event, events.SharesChanged):
                 sample = replace(sample, share=event.share)
             elif isinstance(event, events.LinkLoadChanged):
@@ -316,6 +315,7 @@ class Recording:
             ),
             share_mode=grants.mode,
             ungranted_arc_count=grants.ungranted_arc_count,
+            measured_admitted_gbps=sample.admitted_gbps,
         )
 
     def _find_emulated_rates(self, router: int, snapshot: Snapshot) -> FloatArray:
@@ -343,11 +343,6 @@ class Recording:
         return next((each for each in reversed(changes) if each.time_s <= time_s), default)
 
 
-def lacks_router_records(snapshot: Snapshot) -> bool:
-    errors = snapshot.node_errors.items()
-    return any(node.role is Role.ROUTER and error == NO_RECORDS for node, error in errors)
-
-
 def _add_router_load(
     snapshot: Snapshot, router_index: int, router: RouterSnapshot, share: FloatArray | None
 ) -> None:
@@ -370,7 +365,7 @@ def _finish_snapshot(snapshot: Snapshot, measured: dict[int, events.LinkLoadChan
         arcs = snapshot.topology.find_outgoing_arcs(router)
         load_gbps[:, arcs] = resize_with_zeros(measurement.slice_load_gbps, len(arcs))
         drop_gbps[:, arcs] = resize_with_zeros(measurement.policer_drop_gbps, len(arcs))
-    if not measured or lacks_router_records(snapshot):
+    if not measured or snapshot.unrecorded_routers:
         return snapshot
     gbps = sum(each.delivered_gbps for each in measured.values())
     return replace(

@@ -47,7 +47,13 @@ def list_named_matches(network: Network) -> Iterator[Match]:
     for index in range(network.slice_count):
         for alias in f"slice {index}", str(NodeId(Role.CONTROLLER, index)):
             yield Match("slice", (), alias, index)
-    aliases = [(link, f"link {link}") for link in range(topology.link_count)]
+    # The views call a link by its circuit ID, so a number that is one does not name a row.
+    numbered_links = {name: e for name, e in topology.circuit_links.items() if name.isdecimal()}
+    aliases = [
+        (link, f"{'link' if numbered_links.get(str(link), link) == link else 'row'} {link}")
+        for link in range(topology.link_count)
+    ]
+    aliases += [(link, f"link {name}") for name, link in numbered_links.items()]
     aliases += (topology.circuit_ids or {}).items()
     aliases += [(link, name) for name, links in topology.group_links.items() for link in links]
     yield from dict.fromkeys(

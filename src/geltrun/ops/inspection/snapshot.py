@@ -7,7 +7,7 @@ from pathlib import Path
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
 from geltrun.model.deployment import Network
 from geltrun.model.errors import RunError
 from geltrun.model.link_state import LinkState
@@ -22,6 +22,8 @@ from geltrun.ops.history.numbering import IDENTITY_NUMBERING, Numbering
 from geltrun.ops.inspection.times import Calendar
 from geltrun.storage.deployment import read_manifest, read_network, read_router_config
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory, RunManifest
+
+NO_RECORDS = "log_gap"  # the error of a node whose log lacks that time
 
 
 @dataclass(frozen=True, eq=False)
@@ -75,6 +77,7 @@ class RouterSnapshot:
     share_mode: ShareMode = ShareMode.STATIC
     ungranted_arc_count: int = 0  # see events.GrantsChanged
     device_error: str = ""  # why its device is behind; only a poll has it
+    measured_admitted_gbps: FloatArray | None = None  # as offered_gbps; NaN where it is unknown
 
     @property
     def has_lease(self) -> bool:
@@ -82,7 +85,16 @@ class RouterSnapshot:
 
     @cached_property
     def admitted_gbps(self) -> FloatArray:
-        """The part of ``offered_gbps`` that passes the rate limits."""
+        """What the device measures, or else ``permitted_gbps``."""
+        if (measured_gbps := self.measured_admitted_gbps) is None:
+            return self.permitted_gbps
+        measured_gbps = resize_with_zeros(measured_gbps, self.offered_gbps.shape[-1])
+        measured_gbps = np.minimum(measured_gbps, self.offered_gbps)
+        return np.where(np.isnan(measured_gbps), self.permitted_gbps, measured_gbps)
+
+    @cached_property
+    def permitted_gbps(self) -> FloatArray:
+        """The part of ``offered_gbps`` that is within the rate limits."""
         policies = self.policies
         has_paths = np.diff(policies.paths.demand_offset) > 0
         limit_gbps = np.where(has_paths, policies.rate_limit_gbps, 0.0)
@@ -91,7 +103,7 @@ class RouterSnapshot:
 
     @property
     def path_flow_gbps(self) -> FloatArray:
-        return self.policies.compute_path_flow(self.offered_gbps)
+        return self.policies.compute_path_flow(self.admitted_gbps)
 
     def compute_arc_load(self, arc_count: int) -> FloatArray:
         """Return the Gbps that this headend sends towards each arc."""
@@ -117,8 +129,8 @@ class Snapshot:
     unreadable_routers: dict[int, RouterSnapshot] = field(default_factory=dict)
     delivered_gbps: float | None = None  # only router processes measure it
     has_measured_loads: bool = False  # so they are after the drops upstream
-    # By site, the last known offered traffic of the unreachable routers.
-    unreachable_gbps: dict[int, float] = field(default_factory=dict)
+    # By unreachable router, its last known traffic, like ``RouterSnapshot.offered_gbps``.
+    unreachable_target_gbps: dict[int, FloatArray] = field(default_factory=dict)
     frozen_slices: frozenset[int] = frozenset()
     frozen_at_s: dict[int, float] = field(default_factory=dict)  # by slice, where known
     software_versions: dict[NodeId, str] = field(default_factory=dict)  # only a poll has them
@@ -151,6 +163,22 @@ class Snapshot:
     def unreachable_sites(self) -> list[int]:
         routers = (s for s in range(self.topology.router_count) if s not in self.unreadable_routers)
         return [router for router in routers if NodeId(Role.ROUTER, router) in self.node_errors]
+
+    @property
+    def unrecorded_routers(self) -> set[int]:
+        """Those whose logs lack this instant."""
+        errors = self.node_errors.items()
+        return {node.index for node, e in errors if node.role is Role.ROUTER and e == NO_RECORDS}
+
+    @cached_property
+    def unreachable_gbps(self) -> dict[int, float]:
+        """The sums of ``unreachable_target_gbps``."""
+        return {router: float(e.sum()) for router, e in self.unreachable_target_gbps.items()}
+
+    @cached_property
+    def is_in_service(self) -> BoolArray:
+        """[router], whether it takes a part of its site's traffic."""
+        return self.link_state.find_routers_in_service(self.topology)
 
     def get_router(self, router: int) -> RouterSnapshot:
         if (node := NodeId(Role.ROUTER, router)) in self.node_errors:
@@ -195,5 +223,5 @@ class Snapshot:
 
 def omit_self_demand(offered_gbps: FloatArray, topology: Topology, router: int) -> FloatArray:
     """A site's traffic to itself does not enter the backbone, so no view counts it."""
-    router_index = topology.router_site[router] if topology.has_routers else router
-    return np.where(np.arange(offered_gbps.shape[-1]) == router_index, 0.0, offered_gbps)
+    site = topology.router_site[router] if topology.has_routers else router
+    return np.where(np.arange(offered_gbps.shape[-1]) == site, 0.0, offered_gbps)

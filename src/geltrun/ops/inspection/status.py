@@ -101,6 +101,7 @@ class ClusterStatus:
     drained_groups: list[str] | None
     drained_sites: list[str]  # all of whose routers are drained
     drained_routers: list[str] | None  # None without routers.csv
+    sites_out_of_service: list[str] | None  # none of their routers takes traffic; None if none
     frozen_slices: list[int]
     classes: list[ClassRow] | None
     slices: list[SliceRow]
@@ -127,6 +128,7 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
     unusable_links = down_links | snapshot.link_state.drained_links - network.topology.retired_links
     topology, drained_routers = network.topology, sorted(snapshot.link_state.drained_sites)
     is_in_transit = topology.find_sites_with(~np.isin(np.arange(len(names)), drained_routers))
+    unserved_sites = np.flatnonzero(~topology.find_sites_with(snapshot.is_in_service))
     drained_groups = topology.find_groups_within(snapshot.link_state.drained_links)
     routers = snapshot.reached_routers.values()
     errors = {
@@ -154,10 +156,9 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
         down_groups=list_down_groups(snapshot) if topology.risk_groups else None,
         drained_links=sorted(snapshot.link_state.drained_links),
         drained_groups=drained_groups if topology.risk_groups else None,
-        drained_sites=[
-            topology.site_names[router_index] for router_index in np.flatnonzero(~is_in_transit)
-        ],
+        drained_sites=[topology.site_names[site] for site in np.flatnonzero(~is_in_transit)],
         drained_routers=[names[each] for each in drained_routers] if topology.has_routers else None,
+        sites_out_of_service=[topology.site_names[site] for site in unserved_sites] or None,
         frozen_slices=sorted(snapshot.frozen_slices),
         classes=describe_classes(snapshot.routers.values()),
         slices=slices,

@@ -27,6 +27,8 @@ FIRST_GRANT_TIMEOUT_S = 30.0
 # From the first router that learns of a command, which may run 0.5.0, to the first that logs it.
 MAX_COMMAND_DELAY_S = 5.0
 
+OPERATOR_KINDS = "command", "drain", "freeze", "migration"
+
 Subject = Literal["slice", "site", "link", "group", "log"]
 FAULT_ORIGINS = {
     "scenario": "scheduled by the scenario",
@@ -110,12 +112,26 @@ def list_timeline(
         for router in range(history.network.topology.router_count)
         for gap in list_unreadable_periods(history.logs.get_router_log(router))
     ]
-    since_s, until_s = max(since_s, recording.settings.epoch_s), min(until_s, history.end_s)
-    return [
-        _build_entry(recording, each)
-        for each in sorted(intervals)
-        if each.start_s < until_s and (each.end_s > since_s or each.start_s >= since_s)
-    ]
+    entries = []
+    for each in sorted(intervals):
+        # Nodes start before cycle 0. What they lack until then is no event, but a command is.
+        first_s = -math.inf if each.kind in OPERATOR_KINDS else recording.settings.epoch_s
+        start_s = max(since_s, first_s)
+        has_started = each.start_s < min(until_s, history.end_s)
+        if has_started and (each.end_s > start_s or each.start_s >= start_s):
+            entries.append(each._replace(start_s=max(each.start_s, first_s)))
+    entries.sort(key=lambda each: each.start_s)
+    return [_build_entry(recording, each) for each in entries]
+
+
+def find_first_time(recording: Recording) -> float:
+    """Return the start of cycle 0, or that of an earlier entry."""
+    history, epoch_s = recording.history, recording.settings.epoch_s
+    times_s = [each.time_s for each in _list_commands(history)]
+    times_s += [each.start_s for each in _list_intent(history)]
+    for router in range(history.network.topology.router_count):
+        times_s += [step.time_s for _, step in _list_migration_steps(history, router)]
+    return min([epoch_s, *times_s])
 
 
 def _describe_fault(fault: FaultInterval, history: History) -> str:
@@ -304,12 +320,11 @@ def _build_entry(recording: Recording, interval: _Interval) -> TimelineEntry:
         )
     elif interval.subject == "link":
         routers = network.topology.get_link_routers(target)
-    start_s = max(interval.start_s, settings.epoch_s)
     has_ended = interval.end_s <= recording.history.end_s
     return TimelineEntry(
-        recording.calendar.format_time(start_s),
+        recording.calendar.format_time(interval.start_s),
         recording.calendar.format_time(interval.end_s) if has_ended else None,
-        settings.to_cycles(start_s),
+        settings.to_cycles(interval.start_s),
         settings.to_cycles(interval.end_s) if has_ended else None,
         str(interval.kind),
         slice_index,

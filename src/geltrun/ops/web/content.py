@@ -1,20 +1,21 @@
 """The data that the page displays for one snapshot. It comes from the views of the commands."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from geltrun.model.errors import InputError, RunError
 from geltrun.ops.history.faults import ROUTER_FAULTS
 from geltrun.ops.history.history import History
+from geltrun.ops.history.intent import find_intent
 from geltrun.ops.inspection.demand import DemandDetail, describe_demand
 from geltrun.ops.inspection.equipment import View, describe_subject
 from geltrun.ops.inspection.snapshot import Snapshot
 from geltrun.ops.inspection.status import ClusterStatus, describe_cluster
-from geltrun.ops.web.problems import Problem, list_problems
+from geltrun.ops.web.problems import Problem, find_switched_off_routers, list_problems
 from geltrun.ops.web.reports import CycleFigures, RunFigures
 
 ROW_COUNT = 20
-STATES_WORST_FIRST = ("unreachable", "empty", "safe", "bridge", "plan")
+STATES_WORST_FIRST = ("unreachable", "empty", "safe", "bridge", "plan", "off")
 
 
 @dataclass(frozen=True)
@@ -43,15 +44,14 @@ class HistoryPoint:
 def build_overview(snapshot: Snapshot) -> Overview:
     topology, routers = snapshot.topology, snapshot.reached_routers
     status = describe_cluster(snapshot, ROW_COUNT)
+    states = dict.fromkeys(find_switched_off_routers(snapshot), "off")
+    states |= {index: router.lease_state.value for index, router in routers.items()}
     pairs = dict.fromkeys((row.source, row.target) for row in status.most_limited_demands)
     return Overview(
         status,
         list_problems(snapshot, status),
         snapshot.utilization.round(6).tolist(),
-        [
-            routers[router].lease_state.value if router in routers else "unreachable"
-            for router in range(topology.router_count)
-        ],
+        [states.get(router, "unreachable") for router in range(topology.router_count)],
         [
             describe_demand(
                 snapshot, topology.get_router_index(source), topology.get_site_index(target)
@@ -81,14 +81,16 @@ def list_reported_history(report: RunFigures, history: History) -> list[HistoryP
             find_worst_state(item.lease_state_counts[cycle], item.plan_age_cycles[cycle])
             for item in report.slices
         ]
+        time_s = settings.compute_settled_time(cycle)
+        withdrawn_routers = find_intent(history.intent_changes, time_s).withdrawn_routers
         for fault in router_faults:
-            if fault.covers_time(settings.compute_settled_time(cycle)):
+            if fault.covers_time(time_s) and fault.target not in withdrawn_routers:
                 states[history.network.router_slice[fault.target]] = "unreachable"
         points.append(HistoryPoint(figures, states))
     return points
 
 
-def find_worst_state(state_counts: Mapping[str, int], missed_cycles: int | None) -> str:
+def find_worst_state(states: Iterable[str], missed_cycles: int | None) -> str:
     """Return the worst state of a slice's routers; "aging" for a plan that was not renewed."""
-    state = min(state_counts, key=STATES_WORST_FIRST.index, default="unreachable")
+    state = min(states, key=STATES_WORST_FIRST.index, default="unreachable")
     return "aging" if state == "plan" and missed_cycles else state

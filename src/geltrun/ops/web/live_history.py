@@ -3,6 +3,10 @@
 from collections import deque
 from dataclasses import dataclass, replace
 
+import numpy as np
+
+from geltrun.model.arrays import FloatArray
+from geltrun.ops.inspection.missing_traffic import add_missing_traffic, sum_offered_rates
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster, Snapshot
 from geltrun.ops.inspection.timeline import TimelineEntry
@@ -42,15 +46,18 @@ class LiveHistory:
         self._points: deque[HistoryPoint] = deque(maxlen=MAX_POINT_COUNT)
         self._open_entries: dict[object, TimelineEntry] = {}  # by kind and subject
         self._ended_entries: deque[TimelineEntry] = deque(maxlen=MAX_ENDED_ENTRY_COUNT)
-        self._max_versions: dict[int, int] = {}  # by site
-        self._offered_gbps: dict[int, float] = {}  # by site, when its router last responded
+        self._max_versions: dict[int, int] = {}  # by router
+        self._site_gbps: dict[int, FloatArray] = {}  # when routers last measured all of it
 
     def add_snapshot(self, snapshot: Snapshot, recording: Recording | None) -> Samples:
         snapshot = self._add_last_known_traffic(snapshot, recording)
         settings, overview = snapshot.settings, build_overview(snapshot)
         status, figures = overview.status, build_figures(snapshot, overview.status)
         slice_states = [
-            find_worst_state(row.routers, count_missed_cycles(row, settings.cycle_s))
+            find_worst_state(
+                (overview.router_states[e] for e in snapshot.network.find_slice_routers(row.slice)),
+                count_missed_cycles(row, settings.cycle_s),
+            )
             for row in status.slices
         ]
         self._points.append(HistoryPoint(figures, slice_states))
@@ -76,13 +83,19 @@ class LiveHistory:
             self._ended_entries.append(replace(entry, end=time, end_cycle=cycle))
 
     def _add_last_known_traffic(self, snapshot: Snapshot, recording: Recording | None) -> Snapshot:
-        """``recording`` supplies the traffic of a router that no poll has reached."""
-        for site, router in snapshot.routers.items():
-            self._offered_gbps[site] = float(router.offered_gbps.sum())
-        known_gbps = recording.traffic.find_unreachable_traffic(snapshot) if recording else {}
-        for site in self._offered_gbps.keys() & snapshot.unreachable_sites:
-            known_gbps[site] = self._offered_gbps[site]
-        return replace(snapshot, unreachable_gbps=known_gbps if snapshot.routers else {})
+        """``recording`` supplies the scenario's traffic, and that which no poll has seen."""
+        if not snapshot.routers:
+            return snapshot
+        topology, is_in_service = snapshot.topology, snapshot.is_in_service
+        for site in np.flatnonzero(topology.find_sites_with(is_in_service)).tolist():
+            members = topology.find_site_routers(site)
+            if all(each in snapshot.routers for each in members if is_in_service[each]):
+                routers = filter(None, map(snapshot.routers.get, members))
+                rates_gbps = [router.offered_gbps for router in routers]
+                self._site_gbps[site] = sum_offered_rates(rates_gbps, topology.site_count)
+        if recording:
+            return recording.traffic.complete_snapshot(snapshot, self._site_gbps)
+        return add_missing_traffic(snapshot, self._site_gbps, is_in_service)
 
     def _count_regressed_routers(self, snapshot: Snapshot) -> int:
         regressed_count = 0

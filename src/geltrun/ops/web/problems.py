@@ -10,8 +10,7 @@ import numpy as np
 from geltrun.model.formatting import format_number
 from geltrun.model.node import Role
 from geltrun.model.settings import LEASE_CYCLES
-from geltrun.ops.inspection.recording import NO_RECORDS
-from geltrun.ops.inspection.snapshot import Snapshot
+from geltrun.ops.inspection.snapshot import NO_RECORDS, Snapshot
 from geltrun.ops.inspection.status import ROUNDING_LOSS, ClusterStatus, SliceRow
 
 OVERLOAD_UTILIZATION = 1.000001  # routers measure in single precision
@@ -46,11 +45,7 @@ def list_problems(snapshot: Snapshot, status: ClusterStatus) -> list[Problem]:
     for row in status.slices:
         problems += _list_slice_problems(row, snapshot.settings.cycle_s)
     problems += _list_link_problems(snapshot, status)
-    kind = "router_drained" if snapshot.topology.has_routers else "site_drained"
-    problems += [
-        Problem(Severity.INTENDED, kind, "closed to transit traffic", sites=(name,))
-        for name in status.drained_routers or status.drained_sites
-    ]
+    problems += _list_site_problems(snapshot, status)
     if len(status.deployments) > 1:
         detail = f"routers run {len(status.deployments)} deployments"
         problems.append(Problem(Severity.INTENDED, "migration", detail))
@@ -65,8 +60,29 @@ def count_missed_cycles(row: SliceRow, cycle_s: float) -> int:
     return int(LEASE_CYCLES - row.lease_remaining_s / cycle_s - 0.5)
 
 
+def find_switched_off_routers(snapshot: Snapshot) -> set[int]:
+    """Return the unreachable routers whose drain has moved their traffic to a sibling."""
+    topology, withdrawn_routers = snapshot.topology, snapshot.link_state.withdrawn_routers
+    is_served = topology.find_sites_with(snapshot.is_in_service)[topology.router_site]
+    routers = withdrawn_routers.intersection(snapshot.unreachable_sites)
+    return {each for each in routers - snapshot.unrecorded_routers if is_served[each]}
+
+
+def _list_site_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[Problem]:
+    topology, state = snapshot.topology, snapshot.link_state
+    for name in status.sites_out_of_service or ():
+        detail = "every router is down, drained or cut off, so the site's traffic is lost"
+        yield Problem(Severity.CRITICAL, "site_out_of_service", detail, sites=(name,))
+    sites = topology.router_site[list(state.drained_sites - state.withdrawn_routers)]
+    for name in (topology.site_names[site] for site in np.unique(sites)):
+        yield Problem(Severity.INTENDED, "site_drained", "closed to transit traffic", sites=(name,))
+    for name in (topology.router_names[router] for router in sorted(state.withdrawn_routers)):
+        detail = "closed to transit traffic, and to its site's"
+        yield Problem(Severity.INTENDED, "router_drained", detail, sites=(name,))
+
+
 def _list_node_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[Problem]:
-    names = snapshot.topology.router_names
+    names, off_routers = snapshot.topology.router_names, find_switched_off_routers(snapshot)
     for row in status.lagging_devices or ():
         detail = f"the device of {row.node} is {row.error}"
         yield Problem(Severity.CRITICAL, "device_behind", detail, sites=(str(row.site),))
@@ -80,6 +96,9 @@ def _list_node_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[P
         elif node.role is Role.ROUTER and node.index in snapshot.unreadable_routers:
             detail = f"{node} cannot read its device: {error}"
             yield Problem(Severity.WARNING, "state_unknown", detail, sites=routers)
+        elif node.role is Role.ROUTER and node.index in off_routers:
+            detail = f"no traffic enters at it ({detail})"
+            yield Problem(Severity.INTENDED, "drained_router_off", detail, sites=routers)
         elif node.role is Role.ROUTER:
             detail = f"{_describe_lost_traffic(snapshot, node.index)} ({detail})"
             yield Problem(Severity.CRITICAL, kind, detail, sites=routers)
@@ -104,7 +123,7 @@ def _group_links_by_router(problems: list[Problem]) -> list[Problem]:
     down_links = [problem for problem in problems if problem.kind == "link_down"]
 
     def add_links(problem: Problem) -> Problem:
-        if problem.kind != "router_unreachable" or not problem.sites:
+        if problem.kind not in ("router_unreachable", "drained_router_off") or not problem.sites:
             return problem
         links = tuple(each for each in down_links if problem.sites[0] in (each.sites or ()))
         return replace(problem, consequences=links)

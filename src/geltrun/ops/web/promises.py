@@ -33,20 +33,30 @@ def check_promises(
         "throughput": _check_throughput(history[-1]),
     }
     missing_count = states.count("unreachable")
-    if missing_count == len(states):
+    if missing_count + states.count("off") == len(states):
         return dict.fromkeys(checks, PromiseRow("unknown", "no router responds"))
     suffix = f"; routers without data: {missing_count}" if missing_count else ""
     if unknown_s := history[-1].unknown_s:
         suffix += f"; the logs lack {unknown_s:.2f} s of this cycle"
-    passing_status = "unknown" if suffix else "ok"
+    suffixes = dict.fromkeys(checks, suffix)
+    if unreadable_count := len(overview.status.unreadable_routers or ()):
+        for name in "isolation", "overload", "throughput":
+            suffixes[name] += f"; unreadable devices: {unreadable_count}"
+        if overview.status.offered_gbps is None:
+            checks["throughput"] = True, "no traffic is measured"
     return {
-        name: PromiseRow(passing_status if is_ok else "attention", detail + suffix)
+        name: PromiseRow(
+            ("unknown" if suffixes[name] else "ok") if is_ok else "attention",
+            detail + suffixes[name],
+        )
         for name, (is_ok, detail) in checks.items()
     }
 
 
 def _check_overload(history: Sequence[CycleFigures]) -> tuple[bool, str]:
-    peak = max(figures.max_utilization or 0.0 for figures in history)
+    peaks = [each.max_utilization for each in history if each.max_utilization is not None]
+    if (peak := max(peaks, default=None)) is None:
+        return True, "no link is measured"
     period = f" in the last {len(history)} samples" if len(history) > 1 else ""
     return peak <= OVERLOAD_UTILIZATION, f"worst link {peak:.1%}{period}"
 

@@ -21,6 +21,7 @@ from geltrun.ops.web import content, reports
 from geltrun.ops.web.layout import MapLayout, build_layout
 from geltrun.ops.web.live_history import LiveHistory, Samples
 from geltrun.ops.web.promises import check_promises
+from geltrun.ops.web.report_links import EventPeriod, find_worst_link, list_event_periods
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME
 
 MAX_TIMELINE_ENTRY_COUNT = 2000
@@ -56,6 +57,8 @@ class Context:
     report: reports.RunFigures | None
     compared_runs: list[reports.ComparedRun]
     snapshot_offset_cycles: float  # from a cycle's start to the instant that represents it
+    worst_link: tuple[str, str] | None  # of the report, in its busy direction
+    event_periods: list[EventPeriod]  # of the report's ``network_events``
 
 
 @dataclass(frozen=True)
@@ -92,6 +95,7 @@ class RunSource:
         self._reported_history: list[content.HistoryPoint] = []
         self._runs = [run for run in compared_runs if reports.has_same_topology(run, cluster)]
         self._layouts: dict[str, MapLayout] = {}  # by deployment ID
+        self._worst_links: dict[int, tuple[str, str] | None] = {}  # by the report's cycle count
         self._get_logged_view = lru_cache(CACHED_SNAPSHOT_COUNT)(self._read_logged_view)
         if not cluster.manifest.is_simulated and cluster.manifest.settings.epoch_s == 0:
             raise RunError(f"the nodes of {cluster.directory.root} are starting")
@@ -125,7 +129,8 @@ class RunSource:
             snapshot, overview = self.select_view(query, samples)
         except InputError as error:
             return PageState(self._get_phase(samples), str(error))
-        context_id = f"{self._id}-{snapshot.cluster.deployment_id}-{report and report.cycle_count}"
+        cycle_count = self._logs and report and report.cycle_count
+        context_id = f"{self._id}-{snapshot.cluster.deployment_id}-{cycle_count}"
         if samples and snapshot.is_live:
             promises = samples.promises
         else:
@@ -188,7 +193,14 @@ class RunSource:
         settings = cluster.manifest.settings
         offset_cycles = settings.to_cycles(settings.compute_settled_time(0))
         layout = self._layouts[cluster.deployment_id]
-        return Context(layout, self._report, self._runs, offset_cycles)
+        worst_link, periods = None, []
+        if (report := self._report) and self._logs:
+            recording = self._logs[0]
+            if report.cycle_count not in self._worst_links:
+                self._worst_links = {report.cycle_count: find_worst_link(report, recording)}
+            worst_link = self._worst_links[report.cycle_count]
+            periods = list_event_periods(report, recording)
+        return Context(layout, report, self._runs, offset_cycles, worst_link, periods)
 
     def _get_phase(self, samples: Samples | None) -> Phase:
         if samples:

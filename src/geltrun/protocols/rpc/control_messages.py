@@ -174,6 +174,7 @@ def encode_state(state: RouterState) -> control_pb2.RouterState:
         data_plane_error=state.data_plane_error,
         device_lag_s=state.device_lag_s,
         device_error=state.device_error,
+        admitted_gbps=b"" if (gbps := state.admitted_gbps) is None else pack_array(gbps, FLOAT64),
     )
 
 
@@ -191,6 +192,10 @@ def decode_state(message: control_pb2.RouterState) -> RouterState:
     share = None
     if message.policer_share:
         share = unpack_rates(message, "policer_share", size).reshape(shape)
+    admitted_gbps = None
+    if message.admitted_gbps:
+        admitted_gbps = unpack_measured_rates(message, "admitted_gbps", offered_gbps.size)
+        admitted_gbps = admitted_gbps.reshape(offered_gbps.shape)
     expired_routing = None
     if message.HasField("expired_policies"):
         expired_routing = Routing(
@@ -217,6 +222,7 @@ def decode_state(message: control_pb2.RouterState) -> RouterState:
         data_plane_error=message.data_plane_error,
         device_lag_s=message.device_lag_s,
         device_error=message.device_error,
+        admitted_gbps=admitted_gbps,
     )
 
 

@@ -1,7 +1,7 @@
 // The panel of the selected site, link, demand or slice. It is fixed to the window.
 
 function LinkHistory({ route, status }) {
-  const key = formatQuery(route);
+  const key = formatQuery({ ...route, layer: null });
   const isFinal = (value) => Array.isArray(value) && !isLatest(route);
   const response = usePolledValue(() => client.fetchLinkHistory(route), key, isFinal);
   const samples = response.key === key ? response.value : { error: "reading the history" };
@@ -76,13 +76,37 @@ function SliceDetail({
   return html`<${View} view=${{ ...row, routers: formatCounts(row.routers), ...table }} />`;
 }
 
-function SiteDetail({
-  name,
-  state: {
-    overview: { status, router_states: states, arc_utilization: utilization },
-    context: { layout },
-  },
-}) {
+/** Add each bundle's state, and the shared-risk groups that are down with it, to rows of arcs. */
+function addLinkStates(rows, { overview: { status }, context: { layout } }) {
+  const bundles = listBundleMembers(layout, status);
+  const getKey = (names) => JSON.stringify(names.toSorted());
+  const bundleIndexes = new Map(
+    listBundleRouters(layout).map((ends, bundle) => [
+      getKey(ends.map((router) => layout.router_names[router])),
+      bundle,
+    ]),
+  );
+  const downGroups = layout.named_matches.filter(
+    ({ subject, alias }) => subject === "link" && status.down_groups?.includes(alias),
+  );
+  const rowGroups = rows.map(({ source, target }) =>
+    downGroups.filter(({ sites }) => getKey(sites) === getKey([source, target])),
+  );
+  return rows.map((row, index) => {
+    const bundle = bundles[bundleIndexes.get(getKey([row.source, row.target]))];
+    const state = getBundleState(bundle).replace("link_", "");
+    return {
+      ...row,
+      utilization: state === "down" ? null : row.utilization,
+      state,
+      ...(rowGroups.flat().length && { down_groups: rowGroups[index].map(({ alias }) => alias) }),
+    };
+  });
+}
+
+function SiteDetail({ name, state }) {
+  const { status, router_states: states, arc_utilization: utilization } = state.overview;
+  const { layout } = state.context;
   const { router_names: names, router_site: routerSite, arc_tail: arcTail } = layout;
   const site = layout.site_names.indexOf(name);
   if (site < 0) return html`<p class="empty">There is no site ${name}.</p>`;
@@ -101,7 +125,7 @@ function SiteDetail({
       lease_state: states[router],
       is_drained: listDrainedRouters(status).includes(names[router]),
     })),
-    links_to_other_sites: links.sort((a, b) => b.utilization - a.utilization),
+    links_to_other_sites: addLinkStates(links.sort((a, b) => b.utilization - a.utilization), state),
   };
   return html`<${View} view=${view} />`;
 }
@@ -115,9 +139,11 @@ function DetailContent({ state }) {
   } = state;
   if (route.show === "slice") return html`<${SliceDetail} slice=${route.slice} state=${state} />`;
   if (route.show === "site") return html`<${SiteDetail} name=${route.site[0]} state=${state} />`;
+  const links = detail.view?.outgoing_links;
+  const view = { ...detail.view, ...(links && { outgoing_links: addLinkStates(links, state) }) };
   return html`
     <${RelatedLinks} route=${route} layout=${layout} hasView=${Boolean(detail.view)} />
-    ${detail.view && html`<${View} view=${detail.view} />`}
+    ${detail.view && html`<${View} view=${view} />`}
     ${detail.error && html`<p class="banner">${detail.error}</p>`}
     ${
       detail.view &&
@@ -130,7 +156,7 @@ function DetailContent({ state }) {
 /** route is the requested one. Until state matches its selection, the panel is empty. */
 function DetailPanel({ route, state, staleText }) {
   const heading = useRef();
-  const getSelectionKey = (each) => formatQuery({ ...each, ...LATEST });
+  const getSelectionKey = (each) => formatQuery({ ...each, ...LATEST, layer: null });
   const selectionKey = getSelectionKey(route);
   const isLoaded = selectionKey === getSelectionKey(state.route);
   useLayoutEffect(() => {

@@ -9,6 +9,7 @@ const UNKNOWN = "–";
 const OVERLOAD_UTILIZATION = 1.000001;
 const COLORS = { blue: "#58a6ff", green: "#43d39e", gray: "#8d9ab0", red: "#ff6170" };
 const STATE_COLORS = {
+  off: "#5b6577", // drained, and switched off
   plan: "#2c9672",
   aging: "#c9c25a",
   bridge: "#f59b42",

@@ -3,7 +3,8 @@
 const describeRunPeriod = (report) => `cycles 0 to ${report.cycle_count - 1}`;
 const getOverloadClass = (utilization) => (utilization > OVERLOAD_UTILIZATION ? "violated" : "");
 const isWholeRun = ({ phase, route }) => phase === "finished" && isLatest(route);
-const hasRouters = (overview) => overview.router_states.some((state) => state !== "unreachable");
+const hasRouters = (overview) =>
+  overview.router_states.some((state) => !["unreachable", "off"].includes(state));
 
 function describeInstant(status, route) {
   if (status.cycle < 0) return "before cycle 0";
@@ -21,18 +22,23 @@ function describeWorstCycle(report, baseline) {
   return `${all} in the worst cycle${suffix}`;
 }
 
-/** It opens the link in the cycle of its peak. */
-function WorstLink({ report: { link_peak_utilization: peaks, cycles }, layout }) {
+/** Return the routers of the report's worst link, and the cycle of its peak. */
+function findWorstLink({ link_peak_utilization: peaks, cycles }, layout) {
   const findPeak = (values) => values.indexOf(values.reduce((a, b) => Math.max(a, b ?? 0), 0));
   const bundle = layout.link_bundle[findPeak(peaks)];
-  const sites = listBundleRouters(layout)[bundle]?.map((router) => layout.router_names[router]);
-  if (!sites) return null;
   const cycle = cycles[findPeak(cycles.map((figures) => figures.max_utilization))]?.cycle;
+  return { routers: listBundleRouters(layout)[bundle], cycle };
+}
+
+/** It opens the link's busy direction in the cycle of its peak. */
+function WorstLink({ context: { report, layout, worst_link: sites } }) {
+  if (!sites) return null;
+  const { cycle } = findWorstLink(report, layout);
   const changes = { ...selectSubject("link", ...sites), ...selectCycle(cycle) };
   return html`<${RouteLink} changes=${changes}>${sites.join(" ↔ ")}<//><br />`;
 }
 
-function listRunFigures(report, layout) {
+function listRunFigures(report, worstLink) {
   return [
     [
       "Delivered",
@@ -53,7 +59,7 @@ function listRunFigures(report, layout) {
       "Worst link",
       formatPercent(report.max_utilization),
       html`
-        <${WorstLink} report=${report} layout=${layout} />
+        ${worstLink}
         ${report.overloaded_cycle_count} of ${report.cycle_count} cycles overloaded`,
       getOverloadClass(report.max_utilization),
     ],
@@ -114,6 +120,7 @@ function listInstantFigures(status) {
 function listEquipmentFigures(overview, instant) {
   const { status, router_states: routerStates } = overview;
   const plannedCount = routerStates.filter((state) => state === "plan").length;
+  const offCount = routerStates.filter((state) => state === "off").length;
   const upCount = status.slices.filter((slice) => slice.controller !== "unreachable").length;
   const countKnown = (items) => (hasRouters(overview) ? items.length : UNKNOWN);
   return [
@@ -126,8 +133,8 @@ function listEquipmentFigures(overview, instant) {
     [
       "Routers on plan",
       `${hasRouters(overview) ? plannedCount : UNKNOWN} / ${routerStates.length}`,
-      instant,
-      plannedCount < routerStates.length ? "attention" : "",
+      offCount ? `${offCount} drained and off; ${instant}` : instant,
+      plannedCount + offCount < routerStates.length ? "attention" : "",
     ],
     [
       "Links down",
@@ -143,20 +150,21 @@ function listEquipmentFigures(overview, instant) {
 
 function describeMissingRouters({ status, router_states: routerStates }) {
   const count = routerStates.filter((state) => state === "unreachable").length;
-  const omittedCount = count + (status.unreadable_routers?.length ?? 0);
-  if (!status.unreachable_gbps) {
-    return omittedCount ? `; routers not in the totals: ${omittedCount}` : "";
-  }
+  const omittedCount =
+    (status.unreachable_gbps == null ? count : 0) + (status.unreadable_routers?.length ?? 0);
+  const omitted = omittedCount ? `; routers not in the totals: ${omittedCount}` : "";
+  if (!status.unreachable_gbps) return omitted;
   const rate = formatRate(status.unreachable_gbps);
-  return `; unreachable routers: ${count}, whose last known ${rate} count as lost`;
+  return `; unreachable routers: ${count}, whose last known ${rate} count as lost${omitted}`;
 }
 
 /** Return the period and the figures that the route asks for. */
 function chooseFigures(state) {
   const { route, overview } = state;
-  const [{ status }, { report, layout }] = [overview, state.context];
+  const [{ status }, { report }] = [overview, state.context];
   if (isWholeRun(state)) {
-    return [`whole run, ${describeRunPeriod(report)}`, listRunFigures(report, layout)];
+    const worstLink = html`<${WorstLink} context=${state.context} />`;
+    return [`whole run, ${describeRunPeriod(report)}`, listRunFigures(report, worstLink)];
   }
   const instant = describeInstant(status, route);
   const equipmentFigures = listEquipmentFigures(overview, instant);

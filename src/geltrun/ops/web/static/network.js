@@ -33,13 +33,27 @@ function getUtilizationStyle(utilization) {
   return UTILIZATION_BANDS.find((band) => utilization <= band.maximum);
 }
 
-/** members are the bundle's links that are down or drained. */
-function getBundleStyle(utilizations, members, memberCount) {
+/** Return for each bundle its memberCount, and its members that are down or drained. */
+function listBundleMembers(layout, status) {
+  const bundles = listBundleRouters(layout).map(() => ({ members: [], memberCount: 0 }));
+  for (const bundle of layout.link_bundle) bundles[bundle].memberCount += 1;
+  for (const link of layout.retired_links) bundles[layout.link_bundle[link]].memberCount -= 1;
+  for (const row of status.unusable_links ?? [])
+    bundles[layout.link_bundle[row.link]].members.push(row);
+  return bundles;
+}
+
+function getBundleState({ members, memberCount }) {
+  if (!members.length) return memberCount ? "up" : "retired";
+  const state = members.some((member) => member.state === "down") ? "down" : "drained";
+  return `${members.length < memberCount ? "member" : "link"}_${state}`;
+}
+
+function getBundleStyle(utilizations, bundle) {
   const style = getUtilizationStyle(Math.max(...utilizations));
   if (style.isAlert) return style;
-  if (!members.length) return utilizations.includes(null) ? BUNDLE_STYLES.unknown : style;
-  const state = members.some((member) => member.state === "down") ? "down" : "drained";
-  return BUNDLE_STYLES[`${members.length < memberCount ? "member" : "link"}_${state}`];
+  if (!bundle.members.length) return utilizations.includes(null) ? BUNDLE_STYLES.unknown : style;
+  return BUNDLE_STYLES[getBundleState(bundle)];
 }
 
 const listDrainedRouters = (status) => status.drained_routers ?? status.drained_sites;
@@ -49,18 +63,14 @@ function buildUtilizationLayer(
   { status, arc_utilization: utilization, router_states: states },
 ) {
   const names = layout.router_names;
-  const bundles = listBundleRouters(layout).map(() => ({ members: [], memberCount: 0 }));
-  for (const bundle of layout.link_bundle) bundles[bundle].memberCount += 1;
-  for (const link of layout.retired_links) bundles[layout.link_bundle[link]].memberCount -= 1;
-  for (const row of status.unusable_links ?? [])
-    bundles[layout.link_bundle[row.link]].members.push(row);
+  const bundles = listBundleMembers(layout, status);
   const isDrained = (router) => listDrainedRouters(status).includes(names[router]);
   const describeArc = (arc) =>
     `${names[layout.arc_tail[arc]]} → ${names[layout.arc_tail[arc ^ 1]]}: ` +
     formatPercent(utilization[arc]);
   return {
-    bundleStyles: bundles.map(({ members, memberCount }, bundle) =>
-      getBundleStyle(utilization.slice(2 * bundle, 2 * bundle + 2), members, memberCount),
+    bundleStyles: bundles.map((bundle, index) =>
+      getBundleStyle(utilization.slice(2 * index, 2 * index + 2), bundle),
     ),
     routerStyles: states.map((state, router) => ({
       color:

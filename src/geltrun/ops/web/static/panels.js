@@ -1,7 +1,7 @@
 // The panels that list problems, promises, slices, links, demands and compared runs.
 
-function Problem({ problem }) {
-  const [changes, name] = describeSubject(problem);
+function Problem({ problem, layout }) {
+  const [changes, name] = describeSubject(problem, layout);
   const links = problem.consequences ?? [];
   return html`
     <li>
@@ -13,7 +13,7 @@ function Problem({ problem }) {
         html`
         <details>
           <summary>Links down with it: ${links.length}</summary>
-          <ul>${links.map((link) => html`<${Problem} problem=${link} />`)}</ul>
+          <ul>${links.map((link) => html`<${Problem} problem=${link} layout=${layout} />`)}</ul>
         </details>`
       }
     </li>`;
@@ -52,7 +52,11 @@ function AttentionPanel({ state, isStale }) {
       title="Needs attention${problems.length ? ` (${problems.length})` : ""}"
       note="${runProblems.length ? "whole run, and " : ""}${describeInstant(overview.status, route)}">
       <div class="scrolling">
-        <ul>${visibleProblems.map((problem) => html`<${Problem} problem=${problem} />`)}</ul>
+        <ul>
+          ${visibleProblems.map(
+            (problem) => html`<${Problem} problem=${problem} layout=${context.layout} />`,
+          )}
+        </ul>
         ${button}${!problems.length && html`<p class="empty">${emptyText}</p>`}
       </div>
     <//>`;
@@ -134,7 +138,9 @@ function SlicePanel({
     ["lost", (row) => formatPercent(computeRatio(row.lost_gbps, row.offered_gbps), 2), "number"],
     ["policer drops", (row) => formatRate(row.policer_drop_gbps), "number"],
   ];
-  const items = Object.entries(STATE_COLORS).map(([label, color]) => ({ label, color }));
+  const items = Object.entries(STATE_COLORS)
+    .filter(([label]) => label !== "off")
+    .map(([label, color]) => ({ label, color }));
   return html`
     <${Panel} id="slices" title="Slices" note=${describeInstant(status, route)}
       controls=${html`<${Legend} items=${items} />`}>
@@ -171,8 +177,21 @@ function TrafficPanels({ state: { overview, route } }) {
     }`;
 }
 
+/** The other panels are of the main run, so a column shows its worst link in its own figures. */
 function RunColumn({ run: { name, report }, differences, layout, maxUtilization }) {
-  const scene = useMemo(() => ({ ...buildPeakLayer(layout, report), paths: [] }), [layout, report]);
+  const [showsPeak, setShowsPeak] = useState(false);
+  const { routers, cycle } = findWorstLink(report, layout);
+  const scene = useMemo(
+    () => ({ ...buildPeakLayer(layout, report), paths: showsPeak ? [{ routers, split: 1 }] : [] }),
+    [layout, report, showsPeak],
+  );
+  const worstLink =
+    routers &&
+    html`
+    <button aria-pressed=${showsPeak} onClick=${() => setShowsPeak(!showsPeak)}>
+      ${routers.map((router) => layout.router_names[router]).join(" ↔ ")}
+    </button>
+    ${showsPeak && ` ${formatPercent(report.max_utilization)} in cycle ${cycle}`}<br />`;
   const columns = [
     ["figure", ([label]) => label],
     ["value", ([, value, , className]) => html`<b class=${className}>${value}</b>`, "number"],
@@ -187,8 +206,8 @@ function RunColumn({ run: { name, report }, differences, layout, maxUtilization 
       <${MapView} layout=${layout} scene=${scene}
         describeTarget=${(target) => describeMapTarget(layout, scene, target)} />
       <${WorstLinkChart} points=${report.cycles} range=${[0, 1.1 * maxUtilization]}
-        isSelectable=${false} />
-      <${Table} rows=${listRunFigures(report, layout)} columns=${columns} />
+        isSelectable=${false} markedCycle=${showsPeak ? cycle : null} />
+      <${Table} rows=${listRunFigures(report, worstLink)} columns=${columns} />
     </div>`;
 }
 

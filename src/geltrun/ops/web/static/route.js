@@ -79,8 +79,10 @@ function SliceLink({ slice }) {
 }
 
 /** Return the route changes and the name of what a problem or a timeline entry concerns. */
-function describeSubject({ slice, sites, link, group }) {
+function describeSubject({ kind, slice, sites, link, group }, layout) {
   if (group != null) return [{}, `group ${group}`];
+  if (kind.startsWith("site_"))
+    return [selectSite(layout, layout.site_names.indexOf(sites[0])), sites[0]];
   if (sites?.length === 1) return [selectSubject("router", ...sites), sites[0]];
   if (sites) {
     const name = link == null ? sites.join(" → ") : `${sites.join(" ↔ ")} (link ${link})`;

@@ -4,7 +4,7 @@ const LANES = [
   {
     label: "Faults",
     color: COLORS.red,
-    kinds: /^(controller|router|clock|share)_|_(down|unreachable|outage)$/,
+    kinds: /^(controller|router|clock|share)_(?!drain)|_(down|unreachable|outage|of_service)$/,
   },
   { label: "Fallbacks", color: STATE_COLORS.safe, kinds: /^(fallback|no_plan)$/ },
   { label: "Drains, freezes", color: DRAINED_COLOR, kinds: /drain|freeze/ },
@@ -17,9 +17,13 @@ const getLane = (entry) => LANES.find(({ kinds }) => kinds.test(entry.kind));
  * Select the entry's subject, at the first cycle whose snapshot shows the entry, or else at its
  * middle. Without logs of that instant, select only the subject.
  */
-function selectEntry(entry, { logged_cycles: loggedCycles, context }) {
-  const [subject] = describeSubject(entry);
-  if (Math.max(entry.start_cycle, 0) >= loggedCycles) return { ...subject, ...LATEST };
+function selectEntry(
+  entry,
+  { logged_cycles: loggedCycles, context },
+  [subject] = describeSubject(entry, context.layout),
+) {
+  if (Math.max(entry.start_cycle, 0) >= loggedCycles || entry.end_cycle < 0)
+    return { ...subject, ...LATEST };
   const cycle = Math.max(Math.ceil(entry.start_cycle - context.snapshot_offset_cycles), 0);
   const endCycle = Math.min(entry.end_cycle ?? Infinity, loggedCycles);
   const isInSnapshot = cycle + context.snapshot_offset_cycles < endCycle;
@@ -56,11 +60,11 @@ function TimelinePanel({ state, route }) {
   const cycle = route.cycle ?? status.cycle;
   const getExtent = (start, end) => ({
     left: `${(100 * start) / cycleCount}%`,
-    width: `${(100 * (end - start)) / cycleCount}%`,
+    width: `${(100 * Math.max(end - start, 0)) / cycleCount}%`,
   });
   const renderBar = (entry) => html`
     <${RouteLink} changes=${selectEntry(entry, state)} tabindex="-1"
-      title="${formatName(entry.kind)} ${describeSubject(entry)[1]}"
+      title="${formatName(entry.kind)} ${describeSubject(entry, state.context.layout)[1]}"
       style=${getExtent(Math.max(entry.start_cycle, 0), entry.end_cycle ?? cycleCount)} />`;
   const latestLabel = { finished: "Whole run", stopped: "Last cycle" }[state.phase] ?? "Now";
   const controls = html`
@@ -105,13 +109,17 @@ function describeChange(change, { named_matches: matches }) {
   return sites ? [selectSubject("link", ...sites), `${change} (${sites.join(" ↔ ")})`] : [{}, change];
 }
 
-function CostPanel({ state: { timeline, context } }) {
-  const events = context.report?.network_events ?? [];
-  const renderChanges = ({ changes, cycle }) => {
+function CostPanel({ state }) {
+  const { timeline, context } = state;
+  const events = context.event_periods.map((period, index) => ({
+    ...context.report.network_events[index],
+    period,
+  }));
+  const renderChanges = ({ changes, period }) => {
     const descriptions = changes.map((change) => describeChange(change, context.layout));
     const [[subject, text]] = descriptions;
     return html`
-      <${RouteLink} changes=${{ ...subject, ...selectCycle(cycle) }}
+      <${RouteLink} changes=${selectEntry(period, state, [subject])}
         title=${descriptions.map(([, otherText]) => otherText).join(", ")}>
         ${text}${changes.length > 1 && `, and ${changes.length - 1} more`}
       <//>`;
@@ -146,7 +154,7 @@ function EventPanel({ state }) {
         <${LegendItem} label=${formatName(entry.kind)} color=${getLane(entry).color} />
       <//>`,
     ],
-    ["subject", (entry) => describeSubject(entry)[1]],
+    ["subject", (entry) => describeSubject(entry, state.context.layout)[1]],
     ["from cycle", (entry) => formatCycle(entry.start_cycle), "number"],
     [
       "to cycle",

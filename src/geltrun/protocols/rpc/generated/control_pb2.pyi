@@ -358,7 +358,7 @@ class GetStateRequest(_message.Message):
     def __init__(self, allows_unmeasured: bool = ...) -> None: ...
 
 class RouterState(_message.Message):
-    __slots__ = ("status", "policies", "allowance", "time_s", "offered_gbps", "offered_byte_count", "admitted_byte_count", "outgoing_arc", "capacity_gbps", "slice_load_gbps", "policer_drop_gbps", "sent_byte_count", "dropped_byte_count", "delivered_gbps", "slice_count", "has_classes", "policer_share", "ungranted_arc_count", "expired_policies", "expired_allowance", "data_plane_error", "device_lag_s", "device_error")
+    __slots__ = ("status", "policies", "allowance", "time_s", "offered_gbps", "offered_byte_count", "admitted_byte_count", "outgoing_arc", "capacity_gbps", "slice_load_gbps", "policer_drop_gbps", "sent_byte_count", "dropped_byte_count", "delivered_gbps", "slice_count", "has_classes", "policer_share", "ungranted_arc_count", "expired_policies", "expired_allowance", "data_plane_error", "device_lag_s", "device_error", "admitted_gbps")
     STATUS_FIELD_NUMBER: _ClassVar[int]
     POLICIES_FIELD_NUMBER: _ClassVar[int]
     ALLOWANCE_FIELD_NUMBER: _ClassVar[int]
@@ -382,6 +382,7 @@ class RouterState(_message.Message):
     DATA_PLANE_ERROR_FIELD_NUMBER: _ClassVar[int]
     DEVICE_LAG_S_FIELD_NUMBER: _ClassVar[int]
     DEVICE_ERROR_FIELD_NUMBER: _ClassVar[int]
+    ADMITTED_GBPS_FIELD_NUMBER: _ClassVar[int]
     status: RouterStatus
     policies: PolicyTable
     allowance: Allowance
@@ -405,4 +406,5 @@ class RouterState(_message.Message):
     data_plane_error: str
     device_lag_s: float
     device_error: str
-    def __init__(self, status: _Optional[_Union[RouterStatus, _Mapping]] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., time_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., offered_byte_count: _Optional[bytes] = ..., admitted_byte_count: _Optional[bytes] = ..., outgoing_arc: _Optional[bytes] = ..., capacity_gbps: _Optional[bytes] = ..., slice_load_gbps: _Optional[bytes] = ..., policer_drop_gbps: _Optional[bytes] = ..., sent_byte_count: _Optional[bytes] = ..., dropped_byte_count: _Optional[bytes] = ..., delivered_gbps: _Optional[float] = ..., slice_count: _Optional[int] = ..., has_classes: bool = ..., policer_share: _Optional[bytes] = ..., ungranted_arc_count: _Optional[int] = ..., expired_policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., expired_allowance: _Optional[_Union[Allowance, _Mapping]] = ..., data_plane_error: _Optional[str] = ..., device_lag_s: _Optional[float] = ..., device_error: _Optional[str] = ...) -> None: ...
+    admitted_gbps: bytes
+    def __init__(self, status: _Optional[_Union[RouterStatus, _Mapping]] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., time_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., offered_byte_count: _Optional[bytes] = ..., admitted_byte_count: _Optional[bytes] = ..., outgoing_arc: _Optional[bytes] = ..., capacity_gbps: _Optional[bytes] = ..., slice_load_gbps: _Optional[bytes] = ..., policer_drop_gbps: _Optional[bytes] = ..., sent_byte_count: _Optional[bytes] = ..., dropped_byte_count: _Optional[bytes] = ..., delivered_gbps: _Optional[float] = ..., slice_count: _Optional[int] = ..., has_classes: bool = ..., policer_share: _Optional[bytes] = ..., ungranted_arc_count: _Optional[int] = ..., expired_policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., expired_allowance: _Optional[_Union[Allowance, _Mapping]] = ..., data_plane_error: _Optional[str] = ..., device_lag_s: _Optional[float] = ..., device_error: _Optional[str] = ..., admitted_gbps: _Optional[bytes] = ...) -> None: ...
