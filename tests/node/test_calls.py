@@ -119,7 +119,7 @@ async def test_one_caller_cannot_hold_all_calls_of_a_router(tmp_path, monkeypatc
             return None
         return call
 
-    monkeypatch.setattr(context_module, "MAX_CALLS_PER_NODE", 10, raising=False)
+    monkeypatch.setattr("geltrun.node.caller_limits.MAX_CALLS_PER_NODE", 10)
     async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
         calls = [await open_stream("controller-0") for _ in range(11)]
         assert [call is None for call in calls] == [False] * 10 + [True]

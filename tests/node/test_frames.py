@@ -13,6 +13,7 @@ from geltrun.model.limits import MAX_MESSAGE_BYTES
 from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId
 from geltrun.node import context as context_module
+from geltrun.node.caller_limits import CallerLimits
 from geltrun.node.certificates import issue_certificates
 from geltrun.node.frames import channel as channel_module
 from geltrun.node.frames.channel import NodeChannel
@@ -282,14 +283,13 @@ async def test_a_caller_that_exits_before_the_response_is_no_error_of_the_method
             client_socket.close()  # The server's event loop reads nothing before it responds.
             return await super().GetTime(request, call)
 
-    async def read_request(_call):
-        return b""
-
     client_socket, server_socket = socket.socketpair()
     server_socket.setblocking(False)
-    server, router = FrameServer(None, None, read_request, None), ClosingRouter()
+    limits = CallerLimits(lambda call: call.caller, 1.0)
+    server, router = FrameServer(None, None, limits, None), ClosingRouter()
     router.add_to_server(server)
     client_socket.send(encode_call(CallHeader("/geltrun.v1.Router/GetTime")))
+    client_socket.send(FRAME_HEADER.pack(0, FrameKind.MESSAGE))
     await server._serve_calls(server_socket, lambda _: "replayer-0")
     assert router.call_count == 1
     assert not caplog.records
@@ -311,7 +311,7 @@ async def test_parallel_large_requests_are_paced_and_delay_no_other_caller(tmp_p
     cluster, router = LoopbackCluster(tmp_path, []), EchoRouter()
     async with (
         cluster._build_context("router-0").serve(router.add_to_server),
-        cluster._build_context("controller-0").open_channel(ROUTER) as busy_channel,
+        cluster._build_context("router-1").open_channel(ROUTER) as busy_channel,
         cluster._build_context("replayer-0").open_channel(ROUTER) as channel,
     ):
         start_s = time.monotonic()
@@ -341,7 +341,7 @@ async def test_one_caller_cannot_hold_all_calls_of_a_router(tmp_path, monkeypatc
         calls.append(bind_bytes(channel, "Router/WatchStatus")(b"", wait_for_ready=True))
         await anext(calls[-1])
 
-    monkeypatch.setattr(context_module, "MAX_CALLS_PER_NODE", 10)
+    monkeypatch.setattr("geltrun.node.caller_limits.MAX_CALLS_PER_NODE", 10)
     async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
         calls, channel = [], cluster._build_context("controller-0").open_channel(ROUTER)
         for _ in range(10):

@@ -5,7 +5,7 @@ import time
 
 import grpc
 
-from geltrun.node.transport import OBSERVER
+from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.rpc.generated import control_pb2
 from tests.router.loopback_cluster import LoopbackCluster, run_in_event_loop
 
@@ -19,7 +19,7 @@ async def test_parallel_large_requests_are_paced_and_delay_no_other_caller(tmp_p
     async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
         send_large, send_small = [
             (await cluster.connect(caller, "router-0")).unary_unary(METHOD)
-            for caller in ("controller-0", OBSERVER)
+            for caller in (OPERATOR, OBSERVER)
         ]
         await asyncio.gather(*(send(b"", wait_for_ready=True) for send in (send_large, send_small)))
         start_s, calls = time.monotonic(), asyncio.gather(*(send_large(content) for _ in range(21)))
@@ -43,7 +43,7 @@ async def test_a_request_that_never_arrives_does_not_block_its_callers_next_one(
 
 @run_in_event_loop
 async def test_a_callers_waiting_requests_count_toward_its_limit(tmp_path, monkeypatch):
-    monkeypatch.setattr("geltrun.node.context.MAX_CALLS_PER_NODE", 4)
+    monkeypatch.setattr("geltrun.node.caller_limits.MAX_CALLS_PER_NODE", 4)
     async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
         channel = await cluster.connect("controller-1", "router-0")
         calls = [channel.stream_unary(METHOD)() for _ in range(5)]

@@ -194,3 +194,13 @@ def test_a_stopped_process_expires_at_the_second_poll_unless_it_has_run():
         finally:
             child.kill()
             process.set_process_id(0)
+
+
+@pytest.mark.parametrize("hello_interval_s", [HELLO_INTERVAL_S, 4.0])
+def test_a_stream_without_any_message_has_the_hold_time(hello_interval_s):
+    liveness = connect_neighbour(hello_interval_s)
+    liveness.count_streams(inbound_change=-1)
+    liveness.count_streams(inbound_change=1)
+    assert measure_hold_time(liveness) == HOLD_TIME_S
+    liveness.record_message(0.0, sends_rare_hellos=False)
+    assert liveness.is_alive

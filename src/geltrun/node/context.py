@@ -1,37 +1,39 @@
 """What a node's service receives from the process that hosts it."""
 
-from collections import Counter
+import socket
 from collections.abc import AsyncIterator, Callable, Collection, Mapping
 from contextlib import ExitStack, aclosing, asynccontextmanager, suppress
 from dataclasses import dataclass, field, replace
-from functools import partial
 from pathlib import Path
 from typing import Any, cast
 
 import grpc
 
 from geltrun.model.errors import InputError, RunError
-from geltrun.model.node import NodeId, strip_instance
+from geltrun.model.node import NodeId, Role, strip_instance
 from geltrun.model.settings import ClusterSettings
-from geltrun.node.call_errors import ErrorInterceptor
+from geltrun.node.call_handlers import LimitInterceptor
+from geltrun.node.caller_limits import CPU_FRACTION, CallerLimits
 from geltrun.node.frames.channel import NodeChannel
 from geltrun.node.frames.grpc_relay import GrpcRelay
 from geltrun.node.frames.server import FrameCall, FrameServer
-from geltrun.node.frames.sockets import accept_connections, get_socket_path, listen_tcp, listen_unix
+from geltrun.node.frames.sockets import (
+    accept_connections,
+    get_process_path,
+    get_socket_path,
+    listen_tcp,
+    listen_unix,
+)
 from geltrun.node.inventory import Inventory, is_loopback_host, read_inventory
 from geltrun.node.metrics import SampleSource
-from geltrun.node.request_reader import RequestReader
 from geltrun.node.socket_owner import can_find_peer_user, find_peer_user
-from geltrun.node.transport import OBSERVER, OPERATOR, SERVER_OPTIONS, Connector
+from geltrun.node.transport import OBSERVER, SERVER_OPTIONS, Connector
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory, write_json
 from geltrun.storage.selection import DeploymentCatalog
 
 STORE_FILE_NAME = "store.sqlite"
 MAX_CONCURRENT_RPCS = 4096
-# No caller may use up the calls of the others. Many programs can share a client's name.
-MAX_CALLS_PER_NODE = 128
-MAX_CALLS_PER_CLIENT = 1024
 
 Call = grpc.aio.ServicerContext[Any, Any]
 
@@ -48,7 +50,6 @@ class NodeContext:
     sample_sources: list[SampleSource] = field(default_factory=list)  # called at each scrape
     unix_peers: frozenset[NodeId] = frozenset()  # whose streams use Unix sockets
     solver_server_path: str = ""  # see lab.supervisor.solver_server
-    call_counts: Counter[str] = field(default_factory=Counter)  # of the open calls, by caller
     # The TCP peer of each relayed gRPC connection, by the name that gRPC gives that connection.
     relayed_peers: dict[str, str] = field(default_factory=dict)
 
@@ -113,29 +114,40 @@ class NodeContext:
 
         def build_grpc_server() -> grpc.aio.Server:
             grpc_server = grpc.aio.server(
-                interceptors=[ErrorInterceptor(read_request)],
+                interceptors=[LimitInterceptor(limits)],
                 options=list(SERVER_OPTIONS.items()),
                 maximum_concurrent_rpcs=MAX_CONCURRENT_RPCS,
             )
             add_services(grpc_server)
             return grpc_server
 
+        def identify_caller(call: Call) -> str:
+            caller = ""  # ``authorize`` refuses an invalid identity, with the reason.
+            with suppress(InputError):
+                caller = self._identify_caller(call)
+            if not isinstance(call, FrameCall):
+                relay.record_call(call.peer(), caller)
+            return caller
+
         credentials = self.connector.credentials
-        read_request = partial(self._read_request, RequestReader())
+        # A replayer's work is to answer its one controller.
+        is_replayer = self.node.role is Role.REPLAYER
+        limits = CallerLimits(identify_caller, 1.0 if is_replayer else CPU_FRACTION)
         relay = GrpcRelay(build_grpc_server, credentials, self.relayed_peers)
-        server = FrameServer(credentials, self._identify_peer, read_request, relay)
+        server = FrameServer(credentials, self._identify_peer, limits, relay)
         add_services(cast(grpc.aio.Server, server))
         host, _, port = self.listen_address.rpartition(":")
+        cluster_id = self.connector.authenticator.cluster_id
+        address = self.connector.inventory.get_entry(self.node).address
         async with aclosing(server):
             with ExitStack() as stack:
                 try:
                     if self.node in self.unix_peers:  # Peers that find only the port use it.
-                        address = self.connector.inventory.get_entry(self.node).address
-                        path = get_socket_path(self.connector.authenticator.cluster_id, address)
-                        stack.enter_context(
-                            accept_connections(listen_unix(path), server.accept_socket)
-                        )
-                    for listener in listen_tcp(host.strip("[]"), int(port)):
+                        listener = listen_unix(get_socket_path(cluster_id, address))
+                        stack.enter_context(accept_connections(listener, server.accept_socket))
+                    listener = listen_unix(get_process_path(cluster_id, address))
+                    stack.enter_context(accept_connections(listener, socket.socket.close))
+                    for listener in await listen_tcp(host.strip("[]"), int(port)):
                         stack.enter_context(accept_connections(listener, server.accept_socket))
                 except OSError as error:
                     detail = f"{self.node} cannot listen on {self.listen_address}: {error}"
@@ -147,26 +159,18 @@ class NodeContext:
 
         A slice's controllers all have the rights of its first one.
         """
-        try:
-            caller = self._identify_caller(call)
-        except InputError as error:
-            await call.abort(grpc.StatusCode.PERMISSION_DENIED, str(error))
+        caller = await self.identify_caller(call)
         if strip_instance(caller) not in map(str, allowed):
             detail = f"{caller!r} may not make this call on {self.node}"
             await call.abort(grpc.StatusCode.PERMISSION_DENIED, detail)
-        limit = _get_call_limit(caller)
-        if self.call_counts[caller] >= limit:
-            detail = f"{caller!r} has the maximum of {limit} open calls on {self.node}"
-            await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)
-        self.call_counts[caller] += 1
-        call.add_done_callback(cast(Any, lambda _: self.call_counts.subtract([caller])))
         return caller
 
-    async def _read_request(self, reader: RequestReader, call: Call) -> Any:
-        caller = ""  # ``authorize`` refuses an invalid identity, with the reason.
-        with suppress(InputError):
-            caller = self._identify_caller(call)
-        return await reader.read_request(call, caller, _get_call_limit(caller))
+    async def identify_caller(self, call: Call) -> str:
+        """Abort ``call`` if its identity is invalid, or is for another cluster."""
+        try:
+            return self._identify_caller(call)
+        except InputError as error:
+            await call.abort(grpc.StatusCode.PERMISSION_DENIED, str(error))
 
     def _identify_caller(self, call: Call) -> str:
         if isinstance(call, FrameCall):
@@ -185,7 +189,3 @@ class NodeContext:
         if caller != OBSERVER and self._is_on_loopback and can_find_peer_user():
             authenticator.check_user(metadata, find_peer_user(peer, self.listen_address))
         return caller
-
-
-def _get_call_limit(caller: str) -> int:
-    return MAX_CALLS_PER_CLIENT if caller in (OBSERVER, OPERATOR) else MAX_CALLS_PER_NODE

@@ -82,7 +82,7 @@ class NodeOptions:
         entry = self.listen_entry
         if self.listen_host or entry.is_loopback:
             return entry
-        with suppress(socket.gaierror):
+        with suppress(socket.gaierror, UnicodeError):  # ``NodeContext.serve`` reports them.
             addresses = {info[4][0] for info in socket.getaddrinfo(entry.host, entry.port)}
             if addresses <= OWN_NAME_ADDRESSES:
                 return replace(entry, host="0.0.0.0")

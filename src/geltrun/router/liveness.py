@@ -48,6 +48,7 @@ class Liveness:
         self.heard_at_s = -math.inf  # node clock at the last evidence that it was alive
         self._inbound_count = self._outbound_count = 0
         self._expects_hellos = self.is_overloaded = self._is_neighbour_overloaded = False
+        self._awaits_first_message = False  # of the last inbound stream
         self._silence_s, self._hold_time_s = 0.0, INITIAL_HOLD_TIME_S
         self._peak_silence_s = 0.0  # between the hellos of this connection, with decay
         self._slow_remaining_s = 0.0  # for this long, a hello may still have the longer interval
@@ -85,8 +86,9 @@ class Liveness:
         self._inbound_count += inbound_change
         self._outbound_count += outbound_change
         if inbound_change > 0:
-            # Hellos follow the database, which a bundle without a signal does not carry.
+            # The first message shows whether hellos follow.
             self._expects_hellos = False
+            self._awaits_first_message = self.hello_interval_s < math.inf
         if inbound_change + outbound_change > 0 and self._is_connected():
             self._silence_s, self._peak_silence_s, self._hold_time_s = 0.0, 0.0, HOLD_TIME_S
             if self._expects_hellos:  # The first message has preceded the outbound stream.
@@ -99,6 +101,9 @@ class Liveness:
         is_first, self._is_neighbour_overloaded = not self._expects_hellos, is_neighbour_overloaded
         max_interval_s = MAX_HOLD_TIME_S if sends_rare_hellos else LOCAL_HELLO_INTERVAL_S
         self.heard_at_s, self._expects_hellos = now_s, self.hello_interval_s <= max_interval_s
+        if self._is_connected() and self._awaits_first_message:
+            self._silence_s = 0.0
+        self._awaits_first_message = False
         if self._is_connected() and self._expects_hellos:
             interval_s = self.get_hello_interval()
             if self._slow_remaining_s > 0:
@@ -117,11 +122,12 @@ class Liveness:
         if self.is_overloaded or self._is_neighbour_overloaded:
             # One hello tells the other end that the overload is over, and its next one is late too.
             self._slow_remaining_s = DETECTION_MULTIPLIER * OVERLOADED_HELLO_INTERVAL_S
-        if self.is_overloaded and self.is_alive and self._expects_hellos and self._is_connected():
+        expects_message = self._expects_hellos or self._awaits_first_message
+        if self.is_overloaded and self.is_alive and expects_message and self._is_connected():
             # The hello that would raise the hold time may be waiting in this router's own queue.
             min_hold_time_s = DETECTION_MULTIPLIER * OVERLOADED_HELLO_INTERVAL_S
             self._hold_time_s = max(self._hold_time_s, min_hold_time_s)
-        if self._expects_hellos or not self._is_connected():
+        if expects_message or not self._is_connected():
             self._silence_s += elapsed_s
         elif self._stop is None:
             self.heard_at_s = now_s

@@ -8,7 +8,7 @@ import logging
 import random
 import socket
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable
-from contextlib import aclosing, asynccontextmanager, closing, suppress
+from contextlib import aclosing, asynccontextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from typing import Any, Self
@@ -17,7 +17,7 @@ import grpc
 import msgspec
 from google.protobuf.message import DecodeError
 
-from geltrun.model.errors import InputError
+from geltrun.model.errors import InputError, shorten_message
 from geltrun.model.node import NodeId
 from geltrun.node.frames.connection import (
     PREFACE,
@@ -25,13 +25,17 @@ from geltrun.node.frames.connection import (
     Connection,
     FrameKind,
     Status,
+    describe_error,
     encode_call,
     encode_frame,
+    is_tls_refusal,
 )
+from geltrun.node.frames.peer_warnings import PeerWarnings
 from geltrun.node.frames.sockets import (
     close_on_error,
     connect_tcp,
     connect_unix,
+    get_process_path,
     get_socket_path,
     read_exactly,
     start_tls,
@@ -51,6 +55,7 @@ _STATUS_CODES = {code.value[0]: code for code in grpc.StatusCode}
 MessageSource = Callable[[], AsyncGenerator[bytes]]
 
 logger = logging.getLogger(__name__)
+_warnings = PeerWarnings()
 
 
 def _build_error(code: grpc.StatusCode, details: object) -> grpc.aio.AioRpcError:
@@ -60,7 +65,10 @@ def _build_error(code: grpc.StatusCode, details: object) -> grpc.aio.AioRpcError
 class _FrameClient:
     """The calls of one connection."""
 
-    def __init__(self, stream: socket.socket, identity: tuple[tuple[str, str], ...]) -> None:
+    def __init__(
+        self, stream: socket.socket, identity: tuple[tuple[str, str], ...], process_id: int = 0
+    ) -> None:
+        self.process_id = process_id  # of the server, if this is a Unix socket
         self.is_unix = stream.family == socket.AF_UNIX
         self._connection = Connection(stream)
         self._identity = identity  # the metadata that only the first call needs
@@ -85,21 +93,26 @@ class _FrameClient:
             raise _build_error(grpc.StatusCode.UNAVAILABLE, error) from error
         yield status
 
-    async def send_stream(self, header: CallHeader, source: MessageSource) -> None:
+    async def send_stream(self, header: CallHeader, source: MessageSource) -> str:
+        """Return the server's reason if it has refused the stream."""
+
         async def send_messages() -> None:
-            with suppress(OSError), closing(connection):
+            with suppress(OSError):  # The read below then fails too, with the server's reason.
                 await connection.send(self._encode_call(header))
                 async with aclosing(source()) as messages:
                     async for message in messages:
                         await connection.send(encode_frame(FrameKind.MESSAGE, message))
                         del message  # It would otherwise stay in memory until the next one.
+                connection.close()
 
-        connection = self._connection
+        connection, reason = self._connection, ""
         async with asyncio.TaskGroup() as tasks:
             task = tasks.create_task(send_messages())
-            with suppress(OSError, InputError):
-                logger.debug("stream ended: %r", await connection.read_frame())
+            with suppress(OSError, ValueError, InputError, msgspec.DecodeError):
+                content = (await connection.read_frame())[1]
+                reason = shorten_message(msgspec.msgpack.decode(content, type=Status).details)
             task.cancel()
+        return describe_error(error) if is_tls_refusal(error := connection.read_error) else reason
 
     def _encode_call(self, header: CallHeader) -> bytes:
         identity, self._identity = self._identity, ()
@@ -109,7 +122,7 @@ class _FrameClient:
 class _GrpcClient:
     """Like ``_FrameClient``. It is used for one connection, so that an upgraded peer is noticed."""
 
-    is_unix = False
+    is_unix, process_id = False, 0
 
     def __init__(self, channel: grpc.aio.Channel) -> None:
         self._channel = channel
@@ -129,7 +142,7 @@ class _GrpcClient:
         metadata = tuple(each for each in await call.trailing_metadata() if each[0][-4:] == "-bin")
         yield Status(0, "", metadata)
 
-    async def send_stream(self, header: CallHeader, source: MessageSource) -> None:
+    async def send_stream(self, header: CallHeader, source: MessageSource) -> str:
         async def send_messages() -> None:
             # Both errors mean that the call has ended, which the reads below report.
             with suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):
@@ -145,6 +158,7 @@ class _GrpcClient:
                 while await call.read() is not grpc.aio.EOF:
                     pass
             task.cancel()
+        return ""
 
 
 _Client = _FrameClient | _GrpcClient
@@ -163,6 +177,7 @@ class NodeChannel:
         self._idle_clients: list[_Client] = []
         self._retry_lock = asyncio.Lock()
         self._backoff_s = 0.0  # unless the last attempt to connect has failed
+        self._connect_error = ""  # likewise
         self._timeouts: set[asyncio.Timeout] = set()  # of the calls that wait
         self._is_closed = False
 
@@ -200,22 +215,27 @@ class NodeChannel:
     ) -> None:
         """Connect once, and send ``source`` until it ends or the connection does.
 
-        ``record_process_id`` gets the server's while the connection is a Unix socket, and then 0.
+        ``record_process_id`` gets the server's if it runs on this machine, and 0 at the end.
         """
-        record_process_id = record_process_id or (lambda _: None)
         try:
-            client = self._connect_unix(record_process_id) or await self._connect_tcp()
+            client = self._connect_unix() or await self._connect_tcp()
         except OSError as error:
+            if isinstance(error, socket.gaierror) or is_tls_refusal(error):  # It needs a repair.
+                _warnings.warn_once(f"cannot connect to {self._node}: {describe_error(error)}")
             logger.debug("cannot connect to %s: %s", self._node, error)
             return
         try:
             # The node may just have started. It opens its Unix socket before its port.
-            if not client.is_unix and (unix_client := self._connect_unix(record_process_id)):
+            if not client.is_unix and (unix_client := self._connect_unix()):
                 client, tcp_client = unix_client, client
                 await tcp_client.aclose()
-            await client.send_stream(header, source)
+            if record_process_id:
+                record_process_id(client.process_id or self._find_process_id())
+            if reason := await client.send_stream(header, source):
+                _warnings.warn_once(f"{self._node} refused {header.method}: {reason}")
         finally:
-            record_process_id(0)
+            if record_process_id:
+                record_process_id(0)
             await client.aclose()
 
     async def _call_unary(
@@ -274,7 +294,8 @@ class NodeChannel:
         except TimeoutError:
             if self._is_closed:
                 raise _build_error(grpc.StatusCode.CANCELLED, "the channel is closed") from None
-            raise _build_error(grpc.StatusCode.DEADLINE_EXCEEDED, "Deadline Exceeded") from None
+            detail = "; ".join(filter(None, ["Deadline Exceeded", self._connect_error]))
+            raise _build_error(grpc.StatusCode.DEADLINE_EXCEEDED, detail) from None
         finally:
             self._timeouts.discard(timeout)
 
@@ -289,10 +310,7 @@ class NodeChannel:
                     return await self._reuse_or_connect()
             except OSError as error:
                 if not waits_for_ready:
-                    reason = error.strerror or str(error)
-                    reason = reason or f"no response in {CONNECT_TIMEOUT_S:g} s"
-                    detail = f"cannot connect to {self._entry.address}: {reason}"
-                    raise _build_error(grpc.StatusCode.UNAVAILABLE, detail) from error
+                    raise _build_error(grpc.StatusCode.UNAVAILABLE, self._connect_error) from error
                 self._backoff_s = self._backoff_s or MIN_BACKOFF_S
             if client := await self._retry_connection():
                 return client
@@ -314,15 +332,30 @@ class NodeChannel:
             if (client := self._idle_clients.pop()).is_open:
                 return client
             await client.aclose()
-        client, self._backoff_s = await self._connect_tcp(), 0.0
+        try:
+            client = await self._connect_tcp()
+        except OSError as error:
+            reason = describe_error(error) or f"no response in {CONNECT_TIMEOUT_S:g} s"
+            self._connect_error = f"cannot connect to {self._entry.address}: {reason}"
+            raise
+        self._backoff_s, self._connect_error = 0.0, ""
         return client
 
-    def _connect_unix(self, record_process_id: Callable[[int], None]) -> _FrameClient | None:
+    def _find_process_id(self) -> int:
+        """Return 0 unless this user runs the server, under this node's own host."""
+        authenticator, entries = self._connector.authenticator, self._connector.inventory.entries
+        if (entry := entries.get(authenticator.name)) and entry.host == self._entry.host:
+            path = get_process_path(authenticator.cluster_id, self._entry.address)
+            if result := connect_unix(path):
+                result[0].close()
+                return result[1]
+        return 0
+
+    def _connect_unix(self) -> _FrameClient | None:
         path = get_socket_path(self._connector.authenticator.cluster_id, self._entry.address)
         if not self._has_unix_socket or not (result := connect_unix(path)):
             return None
-        record_process_id(result[1])
-        return _FrameClient(result[0], ())
+        return _FrameClient(result[0], (), result[1])
 
     async def _connect_tcp(self) -> _Client:
         connector, entry = self._connector, self._entry

@@ -13,7 +13,7 @@ import ssl
 import struct
 from collections.abc import Callable
 from enum import IntEnum
-from typing import NamedTuple
+from typing import NamedTuple, TypeGuard
 
 import msgspec
 
@@ -66,6 +66,17 @@ def encode_status(status: Status) -> bytes:
     return encode_frame(FrameKind.STATUS, msgspec.msgpack.encode(status))
 
 
+def describe_error(error: OSError) -> str:
+    """The text of a TLS error ends with a line of the interpreter's source."""
+    return (error.strerror or str(error)).partition(" (_ssl.c")[0]
+
+
+def is_tls_refusal(error: OSError | None) -> TypeGuard[ssl.SSLError]:
+    """The other TLS errors only mean that the peer has closed the connection."""
+    closures = ssl.SSLEOFError, ssl.SSLSyscallError, ssl.SSLZeroReturnError
+    return isinstance(error, ssl.SSLError) and not isinstance(error, closures)
+
+
 class Connection:
     """Owns a non-blocking socket. One task may read and one may send at a time.
 
@@ -83,6 +94,7 @@ class Connection:
         self._read_result: asyncio.Future[None] | None = None
         self._is_writable: asyncio.Future[None] | None = None
         self._is_reading = False
+        self.read_error: OSError | None = None  # which has closed it
         self._set_reading(True)
 
     async def send(self, frames: bytes) -> None:
@@ -95,7 +107,7 @@ class Connection:
                 unsent = memoryview(unsent)[sent_count:]
             except _WOULD_BLOCK:
                 await self._wait_until_writable()
-        raise ConnectionResetError("the connection is closed")
+        raise self._build_close_error()
 
     async def read_frame(self) -> tuple[int, bytes]:
         """Return the kind and the content."""
@@ -115,7 +127,7 @@ class Connection:
         try:
             self._handle_buffer()
             if self.is_closed:
-                self._end_read(ConnectionResetError("the connection is closed"))
+                self._end_read(self._build_close_error())
             elif not result.done():
                 self._set_reading(True)
             await result
@@ -129,8 +141,12 @@ class Connection:
         self._loop.remove_writer(self._descriptor)
         self._socket.close()
         self.is_closed = True
-        self._end_read(ConnectionResetError("the connection is closed"))
+        self._end_read(self._build_close_error())
         self._end_write_wait()
+
+    def _build_close_error(self) -> ConnectionResetError:
+        reason = f": {describe_error(self.read_error)}" if self.read_error else ""
+        return ConnectionResetError(f"the connection is closed{reason}")
 
     def _set_reading(self, is_reading: bool) -> None:
         if is_reading and not self._is_reading:
@@ -142,22 +158,31 @@ class Connection:
     def _read_socket(self) -> None:
         """Read up to the end of a frame, so that a large one needs few passes of a busy loop."""
         for _ in range(MAX_READS_PER_WAKEUP):
-            try:
-                content = self._socket.recv(READ_BYTES)
-            except _WOULD_BLOCK:
+            if not self._receive_bytes():
                 return
-            except OSError:
-                content = b""
-            if not content:
-                self.close()
-                self.on_close()
-                return
-            self._buffer += content
             if self._handle_buffer():
-                return
+                break
             if not self._handle_frame:
                 self._set_reading(len(self._buffer) < READ_BYTES)
-                return
+                break
+        # After POLLERR, libuv stops polling, and uvloop calls this only once (libuv/libuv#3797).
+        if not self.is_closed and self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR):
+            while not self.is_closed and self._receive_bytes():
+                self._handle_buffer()
+
+    def _receive_bytes(self) -> bool:
+        """Return whether the socket had any. Close the connection at the end of the stream."""
+        try:
+            content = self._socket.recv(READ_BYTES)
+        except _WOULD_BLOCK:
+            return False
+        except OSError as error:  # In TLS 1.3, this is where a client learns of its refusal.
+            content, self.read_error = b"", error.with_traceback(None)
+        if not content:
+            self.close()
+            self.on_close()
+        self._buffer += content
+        return bool(content)
 
     def _handle_buffer(self) -> bool:
         """Return whether it had a whole frame for the reader."""

@@ -12,10 +12,12 @@ from contextlib import suppress
 
 import grpc
 
+from geltrun.node.caller_limits import ConnectionTable
 from geltrun.node.frames.sockets import create_socket
 from geltrun.node.transport import Credentials
 
 CHUNK_BYTES = 2**16
+MAX_CONNECTIONS_PER_OWNER = 1024  # each takes three file descriptors
 
 
 class GrpcRelay:
@@ -31,22 +33,33 @@ class GrpcRelay:
         self._start_lock = asyncio.Lock()
         self._name = _create_name()
         self._peers = peers
+        self._tasks: dict[str, asyncio.Task[None]] = {}  # by the same name
+        self._connections = ConnectionTable(MAX_CONNECTIONS_PER_OWNER)
+
+    def record_call(self, name: str, caller: str) -> None:
+        """``name`` is the server's for the call's connection."""
+        if task := self._tasks.get(name):
+            self._connections.record_use(task, caller)
 
     async def relay_connection(self, stream: socket.socket, content: bytes, peer: str) -> None:
         """``content`` has been read from ``stream``. Return once either end has closed."""
         await self._start_server()
-        name = _create_name()
+        name, task = _create_name(), asyncio.current_task()
+        assert task, "the frame server has created it"
         with create_socket(socket.AF_UNIX) as inner:
             inner.bind(f"\0{name}")
             inner.connect(f"\0{self._name}")
             inner.send(content)
-            self._peers[f"unix-abstract:{name}"] = peer
+            name = f"unix-abstract:{name}"
+            self._peers[name], self._tasks[name] = peer, task
+            self.record_call(name, peer.rpartition(":")[0])
             pairs = (stream, inner), (inner, stream)
             copies = [asyncio.create_task(_copy_bytes(*pair)) for pair in pairs]
             try:
                 await asyncio.wait(copies, return_when=asyncio.FIRST_COMPLETED)
             finally:
-                del self._peers[f"unix-abstract:{name}"]
+                del self._peers[name], self._tasks[name]
+                self._connections.remove_connection(task)
                 for copy in copies:
                     copy.cancel()
                 await asyncio.wait(copies)

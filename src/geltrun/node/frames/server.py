@@ -3,9 +3,8 @@
 import asyncio
 import logging
 import socket
-from abc import ABC, abstractmethod
 from collections.abc import Callable, Iterable, Mapping
-from contextlib import aclosing, closing, suppress
+from contextlib import aclosing, closing, nullcontext, suppress
 from types import SimpleNamespace
 from typing import Any, NoReturn, cast
 
@@ -15,7 +14,9 @@ from google.protobuf.message import DecodeError
 
 from geltrun.model.errors import InputError, shorten_message
 from geltrun.model.limits import MAX_MESSAGE_BYTES
-from geltrun.node.call_errors import ReadRequest, RequestError, wrap_handler
+from geltrun.node.call_errors import RequestError
+from geltrun.node.call_handlers import FrameReceiver, wrap_handler
+from geltrun.node.caller_limits import CallerLimits, ConnectionTable
 from geltrun.node.frames.connection import (
     PREFACE,
     CallHeader,
@@ -23,14 +24,21 @@ from geltrun.node.frames.connection import (
     FrameKind,
     FrameSizeError,
     Status,
+    describe_error,
     encode_frame,
     encode_status,
+    is_tls_refusal,
 )
 from geltrun.node.frames.grpc_relay import GrpcRelay
+from geltrun.node.frames.peer_warnings import PeerWarnings
 from geltrun.node.frames.sockets import find_peer_process, read_exactly, start_tls
 from geltrun.node.transport import Credentials
 
 HANDSHAKE_TIMEOUT_S = 60.0
+MAX_CONNECTIONS_PER_OWNER = 4096
+# An error closes its connection, and a faulty caller opens another as soon as it has the status.
+# So the status waits for a budget, which is charged the cost of a TLS handshake.
+ERROR_CPU_S = 0.002
 
 # Takes the metadata of a connection's first call, its certificate's name and its TCP peer. Returns
 # the caller, or raises ``InputError``.
@@ -77,13 +85,6 @@ class FrameCall:
         await self._connection.read_frames(handle_frame)
 
 
-class FrameReceiver(ABC):
-    """A method with a stream of requests that can also be called with frames."""
-
-    @abstractmethod
-    async def serve_frames(self, call: FrameCall) -> None: ...
-
-
 class FrameServer:
     """Takes gRPC's registrations of services in the place of a ``grpc.aio.Server``.
 
@@ -95,11 +96,13 @@ class FrameServer:
         self,
         credentials: Credentials | None,
         identify_caller: IdentifyCaller,
-        read_request: ReadRequest,
+        limits: CallerLimits,
         relay: GrpcRelay,
     ) -> None:
         self._credentials, self._identify_caller = credentials, identify_caller
-        self._read_request, self._relay = read_request, relay
+        self._limits, self._relay = limits, relay
+        self._connections = ConnectionTable(MAX_CONNECTIONS_PER_OWNER)
+        self._warnings = PeerWarnings()
         self._services: list[grpc.GenericRpcHandler] = []
         self._handlers: dict[str, Any] = {}  # by path
         self._tasks: set[asyncio.Task[None]] = set()
@@ -114,6 +117,7 @@ class FrameServer:
         serve = self._serve_unix if stream.family == socket.AF_UNIX else self._serve_tcp
         self._tasks.add(task := asyncio.create_task(serve(stream)))
         task.add_done_callback(self._tasks.remove)
+        task.add_done_callback(self._connections.remove_connection)
         task.add_done_callback(lambda _: stream.close())
 
     async def aclose(self) -> None:
@@ -128,25 +132,41 @@ class FrameServer:
             await self._serve_calls(stream, lambda _: None)
 
     async def _serve_tcp(self, stream: socket.socket) -> None:
-        with suppress(OSError):  # also a timeout, and a failed TLS handshake
+        with suppress(OSError):  # also a timeout
             host, port, *_ = stream.getpeername()
             peer = f"ipv6:[{host}]:{port}" if ":" in host else f"ipv4:{host}:{port}"
+            self._connections.record_use(task := _get_task(), host)
+            run_steps = self._limits.get_host_budget(host).run_steps
             async with asyncio.timeout(HANDSHAKE_TIMEOUT_S):
-                if (content := await read_exactly(stream, PREFACE)) == PREFACE:
-                    stream, peer_name = await self._finish_handshake(stream)
+                if (content := await run_steps(read_exactly(stream, PREFACE))) == PREFACE:
+                    stream, peer_name = await run_steps(self._finish_handshake(stream, host))
+
+            def identify_caller(metadata: Mapping[str, str]) -> str:
+                try:
+                    return self._identify_caller(metadata, peer_name, peer)
+                except InputError as error:
+                    self._warnings.warn_once(f"refused a connection from {host}: {error}")
+                    raise RequestError(grpc.StatusCode.PERMISSION_DENIED, str(error)) from error
+
             if content == PREFACE:
-                await self._serve_calls(
-                    stream, lambda metadata: self._identify_caller(metadata, peer_name, peer)
-                )
+                await self._serve_calls(stream, identify_caller)
             elif content:
+                self._connections.remove_connection(task)
                 await self._relay.relay_connection(stream, content, peer)
 
-    async def _finish_handshake(self, stream: socket.socket) -> tuple[socket.socket, str]:
+    async def _finish_handshake(
+        self, stream: socket.socket, host: str
+    ) -> tuple[socket.socket, str]:
         """Return the socket to use, and the name in the peer's certificate."""
         stream.send(PREFACE)
         if not self._credentials:
             return stream, ""
-        secure = await start_tls(stream, self._credentials, None)
+        try:
+            secure = await start_tls(stream, self._credentials, None)
+        except OSError as error:
+            if is_tls_refusal(error):
+                self._warnings.warn_once(f"TLS with {host} failed: {describe_error(error)}")
+            raise
         certificate: Any = secure.getpeercert()
         attributes = (each for names in certificate["subject"] for each in names)
         return secure, ",".join(value for key, value in attributes if key == "commonName")
@@ -155,8 +175,7 @@ class FrameServer:
         self, stream: socket.socket, identify_caller: Callable[[Mapping[str, str]], str | None]
     ) -> None:
         """An error ends the connection, since it may have unread frames of the failed call."""
-        task, caller = asyncio.current_task(), None
-        assert task, "accept_socket has created it"
+        task, caller = _get_task(), None
         with closing(Connection(stream)) as connection, suppress(OSError):
             connection.on_close = task.cancel
             try:
@@ -164,18 +183,22 @@ class FrameServer:
                     connection.max_message_bytes = 0  # No caller's limits apply between calls.
                     kind, content = await connection.read_frame()
                     _check_kind(kind, FrameKind.CALL)
-                    connection.max_message_bytes = MAX_MESSAGE_BYTES
                     header = msgspec.msgpack.decode(content, type=CallHeader)
-                    try:
-                        caller = caller or identify_caller(dict(header.metadata))
-                    except InputError as error:
-                        raise RequestError(grpc.StatusCode.PERMISSION_DENIED, str(error)) from error
+                    caller = caller or identify_caller(dict(header.metadata))
+                    connection.max_message_bytes = MAX_MESSAGE_BYTES
+                    if caller is not None:
+                        self._connections.record_use(task, caller)
+                        get_max_bytes = self._limits.get_caller(caller).get_max_request_bytes
+                        connection.max_message_bytes = get_max_bytes(header.method)
                     await self._serve_call(connection, header, caller)
             except Exception as error:  # noqa: BLE001 (the caller gets it as the status)
                 if not connection.is_closed:
                     status = _convert_error(error)
                     if stream.family == socket.AF_UNIX:
-                        logger.warning("closed a stream: %s", status.details)
+                        self._warnings.warn_once(f"closed a stream: {status.details}")
+                    budget = self._limits.get_caller(caller or "").error_budget
+                    await budget.wait_until_ready()
+                    budget.record_cpu_time(ERROR_CPU_S)
                     await connection.send(encode_status(status))
 
     async def _serve_call(
@@ -185,7 +208,8 @@ class FrameServer:
         try:
             handler = self._find_handler(header.method)
             if isinstance(handler, FrameReceiver):
-                await handler.serve_frames(call)
+                with nullcontext() if caller is None else self._limits.open_call(call):
+                    await handler.serve_frames(call)
             elif caller is None or handler is None:
                 detail = f"method {header.method[:80]!r} is not served on this socket"
                 raise RequestError(grpc.StatusCode.UNIMPLEMENTED, detail)
@@ -209,12 +233,18 @@ class FrameServer:
             details = cast(grpc.HandlerCallDetails, SimpleNamespace(method=path))
             handler: Any = next(filter(None, (s.service(details) for s in self._services)), None)
             if handler and not handler.request_streaming:
-                self._handlers[path] = wrap_handler(handler, self._read_request)
+                self._handlers[path] = wrap_handler(handler, path, self._limits)
             elif handler and isinstance(
                 method := handler.stream_unary or handler.stream_stream, FrameReceiver
             ):
                 self._handlers[path] = method
         return self._handlers.get(path)
+
+
+def _get_task() -> asyncio.Task[Any]:
+    task = asyncio.current_task()
+    assert task, "accept_socket has created it"
+    return task
 
 
 async def _send_response(connection: Connection, frames: bytes) -> None:

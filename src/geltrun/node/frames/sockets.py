@@ -3,7 +3,6 @@
 import asyncio
 import errno
 import hashlib
-import ipaddress
 import logging
 import os
 import resource
@@ -13,12 +12,13 @@ import struct
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
 from functools import cache
-from typing import Any
 
+from geltrun.node.frames.resolver import resolve_host
 from geltrun.node.transport import Credentials
 
 LISTEN_BACKLOG = 4096
 ACCEPT_RETRY_DELAY_S = 0.5
+MAX_ACCEPTS_PER_WAKEUP = 64
 ADDRESS_TIMEOUT_S = 1.5  # unless it is a host's last address; it allows one repeated SYN
 MAX_SOCKET_PATH_BYTES = 107
 PEER_CREDENTIALS = struct.Struct("iII")  # struct ucred: process, user and group ID
@@ -47,6 +47,11 @@ def get_socket_path(cluster_id: str, address: str) -> str:
     if len(path.encode()) > MAX_SOCKET_PATH_BYTES:
         return f"\0geltrun1/{hashlib.sha256(path.encode()).hexdigest()}"
     return path
+
+
+def get_process_path(cluster_id: str, address: str) -> str:
+    """Return the name of a socket whose connections only show the node's process ID."""
+    return get_socket_path(cluster_id, f"{address}/process")
 
 
 def raise_descriptor_limit() -> None:
@@ -86,13 +91,7 @@ def connect_unix(path: str) -> tuple[socket.socket, int] | None:
 
 async def connect_tcp(host: str, port: int) -> socket.socket:
     """Resolve ``host`` anew, and return a connection to the first of its addresses that accepts."""
-    loop, addresses = asyncio.get_running_loop(), list[Any]()
-    try:
-        family = socket.AF_INET if ipaddress.ip_address(host).version == 4 else socket.AF_INET6
-        addresses.append((family, (host, port)))
-    except ValueError:
-        infos = await loop.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-        addresses += [(info[0], info[4]) for info in infos]
+    addresses = await resolve_host(host, port)
     while True:
         family, address = addresses.pop(0)
         try:
@@ -109,10 +108,9 @@ async def connect_tcp(host: str, port: int) -> socket.socket:
                 raise
 
 
-def listen_tcp(host: str, port: int) -> list[socket.socket]:
+async def listen_tcp(host: str, port: int) -> list[socket.socket]:
     """Listen on each address of ``host`` that this machine has. A wildcard covers both families."""
-    infos = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
-    addresses = {info[4]: info[0] for info in infos}
+    addresses = {address: family for family, address in await resolve_host(host, port)}
     if is_wildcard := host in ("0.0.0.0", "::"):
         addresses = {("::", port): socket.AF_INET6, ("0.0.0.0", port): socket.AF_INET}
     listeners, errors = [], []
@@ -148,9 +146,9 @@ def accept_connections(
     """Close ``listener`` after the block."""
 
     def accept_all() -> None:
-        while True:
+        for _ in range(MAX_ACCEPTS_PER_WAKEUP):
             try:
-                stream, _ = listener.accept()
+                stream = listener.accept()[0]
             except BlockingIOError:
                 return
             except OSError as error:  # The process may be out of file descriptors.

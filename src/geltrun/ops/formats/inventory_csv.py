@@ -50,7 +50,7 @@ def read_inventory_csv(path: Path, nodes: list[NodeId], needs_replayers: bool = 
 
 def _parse_host(row: Row) -> str:
     host = row.get_text("host").lower()
-    if not re.fullmatch(r"[\w.-]{1,253}", host):
+    if len(host) > 253 or not re.fullmatch(r"([\w-]{1,63}\.)*[\w-]{1,63}\.?", host):
         try:
             ipaddress.IPv6Address(host)
         except ValueError:

@@ -2,11 +2,13 @@
 
 import asyncio
 import logging
+from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
+from typing import Any, cast
 
 import grpc
 import msgspec
@@ -32,6 +34,7 @@ ACTIVE_ID_NAME = "active-id"  # no file: the reply names the deployment that the
 MIRROR_TIMEOUT_S = 1.0  # for its first reply
 FILE_TIMEOUT_S = 30.0
 FETCH_INTERVAL_S = 1.0  # while no mirror has what a node lacks
+MAX_OPEN_READS = 2  # per caller; each holds a file in memory until its response is sent
 
 logger = logging.getLogger(__name__)
 
@@ -43,6 +46,9 @@ class DeploymentFileService:
         self._on_addresses_stored = on_addresses_stored
         self._context = context
         self._catalog = DeploymentCatalog(context.deployment_directory)
+        self._read_slots = defaultdict[str, asyncio.Semaphore](
+            lambda: asyncio.Semaphore(MAX_OPEN_READS)
+        )
 
     def add_to_server(self, server: grpc.aio.Server) -> None:
         operations_pb2_grpc.add_DeploymentFilesServicer_to_server(self, server)
@@ -64,7 +70,9 @@ class DeploymentFileService:
     async def ReadFile(
         self, message: operations_pb2.DeploymentFile, call: Call
     ) -> operations_pb2.DeploymentFile:
-        inventory = self._context.reload_inventory().connector.inventory
+        await (slots := self._read_slots[await self._context.identify_caller(call)]).acquire()
+        call.add_done_callback(cast(Any, lambda _: slots.release()))
+        inventory = (await asyncio.to_thread(self._context.reload_inventory)).connector.inventory
         await self._context.authorize(call, [OBSERVER, OPERATOR, *inventory.entries])
         if message.name == INVENTORY_NAME:
             return operations_pb2.DeploymentFile(content=msgspec.json.encode(inventory))

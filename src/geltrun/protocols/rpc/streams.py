@@ -14,10 +14,11 @@ from geltrun.model.errors import InputError
 from geltrun.model.flows import FlowUpdate, SiteConditions
 from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.node import NodeId
+from geltrun.node.call_handlers import FrameReceiver
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.frames.channel import NodeChannel
 from geltrun.node.frames.connection import CallHeader
-from geltrun.node.frames.server import FrameCall, FrameReceiver
+from geltrun.node.frames.server import FrameCall
 from geltrun.node.timer import wait_for_event
 from geltrun.protocols.rpc.forwarding_messages import (
     decode_link_state,
@@ -49,7 +50,7 @@ class ForwardingClient:
         self._metadata = ((SENDER_METADATA_KEY, str(sender)),)
         self.encode_link_state: Callable[[LinkStateUpdate], Message] = encode_link_state
         self.decode_response = decode_link_state
-        # Called with the router's process ID while its link-state stream is a Unix one, and else 0.
+        # Called with the router's process ID while it is known for its link-state stream, else 0.
         self.record_process_id: Callable[[int], None] = lambda _: None
 
     def reopen_streams(self) -> None:

@@ -1,0 +1,57 @@
+"""Limits the share of the event loop's CPU time that a group of coroutines takes."""
+
+import asyncio
+import math
+import time
+import types
+from collections.abc import Awaitable, Generator
+from typing import Any, TypeVar
+
+BURST_CPU_S = 0.05  # a router's hold time is 0.6 s
+MAX_DELAY_S = 1.0  # after one step, however long it has run
+
+Result = TypeVar("Result")
+
+
+class CpuBudget:
+    """A token bucket. A *step* is what a coroutine runs between two suspensions.
+
+    Once the bucket is empty, steps wait in order of arrival, and timers run between them.
+    """
+
+    def __init__(self, cpu_fraction: float) -> None:
+        self._cpu_fraction = cpu_fraction
+        self._ready_at_s = -math.inf  # on the monotonic clock
+        self._queue = asyncio.Lock()
+
+    def record_cpu_time(self, cpu_s: float) -> None:
+        now_s, fraction = time.monotonic(), self._cpu_fraction
+        ready_at_s = max(self._ready_at_s, now_s - cpu_s - BURST_CPU_S / fraction)
+        self._ready_at_s = min(ready_at_s + cpu_s / fraction, now_s + MAX_DELAY_S)
+
+    async def wait_until_ready(self) -> None:
+        if self._queue.locked() or time.monotonic() < self._ready_at_s:
+            async with self._queue:
+                await asyncio.sleep(self._ready_at_s - time.monotonic())
+
+    @types.coroutine
+    def run_steps(self, awaitable: Awaitable[Result]) -> Generator[Any, None, Result]:
+        """Await ``awaitable`` within the budget. A cancellation does not wait for it."""
+        steps, future, is_started = awaitable.__await__(), None, False
+        while True:
+            error: BaseException | None = None
+            try:
+                if is_started:
+                    yield future
+                yield from self.wait_until_ready().__await__()
+            except BaseException as raised:  # noqa: BLE001 (the coroutine gets it)
+                error = raised
+            start_s, is_started = time.thread_time(), True
+            try:
+                future = steps.throw(error) if error else steps.send(None)
+            except StopIteration as stop:
+                result: Result = stop.value
+                return result
+            finally:
+                del error  # Its traceback refers to this frame.
+                self.record_cpu_time(time.thread_time() - start_s)

@@ -1,0 +1,223 @@
+"""No caller takes a node's event loop, calls, connections or memory from the others."""
+
+import asyncio
+import time
+from contextlib import AsyncExitStack
+
+import grpc
+import pytest
+
+from geltrun.node import caller_limits
+from geltrun.node.cpu_budget import BURST_CPU_S, CpuBudget
+from geltrun.node.frames import grpc_relay, server
+from geltrun.node.frames.channel import NodeChannel
+from geltrun.node.frames.connection import PREFACE
+from geltrun.node.transport import OBSERVER, OPERATOR
+from geltrun.protocols.rpc.clients import RouterClient
+from geltrun.protocols.rpc.deployment_files import (
+    MAX_OPEN_READS,
+    DeploymentFileService,
+    fetch_file,
+)
+from geltrun.protocols.rpc.generated import control_pb2, control_pb2_grpc
+from geltrun.storage.selection import DeploymentCatalog
+from tests.node.test_frames import ROUTER, EchoRouter, bind_bytes, find_code
+from tests.router.loopback_cluster import TIMEOUT_S, LoopbackCluster, run_in_event_loop
+
+STEP_CPU_S = 0.005
+on_both_transports = pytest.mark.parametrize("is_grpc", [False, True])
+
+
+def use_cpu():
+    end_s = time.thread_time() + STEP_CPU_S
+    while time.thread_time() < end_s:
+        pass
+
+
+def open_channel(cluster, caller, is_grpc):
+    connector = cluster._build_connector(caller)
+    return connector.open_channel(ROUTER) if is_grpc else NodeChannel(connector, ROUTER)
+
+
+class BusyRouter(EchoRouter):
+    """Each status after the first takes ``STEP_CPU_S``."""
+
+    def __init__(self):
+        super().__init__()
+        self.has_changed, self.status_count = asyncio.Event(), 0
+
+    async def WatchStatus(self, _, call):  # noqa: N802 (gRPC dictates the name)
+        yield control_pb2.RouterStatus()
+        await self.has_changed.wait()
+        use_cpu()
+        self.status_count += 1
+        yield control_pb2.RouterStatus()
+
+
+@on_both_transports
+@run_in_event_loop
+async def test_streams_that_wake_together_delay_no_other_caller(tmp_path, monkeypatch, is_grpc):
+    monkeypatch.setattr("geltrun.node.context.CPU_FRACTION", 0.05)
+    cluster = LoopbackCluster(tmp_path, [], has_unix_streams=True)
+    router, stream_count = BusyRouter(), 60
+    async with (
+        cluster._build_context("router-0").serve(router.add_to_server),
+        open_channel(cluster, OBSERVER, is_grpc) as busy_channel,
+        open_channel(cluster, "controller-0", is_grpc) as channel,
+    ):
+        watch = control_pb2_grpc.RouterStub(busy_channel).WatchStatus
+        calls = [aiter(watch(control_pb2.WatchStatusRequest())) for _ in range(stream_count)]
+        await asyncio.gather(*map(anext, calls))
+        router.has_changed.set()
+        assert await RouterClient(channel).get_time(TIMEOUT_S) == 1
+        assert router.status_count < stream_count
+
+
+@run_in_event_loop
+async def test_steps_take_their_fraction_and_all_finish():
+    async def run_step(index):
+        await asyncio.sleep(0)
+        use_cpu()
+        return index
+
+    async def run_within_budget(index):
+        return await budget.run_steps(run_step(index))
+
+    budget, start_s = CpuBudget(0.25), time.monotonic()
+    assert await asyncio.gather(*map(run_within_budget, range(40))) == list(range(40))
+    assert 0.25 * (time.monotonic() - start_s) > 38 * STEP_CPU_S - BURST_CPU_S
+
+
+@run_in_event_loop
+async def test_cancellation_does_not_wait_for_the_budget():
+    async def wait_forever():
+        try:
+            budget.record_cpu_time(1.0)
+            await asyncio.Future()
+        finally:
+            cleanups.append(True)
+
+    async def run_within_budget():
+        await budget.run_steps(wait_forever())
+
+    budget, cleanups = CpuBudget(0.25), []
+    task = asyncio.create_task(run_within_budget())
+    await asyncio.sleep(0)
+    task.cancel()
+    await asyncio.sleep(0)
+    assert task.cancelled() and cleanups
+
+
+@run_in_event_loop
+async def test_short_calls_that_wait_for_the_budget_count_as_open(tmp_path, monkeypatch):
+    class SlowRouter(EchoRouter):
+        async def GetTime(self, request, call):  # noqa: N802 (gRPC dictates the name)
+            use_cpu()
+            return await super().GetTime(request, call)
+
+    monkeypatch.setattr("geltrun.node.context.CPU_FRACTION", 0.05)
+    monkeypatch.setattr(caller_limits, "MAX_CALLS_PER_NODE", 4)
+    cluster = LoopbackCluster(tmp_path, [], has_unix_streams=True)
+    async with (
+        cluster._build_context("router-0").serve(SlowRouter().add_to_server),
+        open_channel(cluster, "controller-0", False) as channel,
+    ):
+        codes = await asyncio.gather(*(find_code(channel, "Router/GetTime") for _ in range(60)))
+    assert set(codes) == {grpc.StatusCode.OK, grpc.StatusCode.RESOURCE_EXHAUSTED}
+
+
+@on_both_transports
+@pytest.mark.parametrize(
+    ("caller", "method", "max_bytes"),
+    [
+        (OBSERVER, "SendRequest", caller_limits.MAX_READ_REQUEST_BYTES),
+        ("controller-0", "GetTime", caller_limits.MAX_READ_REQUEST_BYTES),
+        ("controller-0", "SendRequest", caller_limits.MAX_PLAN_BYTES),
+    ],
+)
+@run_in_event_loop
+async def test_oversized_request_is_not_parsed(tmp_path, is_grpc, caller, method, max_bytes):
+    cluster = LoopbackCluster(tmp_path, [], has_unix_streams=caller != OBSERVER)
+    async with (
+        cluster._build_context("router-0").serve(EchoRouter().add_to_server),
+        open_channel(cluster, caller, is_grpc) as channel,
+    ):
+        call_method = channel.unary_unary(
+            f"/geltrun.v1.Router/{method}", request_serializer=bytes, response_deserializer=bytes
+        )
+        for size, code in (max_bytes, "INVALID_ARGUMENT"), (max_bytes + 1, "RESOURCE_EXHAUSTED"):
+            with pytest.raises(grpc.aio.AioRpcError, match=code):
+                await call_method(b"\xff" * size)
+
+
+@run_in_event_loop
+async def test_leaked_connections_are_closed_and_other_callers_keep_theirs(tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "MAX_CONNECTIONS_PER_OWNER", 4)
+    cluster, router = LoopbackCluster(tmp_path, []), BusyRouter()
+    async with cluster._build_context("router-0").serve(router.add_to_server):
+        stream = bind_bytes(open_channel(cluster, OPERATOR, False), "Router/WatchStatus")(b"")
+        await anext(stream)
+        channels = [open_channel(cluster, "controller-0", False) for _ in range(10)]
+        for channel in channels:
+            await RouterClient(channel).get_time(TIMEOUT_S)
+        while [each._idle_clients[0].is_open for each in channels] != [False] * 6 + [True] * 4:
+            await asyncio.sleep(0.01)
+        router.has_changed.set()
+        assert len([each async for each in stream]) == 1
+        for channel in channels:
+            await channel.close()
+
+
+@run_in_event_loop
+async def test_connections_without_a_call_are_limited_by_host(tmp_path, monkeypatch):
+    monkeypatch.setattr(server, "MAX_CONNECTIONS_PER_OWNER", 4)
+    cluster, streams = LoopbackCluster(tmp_path, [], has_unix_streams=True), []
+    async with cluster._build_context("router-0").serve(EchoRouter().add_to_server):
+        for _ in range(5):
+            streams.append(
+                await asyncio.open_connection(*cluster.get_address("router-0").split(":"))
+            )
+            streams[-1][1].write(PREFACE)
+            assert await streams[-1][0].readexactly(len(PREFACE)) == PREFACE
+        assert await streams[0][0].read() == b""
+        assert not any(reader.at_eof() for reader, _ in streams[1:])
+    for _, writer in streams:
+        writer.close()
+
+
+@run_in_event_loop
+async def test_leaked_grpc_channels_are_closed(tmp_path, monkeypatch):
+    monkeypatch.setattr(grpc_relay, "MAX_CONNECTIONS_PER_OWNER", 2)
+    cluster, channels = LoopbackCluster(tmp_path, []), []
+    async with (
+        cluster._build_context("router-0").serve(EchoRouter().add_to_server),
+        AsyncExitStack() as stack,
+    ):
+        for caller in OPERATOR, *["controller-0"] * 3:
+            channels.append(await stack.enter_async_context(open_channel(cluster, caller, True)))
+            await RouterClient(channels[-1]).get_time(TIMEOUT_S)
+        await channels[1].wait_for_state_change(grpc.ChannelConnectivity.READY)
+        is_ready = [each.get_state() is grpc.ChannelConnectivity.READY for each in channels]
+        assert is_ready == [True, False, True, True]
+
+
+@on_both_transports
+@run_in_event_loop
+async def test_caller_has_few_files_in_memory_at_once(tmp_path, monkeypatch, is_grpc):
+    def read_file(*_):
+        open_reads.append(None)
+        open_counts.append(len(open_reads))
+        time.sleep(0.05)
+        open_reads.pop()
+        return b"content"
+
+    open_reads, open_counts, cluster = [], [], LoopbackCluster(tmp_path, [])
+    monkeypatch.setattr(DeploymentCatalog, "read_file", read_file)
+    context = cluster._build_context("router-0")
+    async with (
+        context.serve(DeploymentFileService(context).add_to_server),
+        open_channel(cluster, OBSERVER, is_grpc) as channel,
+    ):
+        calls = (fetch_file(channel, "square", "manifest.json", TIMEOUT_S) for _ in range(12))
+        assert await asyncio.gather(*calls) == [b"content"] * 12
+    assert max(open_counts) <= MAX_OPEN_READS
