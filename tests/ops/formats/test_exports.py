@@ -284,7 +284,9 @@ def test_an_export_without_odd_bins_keeps_its_interval(import_rates):
     """Its rows equal those of a poll every 600 s, so only the option can state its bins."""
     header = "time,source,target,rate_gbps"
     rows = [f"{START_S + 300 * index},A,B,10" for index in range(0, 10, 2)]
-    series = import_rates(header, rows)
+    with pytest.raises(api.InputError, match="--traffic-interval 600 or --traffic-interval 300"):
+        import_rates(header, rows)
+    series = import_rates(header, rows, polls=api.PollOptions(600))
     assert (series.interval_s, series.rate_gbps[:, 0].tolist()) == (600, [10] * 5)
     with pytest.raises(api.InputError, match="--absent-rates"):
         import_rates(header, rows, polls=api.PollOptions(300))

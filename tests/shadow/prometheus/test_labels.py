@@ -6,7 +6,9 @@ from geltrun.model.errors import InputError
 from tests.shadow.prometheus.test_matrix import build_series, count_bytes, measure_traffic
 
 AMBIGUOUS_LABELS = ["instance", "job", "zone", "exported_instance", "host", "__name__"]
-REPLICA_LABELS = ["prometheus_replica", "pod", "k8s.pod.name", "service_instance_id", "Collector"]
+AMBIGUOUS_LABELS += ["pod", "k8s.pod.name", "service_instance_id", "Collector", "exporter_name"]
+AMBIGUOUS_LABELS += ["prometheus_shard"]
+REPLICA_LABELS = ["prometheus_replica", "replica", "prometheus", "Poller"]
 SUM_LABELS = ["router", "te_policy_name", "color", "ifName", "lsp_id"]
 
 
@@ -43,8 +45,8 @@ def test_replicas_may_differ_in_any_label(label, offset_bytes):
 
 
 def test_collectors_of_different_counters_are_not_taken_for_replicas():
-    with pytest.raises(InputError, match="have different values; pass --sum-label collector"):
-        measure_pair(["collector"], offset_bytes=1e15)
+    with pytest.raises(InputError, match="have different values; pass --sum-label poller"):
+        measure_pair(["poller"], offset_bytes=1e15)
 
 
 def test_replicas_do_not_hide_an_ambiguous_label():

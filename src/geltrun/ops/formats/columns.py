@@ -25,8 +25,11 @@ class Field:
 
 _SOURCE = "src from origin source_site src_site from_site"
 _TARGET = "dst dest destination to target_site destination_site dst_site to_site"
-_LINK_END = "{0}_site site_{0} {0}_side side_{0} {0}_end node_{0} {0}_location termination_{0}"
-_DEVICE = "{0}_device device_{0} {0}_router router_{0} {0}_side_device {0}_end_device {0}_hostname"
+_LINK_END = "{0}_site site_{0} {0}_side side_{0} {0}_end node_{0} {0}_location side_{0}_site"
+_DEVICE = (
+    "{0}_device device_{0} {0}_router router_{0} {0}_side_device side_{0}_device {0}_end_device "
+    "{0}_hostname"
+)
 # As in ifHCOutOctets. Other letters before "bytes" may be a prefix, as in MBytes.
 _JOINED_BYTES = re.compile(r"(in|out|rx|tx|cast|sent|received|total)bytes$")
 # As in "Mega Bytes" or "K bit/s", whose last word alone is not the unit.
@@ -56,6 +59,8 @@ LINK_FIELDS = (
     Field("target", f"{_TARGET} {_LINK_END.format('z')} {_LINK_END.format('b')}"),
     Field("source_router", " ".join(map(_DEVICE.format, ("a", "source", "src", "from")))),
     Field("target_router", " ".join(map(_DEVICE.format, ("z", "b", "target", "dst", "to")))),
+    Field("source_termination", "termination_a"),
+    Field("target_termination", "termination_z termination_b"),
     Field("capacity", "bandwidth bw speed commit_rate port_speed", GBPS_PER_UNIT),
     Field("latency", "delay", MS_PER_UNIT),
     Field("length_km", "distance_km"),
@@ -65,7 +70,8 @@ LINK_FIELDS = (
     Field("srlg", "srlgs risk_group risk_groups shared_risk_group shared_risk_groups"),
     Field("cost", "circuit_cost"),
     Field("status", "circuit_status state lifecycle"),
-    TAGS_FIELD,
+    Field("tags", "tag"),
+    Field("admin_group", "admin_groups affinity affinities"),  # names, or a bit mask
 )
 TRAFFIC_FIELDS = (
     Field("source", f"{_SOURCE} ingress"),

@@ -18,6 +18,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_COUNT, check_count
 from geltrun.ops.formats import sndlib
 from geltrun.ops.formats.columns import LINK_FIELDS, SITE_FIELDS, Field, Schema, normalize_header
+from geltrun.ops.formats.link_ends import DEVICE_COLUMNS, END_COLUMNS, TERMINATION_COLUMNS
 from geltrun.ops.formats.repetita import parse_section
 from geltrun.ops.formats.table import (
     Row,
@@ -68,13 +69,13 @@ def read_graph_file(path: Path, column_mapping: Mapping[str, str]) -> GraphFile:
         return _convert_document(
             path, parse_document(path, text), replace(schema, fields=_EDGE_FIELDS)
         )
-    rows = parse_table(path, text, ["source", "target"], schema)
-    if rows is None:
-        raise InputError(
-            f"{path}: expected a header row with source,target,capacity_gbps (--column maps other "
-            "names), or a file name that ends in .graphml, .gml, .json or .graph"
-        )
-    return GraphFile(None, list(limit_rows(rows, MAX_EDGE_COUNT)), is_directed=None)
+    for columns in END_COLUMNS, DEVICE_COLUMNS, TERMINATION_COLUMNS:
+        if (rows := parse_table(path, text, columns, schema)) is not None:
+            return GraphFile(None, list(limit_rows(rows, MAX_EDGE_COUNT)), is_directed=None)
+    raise InputError(
+        f"{path}: expected a header row with source,target,capacity_gbps (--column maps other "
+        "names), or a file name that ends in .graphml, .gml, .json or .graph"
+    )
 
 
 def _parse_sndlib(path: Path, text: str) -> GraphFile:

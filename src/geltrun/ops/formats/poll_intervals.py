@@ -4,6 +4,7 @@ A *series* holds the samples of one pair and class from one router. A *step* is 
 consecutive times of a series. Unless their names say otherwise, arrays are ``[sample]``.
 """
 
+import logging
 import math
 
 import numpy as np
@@ -19,6 +20,8 @@ MAX_SIMULTANEOUS_S = 10.0  # a file whose times span less has one poll
 BIN_UNIT_S = 60  # the bins of a flow export are a multiple of this
 MAX_MISSED_POLLS = 12  # more polls may be missed only if at least as many are present
 UNNAMED_ROUTER_COUNTS = (2, 3, 4)  # polled in turn, they give an unusual interval
+
+logger = logging.getLogger(__name__)
 
 
 def infer_interval(origin: object, time_s: FloatArray, series: IntArray, default_s: float) -> float:
@@ -59,6 +62,22 @@ def check_unnamed_routers(origin: object, interval_s: float, default_s: float) -
             period_s = default_s * round(period_s / default_s)
             alternative = f"{router_count} routers that are each polled every {period_s:g} s"
             raise build_interval_error(origin, interval_s, period_s, alternative)
+
+
+def check_usual_interval(
+    origin: object, interval_s: float, default_s: float, has_router_column: bool
+) -> None:
+    """Name the option if a file with an interval of ``default_s`` can have the same rows."""
+    ratio = interval_s / default_s
+    is_multiple = round(ratio) > 1 and _is_near_multiple(interval_s, default_s)
+    if is_multiple and round(ratio) == 2 and not has_router_column:
+        alternative = f"bins of {default_s:g} s of which every other one has no rows"
+        raise build_interval_error(origin, 2 * default_s, default_s, alternative)
+    is_divisor = round(1 / ratio) > 1 and _is_near_multiple(default_s, interval_s)
+    if is_multiple or (is_divisor and not has_router_column):
+        alternative = "idle bins have no rows" if is_multiple else "routers are polled in turn"
+        message = "%s: taking %.4g s as the interval; if %s, pass --traffic-interval S"
+        logger.warning(message, origin, interval_s, alternative)
 
 
 def _is_near_multiple(time_s: float, unit_s: float) -> bool:

@@ -123,6 +123,9 @@ class PollMatrix:
             poll_intervals.check_unnamed_routers(origin, mean_s, default_interval_s)
         poll, interval_s = poll_intervals.assign_measured_polls(time_s, series, mean_s)
         poll_intervals.check_poll_count(origin, time_s, poll, interval_s)
+        poll_intervals.check_usual_interval(
+            origin, interval_s, default_interval_s, self._layout.has_router_column
+        )
         return poll, interval_s
 
     def _check_periodic_gaps(self, cells: IntArray, interval_s: float, lacks_polls: bool) -> None:

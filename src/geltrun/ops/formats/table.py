@@ -31,7 +31,8 @@ MAX_ROW_LENGTH = 2**20
 DECIMAL_COMMA = re.compile(r"[-+\N{MINUS SIGN}]?\d[\d. \xa0\u202f]*,\d+(?:[eE][-+]?\d+)?\s*[^\d,]*")
 # A comma in these columns says nothing about the file's numbers.
 TEXT_COLUMN = re.compile(
-    r"source|target|site|circuit_id|srlg|tags|status|class|provider|router|time.*"
+    r"(?:source|target)(?:_termination)?|site|circuit_id|srlg|tags|admin_group|status|class|provider"
+    r"|router|time.*"
 )
 # "1,2" in such a column may be a list or a number, so it affects only a DOT_GROUPED_NUMBER.
 IGNORED_COLUMN = re.compile(r"column \d+|")

@@ -1,5 +1,6 @@
 """Bounded reading of TOML files, and the conversion of their tables."""
 
+import re
 import tomllib
 from pathlib import Path
 from typing import Annotated, Any
@@ -14,15 +15,22 @@ from geltrun.ops.formats.table import read_text
 MAX_SETTINGS_BYTES = 2 * 2**20  # about 30,000 events
 # tomllib takes 1 KiB per part of a dotted key, and more with the square of one key's parts.
 MAX_DOT_COUNT = 100_000
-MAX_DOTS_PER_LINE = 64
+MAX_DOTS_PER_KEY = 64
+# One that is not closed also matches, which keeps the search linear. tomllib then refuses it.
+_STRING_OR_COMMENT = re.compile(
+    r'"""(?:[^\\"]|\\.|"(?!""))*+"{0,5}|"(?:[^\\"\n]|\\[^\n])*+"?'
+    r"|'''(?:[^']|'(?!''))*+'{0,5}|'[^'\n]*+'?|#[^\n]*+",
+    re.DOTALL,
+)
 
 
 def read_toml(path: Path) -> dict[str, Any]:
     text = read_text(path, MAX_SETTINGS_BYTES)
-    check_count(path, "dots", text.count("."), 0, MAX_DOT_COUNT)
-    for number, line in enumerate(text.split("\n"), start=1):
-        if not line.lstrip().startswith("#"):
-            check_count(f"{path}, line {number}", "dots", line.count("."), 0, MAX_DOTS_PER_LINE)
+    syntax = _STRING_OR_COMMENT.sub(lambda match: "\n" * match[0].count("\n"), text)
+    check_count(path, "dots outside strings", syntax.count("."), 0, MAX_DOT_COUNT)
+    for number, line in enumerate(syntax.split("\n"), start=1):
+        dot_count = max(part.count(".") for part in line.split(","))
+        check_count(f"{path}, line {number}", "dots in one key", dot_count, 0, MAX_DOTS_PER_KEY)
     try:
         return tomllib.loads(text)
     except (ValueError, RecursionError) as error:

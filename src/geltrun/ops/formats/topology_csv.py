@@ -41,6 +41,7 @@ LINK_SCHEMA = Schema(
 # These would control a terminal or reorder a line: C0, C1, separators and bidirectional overrides.
 CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
 GROUP_SEPARATOR = re.compile(r"[;,|]|(?<=\d) +(?=\S*\d)")  # a space only between numbered names
+HEX_MASK = re.compile(r"0x[0-9a-f]{1,64}", re.IGNORECASE)
 BRACKETED_LIST = re.compile(r"\[[^][]*]|\{[^{}]*}|\([^()]*\)")
 
 logger = logging.getLogger(__name__)
@@ -197,6 +198,9 @@ def build_topology(
     if joined_tags := sorted(tag for tag in tags if " " in tag and tags.intersection(tag.split())):
         message = "%s: %s each count as one tag; separate several tags with ';'"
         logger.warning(message, origin, format_names(joined_tags))
+    if masks := sorted(t for t in tags if HEX_MASK.fullmatch(t) and int(t, 16).bit_count() > 1):
+        message = "%s: %s each count as one tag; to split bit masks, import them as admin_group"
+        logger.warning(message, origin, format_names(masks))
     reverse_capacity_gbps = {
         index: link.reverse_capacity_gbps
         for index, link in enumerate(links)

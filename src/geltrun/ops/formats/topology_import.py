@@ -13,9 +13,12 @@ import numpy as np
 from geltrun.model import limits
 from geltrun.model.geography import FIBER_KM_PER_MS, estimate_latency_ms
 from geltrun.model.topology import Topology
+from geltrun.ops.formats.admin_groups import convert_admin_groups
 from geltrun.ops.formats.columns import format_names, log_count, normalize_header
+from geltrun.ops.formats.device_list import read_device_rows, select_router_sites
 from geltrun.ops.formats.graph_files import MAX_EDGE_COUNT, GraphFile, read_graph_file
-from geltrun.ops.formats.router_import import connect_devices, group_routers, read_router_sites
+from geltrun.ops.formats.link_ends import END_COLUMNS, check_site_routers, select_ends
+from geltrun.ops.formats.router_import import connect_devices, group_routers
 from geltrun.ops.formats.table import (
     MISSING_VALUES,
     Row,
@@ -48,7 +51,6 @@ MAX_IF_SPEED_GBPS = (2**32 - 1) / 1e9
 # Of a table's rows. With so many opposite rows, it has one row per interface.
 MIN_PAIRED_FRACTION = 2 / 3
 MAX_LENGTH_KM = limits.MAX_LATENCY_MS * FIBER_KM_PER_MS
-END_COLUMNS = ("source", "target")
 
 logger = logging.getLogger(__name__)
 
@@ -80,17 +82,20 @@ def import_topology_rows(
     graph = read_graph_file(path, options.columns)
     listed_sites = read_sites(options.sites_path) if options.sites_path else None
     listed_names = {site.name for site in listed_sites or ()}
+    router_rows = read_device_rows(options.routers_path) if options.routers_path else None
     if graph.nodes is None:
+        graph = replace(graph, edges=select_ends(path, graph.edges, router_rows))
         graph = replace(graph, edges=_remove_comments(path, graph.edges, listed_names))
         graph = replace(graph, edges=_merge_numbered_sites(graph.edges, listed_names))
     edges = _select_active_edges(path, graph.edges, options.active_statuses)
     if graph.nodes is None:
         edges = _select_two_ended_edges(edges, listed_names)
-    edges = _qualify_circuit_ids(path, edges)
+    edges = convert_admin_groups(path, _qualify_circuit_ids(path, edges))
     limits.check_count(path, "edges", len(edges), 1, MAX_EDGE_COUNT)
     nodes, router_sites = graph.nodes or _collect_nodes(edges), dict[str, str]()
-    if options.routers_path:
-        router_sites = read_router_sites(options.routers_path)
+    if options.routers_path and router_rows is not None:
+        node_names = {node.get_text("site") for node in nodes.values()}
+        router_sites = select_router_sites(options.routers_path, router_rows, node_names)
     elif graph.nodes is None and not options.ignores_devices:
         edges, router_sites = connect_devices(path, edges)
         nodes = _collect_nodes(edges)
@@ -109,6 +114,7 @@ def import_topology_rows(
     topology = build_topology(path, sites, links)
     if has_routers:
         topology = group_routers(options.routers_path or path, topology, router_sites, listed_sites)
+        check_site_routers(path, topology)
     rows_by_link = [link.row for link in links if link.row]
     return _fill_latency(path, topology, options.default_latency_ms), rows_by_link
 

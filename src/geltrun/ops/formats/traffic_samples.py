@@ -151,9 +151,10 @@ class TrafficSamples:
     def _compute_pair_capacity(self, source: IntArray, target: IntArray) -> FloatArray:
         """Return the most that each pair's sites can send and receive; infinite if unknown."""
         topology = self._topology
+        long_haul_gbps = topology.compute_arc_capacity() * topology.is_long_haul
         out_gbps, in_gbps = (
-            np.bincount(site, topology.compute_arc_capacity(), topology.site_count)
-            for site in (topology.arc_tail, topology.arc_head)
+            np.bincount(topology.router_site[router], long_haul_gbps, topology.site_count)
+            for router in (topology.arc_tail, topology.arc_head)
         )
         capacity_gbps = np.minimum(out_gbps[source], in_gbps[target])
         return np.where((capacity_gbps > 0) & (source != target), capacity_gbps, np.inf)

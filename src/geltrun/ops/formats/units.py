@@ -14,6 +14,11 @@ GBPS_PER_UNIT = {f"{prefix}bps": factor for prefix, factor in _GIGA_PER_PREFIX.i
 # No link's speed is stated in bytes, so "10 GB/s" there is a typing error.
 TRAFFIC_GBPS_PER_UNIT = GBPS_PER_UNIT | {
     **{f"{prefix}bytes_per_s": 8 * factor for prefix, factor in _GIGA_PER_PREFIX.items()},
+    **{
+        f"{prefix}i{unit}": bit_count * 1024**power * 1e-9
+        for power, prefix in enumerate("kmgt", 1)
+        for unit, bit_count in (("bps", 1), ("bytes_per_s", 8))
+    },
     "abilene": 800 / 300 * 1e-9,  # 100 bytes per 5 minutes
 }
 GIGABITS_PER_UNIT = {"bytes": 8e-9}  # the volume of one time bin
@@ -35,7 +40,9 @@ def normalize_units(text: str) -> str:
     """Return lower case with one spelling per unit. A capital B means bytes, except in GBPS."""
     # In a header in title case, as in "Rate Bps", the B may mean either, so it is no unit.
     text = re.sub(r"^([A-Z].*)[ _]Bps$", r"\1", normalize("NFKC", text))
-    text = re.sub(f"(?<![A-Za-z])([kKMGT]?)B(?!PS)(?=(?i:{_PER_SECOND}))", r"\1bytes", text).lower()
+    text = re.sub(
+        f"(?<![A-Za-z])((?:[kKMGT][iI]?)?)B(?!PS)(?=(?i:{_PER_SECOND}))", r"\1bytes", text
+    ).lower()
     text = re.sub(f"bytes?{_PER_SECOND}", "bytes_per_s", text.replace("octet", "byte"))
     return re.sub(f"b(?:its?)?{_PER_SECOND}", "bps", text).replace(
         "\N{GREEK SMALL LETTER MU}s", "us"

@@ -13,15 +13,16 @@ from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.ops.formats.columns import format_names
 from geltrun.ops.formats.table import normalize_cell
 
-# An undeclared label has a default meaning if its name matches exactly one of these.
+# An undeclared label has a default meaning if its name matches only the first or the second.
 _SUM_NAME = re.compile(
     r"router|device|headend|policy|colou?r|(?<!metrics_)path|segment|tunnel|lsp|queue|class|dscp"
     r"|interface|vrf|^if_?(name|index|descr|alias)$",
     re.IGNORECASE,
 )
-_REPLICA_NAME = re.compile(
-    r"replica|collector|poller|exporter|prometheus|(^|[._])pod($|[._])|^service[._]instance[._]id$",
-    re.IGNORECASE,
+_REPLICA_NAME = re.compile(r"replica|poller|prometheus", re.IGNORECASE)
+# Such processes may each count a part of the flow records, and IPFIX calls a router an exporter.
+_COLLECTOR_NAME = re.compile(
+    r"collector|exporter|shard|(^|[._])pod($|[._])|^service[._]instance[._]id$", re.IGNORECASE
 )
 
 Labels = frozenset[tuple[str, str]]
@@ -97,12 +98,14 @@ class LabelMapping:
 
 @cache
 def _is_sum_name(name: str) -> bool:
-    return bool(_SUM_NAME.search(name)) and not _REPLICA_NAME.search(name)
+    is_process = _REPLICA_NAME.search(name) or _COLLECTOR_NAME.search(name)
+    return bool(_SUM_NAME.search(name)) and not is_process
 
 
 @cache
 def _is_replica_name(name: str) -> bool:
-    return bool(_REPLICA_NAME.search(name)) and not _SUM_NAME.search(name)
+    may_be_part = _SUM_NAME.search(name) or _COLLECTOR_NAME.search(name)
+    return bool(_REPLICA_NAME.search(name)) and not may_be_part
 
 
 def format_labels(labels: Labels) -> str:
