@@ -130,29 +130,45 @@ class HealChecks:
     ) -> Collection[int]:
         """Return those whose ``bundles`` would end a cut, with a router that has yet to echo."""
         database, topology = self._database, self._database.topology
-        routers: list[int] = []
-        generation_ids: set[int] = set()
-        for generation in database.generations.values() if bundles else ():
-            uninformed_routers = set(list_uninformed_routers(database, [generation]))
-            if now_s < generation.until_s and uninformed_routers - {self._router}:
-                routers += uninformed_routers - {self._router}
-                generation_ids.add(generation.generation_id)
+        if not bundles:
+            return ()
+        routers, generation_ids = find_missing_echoes(database, self._router, now_s)
         if not routers:
             return ()
         down_links = database.link_state.down_links
         links = frozenset[int]().union(*bundles.values())
-        # A router without an echo may lack a generation, and its own heal may be in flight.
-        ignored_origins = {
-            router
-            for router in range(topology.router_count)
-            if not generation_ids.issubset(database.get_link_advertisement(router).generation_ids)
-        }
-        held_links = database.get_links_reported_down(ignored_origins - {self._router})
+        held_links = find_links_held_down(database, generation_ids, self._router)
         is_reachable, was_reachable = (
             topology.find_reachable_routers([self._router], topology.find_connecting_arcs(each))
             for each in (held_links - links, down_links | (links & self._down_links))
         )
         return [n for n in bundles if not was_reachable[n]] if is_reachable[routers].any() else ()
+
+
+def find_missing_echoes(
+    database: LinkStateDatabase, own_router: int, now_s: float
+) -> tuple[list[int], set[int]]:
+    """Return the other routers that have yet to echo a generation in force, and those IDs."""
+    routers: list[int] = []
+    generation_ids: set[int] = set()
+    for generation in database.generations.values():
+        uninformed_routers = set(list_uninformed_routers(database, [generation])) - {own_router}
+        if now_s < generation.until_s and uninformed_routers:
+            routers += uninformed_routers
+            generation_ids.add(generation.generation_id)
+    return routers, generation_ids
+
+
+def find_links_held_down(
+    database: LinkStateDatabase, generation_ids: set[int], own_router: int
+) -> frozenset[int]:
+    """A router without an echo may lack a generation, and its own heal may be in flight."""
+    ignored_origins = {
+        router
+        for router in range(database.topology.router_count)
+        if not generation_ids.issubset(database.get_link_advertisement(router).generation_ids)
+    }
+    return database.get_links_reported_down(ignored_origins - {own_router})
 
 
 def select_echoes(

@@ -46,6 +46,7 @@ from geltrun.router.damping import FlapDamper
 from geltrun.router.flooding import Flooder
 from geltrun.router.heal_checks import HealChecks, select_echoes
 from geltrun.router.heal_delay import HealDelay
+from geltrun.router.joint_starts import JointStarts
 from geltrun.router.probes import Probes
 from geltrun.router.shares.hold_down import HoldDown
 from geltrun.router.witnesses import Witnesses
@@ -90,6 +91,7 @@ class Synchronizer:
         self.probes = Probes()
         self._heal_delay = HealDelay(router, self.database)
         self._heal_checks = HealChecks(router, self.database)
+        self._joint_starts = JointStarts(router, self.database)
         self._hold_down = HoldDown(router, self.database, settings.share_mode)
         self._known_down_links: frozenset[int] = frozenset()  # anywhere
         self.down_links: frozenset[int] = frozenset()  # this router's own, as advertised
@@ -146,10 +148,10 @@ class Synchronizer:
     @property
     def blocked_links(self) -> frozenset[int]:
         """Those that carry no traffic. A starting router cannot know which bundles were down."""
+        bundles = [self.bundles.get(n, ()) for n in self._joint_starts.blocked_neighbours]
         if self.is_starting:
-            pending_links = self._collect_links(AdjacencyState.PENDING)
-            return self.down_links.union(pending_links, *self._list_unknown_bundles())
-        return self.down_links
+            bundles += self._collect_links(AdjacencyState.PENDING), *self._list_unknown_bundles()
+        return self.down_links.union(*bundles) if bundles else self.down_links
 
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called."""
@@ -286,7 +288,7 @@ class Synchronizer:
             if all(
                 each in response.advertisements for each in filter(self.database.is_newer, missed)
             ):
-                self._accept_response(neighbour, response.is_synchronized, now_s)
+                self._accept_response(neighbour, response, now_s)
         elif not self.is_starting:
             self._adjacencies[neighbour] = AdjacencyState.DOWN
             if has_agreed:  # The other neighbours decide which clock is wrong.
@@ -350,11 +352,18 @@ class Synchronizer:
         self.down_links = self._heal_checks.advance(
             self.bundles, down_links, self._failed_links, has_starting_neighbour, now_s
         )
+        down_neighbours = self._list_neighbours(AdjacencyState.DOWN)
+        self._joint_starts.advance(
+            down_neighbours, self.is_starting, self._has_synchronized_response, now_s
+        )
         if self.is_starting:  # Its previous process may have cut off a neighbour that is paused.
             entry = self.database.get_link_advertisement(self._router)
             self.down_links |= self.blocked_links.intersection(entry.down_links)
             down_links = self.down_links
-        self.flooder.awaits_advertisements = self._heal_checks.next_deadline_s < math.inf
+        is_healing = self._heal_checks.next_deadline_s < math.inf
+        self.flooder.awaits_advertisements = is_healing or bool(
+            self._joint_starts.blocked_neighbours
+        )
         self.up_neighbours = [n for n, links in self.bundles.items() if links - down_links]
         self._advertise_links(unverified_links, was_starting, now_s)
         self._start_probes(has_new_release, now_s)
@@ -421,13 +430,16 @@ class Synchronizer:
         if self.is_starting:
             self._change_adjacencies(AdjacencyState.UP, AdjacencyState.PENDING)
 
-    def _accept_response(self, neighbour: int, is_synchronized: bool, now_s: float) -> None:
+    def _accept_response(self, neighbour: int, response: LinkStateUpdate, now_s: float) -> None:
+        is_synchronized = response.is_synchronized
         self._has_synchronized_response |= is_synchronized
         self._is_group_start |= self.is_starting and not is_synchronized
         self._discards_generations = False
         is_pending = self._adjacencies.get(neighbour) is AdjacencyState.PENDING
         if is_pending or is_synchronized:
             self._adjacencies[neighbour] = AdjacencyState.UP
+        if is_pending and self.is_starting and not is_synchronized:
+            self._joint_starts.record_response(neighbour, response.clock_s)
         if not self.is_synchronized:
             self._responded_at_s = min(self._responded_at_s, now_s)
             if is_pending and self._awaits_first_responses:

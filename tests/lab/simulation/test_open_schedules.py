@@ -8,7 +8,6 @@ import pytest
 from checking.devices import add_devices
 from checking.dynamic_shares import DynamicShareSchedule
 from checking.invariants import InvariantError
-from checking.operator import MigrationSchedule
 from checking.siblings import SiblingSchedule
 
 
@@ -24,22 +23,6 @@ def run_schedule(schedule_type, seed):
     if seed % 5 == 0:
         add_devices(schedule, seed)
     schedule.run()
-
-
-JOINT_RESTART = (
-    "a restarted neighbour opens its link before the revoked router's device has changed"
-)
-
-
-@pytest.mark.parametrize(
-    ("schedule_type", "seed"),
-    [
-        build_case(SiblingSchedule, 96002405, "device share", JOINT_RESTART),
-        build_case(MigrationSchedule, 96003465, "device share", JOINT_RESTART),
-    ],
-)
-def test_the_device_of_a_revoked_router_stays_cut_off_in_a_joint_restart(schedule_type, seed):
-    run_schedule(schedule_type, seed)
 
 
 @pytest.mark.parametrize(

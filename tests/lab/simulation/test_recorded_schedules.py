@@ -122,3 +122,12 @@ def test_a_returning_hub_leaves_no_running_router_to_be_revoked():
     schedule = OperatorSchedule(95000365, None, ())
     add_devices(schedule, 95000365)
     schedule.run()
+
+
+@pytest.mark.parametrize(
+    ("schedule_type", "seed"), [(SiblingSchedule, 96002405), (MigrationSchedule, 96003465)]
+)
+def test_the_device_of_a_revoked_router_stays_cut_off_in_a_joint_restart(schedule_type, seed):
+    schedule = schedule_type(seed, None, ())
+    add_devices(schedule, seed)
+    schedule.run()
