@@ -204,3 +204,14 @@ def test_a_stream_without_any_message_has_the_hold_time(hello_interval_s):
     assert measure_hold_time(liveness) == HOLD_TIME_S
     liveness.record_message(0.0, sends_rare_hellos=False)
     assert liveness.is_alive
+
+
+def test_streams_that_end_without_a_valid_message_do_not_keep_a_neighbour_alive():
+    liveness = connect_neighbour()
+    for _ in range(10):
+        liveness.count_streams(inbound_change=-1)
+        liveness.advance(0.5, now_s=0.0)
+        liveness.count_streams(inbound_change=1)
+    assert not liveness.is_alive
+    liveness.record_message(0.0)
+    assert liveness.is_alive

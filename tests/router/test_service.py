@@ -335,12 +335,6 @@ async def test_a_stream_continues_after_an_invalid_message(tmp_path):
             forwarding_pb2.FlowUpdate(header=b"\x00"),
             forwarding_pb2.FlowUpdate(min_generation=bytes(32)),
         ),
-        (
-            "StreamLinkState",
-            "router-1",
-            forwarding_pb2.LinkStateUpdate(advertisements=[{}] * (MAX_SITE_COUNT + 1)),
-            forwarding_pb2.LinkStateUpdate(),
-        ),
     ]
     async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
         for method, sender, *messages in cases:
@@ -349,6 +343,19 @@ async def test_a_stream_continues_after_an_invalid_message(tmp_path):
             _, summary = await send_bytes(channel, f"Forwarding/{method}", sender, *contents * 2)
             assert forwarding_pb2.StreamSummary.FromString(summary).discarded_count == 2
         await cluster.wait_for_state("router-0", lambda state: state.offered_gbps[3] == 7)
+
+
+@run_in_event_loop
+async def test_an_invalid_update_ends_its_stream_so_that_the_database_is_repeated(tmp_path):
+    invalid = forwarding_pb2.LinkStateUpdate(advertisements=[{}] * (MAX_SITE_COUNT + 1))
+    async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
+        channel, content = (
+            await cluster.connect("router-1", "router-0"),
+            invalid.SerializeToString(),
+        )
+        code, _ = await send_bytes(channel, "Forwarding/StreamLinkState", "router-1", content)
+        assert code is grpc.StatusCode.INVALID_ARGUMENT
+        assert (await cluster.install_plan()).refusal is None
 
 
 @run_in_event_loop

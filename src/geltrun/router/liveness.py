@@ -49,6 +49,7 @@ class Liveness:
         self._inbound_count = self._outbound_count = 0
         self._expects_hellos = self.is_overloaded = self._is_neighbour_overloaded = False
         self._awaits_first_message = False  # of the last inbound stream
+        self._has_empty_stream = False  # since the last message; new streams then prove nothing
         self._silence_s, self._hold_time_s = 0.0, INITIAL_HOLD_TIME_S
         self._peak_silence_s = 0.0  # between the hellos of this connection, with decay
         self._slow_remaining_s = 0.0  # for this long, a hello may still have the longer interval
@@ -81,7 +82,8 @@ class Liveness:
     def count_streams(self, inbound_change: int = 0, outbound_change: int = 0) -> None:
         if self._is_stopped:  # If the process has been killed, the neighbour stays down.
             self._silence_s = self._hold_time_s
-        if self._is_connected() and self.is_alive:
+        self._has_empty_stream |= inbound_change < 0 and self._awaits_first_message
+        if self._is_connected() and self.is_alive and not self._has_empty_stream:
             self._silence_s, self._hold_time_s = 0.0, HOLD_TIME_S
         self._inbound_count += inbound_change
         self._outbound_count += outbound_change
@@ -89,7 +91,11 @@ class Liveness:
             # The first message shows whether hellos follow.
             self._expects_hellos = False
             self._awaits_first_message = self.hello_interval_s < math.inf
-        if inbound_change + outbound_change > 0 and self._is_connected():
+        if (
+            inbound_change + outbound_change > 0
+            and self._is_connected()
+            and not self._has_empty_stream
+        ):
             self._silence_s, self._peak_silence_s, self._hold_time_s = 0.0, 0.0, HOLD_TIME_S
             if self._expects_hellos:  # The first message has preceded the outbound stream.
                 self._hold_time_s = max(HOLD_TIME_S, DETECTION_MULTIPLIER * self.hello_interval_s)
@@ -103,7 +109,7 @@ class Liveness:
         self.heard_at_s, self._expects_hellos = now_s, self.hello_interval_s <= max_interval_s
         if self._is_connected() and self._awaits_first_message:
             self._silence_s = 0.0
-        self._awaits_first_message = False
+        self._awaits_first_message = self._has_empty_stream = False
         if self._is_connected() and self._expects_hellos:
             interval_s = self.get_hello_interval()
             if self._slow_remaining_s > 0:

@@ -13,12 +13,14 @@ from geltrun.clock import node_clock
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.device import Measurements, build_idle_measurements, build_router_state
+from geltrun.model.errors import InputError
 from geltrun.model.events import NeighbourLost, QuarantineChanged, TimerDelayed
 from geltrun.model.flows import TrafficReading
 from geltrun.model.intent import IntentWrite, OperationalState
 from geltrun.model.link_state import select_changed_entries
 from geltrun.model.messages import (
     Advertisement,
+    Generation,
     LinkStateUpdate,
     RouterReply,
     RouterRequest,
@@ -110,7 +112,8 @@ class RouterRuntime:
         self.is_synchronized = asyncio.Event()
         self.is_isolated = asyncio.Event()  # it is starting, or has no live link with a signal
         self.data_plane = data_plane
-        self.adjacencies: dict[int, Adjacency] = {}  # by neighbour
+        self._adjacencies: dict[int, Adjacency] = {}
+        self._bundles: object = None  # the synchronizer's, for which those were built
         self.adjacencies_changed = asyncio.Event()
         self._own_down_links: frozenset[int] = frozenset()
         self._unsaved_records: asyncio.Queue[bytes] = asyncio.Queue(1)
@@ -132,6 +135,12 @@ class RouterRuntime:
         self._timer = DeadlineTimer()
         self._failure: Exception | None = None  # the timer task raises it
         self._follow_config()
+
+    @property
+    def adjacencies(self) -> dict[int, Adjacency]:
+        """By neighbour. Any call of the core can apply a migration step that changes them."""
+        self._follow_bundles()
+        return self._adjacencies
 
     @property
     def topology(self) -> Topology:
@@ -206,7 +215,9 @@ class RouterRuntime:
 
     def receive_link_state(self, neighbour: int, update: LinkStateUpdate, stream: object) -> None:
         """The timer task merges and responds, so updates that arrive together cost one repair."""
-        synchronizer, adjacency = self._synchronizer, self.adjacencies[neighbour]
+        if not (adjacency := self.adjacencies.get(neighbour)):
+            raise InputError(f"router-{neighbour} is no longer a neighbour")
+        synchronizer = self._synchronizer
         if adjacency.has_remote_signal == update.is_signal_lost:
             adjacency.has_remote_signal = not update.is_signal_lost
             self._wake_timer()
@@ -247,12 +258,15 @@ class RouterRuntime:
         return self._synchronizer.build_update(neighbour, self._read_clock())
 
     async def watch_status(self) -> AsyncGenerator[RouterStatus]:
-        """Yield the status at each change, with only the advertisements that are new."""
+        """Yield the status at each change, with only the advertisements that are new.
+
+        A generation that the router has discarded is replaced by one with ID 0.
+        """
         sent: tuple[Advertisement, ...] = ()
         while True:
             status, status_changed = self._status, self._status_changed
             if status:
-                unsent = tuple(select_changed_entries(status.advertisements, sent))
+                unsent = _select_unsent_entries(status.advertisements, sent)
                 sent = status.advertisements
                 yield replace(status, advertisements=unsent, clock_s=self._read_clock())
             await status_changed.wait()
@@ -384,13 +398,19 @@ class RouterRuntime:
     def _follow_config(self) -> None:
         """Apply a migration step in place: no stream to a remaining neighbour is interrupted."""
         self.config = self._core.forwarding_config
-        self.adjacencies = {
-            neighbour: self.adjacencies.get(neighbour)
+        self._follow_bundles()
+        self.adjacencies_changed.set()
+
+    def _follow_bundles(self) -> None:
+        if self._bundles is self._synchronizer.bundles:
+            return
+        self._bundles = self._synchronizer.bundles
+        self._adjacencies = {
+            neighbour: self._adjacencies.get(neighbour)
             or Adjacency(neighbour, self._synchronizer, self._receive_response, self._wake_timer)
             for neighbour in self._synchronizer.bundles
         }
         self._signalless_links &= set(range(self.topology.link_count))
-        self.adjacencies_changed.set()
 
     def _read_clock(self) -> float:
         return self._sequencer.observe_clock(time.thread_time())
@@ -522,3 +542,11 @@ class RouterRuntime:
         if (is_empty := status.kind is ForwardingKind.EMPTY) != self._is_empty:
             self._is_empty = is_empty
             self._log.append(QuarantineChanged(now_s, is_empty))
+
+
+def _select_unsent_entries(
+    entries: tuple[Advertisement, ...], sent: tuple[Advertisement, ...]
+) -> tuple[Advertisement, ...]:
+    replaced = (e for e in select_changed_entries(sent, entries) if isinstance(e, Generation))
+    unsent: dict[object, Advertisement] = {e.key: Generation(e.slice_index) for e in replaced}
+    return tuple((unsent | {e.key: e for e in select_changed_entries(entries, sent)}).values())

@@ -102,7 +102,11 @@ class RouterService:
         self._shares.receive_message = self._runtime.receive_share_message
         self._hold_state_until_s = asyncio.get_running_loop().time() + STATE_HOLD_S
         self.StreamLinkState = StreamReceiver(
-            context, forwarding_pb2.LinkStateUpdate, self._list_neighbours, self._open_link_state
+            context,
+            forwarding_pb2.LinkStateUpdate,
+            self._list_neighbours,
+            self._open_link_state,
+            carries_deltas=True,
         )
 
     async def run_forever(self) -> None:
@@ -241,10 +245,11 @@ class RouterService:
         self, neighbour: int
     ) -> Iterator[Callable[[forwarding_pb2.LinkStateUpdate], None]]:
         def handle_update(message: forwarding_pb2.LinkStateUpdate) -> None:
+            update = decode_link_state(message)
             liveness.record_message(
                 node_clock.read_time(), message.is_overloaded, message.responds_in_stream
             )
-            self._runtime.receive_link_state(neighbour, decode_link_state(message), handle_update)
+            self._runtime.receive_link_state(neighbour, update, handle_update)
 
         liveness = self._runtime.adjacencies[neighbour].liveness
         liveness.count_streams(inbound_change=1)

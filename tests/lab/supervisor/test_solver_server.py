@@ -29,7 +29,7 @@ def test_a_forked_solver_outlives_its_server_and_a_router_then_starts_its_own():
         assert np.array_equal((await solve_job(2.0)).bid, expected.bid)
         assert not list_workers()
         child.kill()
-        assert await solve_job(3.0) is None
+        assert np.array_equal((await solve_job(3.0)).bid, expected.bid)
         assert np.array_equal((await solve_job(4.0)).bid, expected.bid)
         assert len(list_workers()) == 1
         task.cancel()

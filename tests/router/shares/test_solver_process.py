@@ -1,6 +1,7 @@
 """A relay's jobs in a real child process."""
 
 import asyncio
+import pickle
 import socket
 import subprocess
 import sys
@@ -65,16 +66,48 @@ def test_only_the_newest_job_runs_and_has_the_result_of_the_simulation():
     run_solver(0, use_solver)
 
 
-def test_a_killed_process_fails_one_job_and_is_replaced():
+def test_a_killed_process_is_replaced_and_fails_no_job():
     async def use_solver(solver, results):
         await wait_for_workers(1)
         list_workers()[0].kill()
         solver.submit_job(build_job(1.0))
-        assert await results.get() is None
-        solver.submit_job(build_job(2.0))
         assert (await results.get()).bid.shape == (2, 12)
 
     run_solver(0, use_solver)
+
+
+def test_a_process_that_dies_without_a_job_is_replaced(monkeypatch):
+    async def use_solver(solver, results):
+        await wait_for_workers(1)
+        (worker := list_workers()[0]).kill()
+        async with asyncio.timeout(30):
+            while worker.is_running() or not list_workers():
+                await asyncio.sleep(0.02)
+
+    monkeypatch.setattr(solver_process, "SLOW_POLL_INTERVAL_S", 0.1)
+    run_solver(0, use_solver)
+
+
+def test_a_damaged_result_fails_only_its_job(monkeypatch):
+    async def use_solver(solver, results):
+        with monkeypatch.context() as patch:
+            patch.setattr(solver_process, "_exchange_job", lambda *_: pickle.loads(b"Invalid\n"))
+            solver.submit_job(build_job(1.0))
+            assert await asyncio.wait_for(results.get(), 30) is None
+        solver.submit_job(build_job(2.0))
+        assert (await results.get()).bidder_id == 2
+
+    run_solver(0, use_solver)
+
+
+def test_a_line_that_the_solver_prints_is_no_part_of_its_results():
+    program = (
+        "from geltrun.te.shares import worker;"
+        "worker.load_kernels = lambda: print('Invalid', flush=True);"
+        "worker.serve_jobs(worker.ClassPriority.NETWORK)"
+    )
+    result = subprocess.run([sys.executable, "-c", program], input=b"", capture_output=True)
+    assert (result.stdout, result.stderr) == (b"", b"Invalid\n")
 
 
 def test_a_later_candidate_has_a_process_only_while_it_has_jobs(monkeypatch):

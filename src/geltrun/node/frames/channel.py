@@ -7,8 +7,8 @@ import asyncio
 import logging
 import random
 import socket
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable
-from contextlib import aclosing, asynccontextmanager, suppress
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Iterator
+from contextlib import aclosing, asynccontextmanager, contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from typing import Any, Self
@@ -60,6 +60,17 @@ _warnings = PeerWarnings()
 
 def _build_error(code: grpc.StatusCode, details: object) -> grpc.aio.AioRpcError:
     return grpc.aio.AioRpcError(code, grpc.aio.Metadata(), grpc.aio.Metadata(), str(details))
+
+
+@contextmanager
+def _convert_cancellation() -> Iterator[None]:
+    """grpc.aio raises ``CancelledError`` for some lost connections, which would end the task."""
+    try:
+        yield
+    except asyncio.CancelledError as error:
+        if (task := asyncio.current_task()) and task.cancelling():
+            raise
+        raise _build_error(grpc.StatusCode.UNAVAILABLE, "the connection is lost") from error
 
 
 class _FrameClient:
@@ -137,10 +148,11 @@ class _GrpcClient:
     async def run_call(self, header: CallHeader, request: bytes) -> AsyncGenerator[bytes | Status]:
         start_call: Any = self._channel.unary_stream(header.method)
         call = start_call(request, metadata=header.metadata + header.binary_metadata)
-        async for response in call:
-            yield response
-        metadata = tuple(each for each in await call.trailing_metadata() if each[0][-4:] == "-bin")
-        yield Status(0, "", metadata)
+        with _convert_cancellation():
+            async for response in call:
+                yield response
+            metadata = await call.trailing_metadata()
+        yield Status(0, "", tuple(each for each in metadata if each[0][-4:] == "-bin"))
 
     async def send_stream(self, header: CallHeader, source: MessageSource) -> str:
         async def send_messages() -> None:
@@ -154,7 +166,7 @@ class _GrpcClient:
         call: Any = self._channel.stream_stream(header.method)(metadata=header.metadata)
         async with asyncio.TaskGroup() as tasks:
             task = tasks.create_task(send_messages())
-            with suppress(grpc.aio.AioRpcError):
+            with suppress(grpc.aio.AioRpcError), _convert_cancellation():
                 while await call.read() is not grpc.aio.EOF:
                     pass
             task.cancel()

@@ -14,6 +14,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.messages import (
     Advertisement,
     ControllerState,
+    Generation,
     RouterReply,
     RouterRequest,
     RouterState,
@@ -59,7 +60,10 @@ class RouterClient:
         try:
             async for message in call:
                 status = decode_status(message)
-                advertisements |= {each.key: each for each in status.advertisements}
+                for entry in status.advertisements:
+                    advertisements[entry.key] = entry
+                    if isinstance(entry, Generation) and not entry.generation_id:
+                        del advertisements[entry.key]  # The router has discarded it.
                 yield replace(status, advertisements=tuple(advertisements.values()))
         finally:
             await _end_call(call)

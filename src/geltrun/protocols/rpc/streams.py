@@ -115,6 +115,7 @@ class StreamReceiver(FrameReceiver):
     message_type: type[Message]
     list_senders: Callable[[], Collection[NodeId]]
     open_handler: Callable[[int], AbstractContextManager[Callable[[Any], None]]]
+    carries_deltas: bool = False  # an invalid message then ends the stream; the next has everything
 
     async def __call__(
         self, messages: AsyncIterator[Message], call: Call
@@ -159,6 +160,8 @@ class StreamReceiver(FrameReceiver):
             try:
                 handle_message(message)
             except InputError as error:
+                if self.carries_deltas:
+                    raise
                 if not summary.discarded_count:
                     logger.warning("discarded a message from %s: %s", sender, error)
                 summary.discarded_count += 1

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import pickle
+import select
 import socket
 import sys
 from collections.abc import Callable
@@ -91,6 +92,9 @@ class SolverProcess:
 
     async def _follow_role(self, idle_s: float) -> float:
         """Return the time until the next call."""
+        if self._process and _has_exited(self._process):
+            logger.warning("the solver process has exited while it had no job")
+            await self._stop_process()
         rank = self._get_relay_rank()
         if rank is None or rank >= len(START_DELAYS_S):
             if self._process and idle_s >= IDLE_TIMEOUT_S:
@@ -102,13 +106,17 @@ class SolverProcess:
         return POLL_INTERVAL_S if is_start_near else SLOW_POLL_INTERVAL_S
 
     async def _run_job(self, job: BidJob) -> BidResult | None:
+        is_reused = self._process is not None  # It may have ended before the job.
         try:
             async with asyncio.timeout(JOB_TIMEOUT_S):
                 process = await self._start_process()
                 return await run_in_parent_thread(partial(_exchange_job, process, job))
-        except (OSError, EOFError, pickle.UnpicklingError) as error:
-            logger.error("the solver process failed, so the slice lends nothing: %r", error)
+        except Exception as error:  # noqa: BLE001 (a damaged pickle can raise any)
             await self._stop_process()
+            if is_reused and not isinstance(error, TimeoutError):
+                logger.warning("the solver process failed; repeating its job: %r", error)
+                return await self._run_job(job)
+            logger.error("the solver process failed, so the slice lends nothing: %r", error)
             return None
 
     async def _start_process(self) -> _Process:
@@ -132,6 +140,13 @@ class SolverProcess:
         if self._process:
             self._process.kill()  # It ends the job for which the thread may be waiting.
         await run_in_parent_thread(stop_process)
+
+
+def _has_exited(process: _Process) -> bool:
+    """Between jobs, its output is readable only at its end."""
+    assert process.stdout, "it is a pipe"
+    (poller := select.poll()).register(process.stdout, select.POLLIN)
+    return bool(poller.poll(0))
 
 
 def _exchange_job(process: _Process, job: BidJob) -> BidResult | None:

@@ -4,6 +4,7 @@ It reads pickled jobs from its standard input, and writes pickled results. It ex
 the input, so it never outlives its router by more than one job.
 """
 
+import os
 import pickle
 import signal
 import sys
@@ -36,7 +37,9 @@ def load_kernels() -> None:
 
 
 def serve_jobs(priority: ClassPriority) -> None:
-    solver, output = BidSolver(priority), sys.stdout.buffer
+    output = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())  # A printed line would damage a result.
+    solver = BidSolver(priority)
     load_kernels()
     with suppress(EOFError, pickle.UnpicklingError, ConnectionError):  # The router has exited.
         while True:
