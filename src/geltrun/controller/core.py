@@ -33,7 +33,7 @@ from geltrun.controller.rollout import Rollout
 from geltrun.controller.scheduler import PlanningScheduler
 from geltrun.controller.session import RouterSession
 from geltrun.model import events
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.clock import NodeClock
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import ControllerConfig
@@ -96,6 +96,8 @@ class Controller:
         self._deployment_ids: dict[int, str] = {}  # by router
         self._batch_at_s, self._timer_at_s = now_s, math.inf
 
+        if instance.follows_reduction:
+            self._scheduler.wait_for_loans(now_s)
         log(events.ControllerStarted(now_s, instance.is_new_process))
         if instance.count == 1 or instance.was_leader:
             self._election.start_term(now_s)
@@ -141,6 +143,14 @@ class Controller:
             if 2 * router_count > len(routers) and deployment_id != self.config.deployment_id:
                 return deployment_id
         return None
+
+    def is_reduced_by(self, config: ControllerConfig) -> bool:
+        """Return whether the next deployment takes capacity away, for which loans may make up."""
+        old_gbps, new_gbps = (
+            each.network.topology.compute_arc_capacity() for each in (self.config, config)
+        )
+        is_reduced = resize_with_zeros(new_gbps, len(old_gbps)) < old_gbps
+        return self._scheduler.has_dynamic_shares and bool(is_reduced.any())
 
     def correct_clock(self, clock: NodeClock) -> bool:
         """Make ``clock`` follow the routers. Return True if it stepped: this core is then void."""

@@ -96,11 +96,17 @@ def _compute_load(policies: PolicyTable, rate_gbps: FloatArray, arc_count: int) 
 
 
 def find_detoured_sites(
-    topology: Topology, link_state: LinkState, routings: Mapping[int, Routing]
+    topology: Topology, link_state: LinkState, routings: Mapping[int, Routing], is_first: bool
 ) -> set[int]:
-    """Return those with over the mean load on drained or retired arcs, and none on failed ones."""
-    if not (link_state.drained_links or link_state.drained_sites or topology.retired_links):
+    """Return those with over the mean load on drained or retired arcs, and none on failed ones.
+
+    In an instance's first rollout, ``routings`` can be for the capacities of another deployment.
+    An arc that their rate limits exceed then counts as retired.
+    """
+    has_drain = link_state.drained_links or link_state.drained_sites or topology.retired_links
+    if not (has_drain or is_first):
         return set()
+    capacity_gbps = topology.compute_arc_capacity()
     is_removed = topology.compute_arc_capacity(link_state.drained_links) == 0
     is_failed = ~is_removed & (topology.compute_arc_capacity(link_state.down_links) == 0)
     is_drained_tail = np.isin(topology.arc_tail, list(link_state.drained_sites))
@@ -111,6 +117,7 @@ def find_detoured_sites(
         load_gbps = paths.compute_arc_load(flow_gbps, topology.arc_count)
         if not load_gbps[is_failed].any():
             is_left = is_removed | (is_drained_tail & (topology.arc_tail != router))
+            is_left |= is_first & (load_gbps > capacity_gbps)
             detoured_gbps[router] = load_gbps[is_left].sum()
     total_gbps = sum(detoured_gbps.values())
     return {router for router, gbps in detoured_gbps.items() if gbps * len(routings) > total_gbps}

@@ -67,7 +67,8 @@ class Rollout:
         # These get no plan in the release phase. One that returns to service attracts its traffic
         # with its first plan, and one whose plan is not known to be installed cannot be trimmed.
         self._returning_sites = self._origin.withdrawn_routers - link_state.withdrawn_routers
-        detoured_routers = find_detoured_sites(topology, link_state, last_routings)
+        is_first = previous is None and settings.mode is Mode.BUDGETED
+        detoured_routers = find_detoured_sites(topology, link_state, last_routings, is_first)
         self._release_planner: ReleasePlanner | None = None
         is_maintenance = bool(detoured_routers) or self._origin.has_other_drains(link_state)
         if is_maintenance and settings.mode is Mode.BUDGETED and result.matrix_gbps is not None:

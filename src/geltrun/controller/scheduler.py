@@ -100,6 +100,7 @@ class PlanningScheduler:
         self._replan_at_s = math.inf  # from when the changes justify a plan
         self._transfer_ends_at_s = self._idle_until_s = -math.inf
         self._drain_deadline_s = -math.inf  # of the pending plan, if it is only for a drain
+        self._held_until_s = self._hold_deadline_s = -math.inf  # see ``wait_for_loans``
         self._moved_at_s = -math.inf  # until then, a withdrawn router needs its allowance
         self._steps_collected_at_s: float | None = None  # None without a step since the last job
         self._has_discarded_result = self._has_reservation_change = self._has_rolled_out = False
@@ -111,6 +112,16 @@ class PlanningScheduler:
     def inputs(self) -> PlanningInputs:
         """Those of the next job. The object is replaced when they change."""
         return self._inputs
+
+    @property
+    def has_dynamic_shares(self) -> bool:
+        return bool(self._shares.granted_units)
+
+    def wait_for_loans(self, now_s: float) -> None:
+        """Delay the first job like that for a drain. The last deployment's plans still forward."""
+        scale = self._settings.reaction_scale
+        self._held_until_s = now_s + MAX_REPAIR_DELAY_S * scale
+        self._hold_deadline_s = now_s + MAX_DRAIN_DELAY_S * scale
 
     def compute_capacity(self) -> FloatArray:
         """Return ``PlanningJob.capacity_gbps`` for the current link state and shares."""
@@ -181,6 +192,9 @@ class PlanningScheduler:
         if not self._shares.merge_report(router, granted_units, inputs.link_state, now_s):
             return
         self._record_change("shares", now_s)
+        if now_s < self._held_until_s:
+            held_until_s = min(now_s + SHARE_TRANSFER_S / 2 * scale, self._hold_deadline_s)
+            self._held_until_s = max(self._held_until_s, held_until_s)
         if now_s > self._transfer_ends_at_s:
             self._transfer_ends_at_s = now_s + SHARE_TRANSFER_S * scale
         if (drain := self._requests.get("link_state")) and now_s < self._drain_deadline_s:
@@ -214,7 +228,8 @@ class PlanningScheduler:
         next_cycle_s = self._settings.get_cycle_start(self._inputs.cycle + 1)
         if now_s >= next_cycle_s and "telemetry" not in self._requests:
             earliest_s = next_cycle_s + min(TELEMETRY_WAIT_S, self._settings.cycle_s / 2)
-        start_s = max(earliest_s, self._moved_at_s, self._get_due_time(is_budgeted=True))
+        earliest_s = max(earliest_s, self._moved_at_s, self._held_until_s)
+        start_s = max(earliest_s, self._get_due_time(is_budgeted=True))
         collected_at_s = self._get_collection_end()  # The gain is estimated only then.
         return min(start_s, collected_at_s) if now_s < collected_at_s else start_s
 

@@ -118,6 +118,7 @@ async def _serve_deployment(
         count=len(context.connector.inventory.list_controllers(config.slice_index)),
         was_leader=operations.core is not None and not operations.core.is_standby,
         is_new_process=operations.core is None,
+        follows_reduction=operations.core is not None and operations.core.is_reduced_by(config),
     )
     log, now_s = context.event_log.append, node_clock.read_time()
     core = build_controller(config, context.settings, log, now_s, instance)

@@ -44,6 +44,7 @@ class Instance:
     count: int = 1  # the slice's controllers in the inventory
     was_leader: bool = False  # before this process restarted its core, as for a migration
     is_new_process: bool | None = None  # only for the log; False if a core ran in this process
+    follows_reduction: bool = False  # see ``Controller.is_reduced_by``
 
 
 def strip_instance(name: str) -> str:

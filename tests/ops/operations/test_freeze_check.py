@@ -141,3 +141,9 @@ def test_freeze_needs_no_plan_of_a_stopped_router_without_a_drain(cluster, run_f
     del cluster.states[3]
     cluster.fail_links(3, 4)
     run_freeze()
+
+
+def test_freeze_is_checked_without_any_drained_link(cluster, run_freeze):
+    cluster.fail_links(0)
+    with pytest.raises(InputError, match=r"no plans yet .* cut off site"):
+        run_freeze()

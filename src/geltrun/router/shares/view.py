@@ -36,6 +36,7 @@ class ShareConfig:
     deployment_hash: IntArray
     keeps_shares: bool = False  # it is in a migration that changes no provisioned share
     active_topology: Topology | None = None  # in a migration, that of this slice's new plans
+    other_topology: Topology | None = None  # likewise, that of the other deployment
 
     @classmethod
     def from_config(
@@ -66,6 +67,7 @@ class ShareConfig:
             hashes,
             keeps_shares,
             config.network.topology if config.other else None,
+            config.other.network.topology if config.other else None,
         )
 
 
@@ -73,7 +75,7 @@ class ShareConfig:
 class NetworkView:
     capacity_gbps: FloatArray  # [arc], without failed and drained links
     link_state: LinkState
-    is_drained: BoolArray  # [arc], wholly or by a router at one end
+    is_drained: BoolArray  # [arc], wholly, by a router at one end, or by a migration
     is_reachable: BoolArray  # [router]
     ranking: IntArray  # the reachable routers, by preference as a relay
     relays: dict[int, int]  # by slice, its first router of those
@@ -114,6 +116,10 @@ def build_view(
             e for e in link_state.down_links | link_state.drained_links if e < active.link_count
         ]
         active_gbps = resize_with_zeros(active.compute_arc_capacity(links), len(capacity_gbps))
+    for each in filter(None, [config.active_topology, config.other_topology]):
+        # Like a drained arc, a reduced one keeps its traffic until its detour has plans.
+        arc_gbps = resize_with_zeros(each.compute_arc_capacity(), len(capacity_gbps))
+        is_drained = is_drained | (arc_gbps < capacity_gbps)
     return NetworkView(
         capacity_gbps,
         link_state,
