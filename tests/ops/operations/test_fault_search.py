@@ -4,6 +4,7 @@ import random
 from contextlib import suppress
 from dataclasses import replace
 from itertools import chain, combinations
+from string import ascii_letters
 
 import numpy as np
 import pytest
@@ -18,6 +19,7 @@ from geltrun.ops.operations.impact import Loss, check_connectivity
 from geltrun.ops.operations.snapshot import Fault, FaultKind
 from tests.ops.operations import test_guard
 from tests.ops.operations.test_guard import SETTINGS, TOPOLOGY
+from tests.simulated_sites import SimulatedSites, build_scenario
 
 cluster, deployment = test_guard.cluster, test_guard.deployment
 
@@ -55,12 +57,43 @@ def test_one_harmful_combination_is_found_among_many_link_failures(cluster):
 
 
 def test_change_is_refused_if_the_search_leaves_combinations_unpredicted(cluster, monkeypatch):
+    """Most of the traffic of site 4 crosses site 3."""
+    topology = circuits.set_capacity(circuits.set_capacity(TOPOLOGY, "5", 10), "6", 10)
+    cluster.deployments["old"] = circuits.replace_topology(cluster.deployments["old"], topology)
+    add_circuits(cluster, [["s3", "s4"]], 400)
     del cluster.states[3], cluster.states[4]
     cluster.fail_links(3, 4, 5, 6)
     cluster.check_drain(1)
-    monkeypatch.setattr(guard, "MAX_BOUND_COUNT", 4)
+    monkeypatch.setattr(guard, "MAX_BOUND_COUNT", 2)
     with pytest.raises(InputError, match=r"unknown: .*router-3 is down and router-4 is down"):
         cluster.check_drain(1)
+
+
+def stop_outer_sites(outer_links, site_count):
+    """Sites 0 to 3 are a ring. The next ``site_count`` sites send to site 2, and are down."""
+    links = [(site, (site + 1) % 4) for site in range(4)] + outer_links
+    links += [(4 + site_count + site, 2) for site in range(site_count)]  # for a majority
+    names = sorted(ascii_letters)
+    named_links = [(names[first], names[second], 400) for first, second in links]
+    rates_gbps = {(names[4 + site], names[2]): 10 for site in range(site_count)}
+    cluster = SimulatedSites(build_scenario(named_links, rates_gbps), training_sample_count=0)
+    for router in range(4, 4 + site_count):
+        cluster.stop_router(router)
+    cluster.run_seconds(5)
+    return cluster
+
+
+def test_drain_is_checked_beside_many_stopped_routers():
+    cluster = stop_outer_sites([(site, hub) for site in range(4, 16) for hub in (0, 1)], 12)
+    cluster.build_guard(Change(frozenset([0]))).check_change()
+    with pytest.raises(InputError, match="cut off site"):
+        cluster.build_guard(Change(frozenset([4, 5]))).check_change()
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="Each transit router doubles the search.")
+def test_drain_is_checked_beside_many_stopped_routers_that_depend_on_each_other():
+    links = [(site, hub) for site in range(4, 10) for hub in (0, 1, site + 6)]
+    stop_outer_sites(links, 12).build_guard(Change(frozenset([0]))).check_change()
 
 
 def test_link_between_stopped_routers_stays_down_until_both_have_returned(cluster):

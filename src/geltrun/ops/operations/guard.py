@@ -6,6 +6,7 @@ for every subset of the cluster's faults. Otherwise the error names the loss, or
 The subsets are searched by branch and bound. A link or router that returns only adds capacity, and
 a slice's plans only decide its own traffic. So one comparison bounds the loss in all subsets of the
 *undecided* faults: the cluster without them before the change, against that with them afterwards.
+An undecided router that is alone at its site keeps its own traffic, and only carries no transit.
 If this bound exceeds a limit, the search decides the fault with the largest effect both ways.
 
 The caller holds the turn (see ``turn``), so no other checked change is in progress.
@@ -32,6 +33,7 @@ from geltrun.ops.operations.impact import (
     Loss,
     Reaction,
     check_connectivity,
+    compute_released_traffic,
     find_router_links,
     has_lower_share,
 )
@@ -120,6 +122,7 @@ class Guard:
     states: States
     snapshot: Snapshot  # with each deployment that those three name
     _outcomes: dict[Faults, list[_Outcome]] = field(default_factory=dict, init=False)
+    _bounds: dict[object, ClusterModel] = field(default_factory=dict, init=False)
 
     @property
     def deployment(self) -> Deployment:
@@ -157,7 +160,7 @@ class Guard:
         if self.change.is_reduction:
             self._check_known_plans()
             self._check_siblings()
-            # The first search needs no solver, and quickly refuses too many stopped routers.
+            # The first search needs no solver, and quickly refuses a region of stopped routers.
             self._search_faults(self._check_connectivity, lambda e: e.find_routed_pairs().sum())
             self._search_faults(self._check_loss, lambda each: each.delivered_gbps.sum())
 
@@ -280,7 +283,10 @@ class Guard:
                 self._compute_loss(models).check_limits(context)
 
     def _compute_loss(self, variants: list[tuple[ClusterModel, ClusterModel]]) -> Loss:
-        return Loss.from_models(variants, self.change.migrated_routers, self._plan_shortfall_gbps)
+        correction_gbps = -self._plan_shortfall_gbps
+        if routers := variants[0][1].uncertain_routers:
+            correction_gbps += compute_released_traffic([each[0] for each in variants], routers)
+        return Loss.from_models(variants, self.change.migrated_routers, correction_gbps)
 
     @cached_property
     def _plan_shortfall_gbps(self) -> FloatArray:
@@ -305,13 +311,29 @@ class Guard:
             remaining | {each for each in undecided if each.kind in kinds}
             for kinds in _PLAN_FAULT_KINDS
         )
+        topology = self.snapshot.network.topology
+        routers = frozenset(
+            target
+            for kind, target in failures
+            if kind is FaultKind.ROUTER and not self.change.deferred_slices
+            if topology.site_router_count[topology.router_site[target]] == 1
+        )
+        failures -= {Fault(FaultKind.ROUTER, router) for router in routers}
         for index in range(len(self._get_outcomes(remaining))):
             yield [
                 self._get_outcomes(faults)[index]._replace(
-                    after=self._get_outcomes(faults | failures)[index].after
+                    after=self._add_uncertain_routers(
+                        self._get_outcomes(faults | failures)[index].after, routers
+                    )
                 )
                 for faults in fault_sets
             ]
+
+    def _add_uncertain_routers(self, model: ClusterModel, routers: frozenset[int]) -> ClusterModel:
+        """Equal arguments give one object, which caches its prediction."""
+        if not routers:
+            return model
+        return self._bounds.setdefault((model, routers), replace(model, uncertain_routers=routers))
 
     @cached_property
     def _transient_faults(self) -> Faults:

@@ -77,6 +77,8 @@ class ClusterModel:
     prepared_models: Mapping[int, "ClusterModel"] | None = (
         None  # by router, if it has yet to commit
     )
+    # They may be up or down. So they have their own traffic, and no path of any plan transits them.
+    uncertain_routers: frozenset[int] = frozenset()
 
     @property
     def usable_topology(self) -> Topology:
@@ -87,6 +89,11 @@ class ClusterModel:
     @cached_property
     def routing_state(self) -> LinkState:
         return self.link_state.add_stranded_routers(self.deployment.network.topology)
+
+    @cached_property
+    def _planning_state(self) -> LinkState:
+        state = self.routing_state
+        return replace(state, drained_sites=state.drained_sites | self.uncertain_routers)
 
     @cached_property
     def is_in_service(self) -> BoolArray:
@@ -213,7 +220,7 @@ class ClusterModel:
             demands,
             deployment,
             share_mode=self.settings.share_mode,
-            drains=self.routing_state,
+            drains=self._planning_state,
             held_share=self.held_share,
             class_priority=self.settings.class_priority,
         )
@@ -236,7 +243,7 @@ class ClusterModel:
     def find_routed_pairs(self) -> BoolArray:
         """Return ``[source site, target site]``: whether all of the pair's traffic has a path."""
         topology, network = self.usable_topology, self.deployment.network
-        constraints = network.build_path_constraints(self.routing_state)
+        constraints = network.build_path_constraints(self._planning_state)
         is_routed = find_connected_pairs(topology, constraints)
         for site, headend in self.headends.items():
             if headend.reaction is not Reaction.NEW_PLAN and site < topology.router_count:
@@ -281,6 +288,7 @@ class ClusterModel:
             self._find_plan_routing(router),
         )
         network = copy_policy(self.deployment.network, network)
+        capacity_gbps[np.isin(topology.arc_tail, list(self.uncertain_routers - {router}))] = 0.0
         if routing is None:
             network, routing = self.deployment.network, self.deployment.safe_routings[router]
             avoided_routers = list(self.routing_state.list_avoided_routers(topology, router))
@@ -345,6 +353,24 @@ def _divide_by_class(carried_gbps: FloatArray, offered_gbps: FloatArray) -> Floa
     return offered_gbps @ np.where(fraction > 1 - MIN_LOSS_FRACTION, 1.0, fraction)
 
 
+def compute_released_traffic(
+    models: Sequence[ClusterModel], routers: Collection[int]
+) -> FloatArray:
+    """Bound the ``[class]`` that the others would gain in any of ``models`` if ``routers`` stop.
+
+    They gain neither more than they lose now, nor more than the traffic of those routers' sites.
+    """
+    model, (lost_gbps, released_gbps) = models[0], np.zeros((2, CLASS_COUNT))
+    topology = model.deployment.network.topology
+    sites = topology.router_site[list(routers)]
+    for router in model.offered_gbps.keys() & range(topology.router_count):
+        offered_gbps = resize_with_zeros(model.offered_gbps[router], topology.site_count)
+        delivered_gbps = np.min([each.delivered_gbps[router] for each in models], axis=0)
+        lost_gbps += (offered_gbps.sum(axis=1) - delivered_gbps).clip(min=0.0)
+        released_gbps += offered_gbps[:, slice(None) if router in routers else sites].sum(axis=1)
+    return np.asarray(min(lost_gbps, released_gbps, key=np.sum))
+
+
 def find_router_links(topology: Topology, routers: Collection[int]) -> frozenset[int]:
     has_site = np.isin([topology.link_source, topology.link_target], list(routers)).any(axis=0)
     return frozenset(np.flatnonzero(has_site).tolist())
@@ -373,12 +399,12 @@ class Loss:
         cls,
         variants: Sequence[tuple[ClusterModel, ClusterModel]],
         unchanged_routers: Collection[int] = (),
-        unrelated_gbps: FloatArray | None = None,
+        correction_gbps: FloatArray | None = None,
     ) -> "Loss":
         """Each slice counts with its highest loss in any variant of the cluster before and after.
 
         The routers of ``unchanged_routers`` already run the change, so they lose nothing more.
-        ``unrelated_gbps[class]`` is a part of the difference that the change does not cause.
+        ``correction_gbps[class]`` is added to the difference.
         """
         rates_gbps = (each.sum(axis=1) for each in variants[0][0].offered_gbps.values())
         offered_gbps = sum(rates_gbps, np.zeros(CLASS_COUNT))
@@ -396,9 +422,9 @@ class Loss:
             min(((gbps * mask) @ is_member).max(axis=0).sum() for mask in (True, is_changed))
             for gbps in (lost_gbps.sum(axis=1), lost_gbps[:, TrafficClass.INTERACTIVE])
         )
-        if unrelated_gbps is not None:
-            total_gbps -= unrelated_gbps.sum()
-            interactive_gbps -= unrelated_gbps[TrafficClass.INTERACTIVE]
+        if correction_gbps is not None:
+            total_gbps += correction_gbps.sum()
+            interactive_gbps += correction_gbps[TrafficClass.INTERACTIVE]
         tolerance_gbps = MIN_INTERACTIVE_LOSS_FRACTION * offered_gbps[TrafficClass.INTERACTIVE]
         interactive_gbps *= interactive_gbps > tolerance_gbps
         total_gbps *= total_gbps > MIN_LOSS_FRACTION * offered_gbps.sum()

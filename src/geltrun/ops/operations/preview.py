@@ -5,7 +5,7 @@ Predictions run in a thread, so that the command keeps renewing its turn.
 
 import asyncio
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, replace
 
 from geltrun.model.deployment import Deployment
@@ -13,7 +13,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId
 from geltrun.model.plan import ForwardingKind
 from geltrun.ops.operations.client import OperatorClient
-from geltrun.ops.operations.commands import States, format_routers
+from geltrun.ops.operations.commands import Result, States, format_routers
 from geltrun.ops.operations.guard import Change, Guard
 from geltrun.ops.operations.impact import Reaction
 from geltrun.ops.operations.migrate import find_migrated_routers, list_loaded_ids
@@ -21,8 +21,11 @@ from geltrun.ops.operations.result import PredictedLoss
 from geltrun.ops.operations.runner import PreviewOptions
 from geltrun.ops.operations.snapshot import ControllerPlan, Snapshot
 from geltrun.storage.deployment import read_deployment
+from geltrun.storage.worker_thread import WorkerThread
 
 MAX_RECHECK_COUNT = 3
+# A check may take this long even if the command's timeout, which is for the nodes, is shorter.
+MIN_CHECK_TIMEOUT_S = 120.0
 REACTION_WARNINGS = {
     Reaction.FROZEN_PLAN: "Slice {} is frozen: {} routers keep their paths, "
     "including those through a drained site.",
@@ -40,7 +43,7 @@ class Preview:
         """Return whether to apply the change. Raise ``InputError`` if it is refused."""
         is_forced, is_dry_run = options.get("force"), options.get("dry_run")
         if is_dry_run or not is_forced:
-            await self.report_prediction()
+            await self.report_prediction(is_required=True)
         if not is_forced:
             await self.check_change()
         if not (is_dry_run or is_forced):
@@ -49,7 +52,7 @@ class Preview:
 
     async def check_change(self) -> None:
         try:
-            await asyncio.to_thread(self.guard.check_change)
+            await self._run_solver(self.guard.check_change, self._check_timeout_s)
         except InputError as error:
             raise InputError(f"{error}; pass --force to do it anyway") from error
 
@@ -66,7 +69,8 @@ class Preview:
             await self.check_change()
         raise InputError("other commands changed the cluster during each prediction; repeat it")
 
-    async def report_prediction(self) -> None:
+    async def report_prediction(self, is_required: bool = False) -> None:
+        """A forced command waits for it only until its timeout."""
         snapshot, network = self.guard.snapshot, self.guard.deployment.network
         report_message = self.client.report_message
         for index in range(network.slice_count):
@@ -87,10 +91,31 @@ class Preview:
                 report_message(
                     f"No response from {format_routers(silent_group)}, whose traffic {text}."
                 )
-        loss = await asyncio.to_thread(self.guard.predict_loss)
+        try:
+            timeout_s = self._check_timeout_s if is_required else self.client.timeout_s
+            loss = await self._run_solver(self.guard.predict_loss, timeout_s)
+        except InputError as error:
+            if is_required:
+                raise
+            report_message(f"No prediction: {error}.")
+            return
         rates_gbps = loss.offered_gbps, loss.total_gbps, loss.interactive_gbps
         self.client.result.predicted_loss = PredictedLoss(*map(float, rates_gbps))
         report_message(f"Predicted loss: {loss}.")
+
+    @property
+    def _check_timeout_s(self) -> float:
+        return max(self.client.timeout_s, MIN_CHECK_TIMEOUT_S)
+
+    @staticmethod
+    async def _run_solver(function: Callable[[], Result], timeout_s: float) -> Result:
+        """The process can exit while the thread still runs."""
+        try:
+            return await asyncio.wait_for(WorkerThread("prediction").run(function), timeout_s)
+        except TimeoutError:
+            raise InputError(
+                f"the loss is unknown after {timeout_s:g} s, which --timeout can extend"
+            ) from None
 
 
 async def fetch_preview(client: OperatorClient, change: Change, states: States) -> Preview:
