@@ -104,4 +104,5 @@ class SimulatedSites(SimulatedCluster):
         measurements = replace(build_idle_measurements(core.config), offered_gbps=offered_gbps)
         inputs = core.get_status(), core.policies, core.allowance, measurements
         state = build_router_state(core.config, *inputs, self.scheduler.now_s)
+        state = replace(state, ungranted_arc_count=core.shares.ungranted_arc_count)
         return replace(state, expired_routing=core.find_expired_routing())

@@ -80,6 +80,7 @@ class Cluster(ScriptedRouters):
         return SimpleNamespace(
             status=status,
             time_s=0.0,
+            ungranted_arc_count=0,
             offered_gbps=OFFERED_GBPS.get(site, 0.0) * np.eye(5)[0],
             offered_byte_count=np.full(5, self.offered_byte_count),
             policies=self.policies.get(site, active.safe_routings[site].policies),

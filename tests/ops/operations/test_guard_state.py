@@ -6,6 +6,7 @@ import pytest
 
 from geltrun.model.errors import InputError
 from geltrun.model.intent import IntentKind
+from geltrun.model.scenario import FaultKind
 from geltrun.model.shares import ShareMode
 from geltrun.ops.operations.guard import Change
 from geltrun.ops.operations.impact import Reaction
@@ -81,6 +82,22 @@ def test_freeze_of_a_lender_is_refused_while_the_owner_of_its_loan_is_down(downt
     cluster.run_seconds(downtime_s)
     with pytest.raises(InputError, match="this would lose"):
         cluster.build_guard(FREEZE).check_change()
+
+
+@pytest.mark.parametrize("outage_slices", [(), (0,), (1,)])
+def test_drain_is_predicted_without_the_loans_that_an_outage_prevents(outage_slices):
+    links = [("a", "z", 100), ("a", "hub", 400), ("b", "hub", 400), ("hub", "z", 100)]
+    scenario = build_scenario(links, {("a", "z"): 80, ("b", "z"): 5})
+    history = build_scenario(links, {("a", "z"): 80, ("b", "z"): 85}).history
+    scenario = replace(scenario, history=history, slice_count=2)
+    cluster = SimulatedSites(scenario, ShareMode.DYNAMIC, site_slice=(0, 1, 1, 0))
+    for index in outage_slices:
+        cluster.share_network.slice_faults[index].add(FaultKind.SHARE_OUTAGE)
+    cluster.run_seconds(100)
+    predicted_gbps = cluster.build_guard(Change(frozenset([0]))).predict_loss().total_gbps
+    cluster.write_flag(IntentKind.LINK_DRAIN, 0)
+    assert predicted_gbps == pytest.approx(85 - cluster.compute_admitted_gbps(), abs=1)
+    assert bool(predicted_gbps) == bool(outage_slices)
 
 
 @pytest.fixture

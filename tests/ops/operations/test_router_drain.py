@@ -149,6 +149,7 @@ def test_a_drain_is_refused_if_the_sibling_admits_no_traffic(kind):
                 has_failed_write=False,
             ),
             time_s=0.0,
+            ungranted_arc_count=0,
             offered_gbps=np.full(3, PAIR_GBPS * {2: 0, 3: 1}.get(router, 0.5)),
             offered_byte_count=np.ones(3),
             expired_routing=None,

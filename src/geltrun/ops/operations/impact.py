@@ -77,6 +77,7 @@ class ClusterModel:
     prepared_models: Mapping[int, "ClusterModel"] | None = (
         None  # by router, if it has yet to commit
     )
+    ungranted_slices: frozenset[int] = frozenset()  # their routers exchange no share messages
     # They may be up or down. So they have their own traffic, and no path of any plan transits them.
     uncertain_routers: frozenset[int] = frozenset()
 
@@ -224,6 +225,8 @@ class ClusterModel:
             held_share=self.held_share,
             class_priority=self.settings.class_priority,
         )
+        if self.ungranted_slices:
+            predictor = self._end_ungranted_loans(predictor, deployment)
         routing = predictor.predict_baseline(self.usable_topology)
         delivered_gbps = np.zeros((routing.topology.router_count, CLASS_COUNT))
         np.add.at(delivered_gbps, (demands.source, demands.pair_class), routing.carried_gbps)
@@ -260,6 +263,24 @@ class ClusterModel:
         routers = np.flatnonzero(self.is_in_service)
         np.logical_and.at(is_site_routed, topology.router_site[routers], is_routed[routers])
         return is_site_routed
+
+    def _end_ungranted_loans(self, predictor: Predictor, deployment: Deployment) -> Predictor:
+        """Without share messages, a slice neither lends nor borrows, and its routers grant no loan.
+
+        The result has the remaining loans as static shares.
+        """
+        network, provisioned = deployment.network, deployment.share
+        is_ungranted = np.isin(np.arange(network.slice_count), list(self.ungranted_slices))
+        arc_slice = network.router_slice[network.topology.arc_tail]
+        is_static = is_ungranted[:, None] | is_ungranted[arc_slice]
+        held_share = np.where(
+            is_static, provisioned, 0.0 if self.held_share is None else self.held_share
+        )
+        settled = replace(predictor, held_share=held_share)
+        share = settled.predict_routing(self.usable_topology, is_refined=False).share
+        share = np.where(is_static, np.minimum(share, provisioned), share)
+        deployment = replace(deployment, share=share)
+        return replace(predictor, deployment=deployment, share_mode=ShareMode.STATIC)
 
     def _find_plan_routing(self, router: int) -> Routing | None:
         """Return None for the safe plan, which also stands for a controller's candidate paths."""

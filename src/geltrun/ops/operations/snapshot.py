@@ -40,6 +40,7 @@ MIN_ROLLOUT_TIMEOUT_S = 3.0  # A compressed cycle does not shorten a rollout.
 class FaultKind(Enum):
     ROUTER = "router-{} is down"
     LINK = "link {} is down"
+    SHARES = "slice {} gets no share messages"
     CONTROLLER = "slice {} has a router that gets no plans"
     FREEZE = "slice {} is frozen and gets no new plans"
 
@@ -119,6 +120,7 @@ class Snapshot:
         targets = {
             FaultKind.ROUTER: self.stopped_routers,
             FaultKind.LINK: links - find_router_links(self.network.topology, self.stopped_routers),
+            FaultKind.SHARES: self._find_ungranted_slices(),
             FaultKind.CONTROLLER: map(self._get_slice, self._unplanned_routers),
             FaultKind.FREEZE: self.intent.frozen_slices,
         }
@@ -163,6 +165,7 @@ class Snapshot:
             replace(link_state, down_links=link_state.down_links - healed_links),
             headends,
             held_share,
+            ungranted_slices=frozenset(select_targets(FaultKind.SHARES)),
         )
         return model.stop_routers(stopped_routers)
 
@@ -212,6 +215,18 @@ class Snapshot:
                 share = np.maximum(granted_share, MIN_SHARE_FRACTION * share)
             shares[router] = share
         return shares
+
+    def _find_ungranted_slices(self) -> set[int]:
+        """Return those in which most routers lack the grants of most usable arcs."""
+        self._database.set_topology(topology := self.network.topology)
+        state, slices = self._database.link_state, set()
+        is_live = topology.compute_arc_capacity(state.down_links | state.drained_links) > 0
+        for index in range(self.network.slice_count):
+            routers = self.routers.keys() & self.network.find_slice_routers(index)
+            arc_counts = [self.routers[router].ungranted_arc_count for router in routers]
+            if arc_counts and 2 * np.median(arc_counts) > is_live.sum():
+                slices.add(index)
+        return slices
 
     def _get_slice(self, router: int) -> int:
         return int(self.network.router_slice[router])

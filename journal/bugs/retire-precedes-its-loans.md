@@ -1,0 +1,15 @@
+# A retirement moved traffic before its detour had loans
+
+Found by a model that tested 0.5.0, and open in 0.6.0.
+
+**Symptom.** `circuit retire` predicted no loss, and lost 0.3 to 0.6 s of the circuit's traffic.
+
+**Cause.** At the commit the slice's claims left the circuit, and its restarted controller planned at once. A drain holds the link's shares and delays its plan, but a migration did neither.
+
+**Fix.** Owners hold the shares of an arc that either loaded deployment reduces. A controller that restarts for less capacity under dynamic shares delays its first plan by 3 s, or 5 s while loans arrive.
+A simulated `resize` from 400 to 20 Gbps then still lost 17% for one round trip, since the release phase knew only retired arcs. It now also knows arcs that the old rate limits exceed.
+The simulation first hid the fault, because its controllers followed a commit up to 3 s late.
+
+**Cost.** Such a commit takes 3 to 5 s longer for each slice.
+
+**Test.** `test_a_reduced_circuit_loses_no_traffic_while_its_detour_is_borrowed`, and the case `operations/retire-precedes-its-loans`.
