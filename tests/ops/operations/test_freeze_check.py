@@ -40,6 +40,7 @@ def run_freeze(cluster, monkeypatch):
             start_states=cluster.states,
             version=Version(2),
             timeout_s=60,
+            turn_copy_count=0,
             report_message=print,
             aclose=AsyncMock(),
             fetch_quorum=AsyncMock(side_effect=lambda: cluster.states),
