@@ -59,7 +59,9 @@ def test_a_counter_read_does_not_end_the_wait_for_a_detours_loans(read_at_s):
 
 
 @pytest.mark.parametrize("capacity_gbps", [0, 20], ids=["retire", "resize"])
-def test_a_reduced_circuit_loses_no_traffic_while_its_detour_is_borrowed(capacity_gbps, monkeypatch):
+def test_a_reduced_circuit_loses_no_traffic_while_its_detour_is_borrowed(
+    capacity_gbps, monkeypatch
+):
     def build_controller(config, settings, log, now_s, instance):
         """As ``controller.service`` does."""
         previous = cores.get(config.slice_index)
