@@ -5,7 +5,7 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
-from typing import TypedDict, TypeVar, Unpack
+from typing import TypedDict, Unpack
 
 import numpy as np
 from msgspec import UNSET
@@ -15,42 +15,32 @@ from geltrun.model.arrays import BoolArray
 from geltrun.model.classes import CLASS_NAMES, LatencyBound, TrafficClass
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError, RunError
-from geltrun.model.ingress import find_routers_in_service, split_demands
+from geltrun.model.ingress import split_demands
 from geltrun.model.limits import MAX_RATE_GBPS, check_load
 from geltrun.model.link_state import LinkState
-from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.policy import NO_POLICY, OperatorPolicy
 from geltrun.model.shares import ClassPriority, ShareMode
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, TrafficSeries
-from geltrun.ops.formats.policy_file import read_policy
+from geltrun.ops.api_arguments import check_arguments, normalize_demands
+from geltrun.ops.formats import policy_file, scenario, topology_import, traffic_import
+from geltrun.ops.formats.candidates import read_circuits
 from geltrun.ops.formats.poll_matrix import PollOptions
-from geltrun.ops.formats.scenario import read_scenario
-from geltrun.ops.formats.topology_csv import parse_link_costs, read_link_costs, read_topology
 from geltrun.ops.formats.topology_import import (
     TopologyOptions,
-    import_topology,
-    import_topology_rows,
 )
-from geltrun.ops.formats.traffic_import import import_traffic
 from geltrun.ops.formats.traffic_npz import normalize_traffic
 from geltrun.ops.inspection.instant import Instant, open_cluster, take_snapshot
 from geltrun.ops.inspection.site_traffic import build_site_demands
-from geltrun.ops.operations.circuit_commands import add_circuit, resize_circuit, retire_circuit
+from geltrun.ops.operations import circuit_commands, intent_commands, migration_commands
 from geltrun.ops.operations.circuits import replace_topology
-from geltrun.ops.operations.intent_commands import (
-    drain_equipment,
-    freeze_slice,
-    set_share_mode,
-    undrain_equipment,
-    unfreeze_slice,
-)
-from geltrun.ops.operations.migration_commands import fetch_migration_status, run_migration_step
 from geltrun.ops.operations.result import CommandFailedError, CommandRefusedError, CommandResult
 from geltrun.ops.operations.runner import call_outside_loop
 from geltrun.solver.peak_utilization import compute_least_peak_utilization
 from geltrun.storage import deployment as deployment_files
-from geltrun.te.offline.circuits import Circuit, append_circuits, check_bundle_tags, list_circuits
+from geltrun.te.offline import circuits
+from geltrun.te.offline.circuits import Circuit, check_bundle_tags, list_circuits
+from geltrun.te.offline.deployable_upgrades import select_deployable_upgrades
 from geltrun.te.offline.prediction import Predictor, find_routed_demands
 from geltrun.te.offline.traffic_plan import (
     ClassSummary,
@@ -61,7 +51,7 @@ from geltrun.te.offline.traffic_plan import (
     TrafficPlan,
     build_traffic_plan,
 )
-from geltrun.te.offline.upgrade_selection import UpgradePlan, UpgradeSelection, find_lowest_class
+from geltrun.te.offline.upgrade_selection import UpgradePlan, find_lowest_class
 from geltrun.te.offline.what_if import (
     ClassLoss,
     FailureImpact,
@@ -131,9 +121,24 @@ __all__ = [
     "unfreeze_slice",
 ]
 
-Item = TypeVar("Item")
+add_circuit = check_arguments(circuit_commands.add_circuit)
+append_circuits = check_arguments(circuits.append_circuits)
+drain_equipment = check_arguments(intent_commands.drain_equipment)
+fetch_migration_status = check_arguments(migration_commands.fetch_migration_status)
+freeze_slice = check_arguments(intent_commands.freeze_slice)
+import_topology = check_arguments(topology_import.import_topology)
+import_traffic = check_arguments(traffic_import.import_traffic)
+read_policy = check_arguments(policy_file.read_policy)
+read_scenario = check_arguments(scenario.read_scenario)
+resize_circuit = check_arguments(circuit_commands.resize_circuit)
+retire_circuit = check_arguments(circuit_commands.retire_circuit)
+run_migration_step = check_arguments(migration_commands.run_migration_step)
+set_share_mode = check_arguments(intent_commands.set_share_mode)
+undrain_equipment = check_arguments(intent_commands.undrain_equipment)
+unfreeze_slice = check_arguments(intent_commands.unfreeze_slice)
 
 
+@check_arguments
 def build_demands(
     topology: Topology,
     rate_gbps: Mapping[tuple[str, str], float] | Mapping[tuple[str, str, str], float],
@@ -158,6 +163,7 @@ def build_demands(
     return normalize_traffic("demands", series, topology).get_demands(0)
 
 
+@check_arguments
 def find_links(topology: Topology, site: str, neighbour: str | None = None) -> list[int]:
     """Return the IDs of the links at ``site``, or only of those that join it to ``neighbour``.
 
@@ -179,6 +185,8 @@ class WhatIfOptions(TypedDict, total=False):
 
     down_links: Collection[int | str]  # link indexes or circuit IDs
     down_groups: Collection[str]  # shared-risk groups
+    down_bundles: Collection[Sequence[str]]  # each has two sites or routers, as for find_links
+    down_routers: Collection[str]
     load: float  # multiplies the traffic; default 1
 
 
@@ -187,7 +195,7 @@ class PlanOptions(WhatIfOptions, total=False):
     deployment: Deployment | None  # route inside its slices' shares; default: one central solve
     share_mode: ShareMode  # of the deployment; default DYNAMIC
     class_priority: ClassPriority  # of its dynamic shares; default NETWORK
-    latency_bound: LatencyBound  # of interactive traffic; default: the deployment's, if any
+    latency_bound: LatencyBound | None  # of interactive traffic; default: the deployment's, if any
     policy: OperatorPolicy | None  # from read_policy; default: the deployment's, if any
     drained_sites: Collection[str]  # they carry no transit traffic
     drained_routers: Collection[str]  # their siblings also take their own traffic
@@ -206,11 +214,13 @@ class ClusterState:
     frozen_slices: tuple[int, ...]  # a prediction assumes that they plan
 
 
+@check_arguments
 def read_deployment(directory: Path | str) -> Deployment:
     """Read the output of ``geltrun provision``."""
     return deployment_files.read_deployment(Path(directory))
 
 
+@check_arguments
 def plan_traffic(
     topology: Topology, demands: Demands, **options: Unpack[PlanOptions]
 ) -> TrafficPlan:
@@ -218,6 +228,7 @@ def plan_traffic(
     return build_traffic_plan(*_build_predictor(topology, demands, options))
 
 
+@check_arguments
 def run_sweep(
     topology: Topology,
     demands: Demands,
@@ -232,6 +243,7 @@ def run_sweep(
     return WhatIfAnalysis(*predictor, worker_count, show_progress).run_sweep(_parse_kinds(kinds))
 
 
+@check_arguments
 def sweep_failures(
     topology: Topology,
     demands: Demands,
@@ -247,6 +259,7 @@ def sweep_failures(
     return analysis.run_sweep(_parse_kinds(kinds), predicts_loads=False).failures
 
 
+@check_arguments
 def rank_upgrades(
     topology: Topology,
     demands: Demands,
@@ -265,20 +278,24 @@ def rank_upgrades(
     return WhatIfAnalysis(*predictor, worker_count, show_progress).rank_upgrades(added_gbps)
 
 
+@check_arguments
 def read_candidates(
-    path: Path | str, options: TopologyOptions | None = None, added_gbps: float | None = None
+    path: Path | str,
+    options: TopologyOptions | None = None,
+    added_gbps: float | None = None,
+    *,
+    topology: Topology | None = None,
 ) -> list[Circuit]:
     """Return a circuit like each link of a topology file or a scenario directory.
 
     Its cost is that of the column ``cost``, or else its Gbps. ``added_gbps`` replaces its capacity.
+    The file's devices become routers of ``topology``, the network to upgrade.
     """
     _check_added_capacity(added_gbps)
-    if (path := Path(path)).is_dir():
-        return list_circuits(read_topology(path), read_link_costs(path), added_gbps)
-    topology, rows = import_topology_rows(path, options)
-    return list_circuits(topology, parse_link_costs(rows), added_gbps)
+    return read_circuits(Path(path), options, added_gbps, topology)[0]
 
 
+@check_arguments
 def select_upgrades(
     topology: Topology,
     demands: Demands,
@@ -296,26 +313,28 @@ def select_upgrades(
     It may take any number of each of ``candidates``, which are by default like the existing links.
     ``failures``, the sweep for the same arguments, saves repeating it.
     """
-    candidates = list_circuits(topology) if candidates is None else list(candidates)
-    failures = None if failures is None else list(failures)
+    candidates = list_circuits(topology) if candidates is None else candidates
     for circuit in candidates:
         circuit.check_values(topology)
     predictor, intact, damaged = _build_predictor(topology, demands, options)
     check_bundle_tags(intact, candidates, predictor.operator_policy.tags)
 
-    def build_analysis(circuits: Sequence[Circuit]) -> WhatIfAnalysis:
-        topologies = [append_circuits(each, circuits) for each in (intact, damaged)]
+    def build_analysis(added: Sequence[Circuit]) -> WhatIfAnalysis:
+        topologies = [circuits.append_circuits(each, added) for each in (intact, damaged)]
         deployment = predictor.deployment
         if deployment and topologies[0].arc_count > intact.arc_count:
             deployment = replace_topology(deployment, topologies[0])
         extended = replace(predictor, deployment=deployment)
         return WhatIfAnalysis(extended, topologies[0], topologies[1], worker_count, show_progress)
 
-    lowest_class = find_lowest_class(demands, _list_items(classes))
-    selection = UpgradeSelection(build_analysis, candidates, _parse_kinds(kinds), lowest_class)
-    return selection.select_circuits(failures)
+    lowest_class = find_lowest_class(normalize_demands("demands", demands, topology), classes)
+    live = _select_live_circuits(topology, candidates, options)
+    return select_deployable_upgrades(
+        build_analysis, live, _parse_kinds(kinds), lowest_class, failures
+    )
 
 
+@check_arguments
 def read_cluster_state(
     cluster_directory: Path | str, *, cycle: int | None = None, time: str | None = None
 ) -> ClusterState:
@@ -331,11 +350,23 @@ def read_cluster_state(
     is_drained = np.isin(np.arange(topology.router_count), list(state.drained_sites))
     is_transit = topology.find_sites_with(~is_drained)
     routers = np.flatnonzero(is_drained & is_transit[topology.router_site]).tolist()
+    # A silent router without a link has failed, and so has a group that has lost several circuits.
+    down_links = (state.down_links | state.drained_links) - topology.retired_links
+    linked_routers = topology.fail_links(down_links).linked_routers
     options = PlanOptions(
         deployment=deployment,
         share_mode=statistics.mode(each.share_mode for each in snapshot.routers.values()),
         class_priority=snapshot.settings.class_priority,
-        down_links=sorted((state.down_links | state.drained_links) - topology.retired_links),
+        down_links=sorted(down_links),
+        down_groups=[
+            name
+            for name in topology.find_groups_within(down_links)
+            if len(down_links.intersection(topology.get_group_links(name))) > 1
+        ],
+        down_routers=[
+            topology.router_names[router]
+            for router in sorted(topology.linked_routers - linked_routers - snapshot.routers.keys())
+        ],
         drained_sites=[topology.site_names[site] for site in np.flatnonzero(~is_transit)],
         drained_routers=[
             topology.router_names[each] for each in sorted(state.withdrawn_routers.union(routers))
@@ -351,28 +382,21 @@ def read_cluster_state(
     )
 
 
+@check_arguments
 def find_lowest_peak_utilization(
-    topology: Topology,
-    demands: Demands,
-    *,
-    policy: OperatorPolicy | None = None,
-    deployment: Deployment | None = None,
-    **options: Unpack[WhatIfOptions],
+    topology: Topology, demands: Demands, **options: Unpack[PlanOptions]
 ) -> float:
     """Return the least peak utilization that carries all reachable traffic. It may exceed 1.
 
-    Of ``policy``, only the exclusions apply. ``deployment`` only supplies its default.
+    Failures, drains and the policy's exclusions apply. Ceilings, shares and segment depths do not.
     """
-    policy, _ = _select_policy(topology, demands, {"policy": policy, "deployment": deployment})
-    damaged, demands = _apply_what_if(topology, demands, options)
-    demands = split_demands(demands, damaged, find_routers_in_service(damaged, ()))
-    return compute_least_peak_utilization(
-        damaged, demands, PathConstraints(exclusions=policy.exclusions)
-    )
+    predictor, _, damaged = _build_predictor(topology, demands, options)
+    constraints = predictor.build_network(damaged).build_path_constraints(predictor.drains)
+    demands = predictor.move_demands(predictor.demands, damaged)
+    return compute_least_peak_utilization(damaged, demands, constraints.remove_hop_limit())
 
 
 def _parse_kinds(kinds: Collection[str]) -> set[FailureKind]:
-    kinds = _list_items(kinds)
     if unknown_kinds := set(kinds) - set(FailureKind):
         raise InputError(f"kinds has {min(unknown_kinds)!r}; expected {', '.join(FailureKind)}")
     return set(map(FailureKind, kinds))
@@ -384,8 +408,8 @@ def _check_added_capacity(added_gbps: float | None) -> None:
 
 
 def _build_drains(topology: Topology, options: PlanOptions) -> LinkState:
-    sites = map(topology.get_site_index, _list_items(options.get("drained_sites", ())))
-    names = _list_items(options.get("drained_routers", ()))
+    sites = map(topology.get_site_index, options.get("drained_sites", ()))
+    names = options.get("drained_routers", ())
     routers = frozenset(map(topology.get_router_index, names))
     drained_routers = routers.union(*map(topology.find_site_routers, sites))
     return LinkState(drained_sites=drained_routers, withdrawn_routers=routers)
@@ -399,32 +423,35 @@ def _select_routers(topology: Topology, name: str) -> BoolArray:
     return np.asarray(topology.router_site == topology.get_site_index(name))
 
 
-def _list_items(items: Collection[Item]) -> Collection[Item | str]:
-    """A string is one item, and not a collection of characters. An iterator is read once."""
-    return [items] if isinstance(items, str) and items else list(items)
-
-
-def _apply_what_if(
-    topology: Topology,
-    demands: Demands,
-    options: WhatIfOptions,
-    known_names: Collection[str] = WhatIfOptions.__optional_keys__,
-) -> tuple[Topology, Demands]:
-    if unknown_names := set(options).difference(known_names):
-        raise TypeError(f"unexpected keyword argument {min(unknown_names)!r}")
-    load = options.get("load", 1.0)
-    check_load(load)
-    if (site := np.append(demands.source, demands.target).max(initial=0)) >= topology.site_count:
-        raise InputError(f"demands has site {site}, but topology has {topology.site_count} sites")
-    damaged = topology.fail_links(_find_down_links(topology, options))
+def _scale_demands(name: str, demands: Demands, topology: Topology, load: float) -> Demands:
+    demands = normalize_demands(name, demands, topology)
     demands = demands.select_pairs(find_routed_demands(demands))
-    return damaged, demands.build_demands(load * demands.rate_gbps)
+    return demands.build_demands(load * demands.rate_gbps)
 
 
 def _find_down_links(topology: Topology, options: WhatIfOptions) -> list[int]:
-    links = set(map(topology.get_link_index, _list_items(options.get("down_links", ()))))
-    links.update(*map(topology.get_group_links, _list_items(options.get("down_groups", ()))))
+    links = set(map(topology.get_link_index, options.get("down_links", ())))
+    links.update(*map(topology.get_group_links, options.get("down_groups", ())))
+    links.update(*(find_links(topology, *ends) for ends in _list_down_bundles(options)))
+    routers = map(topology.get_router_index, options.get("down_routers", ()))
+    links.update(*map(topology.find_router_links, routers))
     return sorted(links)
+
+
+def _list_down_bundles(options: WhatIfOptions) -> Collection[Sequence[str]]:
+    for ends in (bundles := options.get("down_bundles", ())):
+        if len(ends) != 2:
+            raise InputError(f"down_bundles has the item {ends!r}; expected a pair of names")
+    return bundles
+
+
+def _select_live_circuits(
+    topology: Topology, candidates: Sequence[Circuit], options: WhatIfOptions
+) -> list[Circuit]:
+    """A new circuit is down with its bundle, its routers and its groups, but not with a sibling."""
+    upgraded = append_circuits(topology, [replace(each, circuit_id="") for each in candidates])
+    down_links = set(_find_down_links(upgraded, {**options, "down_links": ()}))
+    return [e for link, e in enumerate(candidates, topology.link_count) if link not in down_links]
 
 
 def _build_predictor(
@@ -440,17 +467,13 @@ def _build_predictor(
     priority = options.get("class_priority", ClassPriority.NETWORK)
     if priority not in list(ClassPriority):
         raise InputError(f"class_priority is {priority!r}; expected {', '.join(ClassPriority)}")
-    options = options.copy()  # These two are read again for another numbering.
-    options["down_links"] = _list_items(options.get("down_links", ()))
-    options["down_groups"] = _list_items(options.get("down_groups", ()))
-    damaged, demands = _apply_what_if(topology, demands, options, PlanOptions.__optional_keys__)
-    earlier = [
-        _apply_what_if(topology, matrix, {"load": options.get("load", 1.0)})[1]
-        for matrix in options.get("earlier_demands", ())
-    ]
+    check_load(load := options.get("load", 1.0))
+    damaged = topology.fail_links(down_links := _find_down_links(topology, options))
+    demands = _scale_demands("demands", demands, topology, load)
+    matrices = options.get("earlier_demands", ())
+    earlier = [_scale_demands("earlier_demands", each, topology, load) for each in matrices]
     if deployment and not topology.has_same_arcs(deployment.network.topology):
         alignment = Alignment.from_topologies(deployment.network.topology, topology)
-        down_links = _find_down_links(topology, options)
         topology, demands = alignment.topology, alignment.renumber_traffic(demands)
         earlier = list(map(alignment.renumber_traffic, earlier))
         if not topology.has_same_arcs(deployment.network.topology):
@@ -483,8 +506,6 @@ def _select_policy(
     deployed_policy = deployment.network.get_operator_policy() if deployment else NO_POLICY
     if policy is None:
         policy = deployed_policy
-    elif not isinstance(policy, OperatorPolicy):
-        raise InputError(f"policy is {policy!r}; expected the result of read_policy")
     has_classes = demands.has_classes or bool(deployment and deployment.network.has_classes)
     # A cluster keeps its policy after `geltrun circuit` has made a rule unsatisfiable.
     if not (

@@ -14,6 +14,7 @@ from geltrun.model.link_state import LinkState
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.shares import RouterShares
 from geltrun.model.traffic import BYTES_PER_GIGABIT, CounterReads, Demands, TrafficSeries
+from geltrun.ops.operations.circuits import recompute_safe_plans, replace_topology
 from geltrun.router.forwarding import Forwarding, ForwardingInputs
 from geltrun.router.headend import fit_policies
 from geltrun.router.lease import RouterRecord
@@ -177,3 +178,17 @@ def test_a_drivers_reading_from_before_a_move_does_not_lower_the_raised_limit(de
     assert update_forwarding(withdrawn, 40.0, 5.0) > 58
     assert update_forwarding(withdrawn, 41.0, 5.5) > 58
     assert update_forwarding(withdrawn, 41.0, 7.0) < 58
+
+
+def test_a_router_whose_circuits_are_retired_has_no_part_of_the_forecast(deployment):
+    def get_forecast(each):
+        return each.planning_model.forecast.rate_gbps / PLANNED_GBPS
+
+    topology = TOPOLOGY.fail_links(TOPOLOGY.find_router_links(2))
+    history = TrafficSeries(np.int32([0]), np.int32([1]), np.array([[PLANNED_GBPS]]), 0, 300)
+    provisioned = provision_deployment(topology, history, ProvisionSettings(1))
+    assert get_forecast(provisioned) == pytest.approx([1 / 2, 1 / 2, 0])
+    assert get_forecast(replace_topology(deployment, topology)) == pytest.approx([1 / 2, 1 / 2, 0])
+    restored = recompute_safe_plans(replace_topology(provisioned, TOPOLOGY))
+    assert get_forecast(restored) == pytest.approx([1 / 3] * 3)
+    assert admit_traffic(restored.safe_routings, split_traffic(60.0)) > 0.99 * 60

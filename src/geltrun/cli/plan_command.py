@@ -25,12 +25,11 @@ from geltrun.cli.policy_options import (
     read_policy_argument,
 )
 from geltrun.model.classes import CLASS_NAMES
+from geltrun.ops.formats.candidates import read_circuits
 from geltrun.ops.formats.scenario import (
     check_scenario_replaceable,
     write_scenario,
 )
-from geltrun.ops.formats.topology_csv import parse_link_costs
-from geltrun.ops.formats.topology_import import import_topology_rows
 from geltrun.ops.inspection.times import TIME_FORMATS
 from geltrun.storage.run_directory import check_outside_run
 from geltrun.te.offline.circuits import list_circuits
@@ -107,26 +106,20 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> None:
     inputs = read_inputs(arguments)
     topology, demands = inputs.topology, inputs.demands
-    select_upgrades = _prepare_selection(arguments, inputs)
     baseline_options = _build_baseline_options(arguments, inputs)
-    down_links = _find_failed_links(arguments, topology)
-    what_if = api.WhatIfOptions(
-        down_links=[*baseline_options.get("down_links", ()), *down_links],
-        down_groups=arguments.fail_group,
-        load=arguments.load,
-    )
+    select_upgrades = _prepare_selection(arguments, inputs, baseline_options)
+    what_if = _build_what_if(arguments, topology, baseline_options)
     options: api.PlanOptions = {**baseline_options, **what_if}
     if policy := options["policy"]:
         report_similar_tags(policy, topology)
     plan = api.plan_traffic(topology, demands, **options)
     results: dict[str, Any] = {"baseline": None, "summary": plan.summary}
-    if down_links or arguments.fail_group or arguments.load != 1:
+    failures = (vars(arguments)[f"fail_{kind}"] for kind in ("link", *FailureKind))
+    if any(failures) or arguments.load != 1:
         results["baseline"] = api.plan_traffic(topology, demands, **baseline_options).summary
     if arguments.lowest_peak:
-        policy, deployment = options["policy"], options.get("deployment")
-        results["lowest_peak_utilization"] = api.find_lowest_peak_utilization(
-            topology, demands, policy=policy, deployment=deployment, **what_if
-        )
+        peak_utilization = api.find_lowest_peak_utilization(topology, demands, **options)
+        results["lowest_peak_utilization"] = peak_utilization
     execution = {"worker_count": arguments.workers, "show_progress": True}
     if arguments.sweep is not None:
         kinds = [each for each in FailureKind if topology.has_routers or each != FailureKind.ROUTER]
@@ -140,7 +133,8 @@ def run_command(arguments: argparse.Namespace) -> None:
     # The selection replaces this ranking in the text.
     if "upgrades" in arguments and (arguments.json or not select_upgrades):
         upgrades = api.rank_upgrades(topology, demands, arguments.upgrades, **execution, **options)
-        results["upgrades"] = _omit_failed_routers(arguments, topology, upgrades)
+        down_routers = set(what_if["down_routers"])
+        results["upgrades"] = [e for e in upgrades if down_routers.isdisjoint((e.source, e.target))]
     if arguments.json:
         results |= {"classes": plan.classes, "links": plan.links, "demands": plan.demands}
         print(msgspec.json.encode(results | {"notes": inputs.notes}).decode())
@@ -159,7 +153,10 @@ def _build_baseline_options(arguments: argparse.Namespace, inputs: PlanInputs) -
         options["share_mode"] = arguments.shares
     if arguments.class_priority:
         options["class_priority"] = arguments.class_priority
-    deployment, bound = options.get("deployment"), options.get("latency_bound", api.LatencyBound())
+    deployment, bound = (
+        options.get("deployment"),
+        options.get("latency_bound") or api.LatencyBound(),
+    )
     if deployment and deployment.network.latency_bound:
         bound = deployment.network.latency_bound
     options["latency_bound"] = api.LatencyBound(
@@ -171,28 +168,35 @@ def _build_baseline_options(arguments: argparse.Namespace, inputs: PlanInputs) -
     return options
 
 
-def _find_failed_links(arguments: argparse.Namespace, topology: api.Topology) -> list[int | str]:
-    down_links = list(arguments.fail_link)
-    for sites in arguments.fail_bundle + arguments.fail_site:
-        down_links += api.find_links(topology, *sites)
-    for name in arguments.fail_router:
-        down_links += topology.find_router_links(topology.get_router_index(name))
-    return down_links
+def _build_what_if(
+    arguments: argparse.Namespace, topology: api.Topology, baseline: api.WhatIfOptions
+) -> api.WhatIfOptions:
+    return api.WhatIfOptions(
+        down_links=[*baseline.get("down_links", ()), *arguments.fail_link],
+        down_groups=[*baseline.get("down_groups", ()), *arguments.fail_group],
+        down_bundles=arguments.fail_bundle,
+        down_routers=[
+            *baseline.get("down_routers", ()),
+            *_list_failed_routers(arguments, topology),
+        ],
+        load=arguments.load,
+    )
 
 
-def _omit_failed_routers(
-    arguments: argparse.Namespace, topology: api.Topology, upgrades: list[api.Upgrade]
-) -> list[api.Upgrade]:
-    failed_routers = set(arguments.fail_router) | {
-        name
-        for name, site in zip(topology.router_names, topology.router_site, strict=True)
-        if [topology.site_names[site]] in arguments.fail_site
-    }
-    return [each for each in upgrades if failed_routers.isdisjoint((each.source, each.target))]
+def _list_failed_routers(arguments: argparse.Namespace, topology: api.Topology) -> list[str]:
+    """``--fail-site`` takes the name of a router too."""
+    names = list(arguments.fail_router)
+    for (name,) in arguments.fail_site:
+        if name in topology.router_names and name not in topology.site_names:
+            names.append(name)
+        else:
+            routers = topology.find_site_routers(topology.get_site_index(name))
+            names += [topology.router_names[router] for router in routers]
+    return names
 
 
 def _prepare_selection(
-    arguments: argparse.Namespace, inputs: PlanInputs
+    arguments: argparse.Namespace, inputs: PlanInputs, baseline_options: api.PlanOptions
 ) -> Callable[..., api.UpgradePlan] | None:
     """Check the inputs before the sweep. Return a function that selects and writes the upgrades."""
     if arguments.sweep is None or "upgrades" not in arguments:
@@ -201,18 +205,17 @@ def _prepare_selection(
                 raise api.InputError(f"--{name} needs --sweep and --upgrades")
         return None
     topology, link_cost = inputs.topology, inputs.read_costs()
-    source, cost = topology, link_cost
-    if arguments.candidates:
-        source, rows = import_topology_rows(arguments.candidates, build_topology_options(arguments))
-        cost = parse_link_costs(rows)
-    candidates = list_circuits(source, cost, arguments.upgrades)
+    candidates, cost = list_circuits(topology, link_cost, arguments.upgrades), link_cost
+    if path := arguments.candidates:
+        file_options = build_topology_options(arguments)
+        candidates, cost = read_circuits(path, file_options, arguments.upgrades, topology)
     for circuit in candidates:
         circuit.check_values(topology)
     if cost is not None and (empty_count := int(np.isnan(cost).sum())):
         logger.warning("%d links have no cost, and are no candidates for an upgrade", empty_count)
     arguments.has_costs, classes = cost is not None, arguments.survive or CLASS_NAMES
     find_lowest_class(inputs.demands, classes)
-    scenario = arguments.output and inputs.build_scenario(arguments)
+    scenario = arguments.output and inputs.build_scenario(arguments, baseline_options)
     if scenario:
         check_outside_run(arguments.output)
         check_scenario_replaceable(arguments.output)

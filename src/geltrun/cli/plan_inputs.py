@@ -2,7 +2,7 @@
 
 import argparse
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 from typing import Any
 
@@ -10,11 +10,13 @@ import numpy as np
 
 from geltrun import api
 from geltrun.cli.import_options import build_topology_options, find_traffic_file, read_traffic_file
-from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray, sum_by_index
+from geltrun.model.classes import NO_CLASSES
+from geltrun.model.deployment import Deployment
 from geltrun.model.scenario import Scenario
-from geltrun.model.traffic import TrafficSeries
+from geltrun.model.traffic import TrafficSeries, split_pair_keys
 from geltrun.ops.formats.columns import format_names
-from geltrun.ops.formats.scenario import get_default_slice_count, read_latency_bound, read_settings
+from geltrun.ops.formats.scenario import read_settings
 from geltrun.ops.formats.topology_csv import parse_link_costs, read_link_costs, read_topology
 from geltrun.ops.formats.topology_import import import_topology_rows
 from geltrun.ops.formats.traffic_import import DEFAULT_INTERVAL_S
@@ -33,16 +35,25 @@ class PlanInputs:
     read_costs: Callable[[], FloatArray | None] = lambda: None  # by link
     notes: tuple[str, ...] = ()
 
-    def build_scenario(self, arguments: argparse.Namespace) -> Scenario:
-        """Without a scenario's history, the traffic is its own."""
-        if arguments.network.is_dir() and not (arguments.traffic or _is_cluster(arguments)):
-            return api.read_scenario(arguments.network)
-        deployment = self.options.get("deployment")
-        count = (
-            deployment.network.slice_count if deployment else get_default_slice_count(self.topology)
+    def build_scenario(self, arguments: argparse.Namespace, options: api.PlanOptions) -> Scenario:
+        """Return the network with the settings under which it is planned, which ``options`` has.
+
+        A cluster's history is its deployment's forecast. That of a traffic file is the file.
+        """
+        directory, bound = arguments.network, options["latency_bound"] or api.LatencyBound()
+        if is_cluster := _is_cluster(arguments):
+            directory = RunDirectory(directory).scenario_directory
+        elif directory.is_dir() and not arguments.traffic:
+            return replace(api.read_scenario(directory), latency_bound=bound)
+        settings = read_settings(directory / "scenario.toml", self.topology, None)
+        history = self.traffic
+        if deployment := options.get("deployment"):
+            settings["slice_count"] = deployment.network.slice_count
+            if is_cluster and not arguments.traffic:
+                history = _build_history(self.options["deployment"] or deployment)
+        return replace(
+            Scenario(self.topology, self.traffic, history, **settings), latency_bound=bound
         )
-        bound = self.options.get("latency_bound", api.LatencyBound())
-        return Scenario(self.topology, self.traffic, self.traffic, count, latency_bound=bound)
 
 
 def read_inputs(arguments: argparse.Namespace) -> PlanInputs:
@@ -63,11 +74,9 @@ def read_inputs(arguments: argparse.Namespace) -> PlanInputs:
         raise api.InputError(f"{arguments.network} holds no traffic; pass --traffic FILE")
     traffic = read_traffic_file(arguments, traffic_path, topology)
     settings: dict[str, Any] = {}
-    settings_path = arguments.network / "scenario.toml"
-    if arguments.network.is_dir() and arguments.traffic:
-        settings = {"latency_bound": read_latency_bound(settings_path)}
-    elif arguments.network.is_dir():
-        settings = read_settings(settings_path, topology, traffic.interval_s)
+    if arguments.network.is_dir():
+        interval_s = None if arguments.traffic else traffic.interval_s
+        settings = read_settings(arguments.network / "scenario.toml", topology, interval_s)
     is_candidate = np.ones(traffic.row_count, bool)
     if (cycle := arguments.cycle) is not None:
         row_cycle = np.arange(traffic.row_count) // settings.get("rows_per_cycle", 1)
@@ -82,6 +91,17 @@ def read_inputs(arguments: argparse.Namespace) -> PlanInputs:
 
 def _is_cluster(arguments: argparse.Namespace) -> bool:
     return RunDirectory(arguments.network).manifest_path.is_file()
+
+
+def _build_history(deployment: Deployment) -> TrafficSeries:
+    """Return one row: the forecast between sites, for which ``deployment`` was provisioned."""
+    forecast = deployment.planning_model.build_estimate().demands
+    source = deployment.network.topology.router_site[forecast.source]
+    keys, index = np.unique(replace(forecast, source=source).pair_keys, return_inverse=True)
+    source, target, traffic_class = split_pair_keys(keys)
+    rate_gbps = sum_by_index(index, forecast.rate_gbps, len(keys))[None]
+    classes = traffic_class if forecast.has_classes else NO_CLASSES
+    return TrafficSeries(source, target, rate_gbps, 0.0, DEFAULT_INTERVAL_S, classes)
 
 
 def _select_matrices(traffic: TrafficSeries, is_candidate: BoolArray | bool) -> list[api.Demands]:

@@ -39,7 +39,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--max-segment-depth N",
         parse_count,
         "hops in the longest segment list; default: that of --from, or else twice the diameter, "
-        "and at least 12",
+        "at least 12, and enough for the detours around any one failure",
     )
     add(
         "--max-paths-per-policy N",

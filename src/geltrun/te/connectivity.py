@@ -1,5 +1,6 @@
 """Find the pairs that the operator's exclusions disconnect."""
 
+from collections.abc import Collection
 from dataclasses import replace
 
 import numpy as np
@@ -21,12 +22,17 @@ def list_all_pairs(topology: Topology, has_classes: bool) -> Demands:
     return expand_classes(pairs, np.ones((CLASS_COUNT, len(source)))) if has_classes else pairs
 
 
-def count_hops(topology: Topology, pairs: Demands, constraints: PathConstraints) -> FloatArray:
+def count_hops(
+    topology: Topology,
+    pairs: Demands,
+    constraints: PathConstraints,
+    down_links: Collection[int] = (),
+) -> FloatArray:
     """Return the least hop count of each pair over the arcs with capacity, or ``inf``.
 
     A drained router is about to be shut down, so a pair that can reach only that one has ``inf``.
     """
-    weight = np.where(topology.compute_arc_capacity() > 0, 1.0, np.inf)
+    weight = np.where(topology.compute_arc_capacity(down_links) > 0, 1.0, np.inf)
     ends, max_hops = (pairs.source, pairs.target), np.inf if constraints.drained_routers else 0.0
     paths, hop_count = search_paths(
         topology, weight, *ends, max_hops, constraints, pairs.traffic_class

@@ -6,6 +6,7 @@ from difflib import get_close_matches
 
 import numpy as np
 
+from geltrun.model.arrays import FloatArray
 from geltrun.model.classes import CLASS_NAMES, TrafficClass
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_LATENCY_MS
@@ -13,7 +14,7 @@ from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.policy import CeilingRule, ExclusionRule, LatencyRule, OperatorPolicy
 from geltrun.model.topology import Topology
 from geltrun.solver.paths import compute_distances
-from geltrun.te.connectivity import check_connectivity
+from geltrun.te.connectivity import check_connectivity, find_disconnected_pairs
 
 MIN_CEILING = 0.01
 LATENCY_TOLERANCE_MS = 1e-6
@@ -34,6 +35,22 @@ def check_operator_policy(policy: OperatorPolicy, topology: Topology, has_classe
     check_connectivity(topology, PathConstraints(exclusions=policy.exclusions), has_classes)
     if policy.latency_bounds:
         _check_latency_bounds(policy, topology)
+
+
+def find_unsatisfied_pairs(
+    policy: OperatorPolicy, topology: Topology, has_classes: bool
+) -> set[tuple[int, int]]:
+    """Return each (router, site) for which ``check_operator_policy`` would refuse ``policy``."""
+    pairs = set[tuple[int, int]]()
+    if policy.exclusions:
+        constraints = PathConstraints(exclusions=policy.exclusions)
+        lost = find_disconnected_pairs(topology, constraints, has_classes)
+        pairs.update(zip(lost.source.tolist(), lost.target.tolist(), strict=True))
+    if policy.latency_bounds:
+        bound_ms, lowest_ms = _compute_bounded_latency(policy, topology)
+        source, target = np.nonzero(lowest_ms - bound_ms > LATENCY_TOLERANCE_MS)
+        pairs.update(zip(source.tolist(), target.tolist(), strict=True))
+    return pairs
 
 
 def report_similar_tags(policy: OperatorPolicy, topology: Topology) -> None:
@@ -93,17 +110,30 @@ def _check_known(noun: str, names: tuple[str, ...], known_names: tuple[str, ...]
 
 
 def _check_latency_bounds(policy: OperatorPolicy, topology: Topology) -> None:
+    bound_ms, lowest_ms = _compute_bounded_latency(policy, topology)
+    if (excess_ms := lowest_ms - bound_ms).max() > LATENCY_TOLERANCE_MS:
+        source, target = np.unravel_index(excess_ms.argmax(), excess_ms.shape)
+        raise InputError(
+            f"the policy bounds the latency from {topology.router_names[source]!r} to "
+            f"{topology.site_names[target]!r} at {bound_ms[source, target]:g} "
+            f"ms, but the shortest permitted path takes {lowest_ms[source, target]:g} ms"
+        )
+
+
+def _compute_bounded_latency(
+    policy: OperatorPolicy, topology: Topology
+) -> tuple[FloatArray, FloatArray]:
+    """Return, by ``[router, site]``, the bound and the lowest latency; 0 without a rule or path."""
     bound_ms = policy.compute_pair_latency_bounds(topology)[topology.router_site]
     source, target = np.array(np.nonzero(np.isfinite(bound_ms)), np.int32)
     latency_ms = np.where(topology.compute_arc_capacity() > 0, topology.arc_max_latency_ms, np.inf)
     constraints = PathConstraints(exclusions=policy.exclusions)
-    traffic_class = np.full(len(source), TrafficClass.INTERACTIVE)
-    lowest_ms = compute_distances(topology, latency_ms, source, target, constraints, traffic_class)
-    excess_ms = np.nan_to_num(lowest_ms - bound_ms[source, target], posinf=0.0)
-    if excess_ms.max(initial=0.0) > LATENCY_TOLERANCE_MS:
-        pair = excess_ms.argmax()
-        raise InputError(
-            f"the policy bounds the latency from {topology.router_names[source[pair]]!r} to "
-            f"{topology.site_names[target[pair]]!r} at {bound_ms[source[pair], target[pair]]:g} "
-            f"ms, but the shortest permitted path takes {lowest_ms[pair]:g} ms"
-        )
+    traffic_class, lowest_ms = (
+        np.full(len(source), TrafficClass.INTERACTIVE),
+        np.zeros(bound_ms.shape),
+    )
+    distance_ms = compute_distances(
+        topology, latency_ms, source, target, constraints, traffic_class
+    )
+    lowest_ms[source, target] = np.nan_to_num(distance_ms, posinf=0.0)
+    return bound_ms, lowest_ms

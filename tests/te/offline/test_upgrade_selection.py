@@ -4,6 +4,7 @@ import json
 import os
 from collections import Counter
 from dataclasses import replace
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -16,8 +17,9 @@ from benchmarks.upgrades import (
 )
 from geltrun import api
 from geltrun.cli.main import main
-from geltrun.model.policy import CeilingRule, ExclusionRule, OperatorPolicy
+from geltrun.model.policy import CeilingRule, ExclusionRule, LatencyRule, OperatorPolicy
 from geltrun.te.offline import upgrade_selection, what_if
+from geltrun.te.operator_policy import check_operator_policy
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from tests.ops.operations.test_router_drain import build_ladder
 from tests.topologies import build_topology
@@ -137,7 +139,9 @@ def test_upgrades_make_room_for_traffic_that_a_latency_bound_displaces():
             {"policy": OperatorPolicy(exclusions=(ExclusionRule(("leased",)),))},
             {"s0-s3": 2, "s3-s1": 2},
         ),
-        ({"down_links": [1]}, {"s0-s3": 2, "s3-s1": 2}),
+        ({"down_bundles": [("s0", "s2")]}, {"s0-s3": 2, "s3-s1": 2}),
+        ({"down_routers": ["s2"]}, {"s0-s3": 2, "s3-s1": 2}),
+        ({"down_links": [1]}, {"s0-s2": 2, "s2-s1": 1}),
         ({"drained_sites": ["s2"]}, {"s0-s3": 2, "s3-s1": 2}),
     ],
 )
@@ -147,6 +151,83 @@ def test_upgrades_obey_the_policy_and_the_what_if(options, expected):
     plan, counts = select_upgrades(topology, {("s0", "s1"): 280}, candidates=candidates, **options)
     assert counts == expected
     assert is_complete(plan)
+
+
+@pytest.mark.parametrize(
+    ("group", "options"), [("other", {"down_groups": ["duct"]}), ("duct", {"down_links": [0]})]
+)
+def test_a_candidate_is_discarded_only_if_the_what_if_names_its_risk(group, options):
+    """The failed circuit is the only one of its bundle and of its group."""
+    topology = replace(DETOUR, risk_groups={"duct": (0,)})
+    candidates = [api.Circuit("s0", "s1", 400, 1, cost=1, groups=(group,))]
+    rate_gbps = {("s0", "s1"): 280}
+    plan, counts = select_upgrades(topology, rate_gbps, "site", candidates=candidates, **options)
+    assert counts == {"s0-s1": 1}
+    assert is_complete(plan)
+
+
+def test_a_candidate_in_a_failed_group_is_discarded():
+    topology = replace(DETOUR, risk_groups={"duct": (0,)})
+    candidates = [api.Circuit("s0", "s1", 400, 1, cost=1, groups=("duct",))]
+    options = {"candidates": candidates, "down_groups": ["duct"]}
+    plan, _ = select_upgrades(topology, {("s0", "s1"): 280}, "site", **options)
+    assert plan.baseline_lost_gbps == pytest.approx(180)
+
+
+@pytest.mark.parametrize(
+    ("max_latency_ms", "expected_cost", "expected_min_cost"),
+    [(25, 20, 20), (45, 11, 2), (65, 2, 2)],
+)
+def test_no_upgrade_puts_a_latency_rule_out_of_reach(
+    max_latency_ms, expected_cost, expected_min_cost
+):
+    """Each of two hops of 10 ms needs a circuit. A cheap one takes 30 ms."""
+    topology = build_topology([(0, 1, 100, 10), (1, 2, 100, 10)])
+    candidates = [
+        api.Circuit(*ends, 100, latency_ms, cost)
+        for ends in (("s0", "s1"), ("s1", "s2"))
+        for latency_ms, cost in ((10, 10), (30, 1))
+    ]
+    policy = OperatorPolicy(latency_bounds=(LatencyRule(max_latency_ms),))
+    rate_gbps = {("s0", "s2", "interactive"): 150}
+    plan, _ = select_upgrades(topology, rate_gbps, "site", candidates=candidates, policy=policy)
+    assert (plan.cost, plan.min_cost) == pytest.approx((expected_cost, expected_min_cost), rel=1e-3)
+    assert plan.baseline_lost_gbps == 0
+    check_operator_policy(policy, api.append_circuits(topology, plan.circuits), has_classes=True)
+
+
+def build_protected_hub(site_count, has_short_detour):
+    """Site 0 reaches all others in one duct. A chain joins them, and protects the pair (0, 1)."""
+    sites = [0, *range(2, site_count), 1]
+    links = [(0, site, 400, 1) for site in range(1, site_count)]
+    links += [(*ends, 100, 1) for ends in pairwise(sites)]
+    links += [(0, 1, 10, 1)] * has_short_detour
+    return replace(build_topology(links), risk_groups={"duct": tuple(range(site_count - 1))})
+
+
+def test_the_default_segment_depth_fits_the_only_detour_of_a_group():
+    topology, rate_gbps = build_protected_hub(15, has_short_detour=False), {("s0", "s1"): 150}
+    plan, _ = select_upgrades(topology, rate_gbps, "group")
+    assert is_complete(plan)
+    upgraded = api.append_circuits(topology, plan.circuits)
+    demands = api.build_demands(upgraded, rate_gbps)
+    history = demands.build_series(demands.rate_gbps[None], 0, 300)
+    deployment = provision_deployment(upgraded, history, ProvisionSettings(1))
+    assert deployment.network.max_segment_depth == 14
+    result = api.plan_traffic(upgraded, demands, deployment=deployment, down_groups="duct")
+    assert result.summary.carried_gbps == pytest.approx(150)
+
+
+@pytest.mark.parametrize(("rate_gbps", "expected_count"), [(50, 4), (150, 14)])
+def test_upgrades_do_not_rely_on_a_path_beyond_the_default_segment_depth(rate_gbps, expected_count):
+    """The chain has 14 hops, and the ring that it forms with the short detour needs only 7."""
+    topology = build_protected_hub(15, has_short_detour=True)
+    demands = api.build_demands(topology, {("s0", "s1"): rate_gbps})
+    candidates = [replace(e, cost=1) for e in api.list_circuits(topology)]
+    failures = api.sweep_failures(topology, demands, "group")
+    plan = api.select_upgrades(topology, demands, "group", candidates=candidates, failures=failures)
+    assert is_complete(plan)
+    assert [(e.target, e.capacity_gbps) for e in plan.circuits] == [("s1", 10)] * expected_count
 
 
 @pytest.mark.parametrize("ends", [("s0", "s2"), ("s2", "s3")], ids=["existing", "new"])

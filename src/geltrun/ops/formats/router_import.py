@@ -88,6 +88,11 @@ def _collect_devices(edges: list[Row]) -> dict[str, dict[str, str]]:
     return site_devices
 
 
+def list_device_names(edge: Row) -> list[str]:
+    """Return the devices at the source and the target of ``edge``; "" where it names none."""
+    return [_get_device_name(edge, column) for column in _DEVICE_COLUMNS.values()]
+
+
 def _get_device_name(edge: Row, column: str) -> str:
     name = edge.get_text(column)
     return "" if name.lower() in MISSING_VALUES else name

@@ -41,6 +41,7 @@ OWNERSHIP_COMMENT = "# Written by geltrun, which may replace this scenario if th
 MAX_ROWS_PER_CYCLE = 3600
 MAX_CLOCK_STEP_S = 2.0**32
 
+_TIMED_KEYS = ("cycle_s", "events")
 _TELEMETRY_TYPES = {
     "model": TelemetryModel,
     "max_divergence": Annotated[float, Meta(ge=0, le=100)],
@@ -105,9 +106,14 @@ def check_scenario_replaceable(directory: Path) -> None:
                 )
 
 
-def read_settings(path: Path, topology: Topology, interval_s: float) -> dict[str, Any]:
-    """Return keyword arguments for ``Scenario``."""
+def read_settings(path: Path, topology: Topology, interval_s: float | None) -> dict[str, Any]:
+    """Return keyword arguments for ``Scenario``.
+
+    Without ``interval_s`` they are for other traffic, and so lack the cycle and the events.
+    """
     document = read_toml(path) if path.exists() else {}
+    if interval_s is None:
+        document, interval_s = {k: v for k, v in document.items() if k not in _TIMED_KEYS}, 1.0
     types = {
         "format_version": build_integer_type(1, FORMAT_VERSION),
         "slice_count": build_integer_type(1),
@@ -141,13 +147,6 @@ def read_settings(path: Path, topology: Topology, interval_s: float) -> dict[str
         settings["slice_count"] = slice_count = topology.site_count
     settings["faults"] = tuple(fault for fault in faults if _has_effect(fault, slice_count))
     return settings
-
-
-def read_latency_bound(path: Path) -> LatencyBound:
-    """Return the one setting that also applies to traffic from outside the scenario."""
-    document = read_toml(path) if path.exists() else {}
-    table = convert_table(str(path), {"classes": document.get("classes", {})}, {"classes": dict})
-    return _parse_latency_bound(path, table["classes"])
 
 
 def _parse_latency_bound(path: Path, table: dict[str, Any]) -> LatencyBound:

@@ -76,7 +76,7 @@ def import_traffic(
     ``columns`` maps columns to the headers of a long CSV, and ``classes`` its labels to classes.
     """
     path, polls = Path(path), polls or PollOptions()
-    interval_s = polls.interval_s or interval_s
+    PollOptions(interval_s := polls.interval_s or interval_s)  # checks its range
     rate = Quantity("rate", TRAFFIC_GBPS_PER_UNIT, MAX_RATE_GBPS, path, "--traffic-unit", unit)
     if path.suffix.lower() == ".npz":
         rate.get_factor("gbps")

@@ -15,6 +15,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_NAME_LENGTH, check_count
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.topology_csv import CONTROL_CHARACTER, GROUP_SEPARATOR, split_tags
+from geltrun.te.provision.forecast import redivide_forecast
 from geltrun.te.provision.pipeline import MIN_PARALLEL_PATH_COUNT
 from geltrun.te.provision.safe_plans import compute_safe_routings
 from geltrun.te.provision.workers import start_workers
@@ -114,7 +115,9 @@ def replace_topology(deployment: Deployment, topology: Topology) -> Deployment:
         network=replace(deployment.network, topology=topology),
         share=np.hstack([deployment.share, np.full((slice_count, added_count), 1 / slice_count)]),
         planning_model=replace(
-            model, is_regularized=np.pad(model.is_regularized, (0, added_count))
+            model,
+            forecast=redivide_forecast(model.forecast, topology),
+            is_regularized=np.pad(model.is_regularized, (0, added_count)),
         ),
     )
 

@@ -91,6 +91,7 @@ class Predictor:
     earlier_demands: Sequence[Demands] = ()  # for which the controllers have planned, oldest first
     class_priority: ClassPriority = ClassPriority.NETWORK  # of the dynamic shares
     operator_policy: OperatorPolicy = NO_POLICY  # applies only without a deployment
+    max_segment_depth: int | None = None  # likewise; None: no limit
 
     def predict_baseline(
         self, topology: Topology, previous: NetworkRouting | None = None
@@ -250,7 +251,8 @@ class Predictor:
 
     def build_network(self, topology: Topology) -> Network:
         count = topology.router_count
-        network = Network(topology, 1, np.zeros(count, np.int32), count, topology.site_count)
+        depth = self.max_segment_depth or count
+        network = Network(topology, 1, np.zeros(count, np.int32), depth, topology.site_count)
         if self.deployment is not None:
             network = replace(self.deployment.network, topology=topology)
         elif self.operator_policy:

@@ -15,7 +15,7 @@ some. See journal/upgrade-selection.md.
 import itertools
 import logging
 from collections.abc import Callable, Collection, Iterator, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import partial
 
 import numpy as np
@@ -135,13 +135,12 @@ class UpgradeSelection:
         """``build_analysis`` returns that of the network with the given circuits added."""
         self._build_analysis, self._kinds, self._lowest_class = build_analysis, kinds, lowest_class
         self._original = self._analysis = build_analysis(())
-        self._candidates = select_cheapest_circuits(
-            _select_live_circuits(self._original, candidates)
-        )
+        self._candidates = select_cheapest_circuits(candidates)
         complete = build_analysis(self._candidates)
-        self._finder = CutFinder(
-            complete.predictor, complete.topology, len(self._candidates), lowest_class
-        )
+        # New routes can lower the default depth, and the cuts must hold without them too.
+        depth = max(each.predictor.max_segment_depth or 0 for each in (self._original, complete))
+        predictor = replace(complete.predictor, max_segment_depth=depth or None)
+        self._finder = CutFinder(predictor, complete.topology, len(self._candidates), lowest_class)
         self._links_by_key = self._list_failed_links(complete.topology)
         self._master = _Master(np.array([each.cost for each in self._candidates]))
         self._circuits: list[Circuit] = []  # those of ``_analysis``
@@ -291,24 +290,6 @@ def find_lowest_class(demands: Demands, classes: Collection[str]) -> TrafficClas
     if demands.pair_class.min(initial=TrafficClass.BULK) > lowest_class:
         raise InputError(f"the traffic has no class {CLASS_NAMES[lowest_class]}")
     return lowest_class
-
-
-def _select_live_circuits(analysis: WhatIfAnalysis, circuits: Sequence[Circuit]) -> list[Circuit]:
-    """A new circuit would be down with a bundle, router or group that is down in the baseline."""
-    down_links = analysis.topology.retired_links - analysis.intact.retired_links
-    down_routers = analysis.intact.linked_routers - analysis.topology.linked_routers
-    down_groups = set(analysis.intact.find_groups_within(down_links))
-    is_live, was_live = (e.find_connecting_arcs() for e in (analysis.topology, analysis.intact))
-    topology = analysis.topology
-    down_ends = set(map(topology.get_arc_routers, np.flatnonzero(was_live & ~is_live)))
-    down_names = {topology.router_names[router] for router in down_routers}
-    return [
-        each
-        for each in circuits
-        if _get_ends(each) not in down_ends
-        and down_names.isdisjoint(_get_ends(each))
-        and down_groups.isdisjoint(each.groups)
-    ]
 
 
 def _renumber_arcs(value: FloatArray, topology: Topology, complete: Topology) -> FloatArray:

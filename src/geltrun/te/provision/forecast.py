@@ -8,6 +8,11 @@ from msgspec import UNSET, UnsetType
 
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.classes import NO_CLASSES, TrafficClass
+from geltrun.model.ingress import (
+    compute_offered_fractions,
+    find_routers_in_service,
+    redivide_demands,
+)
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
@@ -37,6 +42,17 @@ def compute_forecast(history: TrafficSeries) -> Demands:
         history.rate_gbps.mean(axis=0, dtype=np.float64),
     )
     return history.build_demands(rate_gbps)
+
+
+def compute_forecast_fractions(topology: Topology) -> FloatArray:
+    """Return each router's part of its site's forecast; 0 for one whose circuits are retired."""
+    return compute_offered_fractions(topology, find_routers_in_service(topology, ()))
+
+
+def redivide_forecast(forecast: Demands, topology: Topology) -> Demands:
+    """Return ``forecast`` in the parts that the routers have after a change of circuits."""
+    divided = redivide_demands(forecast, topology, compute_forecast_fractions(topology) > 0)
+    return forecast if np.allclose(divided.rate_gbps, forecast.rate_gbps, atol=0) else divided
 
 
 def compute_class_fraction(history: TrafficSeries, forecast: Demands) -> FloatArray:

@@ -11,17 +11,18 @@ from geltrun.model.classes import DEFAULT_LATENCY_BOUND, LatencyBound
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Deployment, Network, PlanningModel
 from geltrun.model.errors import InputError
-from geltrun.model.ingress import IngressPairs, compute_ingress_fractions
+from geltrun.model.ingress import IngressPairs
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.policy import NO_POLICY, OperatorPolicy
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, TrafficSeries
 from geltrun.solver.problem import FlowSolution
-from geltrun.te.connectivity import check_connectivity, count_hops, list_all_pairs
+from geltrun.te.connectivity import check_connectivity
 from geltrun.te.operator_policy import check_operator_policy
 from geltrun.te.provision.forecast import (
     compute_class_fraction,
     compute_forecast,
+    compute_forecast_fractions,
     compute_log_deviation,
     remove_self_pairs,
     split_forecast,
@@ -37,8 +38,8 @@ from geltrun.te.provision.slicing import compute_affinity, partition_sites
 from geltrun.te.provision.stress import STRESS_MIXES, Stress, schedule_stresses
 from geltrun.te.provision.training import compute_initial_shares, train_shares
 from geltrun.te.provision.workers import start_workers
+from geltrun.te.segment_depth import select_segment_depth
 
-MIN_SEGMENT_DEPTH = 12
 MIN_POLICY_COUNT = 1024
 # An arc is regularized if the reference routing loads it this much, and no slice dominates it.
 MIN_REGULARIZED_UTILIZATION = 0.3
@@ -54,7 +55,7 @@ SAMPLED_RATE_COUNT = 3_600_000  # samples times pairs
 class ProvisionSettings:
     slice_count: int = 8
     paths_per_demand: int = 4
-    max_segment_depth: int | None = None  # None: twice the diameter in hops, and at least 12
+    max_segment_depth: int | None = None  # None: the default of select_segment_depth
     site_slice: tuple[int, ...] | None = None  # None: partition the sites
     training_sample_count: int | None = None  # None: by the network's size; 0: no training
     stress_mix: tuple[Stress, ...] = STRESS_MIXES["all"]
@@ -76,7 +77,7 @@ def provision_deployment(
         compute_forecast(history),
         IngressPairs.from_site_pairs(history, topology),
     )
-    fraction = compute_ingress_fractions(topology)
+    fraction = compute_forecast_fractions(topology)
     forecast = pairs.build_demands(pairs.split_rates(site_forecast.rate_gbps, fraction))
     class_fraction = (
         compute_class_fraction(class_history, site_forecast).take(pairs.site_pair, axis=1)
@@ -85,7 +86,9 @@ def provision_deployment(
     )
     constraints = PathConstraints(exclusions=settings.operator_policy.exclusions)
     check_connectivity(topology, constraints, has_classes)
-    depth = _select_segment_depth(topology, constraints, has_classes, settings.max_segment_depth)
+    depth = select_segment_depth(
+        topology, settings.operator_policy, has_classes, settings.max_segment_depth
+    )
     constraints = replace(constraints, max_hops=depth)
     demands, pair, _ = split_forecast(topology, constraints, forecast, class_fraction)
     # The shares are fractions, so they divide the capacity under the ceilings too.
@@ -138,26 +141,6 @@ def _check_slices(topology: Topology, settings: ProvisionSettings) -> None:
             f"site_slice puts {len(site_slice)} sites in slices {sorted(set(site_slice))}; "
             f"expected {topology.site_count} sites in slices 0 to {slice_count - 1}, none empty"
         )
-
-
-def _select_segment_depth(
-    topology: Topology,
-    constraints: PathConstraints,
-    has_classes: bool,
-    max_segment_depth: int | None,
-) -> int:
-    pairs = list_all_pairs(topology, has_classes and constraints.separates_classes(topology))
-    source, target, hop_count = pairs.source, pairs.target, count_hops(topology, pairs, constraints)
-    pair = np.where(np.isfinite(hop_count), hop_count, 0).argmax()
-    diameter = int(hop_count[pair])
-    if max_segment_depth is None:
-        return max(2 * diameter, MIN_SEGMENT_DEPTH)  # the detour around a cut ring fits
-    if max_segment_depth < diameter:
-        raise InputError(
-            f"max_segment_depth is {max_segment_depth}; expected at least {diameter}, the hops "
-            f"from {topology.router_names[source[pair]]!r} to {topology.site_names[target[pair]]!r}"
-        )
-    return max_segment_depth
 
 
 def _select_sample_count(pair_count: int, sample_count: int | None) -> int:

@@ -13,9 +13,10 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray
-from geltrun.model.ingress import IngressPairs, compute_ingress_fractions
+from geltrun.model.ingress import IngressPairs
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
+from geltrun.te.provision.forecast import compute_forecast_fractions
 
 
 class Stress(NamedTuple):
@@ -69,6 +70,7 @@ def draw_samples(
     failure_count = min(1 + topology.arc_count // 2 // BUNDLES_PER_FAILURE, MAX_FAILURE_COUNT)
     risks, risk_weight = _list_risks(topology)
     pairs = IngressPairs.from_site_pairs(history, topology)
+    fraction = compute_forecast_fractions(topology)
     for stress in stresses:
         (row,) = _draw_indexes(rng, burst_weight if stress == REPLAY else busy_weight, 1)
         row_gbps = history.get_demands(row).rate_gbps
@@ -81,7 +83,7 @@ def draw_samples(
             failed = _draw_indexes(rng, risk_weight, failure_count)
             down_links = [link for risk in failed for link in risks[risk]]
             capacity_gbps = topology.compute_arc_capacity(down_links)
-        ingress_gbps = pairs.split_rates(rate_gbps, compute_ingress_fractions(topology))
+        ingress_gbps = pairs.split_rates(rate_gbps, fraction)
         yield StressSample(ingress_gbps, capacity_gbps, stress.weight)
 
 
