@@ -1,5 +1,7 @@
 """The planned ceilings against HiGHS."""
 
+from itertools import permutations
+
 import numpy as np
 import pytest
 from scipy import optimize
@@ -76,3 +78,29 @@ def test_a_full_link_with_a_hard_ceiling_keeps_no_other_link_above_its_soft_one(
     plan = api.plan_traffic(topology, api.build_demands(topology, rate_gbps), policy=policy)
     assert plan.summary.carried_gbps == pytest.approx(sum(rate_gbps.values()))
     assert plan.summary.max_utilization <= 0.501
+
+
+@pytest.mark.parametrize("seed", [17, 362, 431, 511, 545])
+def test_traffic_that_fits_exceeds_the_soft_ceiling_of_no_small_link(seed):
+    """An excess on 10 Gbps is within the solver's gap, which is relative to all traffic."""
+    rng = np.random.default_rng(seed)
+
+    def draw_link(source, target):
+        return source, target, rng.choice([10, 40, 100, 200, 400]), rng.integers(1, 30)
+
+    count = int(rng.integers(4, 10))
+    links = [draw_link(site, (site + 1) % count) for site in range(count)]
+    links += [draw_link(*rng.choice(count, 2, False)) for _ in range(rng.integers(1, count + 2))]
+    topology, classes = build_topology(links), [("default",), ("bulk",)] if seed % 2 else [()]
+    rate_gbps = {
+        (*pair, *name): rng.lognormal(0, 1.3)
+        for pair in permutations(topology.site_names, 2)
+        for name in classes
+        if rng.random() < 0.5
+    }
+    demands, ceiling = api.build_demands(topology, rate_gbps), rng.choice([0.3, 0.5, 0.75])
+    load = rng.uniform(0.6, 0.99) * ceiling / api.find_lowest_peak_utilization(topology, demands)
+    policy = OperatorPolicy((CeilingRule(ceiling),))
+    summary = api.plan_traffic(topology, demands, load=load, policy=policy).summary
+    assert summary.carried_gbps == pytest.approx(summary.offered_gbps)
+    assert summary.max_utilization <= 1.002 * ceiling

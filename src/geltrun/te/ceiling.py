@@ -7,6 +7,7 @@ over parallel routes. All other solves then see ordinary limits. See journal/uti
 """
 
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -31,7 +32,9 @@ _LATENCY_WEIGHTS = (0.02, 0.2)  # relative, in the searches for a path within th
 # An excess gets this fraction more, for the solves that also have priorities and latency costs.
 EXCESS_MARGIN = 0.1
 _MIN_EXCESS = 2e-3  # of the soft limit; less is a residual of the solver
-_SOLVER_SETTINGS = SolverSettings(gap_tolerance=2e-5, max_iterations=100)
+_GAP_TOLERANCE, _MAX_ITERATIONS = 2e-5, 100
+_MAX_DOUBTFUL_COST = 2 * _GAP_TOLERANCE  # the solve and the path search may each leave that gap
+_EXCESS_TOLERANCE = 0.01  # of such a cost, in the solve that settles it
 _MAX_PATH_ROUND_COUNT = 20
 _MIN_PATH_GAIN = 2e-3
 _HOP_WEIGHT = 1e-6  # prefers the shortest of equally priced paths
@@ -73,14 +76,21 @@ def compute_planned_ceiling(
         0 * budget_gbps,
         soft_limits=SoftLimits(soft_gbps, EXCESS_PRICE, curvature),
     )
-    warm_start = FlowSolution.from_flows(problem, flow_gbps)
-    solution = solve_flows(
-        problem, warm_start, _SOLVER_SETTINGS, search.find_paths, _MAX_PATH_ROUND_COUNT
-    )
-    load_gbps = solution.problem.paths.compute_arc_load(solution.flow_gbps, len(budget_gbps))
-    excess = load_gbps / (budget_gbps + EPSILON_GBPS) - ceilings.soft
-    excess *= (1 + EXCESS_MARGIN) * (excess > _MIN_EXCESS * ceilings.soft)
-    ceiling: FloatArray = np.minimum(ceilings.soft + excess, ceilings.hard)
+
+    def solve_excess(start: FlowSolution, tolerance: float) -> tuple[FlowSolution, FloatArray]:
+        settings = SolverSettings(tolerance, _MAX_ITERATIONS)
+        find_paths = partial(search.find_paths, tolerance)
+        solution = solve_flows(start.problem, start, settings, find_paths, _MAX_PATH_ROUND_COUNT)
+        load_gbps = solution.problem.paths.compute_arc_load(solution.flow_gbps, len(budget_gbps))
+        excess = load_gbps / (budget_gbps + EPSILON_GBPS) - ceilings.soft
+        return solution, excess * (excess > _MIN_EXCESS * ceilings.soft)
+
+    solution, excess = solve_excess(FlowSolution.from_flows(problem, flow_gbps), _GAP_TOLERANCE)
+    # The gap is relative to all traffic, so it can hide a needless excess on a small link.
+    excess_cost = EXCESS_PRICE * float(excess @ budget_gbps) / (solution.objective + EPSILON_GBPS)
+    if 0 < excess_cost < _MAX_DOUBTFUL_COST:
+        excess = solve_excess(solution, _EXCESS_TOLERANCE * excess_cost)[1]
+    ceiling: FloatArray = np.minimum(ceilings.soft + (1 + EXCESS_MARGIN) * excess, ceilings.hard)
     return ceiling
 
 
@@ -108,7 +118,9 @@ class _PathSearch:
         cost = _BOUND_COST * self._interactive.find_unbounded_paths(interactive)
         return np.append(np.zeros(paths.path_count - len(cost)), cost)
 
-    def find_paths(self, least_cost: FloatArray, price: FloatArray) -> NewPaths | None:
+    def find_paths(
+        self, tolerance: float, least_cost: FloatArray, price: FloatArray
+    ) -> NewPaths | None:
         max_cost = np.where(self._rate_gbps > 0, least_cost - _MIN_PATH_GAIN, 0.0)
         found = stack_paths(
             self._finder.find_cheapest_paths(price + _HOP_WEIGHT, max_cost[: self._count]),
@@ -116,7 +128,7 @@ class _PathSearch:
         )
         cost = self.compute_cost(found)
         gain = np.maximum(max_cost[found.path_demand] - cost - found.sum_along_paths(price), 0.0)
-        min_gain_gbps = _SOLVER_SETTINGS.gap_tolerance * self._rate_gbps.sum()
+        min_gain_gbps = tolerance * self._rate_gbps.sum()
         is_useful = gain @ self._rate_gbps[found.path_demand] > min_gain_gbps
         return NewPaths(found.select_paths(gain > 0), cost[gain > 0]) if is_useful else None
 

@@ -310,7 +310,8 @@ def _apply_soft_ceiling(
     ceiling = compute_planned_ceiling(allocation.finder, budget_gbps, start, class_gbps)
     ceiling = np.minimum(ceiling, (1 - RESIDUAL_MARGIN) * hard_ceiling)
     limited = replace(finder, capacity_gbps=ceiling * budget_gbps)
-    new_paths, new_gbps = round_flows(limited, route_demands(limited, allocation))
+    rounded = round_flows(limited, route_demands(limited, allocation))
+    new_paths, new_gbps = refine_routing(limited, *rounded)[:2]
     split = new_gbps / new_paths.repeat_by_path(new_paths.sum_by_demand(new_gbps) + EPSILON_GBPS)
     return apply_splits((paths, flow_gbps), (new_paths, split), finder.capacity_gbps)
 
