@@ -1,6 +1,7 @@
 """A controller's generations are bounded where they enter the network, and at each neighbour."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
@@ -23,7 +24,7 @@ from geltrun.router.announcements import (
     AnnouncementRate,
 )
 from geltrun.router.flooding import Flooder
-from geltrun.router.validation import RefusalError
+from geltrun.router.sequencer import Sequencer
 from tests.router.test_core import CONFIG, FENCE, send_request, start_planned_router
 
 OWN_ROUTER = CONFIG.router
@@ -42,13 +43,18 @@ def announce_generation(router, generation, now_s=0.0):
         Generation(0, 5, 1200.0, (FOREIGN_ROUTER,)),
         Generation(0, 5, 1200.0, (MAX_SITE_COUNT,)),
         Generation(0, 1 << NONCE_BITS, 1200.0, (OWN_ROUTER,)),
-        Generation(0, 7, 1200.0),
+        Generation(0, 1 << NONCE_BITS, 1200.0),
     ],
-    ids=["repeated router", "foreign router", "no router", "foreign round", "copied ID"],
+    ids=[
+        "repeated router",
+        "foreign router",
+        "no router",
+        "foreign round",
+        "the same without routers",
+    ],
 )
 def test_generation_with_a_value_of_another_slice_is_not_flooded(generation):
     router = start_planned_router()
-    router.receive_advertisements([Generation(1, 7, 1200.0)], 0.0)
     assert announce_generation(router, generation).refusal is Refusal.MALFORMED
     assert 0 not in router.synchronizer.database.generations
     assert announce_generation(router, Generation(0, 5, 1200.0, (OWN_ROUTER,))).refusal is None
@@ -74,22 +80,31 @@ def test_oversized_advertisement_of_a_neighbour_is_skipped():
     assert update.advertisements == (links,)
 
 
+def measure_announcement(router, generation, now_s):
+    """Return when a sequencer, which is woken only at its deadlines, floods ``generation``."""
+    clock = SimpleNamespace(read_time=lambda: now_s)
+    sequencer = Sequencer(router, clock, has_share_agent=False)
+    fence = replace(FENCE, generation=generation, announce_until_s=now_s + 3)
+    sequencer.submit_request(fence, lambda _: None)
+    while not sequencer.advance(now_s).record:
+        now_s = sequencer.get_next_deadline()
+    assert router.synchronizer.database.generations[0] == generation
+    return now_s
+
+
 def test_campaign_loop_floods_one_generation_per_interval():
-    router, accepted_times_s = start_planned_router(), []
-    for index in range(1, 400):
-        if not announce_generation(router, Generation(0, index, 1200.0), index / 16).refusal:
-            accepted_times_s.append(index / 16)
-    times_s = accepted_times_s[GENERATION_BURST_COUNT:]
-    assert accepted_times_s[GENERATION_BURST_COUNT - 1] == GENERATION_BURST_COUNT / 16
-    assert times_s == [1 / 16 + GENERATION_INTERVAL_S * count for count in range(1, 13)]
+    router, times_s = start_planned_router(), [0.0]
+    for index in range(1, GENERATION_BURST_COUNT + 4):
+        times_s.append(measure_announcement(router, Generation(0, index, 1200.0), times_s[-1]))
+    expected_s = [0.0] * GENERATION_BURST_COUNT + [GENERATION_INTERVAL_S * n for n in (1, 2, 3)]
+    assert times_s[1:] == pytest.approx(expected_s)
 
 
 def test_generations_from_other_routers_of_the_slice_count_toward_the_rate():
     router, generation = start_planned_router(), Generation(0, 99, 1200.0)
     for index in range(1, 50):
         router.receive_advertisements([Generation(0, index, 1200.0)], 0.0)
-    assert announce_generation(router, generation).refusal is Refusal.OVER_LIMIT
-    assert announce_generation(router, generation, GENERATION_INTERVAL_S).refusal is None
+    assert measure_announcement(router, generation, 0.0) == GENERATION_INTERVAL_S
 
 
 @pytest.mark.parametrize("routers", [(1, 1), (-1,), (MAX_SITE_COUNT,), (2, 1)])
@@ -114,7 +129,6 @@ def test_backward_step_of_the_clock_uses_no_announcement():
     rate = AnnouncementRate(ClusterSettings())
     rate.record_generation(Generation(0, 1), 1000.0)
     for index in range(2, GENERATION_BURST_COUNT + 1):
-        rate.check_announcement(0.0)
+        assert rate.get_ready_time() <= 0
         rate.record_generation(Generation(0, index), 0.0)
-    with pytest.raises(RefusalError, match="one generation per 2 s"):
-        rate.check_announcement(0.0)
+    assert rate.get_ready_time() == GENERATION_INTERVAL_S

@@ -6,7 +6,6 @@ its ID and its rate are limited where it enters the network. See journal/caller-
 """
 
 import math
-from collections.abc import Iterable
 
 from geltrun.model.deployment import Network
 from geltrun.model.limits import MAX_SITE_COUNT
@@ -39,21 +38,17 @@ class AnnouncementRate:
             self._generation = generation
             self._used_count = min(self._used_count + 1, GENERATION_BURST_COUNT)
 
-    def check_announcement(self, now_s: float) -> None:
-        """Raise ``RefusalError`` if the bucket is empty."""
-        self.record_generation(None, now_s)
-        wait_s = (self._used_count + 1 - GENERATION_BURST_COUNT) * self._interval_s
-        if wait_s > 0:
-            raise RefusalError(
-                Refusal.OVER_LIMIT,
-                f"the slice has exceeded one generation per {self._interval_s:g} s;"
-                f" the next may follow in {wait_s:.2f} s",
-            )
+    def get_ready_time(self) -> float:
+        """Return when the bucket next has a token."""
+        missing_count = self._used_count + 1 - GENERATION_BURST_COUNT
+        return (
+            self._counted_at_s + missing_count * self._interval_s
+            if missing_count > 0
+            else -math.inf
+        )
 
 
-def validate_announcement(
-    generation: Generation, network: Network, known_generations: Iterable[Generation], now_s: float
-) -> None:
+def validate_announcement(generation: Generation, network: Network, now_s: float) -> None:
     """Raise ``RefusalError`` unless the ID and the revoked routers belong to its slice."""
     routers, slice_index = generation.revoked_sites, generation.slice_index
     if not are_ascending_routers(routers):
@@ -64,11 +59,7 @@ def validate_announcement(
         if router < len(network.router_slice) and network.router_slice[router] != slice_index:
             detail = f"generation.revoked_sites has router {router}, of another slice"
             raise RefusalError(Refusal.MALFORMED, detail)
-    # An echo has only the ID. A stored generation of version 0.5.0 has any round, and no routers.
-    owner = (generation.generation_id >> NONCE_BITS) % network.slice_count
-    if (routers and owner != slice_index) or any(
-        known.generation_id == generation.generation_id and known.slice_index != slice_index
-        for known in known_generations
-    ):
+    # An echo has only the ID; see ``Election._select_round``.
+    if (generation.generation_id >> NONCE_BITS) % network.slice_count != slice_index:
         detail = f"generation_id {generation.generation_id} belongs to another slice"
         raise RefusalError(Refusal.MALFORMED, detail)

@@ -69,6 +69,14 @@ class Router(ControlState):
         self._recovery.record_write_result(pending.next_record, is_durable, now_s)
         self._intent.finish_save(pending.next_record.intent, is_durable, now_s)
 
+    def compute_start_time(self, request: RouterRequest, now_s: float) -> float:
+        """Return when ``request`` may begin. A refusal would count against a healthy router."""
+        generation = request.generation if isinstance(request, Fence) else None
+        if not generation or generation <= (self._generation or Generation(-1)):
+            return -math.inf
+        self._announcement_rate.record_generation(self._generation, now_s)
+        return self._announcement_rate.get_ready_time()
+
     def begin_request(self, request: RouterRequest, now_s: float) -> RouterReply | PendingWrite:
         """Return the reply, or the write that must precede it. One request is open at a time."""
         self.advance(now_s)
@@ -184,11 +192,8 @@ class Router(ControlState):
         return record
 
     def _announce_generation(self, generation: Generation) -> None:
-        known_generations = self._database.generations.values()
-        validate_announcement(generation, self.config.network, known_generations, self._now_s)
-        if self._database.is_newer(generation):
-            self._announcement_rate.check_announcement(self._now_s)
-            self.receive_advertisements([generation], self._now_s)
+        validate_announcement(generation, self.config.network, self._now_s)
+        self.receive_advertisements([generation], self._now_s)
 
     def _is_resumption(self, request: RouterRequest) -> bool:
         is_requested = isinstance(request, Fence) and request.resumed_boot_nonce == self._boot_nonce

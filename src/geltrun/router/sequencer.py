@@ -76,6 +76,7 @@ class Sequencer:
         self._clock, clock.peers = clock, router.synchronizer.clocks
         self._pause_detector = PauseDetector()
         self._requests: dict[SendReply, RouterRequest] = {}  # oldest first
+        self._start_at_s = math.inf  # of the oldest, if it waits for the rate of announcements
         self._write: tuple[PendingWrite, SendReply | None] | None = None
         self._pushed_state: object = None  # of the last pushed status
         self._pushed_report: StepReport | None = None
@@ -193,7 +194,7 @@ class Sequencer:
     def advance(self, now_s: float, defers_shares: bool = False) -> Output:
         """With ``defers_shares``, only what safety needs is done for the shares."""
         self._router.advance(now_s)
-        record = None
+        record, self._start_at_s = None, math.inf
         if self._write is None:
             self._write = self._begin_write(now_s)
             record = self._write[0].record if self._write else None
@@ -223,7 +224,7 @@ class Sequencer:
             self._router.get_next_deadline(),
             self._synchronizer.witnesses.get_next_deadline(),
         ]
-        deadlines_s.append(self._status_pacer.due_at_s)
+        deadlines_s += self._status_pacer.due_at_s, self._start_at_s
         if self.gate:
             deadlines_s.append(-math.inf if self._unheld_actions else self.gate.get_next_deadline())
         if self.share_agent:
@@ -299,6 +300,9 @@ class Sequencer:
             is_revoking = isinstance(request, Fence) and request.next_generation_id
             if is_revoking and not self._synchronizer.has_joined:
                 break  # The routers behind the links that it holds down only seem disconnected.
+            if (start_at_s := self._router.compute_start_time(request, now_s)) > now_s:
+                self._start_at_s = start_at_s
+                break
             outcome = self._router.begin_request(self._requests.pop(send_reply), now_s)
             if isinstance(outcome, PendingWrite):
                 return outcome, send_reply
