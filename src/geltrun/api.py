@@ -391,7 +391,7 @@ def find_lowest_peak_utilization(
     Failures, drains and the policy's exclusions apply. Ceilings, shares and segment depths do not.
     """
     predictor, _, damaged = _build_predictor(topology, demands, options)
-    constraints = predictor.build_network(damaged).build_path_constraints(predictor.drains)
+    constraints = predictor.build_constraints(damaged)
     demands = predictor.move_demands(predictor.demands, damaged)
     return compute_least_peak_utilization(damaged, demands, constraints.remove_hop_limit())
 

@@ -105,6 +105,7 @@ def _convert_value(name: str, value: Any, annotation: Any) -> Any:
             is_flag = isinstance(value, bool) and kind in (int, float)
             accepted_types = (str,) if issubclass(kind, str) else _ACCEPTED_TYPES.get(kind, (kind,))
             if isinstance(value, accepted_types) and not is_flag:
+                value = Path(value) if kind is Path else value
                 return _convert_fields(value) if kind in _CALLER_BUILT_TYPES else value
         elif value is not None:
             is_one_item = isinstance(value, str | bytes) or not isinstance(value, Iterable)

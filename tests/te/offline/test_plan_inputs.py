@@ -86,6 +86,7 @@ def test_an_argument_of_another_type_is_refused_by_name(function, options):
         (lambda: api.rank_upgrades(RING, DEMANDS, worker_count=1.5), "worker_count"),
         (lambda: api.append_circuits(RING, [api.Circuit("s0", "s1", "1", 1, 1)]), "capacity_gbps"),
         (lambda: api.import_traffic("traffic.csv", RING, interval_s=0), "interval_s"),
+        (lambda: api.TopologyOptions(default_latency_ms=-1), "default_latency_ms"),
         (lambda: api.read_deployment(None), "directory"),
     ],
 )
@@ -111,6 +112,16 @@ def test_the_lowest_peak_obeys_drains(options, expected):
     demands = api.build_demands(topology, {("s0", "s1"): 100})
     peak_utilization = api.find_lowest_peak_utilization(topology, demands, **options)
     assert peak_utilization == pytest.approx(expected, rel=1e-3)
+
+
+def test_a_drained_router_still_relays_for_a_sibling_that_has_no_other_exit():
+    """So do the controllers. Router r1 has the only other link of site 0."""
+    topology = build_router_topology([(0, 1, 400, 0.1), (0, 2, 100, 1), (1, 2, 100, 1)], [0, 0, 1])
+    inputs = topology, api.build_demands(topology, {("s0", "s1"): 60})
+    plan = api.plan_traffic(*inputs, drained_routers="r0", down_links=[2])
+    assert plan.summary.carried_gbps == pytest.approx(60)
+    failures = api.sweep_failures(*inputs, "bundle", drained_routers="r0")
+    assert [each.lost_gbps for each in failures] == [0, 0, 0]
 
 
 @pytest.mark.parametrize(

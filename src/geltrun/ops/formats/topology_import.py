@@ -6,11 +6,13 @@ import re
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field, replace
+from numbers import Real
 from pathlib import Path
 
 import numpy as np
 
 from geltrun.model import limits
+from geltrun.model.errors import InputError
 from geltrun.model.geography import FIBER_KM_PER_MS, estimate_latency_ms
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.admin_groups import convert_admin_groups
@@ -67,6 +69,15 @@ class TopologyOptions:
     active_statuses: Collection[str] = ()  # if given, every other status is out of service
     routers_path: Path | None = None  # a table of routers and their sites; the links join routers
     ignores_devices: bool = False  # each site is one router, whatever the device columns say
+
+    def __post_init__(self) -> None:
+        for name, maximum in (
+            ("default_capacity_gbps", limits.MAX_RATE_GBPS),
+            ("default_latency_ms", limits.MAX_LATENCY_MS),
+        ):
+            value = getattr(self, name)
+            if value is not None and not (isinstance(value, Real) and 0 <= float(value) <= maximum):
+                raise InputError(f"{name} is {value!r}; expected 0 to {maximum:g}")
 
 
 def import_topology(path: Path | str, options: TopologyOptions | None = None) -> Topology:

@@ -72,7 +72,7 @@ class CutFinder:
         existing_gbps = damaged.compute_arc_capacity(range(first_link, damaged.link_count))
         circuit_gbps = self.compute_circuit_capacity(failed_links)
         network = self.predictor.build_network(self.topology)
-        constraints = network.build_path_constraints(self.predictor.drains)
+        constraints = self.predictor.build_constraints(damaged)
         cuts, is_limited = [], False
         for demands, share in self._list_pools(damaged):
             fraction = network.arc_ceilings.hard * share

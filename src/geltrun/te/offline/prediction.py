@@ -173,7 +173,7 @@ class Predictor:
         if self.share_mode is ShareMode.DYNAMIC:
             network = self.build_network(intact)
             inputs = ((demands, topology.compute_arc_capacity()) for topology, demands in states)
-            constraints = network.build_path_constraints(self.drains)
+            constraints = self.build_constraints(routing.topology)
             shares = replay_relays(
                 network, deployment.share, inputs, constraints, self.held_share, self.class_priority
             )
@@ -196,14 +196,15 @@ class Predictor:
     ) -> tuple[FloatArray, list[PathFinder]]:
         """Return ``share[slice, arc]``, and each slice's demands and limits."""
         capacity_gbps, network = topology.compute_arc_capacity(), self.build_network(topology)
-        share = self._settle_shares(demands, capacity_gbps)
+        constraints = self.build_constraints(topology)
+        share = self._settle_shares(demands, capacity_gbps, constraints)
         demand_slice = network.router_slice[self.demands.source]
         return share, [
             PathFinder(
                 network,
                 demands.select_pairs(demand_slice == index),
                 network.arc_ceilings.hard * slice_share * capacity_gbps,
-                network.build_path_constraints(self.drains),
+                constraints,
             )
             for index, slice_share in enumerate(share)
         ]
@@ -264,7 +265,14 @@ class Predictor:
             network = replace(network, operator_policy=policy)
         return network
 
-    def _settle_shares(self, demands: Demands, capacity_gbps: FloatArray) -> FloatArray:
+    def build_constraints(self, topology: Topology) -> PathConstraints:
+        """``topology`` has the live capacity, which decides the routers that a drain strands."""
+        drains = self.drains.add_stranded_routers(topology)
+        return self.build_network(topology).build_path_constraints(drains)
+
+    def _settle_shares(
+        self, demands: Demands, capacity_gbps: FloatArray, constraints: PathConstraints
+    ) -> FloatArray:
         """Return ``share[slice, arc]``."""
         if self.deployment is None:
             return np.ones((1, len(capacity_gbps)))
@@ -277,7 +285,7 @@ class Predictor:
             share,
             demands,
             capacity_gbps,
-            network.build_path_constraints(self.drains),
+            constraints,
             self.held_share,
             self.class_priority,
         )

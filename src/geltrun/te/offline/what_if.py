@@ -216,8 +216,11 @@ class WhatIfAnalysis:
         return bool(is_lost.any())
 
     def _find_reachable_demands(self, topology: Topology) -> BoolArray:
-        baseline = self._baseline
-        return np.isfinite(compute_lowest_latency(topology, baseline.demands, baseline.constraints))
+        return np.isfinite(self._compute_lowest_latency(topology))
+
+    def _compute_lowest_latency(self, topology: Topology) -> FloatArray:
+        constraints = self.predictor.build_constraints(topology).remove_hop_limit()
+        return compute_lowest_latency(topology, self._baseline.demands, constraints)
 
     def rank_upgrades(self, added_gbps: float | None) -> list[Upgrade]:
         """Try one more circuit on each full bundle. Return those that gain, by gain per added Gbps.
@@ -269,10 +272,7 @@ class WhatIfAnalysis:
         """
         baseline, routing = self._baseline, self.predict_failure(failure.links)
         topology, damaged = baseline.topology, routing.topology
-        old_ms, new_ms = (
-            compute_lowest_latency(each, baseline.demands, baseline.constraints)
-            for each in (topology, damaged)
-        )
+        old_ms, new_ms = map(self._compute_lowest_latency, (topology, damaged))
         is_reachable = np.isfinite(new_ms)
         remaining = compute_utilization(
             damaged.compute_arc_capacity(), topology.compute_arc_capacity()
