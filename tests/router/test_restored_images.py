@@ -57,6 +57,50 @@ def test_no_router_of_a_restored_region_resumes_its_old_plan(ring, site_count, o
     assert list_admitting_sites(ring) == list(SITES[site_count:])
 
 
+@pytest.mark.parametrize("site_count", [3, 6])
+def test_a_snapshot_that_is_restored_without_a_reboot_resumes_no_old_plan(ring, site_count):
+    ring.stop_routers(range(site_count))
+    for site in range(site_count):
+        machine = ring.machines[NodeId(Role.ROUTER, site)]
+        machine.record = machine.marked_record = ring.images[site]
+    ring.start_routers(range(site_count))
+    assert list_admitting_sites(ring) == list(SITES[site_count:])
+
+
+def write_fence(ring, site):
+    status = ring.routers[site].status
+    fence = Fence(status.deployment_id, 0, site, status.election_id + 1, status.election_id)
+    ring.routers[site].receive_request(fence, ring.controller)
+    ring.run_for(3)
+    assert ring.routers[site].status.election_id == fence.election_id
+
+
+def test_a_restore_stops_no_neighbour_that_heard_the_lost_write_and_a_later_one(ring):
+    """Router 5 hears only the first write, and so names that one as lost."""
+    power_off(ring, [3])
+    ring.start_routers([3])
+    write_fence(ring, 4)
+    ring.link_layer.set_link_failure(4, True)
+    write_fence(ring, 4)
+    power_off(ring, [4], [4])
+    ring.link_layer.set_link_failure(4, False)
+    ring.link_layer.set_link_failure(3, True)
+    ring.start_routers([4])
+    ring.link_layer.set_link_failure(3, False)
+    ring.run_for(3)
+    assert list_admitting_sites(ring) == [site for site in SITES if site != 4]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no witness is outside the region")
+def test_a_restored_region_resumes_no_old_plan_if_only_its_interior_has_written(ring):
+    ring.run_for(5)
+    ring.images = {site: router.machine.record for site, router in ring.routers.items()}
+    write_fence(ring, 2)
+    power_off(ring, range(1, 4), range(1, 4))
+    ring.start_routers(range(1, 4))
+    assert 2 not in list_admitting_sites(ring)
+
+
 def test_restored_routers_that_verified_each_other_stop_when_their_region_connects(ring):
     power_off(ring, range(6), range(6))
     ring.start_routers(range(1, 5))
@@ -95,11 +139,7 @@ def test_a_restore_stops_no_neighbour_that_has_rebooted_before_the_lost_write(ri
     power_off(ring, [3])
     ring.start_routers([3])
     ring.link_layer.set_link_failure(3, is_link_down)
-    status = ring.routers[4].status
-    fence = Fence(status.deployment_id, 0, 4, status.election_id + 1, status.election_id)
-    ring.routers[4].receive_request(fence, ring.controller)
-    ring.run_for(3)
-    assert ring.routers[4].status.election_id == fence.election_id
+    write_fence(ring, 4)
     power_off(ring, [4], [4])
     ring.start_routers([4])
     ring.link_layer.set_link_failure(3, False)

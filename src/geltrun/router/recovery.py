@@ -11,8 +11,8 @@ A store is *verified* if it holds the router's last acknowledged write. Three fa
 
 Facts 2 and 3 fail if the neighbours were restored too. Some router at the boundary of the restored
 region then learns of a write that its image lacks, and announces that *lost sequence*. Sequences
-follow the clock. A rebooted neighbour whose store has no sequence as late may be from the same
-snapshot, so it relies on neither fact, and passes the announcement on.
+follow the clock. A restarted neighbour whose store has no sequence as late may be from the same
+snapshot, so it relies on no fact, and passes the announcement on.
 
 Without any fact, the router is in *quarantine*: it keeps its plan, but admits no traffic and has no
 vote until its next plan, or until every earlier lease has ended. So is a router whose plan a
@@ -21,7 +21,7 @@ vote until its next plan, or until every earlier lease has ended. So is a router
     UNVERIFIED --fact 2 or 3--> VERIFIED
     UNVERIFIED --a request, whose reply says that the router holds nothing--> UNVERIFIABLE
     any state --a start with a lease that is longer than any can be--> UNVERIFIABLE
-    any state --after a reboot, a lost sequence that is later than the store--> UNVERIFIABLE
+    any state --after a start, a lost sequence that is later than the store--> UNVERIFIABLE
     any state --a neighbour has heard a later sequence--> LOST
     any state --a new plan--> VERIFIED
 
@@ -88,9 +88,15 @@ class Recovery:
         self._next_tag = int(now_s * 1e6) & _TAG_MASK  # as good as random
         self.lost_sequence = 0  # to announce, if this store is or may be a restored image
         self._has_valid_marker = marker is not WriteMarker.INVALID
-        # The latest sequence in a store that only witnesses can verify, until the next plan.
+        # The latest sequence in a store that may be a restored image, until the next plan.
         self._image_sequence = math.inf
-        if record and marker is WriteMarker.EARLIER_BOOT:
+        # A volume's snapshot can be restored without a reboot, and before cycle 0 no write is lost.
+        is_rebooted = marker is WriteMarker.EARLIER_BOOT
+        if (
+            record
+            and self._has_valid_marker
+            and (is_rebooted or not settings.is_before_epoch(now_s))
+        ):
             self._image_sequence = max([record.sequence, *record.witnessed_sequences.values()])
         self._responded_neighbours: set[int] = set()
         self._written_sequence = 0  # of the last request that this process began to write

@@ -6,7 +6,7 @@ neighbours have confirmed its sequence in that way. ``router.recovery`` relies o
 """
 
 import math
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable, Iterable, Sequence
 
 from geltrun.model.messages import INITIAL_SEQUENCE, LinkStateUpdate
@@ -20,6 +20,7 @@ NOTIFICATION_DELAY_S, NOTIFICATION_INTERVAL_S = 0.5, 3.0
 # A witness saves a sequence this long after confirming it, so that no reply waits for its disk.
 SAVE_DELAY_S = 1.0
 MAX_HELD_REPLIES = 32  # While the witnesses are silent, the oldest are dropped.
+MAX_HEARD_WRITES = 64  # of each neighbour; its witnesses are a few writes apart
 
 
 class Witnesses:
@@ -35,6 +36,7 @@ class Witnesses:
         # Of a write that a restored image lacks (see ``router.recovery``): sent, and highest heard.
         self.lost_sequence = self.heard_lost_sequence = 0
         self._witnessed_losses: set[tuple[int, int]] = set()  # neighbour and lost sequence
+        self._heard_writes = defaultdict[int, deque[int]](lambda: deque(maxlen=MAX_HEARD_WRITES))
         self._overdue_sequence = 0  # announced to all neighbours
         self._notified_sequence = 0  # sent to all neighbours, without asking for a confirmation
         self._notified_at_s, self._notify_at_s = -math.inf, math.inf
@@ -80,12 +82,18 @@ class Witnesses:
     def record_update(self, neighbour: int, update: LinkStateUpdate) -> None:
         # A neighbour that has told this router of a write was restored after this router started,
         # unless the store has that write too. So its loss is no evidence against the store.
-        if update.lost_sequence == self.heard_sequences.get(neighbour):
+        heard_writes = self._heard_writes[neighbour]
+        if update.lost_sequence and (
+            update.lost_sequence == self.heard_sequences.get(neighbour)
+            or update.lost_sequence in heard_writes
+        ):
             self._witnessed_losses.add((neighbour, update.lost_sequence))
         if (neighbour, update.lost_sequence) not in self._witnessed_losses:
             self.heard_lost_sequence = max(self.heard_lost_sequence, update.lost_sequence)
         is_new = update.record_sequence > self.heard_sequences.get(neighbour, INITIAL_SEQUENCE)
         self.has_unsaved_sequence |= is_new
+        if is_new:
+            heard_writes.append(update.record_sequence)
         for sequences, sequence in (
             (self.heard_sequences, update.record_sequence),
             (self.confirmed_sequences, update.witnessed_sequence),
