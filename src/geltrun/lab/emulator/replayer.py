@@ -29,7 +29,10 @@ MAX_PENDING_CONDITIONS = 6
 
 
 async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
-    """Run the replayer until the task is cancelled. It follows a migration that adds a router."""
+    """Run the replayer until the task is cancelled.
+
+    It starts over after a migration that adds a router, and after a correction of its clock.
+    """
     first_network = read_network(context.deployment_directory)
     follower = NetworkFollower(context, first_network)
     while True:
@@ -39,8 +42,12 @@ async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
         async with asyncio.TaskGroup() as tasks:
             arguments = current, network, first_network.topology.router_count
             task = tasks.create_task(_serve_network(context.reload_inventory(), *arguments))
-            await follower.wait_for_change()
-            task.cancel()
+            routers = network.find_slice_routers(context.node.index)
+            waits = follower.wait_for_change(), correct_clock(context.reload_inventory(), routers)
+            changes = [tasks.create_task(each) for each in waits]
+            await asyncio.wait(changes, return_when=asyncio.FIRST_COMPLETED)
+            for each in task, *changes:
+                each.cancel()
 
 
 async def _serve_network(
@@ -71,16 +78,10 @@ async def _serve_network(
         service = TelemetryService(context, read_samples)
         async with context.serve(service.add_to_server), asyncio.TaskGroup() as tasks:
             tasks.create_task(watcher.run())
-            while True:
-                streams = [
-                    tasks.create_task(
-                        _stream_conditions(context, schedule, s, watcher.move_events[s])
-                    )
-                    for s in routers
-                ]
-                await correct_clock(context, routers)
-                for stream in streams:
-                    stream.cancel()
+            for router in routers:
+                has_moved = watcher.move_events[router]
+                tasks.create_task(_stream_conditions(context, schedule, router, has_moved))
+            await asyncio.Future()
 
 
 async def _stream_conditions(

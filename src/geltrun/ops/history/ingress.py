@@ -1,6 +1,7 @@
 """The routers at which traffic entered, from the logs of the replayers or of a simulation."""
 
 import itertools
+from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import replace
 
@@ -33,9 +34,15 @@ def read_ingress_timeline(directory: RunDirectory, scenario: Scenario) -> Ingres
 def build_ingress_timeline(
     topology: Topology, events: Iterable[Event], first_router_count: int | None = None
 ) -> IngressTimeline:
-    """The result is on the node clock."""
+    """The result is on the node clock. Each replayer's ``events`` are in the order of its log."""
     timeline = IngressTimeline(topology, first_router_count)
-    changes = (event for event in events if isinstance(event, IngressChanged))
+    moves = defaultdict[tuple[int, ...], list[IngressChanged]](list)  # by routers
+    for event in (each for each in events if isinstance(each, IngressChanged)):
+        # A move that was logged on a fast clock never happens: the next one replaces it.
+        while moves[event.routers] and moves[event.routers][-1].moves_at_s > event.moves_at_s:
+            moves[event.routers].pop()
+        moves[event.routers].append(event)
+    changes = itertools.chain(*moves.values())
     for event in sorted(changes, key=lambda change: change.moves_at_s):
         timeline.record_move(event.moves_at_s, list(event.routers), np.array(event.is_in_service))
     return timeline
