@@ -232,6 +232,14 @@ def provision_successor(tmp_path, directory, traffic):
     return directory.root, "--to", tmp_path / "new", "--force"
 
 
+def test_a_resumed_cluster_names_a_topology_that_it_no_longer_runs(command, directory):
+    with start_command(*command) as process:
+        wait_for_full_delivery(process, 170)
+        assert run_command("circuit", "resize", directory.root, 0, "--capacity-gbps=900") == 0
+    with start_command(*command) as process:
+        assert "differ from" in read_until(process, "Resuming")
+
+
 def test_a_migration_to_other_classes_is_refused(tmp_path, command, directory, capsys):
     with start_command(*command) as process:
         wait_for_full_delivery(process, 170)

@@ -182,12 +182,19 @@ def _check_resumable(
     catalog = DeploymentCatalog(directory.deployment_directory)
     paths = catalog.list_directories()
     _check_networks(arguments, topology, list(map(read_network, paths)), directory.root)
-    if (count := catalog.read_active_network().topology.router_count) > topology.router_count:
+    active_network = catalog.read_active_network()
+    if (count := active_network.topology.router_count) > topology.router_count:
         noun = "routers" if topology.has_routers else "sites"
         raise InputError(
             f"{directory.root} runs a deployment of {count} {noun}, but {arguments.topology}"
             f" has {topology.router_count}; pass the topology with the added {noun}"
         )
+    try:
+        _check_networks(arguments, topology, [active_network], directory.root)
+    except InputError:  # The command that started the cluster must still resume it.
+        message = "%s resumes the deployment in force, whose circuits or policy differ from %s"
+        paths_text = " and ".join(map(str, filter(None, (arguments.topology, arguments.policy))))
+        logger.warning(message, directory.root, paths_text)
     cycle_s = directory.read_manifest().settings.cycle_s
     if arguments.cycle_seconds not in (None, cycle_s):
         raise InputError(f"{directory.root} has cycles of {cycle_s:g} s; choose another --output")

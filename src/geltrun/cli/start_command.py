@@ -28,8 +28,12 @@ def run_command(arguments: argparse.Namespace) -> None:
     directory = RunDirectory(arguments.cluster_directory)
     inventory = read_inventory(directory.inventory_path)
     logging.basicConfig(format="%(message)s")
-    ProcessList(directory, inventory).stop_moved_orphans()
+    process_list = ProcessList(directory, inventory)
+    process_list.stop_moved_orphans()
     nodes = inventory.find_host_nodes(arguments.host or socket.gethostname())
+    # This supervisor would otherwise start another one's nodes as soon as that one is stopped.
+    supervised_nodes = process_list.find_supervised_nodes()
+    nodes = [node for node in nodes if str(node) not in supervised_nodes] or nodes
     node_options = [build_node_options(arguments, inventory, node) for node in nodes]
     _check_configuration(node_options)
     with suppress(OSError):  # An unwritable standard output must not stop the nodes.

@@ -17,7 +17,13 @@ import pytest
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.lab.supervisor.process_list import ProcessList
 from geltrun.lab.supervisor.processes import ProcessGroup
-from geltrun.model.events import FaultChanged, NodesStopped, ProcessExited, RouterStarted
+from geltrun.model.events import (
+    FaultChanged,
+    NodesStarted,
+    NodesStopped,
+    ProcessExited,
+    RouterStarted,
+)
 from geltrun.model.node import NodeId, Role
 from geltrun.node.entry import NodeOptions
 from geltrun.node.inventory import Inventory, InventoryEntry, read_inventory
@@ -225,6 +231,23 @@ def test_second_supervisor_keeps_the_first_ones_nodes_listed(cluster, start_mach
     assert "router-1" not in process_ids
     assert [process_ids.get(name) for name in ROUTERS] == [each.pid for each in processes.values()]
     assert all(map(is_running, processes.values()))
+
+
+def test_second_supervisor_does_not_take_over_the_first_ones_nodes(cluster, start_machine):
+    first = start_machine()
+    wait_for_routers(cluster, first)
+    names = set(map(str, read_inventory(cluster / "inventory.json").find_host_nodes(HOST)))
+    wait_until(lambda: set(read_process_ids(cluster)) == names)
+    entries = dict(read_inventory(path := cluster / "inventory.json").entries)
+    entries["router-1"] = replace(entries["router-1"], host=HOST)
+    write_json(Inventory(entries), path)
+    wait_for_routers(cluster, start_machine(), ["router-1"])
+    assert [event.nodes for event in list_events(cluster, "supervisor-router-1", NodesStarted)] == [
+        ("router-1",)
+    ]
+    first.terminate()
+    assert first.wait() == 0
+    assert set(read_process_ids(cluster)) == {"router-1"}
 
 
 @pytest.mark.parametrize("fault", ["unmounted", "port", "stalled"])

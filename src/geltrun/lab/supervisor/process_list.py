@@ -73,6 +73,7 @@ class ProcessList:
 
         This does not access the node's disk, whose failure may be the reason for the move.
         """
+        supervisor_locks = _list_supervisor_locks()
         for row in self._read_rows():
             entry = self._inventory.entries.get(row.node)
             is_current = (
@@ -82,8 +83,7 @@ class ProcessList:
             )
             if is_current or not (lock := find_node_lock(row.pid)):
                 continue
-            supervisor_lock = lock.with_name(SUPERVISOR_LOCK_NAME)
-            if any(supervisor_lock in list_open_paths(pid) for pid in psutil.pids()):
+            if lock.with_name(SUPERVISOR_LOCK_NAME) in supervisor_locks:
                 continue
             with suppress(psutil.Error):
                 process = psutil.Process(row.pid)
@@ -92,6 +92,18 @@ class ProcessList:
                 if any(row.address.endswith(f":{each.laddr[1]}") for each in sockets if each.laddr):
                     logger.warning("stopping %s, whose inventory entry has changed", row.node)
                     process.kill()
+
+    def find_supervised_nodes(self) -> set[str]:
+        """Return the running nodes that have a supervisor. This accesses no node's disk."""
+        supervisor_locks = _list_supervisor_locks()
+        return {
+            row.node
+            for row in self._read_rows()
+            if (lock := find_node_lock(row.pid))
+            and lock.with_name(SUPERVISOR_LOCK_NAME) in supervisor_locks
+            and (entry := self._inventory.entries.get(row.node))
+            and row.data_directory in ("", entry.data_directory)
+        }
 
     def _read_rows(self) -> list[_ProcessRow]:
         with suppress(InputError, OSError):
@@ -109,6 +121,11 @@ class ProcessList:
                     name = network.topology.router_names[node.index]
                     return {"name": name, "slice": get_node_slice(network, node)}
         return {"name": str(node), "slice": None}  # This machine lacks the router's deployment.
+
+
+def _list_supervisor_locks() -> set[Path]:
+    paths = (path for pid in psutil.pids() for path in list_open_paths(pid))
+    return {path for path in paths if path.name == SUPERVISOR_LOCK_NAME}
 
 
 @contextmanager
