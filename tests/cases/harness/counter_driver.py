@@ -2,7 +2,9 @@
 
 ``device.json`` has ``traffic``, as rows of (router, site index, Gbps), and optionally
 ``refresh_interval_s`` of the device's counters and ``is_staggered``, to refresh them in turn.
-The driver writes each set of links in its last state to ``links-N.json``.
+The driver writes each set of links in its last state to ``links-N.json``, and the rate limits
+by site to ``limits-N.json``. While a file ``refusing-N`` exists, its reads fail. While
+``silent-N`` exists, they get no response.
 """
 
 import asyncio
@@ -33,12 +35,16 @@ class CounterDriver(Driver):
     async def apply_state(self, state):
         self.config = state.config
         sets = {name: sorted(e) for name, e in vars(state).items() if isinstance(e, frozenset)}
-        path = Path(f"links-{state.config.router}.tmp")
-        path.write_text(json.dumps(sets))
-        path.replace(path.with_suffix(".json"))
+        names = np.take(state.config.network.topology.site_names, state.policies.endpoint)
+        limits = dict(zip(names.tolist(), state.policies.rate_limit_gbps.tolist(), strict=True))
+        for name, content in ("links", sets), ("limits", limits):
+            path = Path(f"{name}-{state.config.router}.tmp")
+            path.write_text(json.dumps(content))
+            path.replace(path.with_suffix(".json"))
 
     async def run(self, listener):
         while True:
+            await self._wait_for_device()
             listener.set_failed_links([])
             byte_count = self._read_offered_bytes()
             self._measurements = replace(
@@ -52,6 +58,12 @@ class CounterDriver(Driver):
 
     def get_measurements(self, now_s):
         return self._measurements
+
+    async def _wait_for_device(self):
+        if Path(f"refusing-{self.config.router}").exists():
+            raise ConnectionError("the device refuses the connection")
+        while Path(f"silent-{self.config.router}").exists():
+            await asyncio.sleep(0.1)
 
     def _read_offered_bytes(self):
         elapsed_s = np.full(len(self._offered_gbps), self._read_uptime())
