@@ -11,8 +11,11 @@ from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import PolicyTable
 from geltrun.model.policy import ExclusionRule
-from geltrun.model.settings import Mode
+from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.model.shares import RouterShares
 from geltrun.model.traffic import Demands, TrafficSeries
+from geltrun.router.forwarding import Forwarding, ForwardingInputs
+from geltrun.router.lease import RouterRecord
 from geltrun.te.connectivity import find_disconnected_pairs
 from geltrun.te.plan_check import PlanningError, verify_drains
 from geltrun.te.planner import Planner
@@ -82,3 +85,38 @@ def test_a_pair_whose_exclusions_leave_only_a_drained_egress_is_disconnected():
     pairs = find_disconnected_pairs(topology, replace(CONSTRAINTS, exclusions=rules), True)
     assert {(0, 2), (1, 2)} <= set(zip(pairs.source, pairs.target, strict=True))
     assert set(pairs.pair_class) == {TrafficClass.INTERACTIVE}
+
+
+@pytest.mark.parametrize(
+    ("link_state", "expected_fill"),
+    [
+        (DRAINS, [1, 0]),
+        (replace(DRAINS, drained_sites=frozenset([2, 3])), [1, 0]),
+        (replace(DRAINS, down_links=frozenset([1])), [0, 1]),
+    ],
+    ids=["router", "router-of-drained-site", "last-resort"],
+)
+def test_a_safe_plan_ends_at_a_drained_router_only_as_the_last_resort(link_state, expected_fill):
+    history = TrafficSeries(np.int32([0]), np.int32([2]), np.array([[150.0]]), 0, 300)
+    config = provision_deployment(TOPOLOGY, history, ProvisionSettings(1)).build_router_config(0)
+    forwarding, offered_gbps = (
+        Forwarding(ClusterSettings(), lambda _: None),
+        np.array([0, 0, 150.0]),
+    )
+    forwarding.set_offered(offered_gbps, 0.0)
+    for now_s, state in enumerate([LinkState(), link_state]):
+        inputs = (
+            config,
+            RouterRecord(0),
+            state,
+            RouterShares(b"", config.policer_share),
+            True,
+            now_s,
+        )
+        forwarding.update(ForwardingInputs(*inputs, frozenset(), frozenset(), frozenset()))
+    policies = forwarding.policies
+    flow_gbps = policies.compute_path_flow(offered_gbps)
+    load_gbps = policies.paths.compute_arc_load(flow_gbps, TOPOLOGY.arc_count)
+    arcs = [SIBLING_ARC, DRAINED_ARC]
+    allowance_gbps = 100 * config.safe_routing.allowance.to_dense(TOPOLOGY.arc_count)[arcs]
+    assert load_gbps[arcs] / allowance_gbps == pytest.approx(expected_fill, rel=1e-3)

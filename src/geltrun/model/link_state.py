@@ -28,7 +28,7 @@ from geltrun.model.messages import (
     LoanRevocation,
     ShareRecord,
 )
-from geltrun.model.path_constraints import NO_CONSTRAINTS
+from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.topology import Topology
 
 MAX_SEQUENCE = 2**62
@@ -72,10 +72,12 @@ class LinkState:
         drained_routers = self.drained_sites | routers
         return replace(self, drained_sites=drained_routers, stranded_routers=frozenset(routers))
 
-    def list_avoided_routers(
-        self, topology: Topology, source: int, drained_routers: frozenset[int] | None = None
-    ) -> frozenset[int]:
-        """Return the routers that a path from ``source`` may not leave.
+    def list_avoided_routers(self, topology: Topology, source: int) -> frozenset[int]:
+        """Return the routers that a path from ``source`` may not leave; see ``build_drains``."""
+        return self.build_drains().list_avoided_routers(topology, source)
+
+    def build_drains(self, drained_routers: frozenset[int] | None = None) -> PathConstraints:
+        """Return the constraints that the drained routers impose.
 
         Call it on the result of ``add_stranded_routers``. ``drained_routers`` replaces
         ``drained_sites``, for a plan that follows only the enforced drains.
@@ -83,7 +85,7 @@ class LinkState:
         constraints = NO_CONSTRAINTS.replace_drains(self)
         if drained_routers is not None:
             constraints = replace(constraints, drained_routers=drained_routers)
-        return constraints.list_avoided_routers(topology, source)
+        return constraints
 
 
 INTACT_LINK_STATE = LinkState()

@@ -6,6 +6,7 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.deployment import RouterConfig
+from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.plan import Allowance, Routing
 from geltrun.model.shares import SHARE_UNIT_COUNT, RouterShares
 from geltrun.router import migration
@@ -84,21 +85,24 @@ class RoutingBudget:
         deployment_id: str,
         unusable_links: frozenset[int],
         unverified_links: frozenset[int],
-        avoided_routers: frozenset[int],
+        drains: PathConstraints,
     ) -> None:
         """``deployment_id`` is that of the routing."""
         links = self._select_own_links(unusable_links), self._select_own_links(unverified_links)
-        if (key := (deployment_id, links, avoided_routers)) == self._links_key:
+        if (key := (deployment_id, links, drains)) == self._links_key:
             return
         self._links_key, arcs = key, self.fitter.arcs
         capacity_gbps = _compute_capacity(self.config, deployment_id, *links)
         ceilings = migration.select_network(self.config, deployment_id).arc_ceilings
         hard_ceiling, self.soft_fraction = self.fitter.select_ceilings(ceilings)
         self.capacity_gbps = hard_ceiling * capacity_gbps.take(arcs)
-        if avoided_routers:
-            self.capacity_gbps[np.isin(self._topology.arc_tail[arcs], list(avoided_routers))] = 0.0
         if (superseded := self.config.superseded) and superseded.deployment_id == deployment_id:
             self.capacity_gbps[self._find_excluded_arcs()] = 0.0
+        if drains.drained_routers:
+            width_gbps = self._planned_allowance.to_dense(self._topology.arc_count)
+            width_gbps[arcs] *= self.capacity_gbps
+            inputs = self._topology, self.config.router, self.fitter.policies.paths, width_gbps
+            self.capacity_gbps[drains.find_closed_arcs(*inputs).take(arcs)] = 0.0
         self.latency_ms = self.fitter.compute_latency(links[0])
 
     def compute_budget(self) -> FloatArray:

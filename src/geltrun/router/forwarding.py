@@ -25,6 +25,7 @@ from geltrun.model.deployment import RouterConfig
 from geltrun.model.device import NO_LIMITS, DeviceLimits
 from geltrun.model.ingress import MOVE_DELAY_S
 from geltrun.model.link_state import LinkState
+from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.plan import (
     NO_ALLOWANCE,
     NO_POLICIES,
@@ -188,14 +189,19 @@ class Forwarding:
 
     def get_avoided_routers(self) -> frozenset[int]:
         """A controller routes around drained routers. A safe plan only stops using their paths."""
+        config, drains = self._inputs.config, self._build_drains()
+        if not drains.drained_routers:
+            return drains.drained_routers
+        topology = migration.build_forwarding_config(config).network.topology
+        return drains.list_avoided_routers(topology, config.router)
+
+    def _build_drains(self) -> PathConstraints:
+        """Return the drains that the router applies itself."""
         inputs = self._inputs
         routers = (
             inputs.enforced_routers if self.get_leased_plan() else inputs.link_state.drained_sites
         )
-        if not routers:
-            return routers
-        topology = migration.build_forwarding_config(inputs.config).network.topology
-        return inputs.link_state.list_avoided_routers(topology, inputs.config.router, routers)
+        return inputs.link_state.build_drains(routers) if routers else NO_CONSTRAINTS
 
     def expire_policies(self, now_s: float) -> None:
         """If a timer is late, log that the data plane has already expired the policies."""
@@ -251,7 +257,7 @@ class Forwarding:
             (self.get_leased_plan() or inputs.config).deployment_id,
             inputs.link_state.down_links | self.get_avoided_links(),
             inputs.link_state.unverified_links,
-            self.get_avoided_routers(),
+            self._build_drains(),
         )
         if self._settings.mode is not Mode.BUDGETED:
             policies = fitter.avoid_dead_arcs(budget.capacity_gbps * inputs.admits_traffic)

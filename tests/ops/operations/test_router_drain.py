@@ -14,6 +14,7 @@ from geltrun.cli.main import main
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.model.errors import InputError
 from geltrun.model.events import RouterStarted
+from geltrun.model.link_state import LinkState
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Scenario
@@ -23,13 +24,14 @@ from geltrun.model.traffic import TrafficSeries
 from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.scenario import write_scenario
 from geltrun.ops.operations.guard import Change, Guard
-from geltrun.ops.operations.impact import find_connected_pairs
+from geltrun.ops.operations.impact import ClusterModel, Headend, Reaction, find_connected_pairs
 from geltrun.ops.operations.snapshot import Snapshot
 from geltrun.storage.deployment import read_network
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from tests.commands import list_events, read_process_ids, start_command, wait_until
 from tests.ops.operations.test_commands import run_command
 from tests.scripted_routers import ScriptedRouters
+from tests.solver.test_anycast import build_router_topology
 from tests.topologies import build_topology
 
 ROUTER_NAMES = "a1", "a2", "b1", "b2", "c1", "c2"
@@ -167,6 +169,16 @@ def test_a_drain_is_refused_if_the_sibling_admits_no_traffic(kind):
     refusal = pytest.raises(InputError, match="to router-2, which is empty")
     with refusal if kind is ForwardingKind.EMPTY else nullcontext():
         Guard(change, states, states, snapshot).check_change()
+
+
+def test_a_safe_plan_is_predicted_to_lose_what_does_not_fit_beside_a_drained_router():
+    history = TrafficSeries(np.int32([0]), np.int32([1]), np.array([[150.0]]), 0.0, 300.0)
+    topology = build_router_topology([(0, 1, 100, 1), (0, 2, 100, 1), (1, 2, 400, 1)], [0, 1, 1])
+    deployment = provision_deployment(topology, history, ProvisionSettings(1))
+    headend = Headend(np.array([[0, 0], [0, 150.0], [0, 0]]), Reaction.SAFE_PLAN, None)
+    model = ClusterModel(deployment, ClusterSettings(), LinkState(), {0: headend})
+    assert model.delivered_gbps.sum() == pytest.approx(150, rel=1e-3)
+    assert model.add_drains((), [2], [2]).delivered_gbps.sum() == pytest.approx(100, rel=0.05)
 
 
 def test_a_drained_router_is_no_egress_and_a_drained_site_relays_its_own_traffic():

@@ -21,21 +21,11 @@ from geltrun.ops.formats.topology_csv import (
     index_members,
     index_names,
     parse_name,
-    read_router_rows,
 )
 
 _DEVICE_COLUMNS = {"source": "source_router", "target": "target_router"}
 
 logger = logging.getLogger(__name__)
-
-
-def read_router_sites(path: Path) -> dict[str, str]:
-    """Return each router's site, from a table of routers."""
-    router_sites, spellings = dict[str, str](), dict[str, str]()
-    for router, row in read_router_rows(path).items():
-        router_sites[router] = parse_name(row, "site", row.get_text("site"))
-        record_spelling(spellings, row, "site", router_sites[router])
-    return router_sites
 
 
 def connect_devices(path: Path, edges: list[Row]) -> tuple[list[Row], dict[str, str]]:

@@ -312,8 +312,9 @@ class ClusterModel:
         capacity_gbps[np.isin(topology.arc_tail, list(self.uncertain_routers - {router}))] = 0.0
         if routing is None:
             network, routing = self.deployment.network, self.deployment.safe_routings[router]
-            avoided_routers = list(self.routing_state.list_avoided_routers(topology, router))
-            capacity_gbps[np.isin(topology.arc_tail, avoided_routers)] = 0.0
+            width_gbps = routing.allowance.to_dense(topology.arc_count) * capacity_gbps
+            drains, paths = self.routing_state.build_drains(), routing.policies.paths
+            capacity_gbps[drains.find_closed_arcs(topology, router, paths, width_gbps)] = 0.0
         return network, routing, resize_with_zeros(capacity_gbps, network.topology.arc_count)
 
     def _build_demands(self) -> Demands:

@@ -128,10 +128,8 @@ class Announcer:
             return policies
         links = self._intent.enforced_links & self._link_state.drained_links
         capacity_gbps = topology.compute_arc_capacity(links.union(plan.drained_links))
-        routers = self._routing_state.list_avoided_routers(
-            topology, plan.headend, self._intent.enforced_routers
-        )
-        is_drained = np.isin(topology.arc_tail, list(routers))
+        drains = self._routing_state.build_drains(self._intent.enforced_routers)
+        is_drained = drains.find_closed_arcs(topology, plan.headend, policies.paths, capacity_gbps)
         weight = avoid_dead_arcs(policies, capacity_gbps * ~is_drained).weight
         has_flow = policies.paths.sum_by_demand(policies.weight.astype(np.float64)) > 0
         return replace(policies, weight=weight * has_flow[policies.paths.path_demand])
