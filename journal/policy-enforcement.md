@@ -46,3 +46,16 @@ Our first rule for latency looked only at the cycle's last plan. It failed one o
 That is the soft bound's documented spill, so any plan of the cycle now counts.
 
 `verify` also ignored where paths end. It now fails a controller's plan that ends at a drained router while a sibling is reachable. Safe plans cannot move their ends, and are not judged by this.
+
+## The higher ceiling of a migration, reconsidered
+
+Three ways to police below it were worked through on paper, and none was built.
+
+| Option | Why not |
+| --- | --- |
+| Each slice at the ceiling of its active deployment | A plan of the old deployment stays in force after the commit: for a second, or for a whole lease without a controller. The policers would drop its traffic |
+| The lower ceiling at every headend from `prepare`, as for shares | The controllers still plan for the old ceiling, so every change that lowers one would lose traffic until the commit |
+| The old ceiling until the first commit | Preparing to go back is the same state, and has plans of the other deployment in force |
+
+Only `finish` has evidence that no such plan remains. The exposure needs a faulty controller and an open migration, and ends at a ceiling that the operator has chosen.
+`test_a_prepared_policer_holds_the_hard_ceiling_of_the_active_deployment` is an expected failure.

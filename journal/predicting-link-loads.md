@@ -84,3 +84,7 @@ The worst error stays above 10 points, on a network whose three simulations peak
 
 On 24 new networks (seeds 401 to 428) the change gained nothing: 39 of 48 runs are within 3 points, with a mean of 1.5 and a worst error of 7.3. The earlier code, against its own simulations,
 has 42 of 48, 1.3 and 4.1. Those networks have no miss of the traced kind, and one network's two runs differ by up to 6 points. The change stays, because it removes a known difference from the relays.
+
+Seed 322 without a failure was traced row by row. The mean error of all links is at most 0.7 points for three rows. In the fourth, a burst takes the busiest link from 41 to 96%, and the
+replay and the simulation move different pairs to their detours. Both keep those splits, so the link stays 4 to 5 points apart. Counters without divergence or lost reads give 65.9%, and two seeds of
+the noise 64.6 and 68.5%, against 70.3%. The likely difference is that a controller replans only some routers, and several times while its shares follow. That is what `simulate` runs, so the replay was not extended.

@@ -44,3 +44,8 @@ Without a policy, three simulated cycles of the 18-site network had byte-identic
 
 One of three runs as processes under the soft ceiling reached 75.2% for an instant, in the cycle with the highest traffic; its routers' counters showed 73.6%.
 Planning 3% below a soft ceiling would leave room for such a rise. It needs a second solve wherever the ceiling is tight, and was not tried.
+
+## Later corrections
+
+The solve has a separate demand for interactive traffic, so that [a latency bound wins](bugs/soft-ceiling-overrides-latency-bound.md),
+and a second solve settles [an excess within its gap](bugs/plan-exceeds-soft-ceiling-that-fits.md).

@@ -62,3 +62,15 @@ def test_the_policers_follow_the_higher_hard_ceiling_of_the_loaded_deployments(c
         config = replace(OLD, network=replace(OLD.network, operator_policy=policy), other=config)
     share = limit_policer_share(config, OLD.policer_share)
     assert share == pytest.approx(expected * OLD.policer_share)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a policer cannot tell this state from a rollback"
+)
+def test_a_prepared_policer_holds_the_hard_ceiling_of_the_active_deployment():
+    old, new = (
+        replace(OLD.network, operator_policy=OperatorPolicy((CeilingRule(each, is_hard=True),)))
+        for each in (0.5, 0.8)
+    )
+    config = replace(OLD, network=old, other=replace(OLD, network=new), is_prepared=True)
+    assert limit_policer_share(config, OLD.policer_share).sum(axis=0).max() <= 0.5 + 1e-9
