@@ -21,6 +21,9 @@ class InventoryEntry:
     data_directory: str  # absolute, or relative to the cluster directory
     metrics_port: int | None = None
 
+    def __post_init__(self) -> None:
+        object.__setattr__(self, "host", self.host.lower())  # Operators edit the file too.
+
     @property
     def address(self) -> str:
         return f"[{self.host}]:{self.port}" if ":" in self.host else f"{self.host}:{self.port}"

@@ -50,7 +50,14 @@ def read_inventory_csv(path: Path, nodes: list[NodeId], needs_replayers: bool = 
 
 def _parse_host(row: Row) -> str:
     host = row.get_text("host").lower()
-    if len(host) > 253 or not re.fullmatch(r"([\w-]{1,63}\.)*[\w-]{1,63}\.?", host):
+    # getaddrinfo reads such a name as an IPv4 address, with octal, hexadecimal or missing parts.
+    if re.fullmatch(r"([\w-]+\.)*(0x[0-9a-f]*|[0-9]+)\.?", host):
+        try:
+            ipaddress.IPv4Address(host)
+        except ValueError:
+            expected = "four numbers from 0 to 255 without leading zeros, or a host name"
+            raise row.build_error("host", expected) from None
+    elif len(host) > 253 or not re.fullmatch(r"([\w-]{1,63}\.)*[\w-]{1,63}\.?", host):
         try:
             ipaddress.IPv6Address(host)
         except ValueError:
