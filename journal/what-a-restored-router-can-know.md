@@ -1,0 +1,18 @@
+# What a router can know after the restore of a disk image
+
+A restored router resumes an older plan than it acknowledged unless some evidence of a later write reaches it. `docs/design/store-verification.md` lists the cases without such evidence. We sorted them by whether any design could do better.
+
+| Case | Can it be known? |
+| --- | --- |
+| Every connected router is restored to one snapshot | No. Each disk and message equals that after a power loss at the time of the snapshot, when promise 2 requires the plans to resume. The clock shows only that time has passed, which it also has after a power loss. The controller knows better, and replaces the plans when it connects |
+| The witnesses stopped within 1 s of the write, lost their stores, or are silent | Only by waiting. A witness could save before it confirms, which adds a neighbour's fsync to every acknowledgment and still fails when both lose their disks. Waiting for silent neighbours stops a router after each ordinary power loss beside a failed neighbour |
+| The volume is restored without a reboot | Yes. [Fixed](bugs/snapshot-without-reboot-resumes-old-plan.md) |
+| Only routers in the interior of the restored region have written since the snapshot | Yes, but not built. No router outside has heard of those writes |
+
+For the last case, the sequence of a write must leave the neighbourhood. Two designs would do that:
+
+- **Flood each router's sequence.** A rollout to 1,000 routers would cause 1,000 floods. Link state is already most of the messages in [a region's return](where-the-time-goes.md).
+- **Gossip the highest sequence that each router has saved,** its own or a heard one. A restored router at the boundary then finds that a neighbour remembers a higher one from it. Every write anywhere would cause a save at every router, up to once per second.
+
+Both change flooding, which the work on speed may replace, so we built neither. The case needs a snapshot that is younger than the boundary routers' last plans, and so less than a cycle old while their controllers run.
+`test_a_restored_region_resumes_no_old_plan_if_only_its_interior_has_written` shows it as an expected failure.
