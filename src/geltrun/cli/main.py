@@ -8,7 +8,6 @@ selected module is imported, so a router process never loads the solver.
 
 import argparse
 import asyncio
-import errno
 import importlib
 import io
 import os
@@ -18,8 +17,8 @@ import traceback
 from collections.abc import Sequence
 
 from geltrun.cli.exit_status import ExitStatus
-from geltrun.cli.parser import StrictParser
-from geltrun.model.errors import InputError, RunError
+from geltrun.cli.parser import StrictParser, UsageExit
+from geltrun.model.errors import InputError, RunError, is_bad_input
 from geltrun.model.software import SOFTWARE_VERSION
 
 COMMAND_SUMMARIES = {
@@ -48,13 +47,7 @@ COMMAND_SUMMARIES = {
     "report": "compute the report and trace from the nodes' logs",
     "verify": "check the five promises from the nodes' logs",
 }
-INVALID_PATH_ERRNOS = {errno.EEXIST, errno.EISDIR, errno.ELOOP, errno.ENAMETOOLONG, errno.ENOTDIR}
-# Faults of the machine, after which the same input may succeed.
-TRANSIENT_ERRNOS = {
-    *(errno.EBADMSG, errno.EBUSY, errno.EDQUOT, errno.EIO, errno.EMFILE),
-    *(errno.ENFILE, errno.ENOMEM, errno.ENOSPC, errno.ENOTCONN, errno.ESTALE, errno.ETIMEDOUT),
-    *(errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.EUCLEAN),
-}
+OPERATOR_COMMANDS = {"drain", "undrain", "freeze", "unfreeze", "circuit", "shares", "migrate"}
 
 
 def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
@@ -71,14 +64,16 @@ def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
     return parser
 
 
-def _is_bad_input(error: Exception) -> bool:
-    """The systemd units do not retry after bad input, so no fault of the machine counts as such."""
-    cause: BaseException | None = error
-    while cause is not None:
-        if isinstance(cause, OSError) and cause.errno in TRANSIENT_ERRNOS:
-            return False
-        cause = cause.__cause__
-    return isinstance(error, InputError) or getattr(error, "errno", None) in INVALID_PATH_ERRNOS
+def _parse_arguments(argv: Sequence[str]) -> argparse.Namespace:
+    command = argv[0] if argv else None
+    try:
+        return build_parser(command).parse_args(argv)
+    except UsageExit as error:
+        if command in OPERATOR_COMMANDS and "--json" in argv:
+            from geltrun.cli.operation_options import print_refusal  # not in a node's process
+
+            print_refusal(argv, error.message)
+        raise
 
 
 def main(argv: Sequence[str] | None = None) -> int:
@@ -93,7 +88,7 @@ def main(argv: Sequence[str] | None = None) -> int:
     deferred_signals = (signal.SIGINT, signal.SIGTERM) if "start" in argv[:1] else ()
     signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, deferred_signals)
     try:
-        arguments = build_parser(argv[0] if argv else None).parse_args(argv)
+        arguments = _parse_arguments(argv)
         result = arguments.run_command(arguments)
         status = asyncio.run(result) if asyncio.iscoroutine(result) else result
         return int(status or ExitStatus.SUCCESS)
@@ -102,7 +97,7 @@ def main(argv: Sequence[str] | None = None) -> int:
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
         return ExitStatus.BROKEN_PIPE
     except (InputError, RunError, OSError) as error:
-        if _is_bad_input(error):
+        if is_bad_input(error):
             print(f"geltrun: error: {error}", file=sys.stderr)
             return ExitStatus.BAD_INPUT
         print(f"geltrun: failed: {error}", file=sys.stderr)

@@ -4,7 +4,12 @@ import argparse
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_index
-from geltrun.cli.operation_options import add_cluster_arguments, add_force_argument, print_operation
+from geltrun.cli.operation_options import (
+    add_cluster_arguments,
+    add_force_argument,
+    print_operation,
+    print_refusal,
+)
 from geltrun.cli.parser import Options
 from geltrun.model.errors import InputError
 from geltrun.model.migration import Step
@@ -27,13 +32,16 @@ def run_command(arguments: argparse.Namespace) -> None:
         print_operation(arguments, fetch_migration_status)
         return
     if arguments.to is None:
-        raise InputError(f"step {arguments.step} needs --to DEPLOYMENT_DIRECTORY")
+        message = f"step {arguments.step} needs --to DEPLOYMENT_DIRECTORY"
+        if arguments.json:
+            print_refusal(["migrate", arguments.step], message)
+        raise InputError(message)
     print_operation(
         arguments,
         run_migration_step,
         step=arguments.step,
         target_directory=arguments.to,
-        slices=arguments.slice,
+        slices=arguments.slice or None,
         inventory_path=arguments.inventory,
         force=arguments.force,
     )

@@ -1,7 +1,7 @@
 """What the commands that change a running cluster have in common."""
 
 import argparse
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from pathlib import Path
 
@@ -10,8 +10,14 @@ from tabulate import tabulate
 from geltrun.cli.argument_types import parse_positive_number
 from geltrun.cli.parser import Options
 from geltrun.model.intent import MAX_ORIGIN_TEXT_LENGTH
-from geltrun.ops.operations.result import CommandFailedError, CommandRefusedError, CommandResult
-from geltrun.ops.operations.runner import DEFAULT_TIMEOUT_S
+from geltrun.ops.operations.result import (
+    CommandFailedError,
+    CommandInterrupt,
+    CommandRefusedError,
+    CommandResult,
+    Outcome,
+)
+from geltrun.ops.operations.runner import DEFAULT_TIMEOUT_S, create_result
 from geltrun.storage.run_directory import format_json
 
 MIGRATION_STATE_FORMATS = {
@@ -55,10 +61,17 @@ def print_operation(
         options["on_message"] = partial(print, flush=True)
     try:
         result = operation(arguments.cluster_directory, *values, **options)
-    except (CommandRefusedError, CommandFailedError) as error:
+    except (CommandRefusedError, CommandFailedError, CommandInterrupt) as error:
         _print_result(error.result, arguments.json)
         raise
     _print_result(result, arguments.json)
+
+
+def print_refusal(words: Sequence[object], message: str) -> None:
+    """Print the JSON result of a command line that is invalid."""
+    result = create_result(words)
+    result.outcome, result.error = Outcome.REFUSED, message
+    _print_result(result, is_json=True)
 
 
 def _print_result(result: CommandResult, is_json: bool) -> None:

@@ -3,7 +3,9 @@
 import argparse
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, NoReturn
+
+from geltrun.cli.exit_status import ExitStatus
 
 REPEATABLE: dict[str, Any] = {"action": "append", "default": []}
 
@@ -31,6 +33,14 @@ class Options:
         self.container.add_argument(name, help=summary, **settings)
 
 
+class UsageExit(SystemExit):
+    """The parser has printed ``message`` to standard error."""
+
+    def __init__(self, status: int, message: str) -> None:
+        super().__init__(status)
+        self.message = message
+
+
 class StrictParser(argparse.ArgumentParser):
     """A repeated list option adds its values. Any other option may be repeated only unchanged.
 
@@ -40,6 +50,12 @@ class StrictParser(argparse.ArgumentParser):
     def __init__(self, **options: Any) -> None:
         super().__init__(**options)
         self.register("action", None, _StoreEveryValue)
+
+    def error(self, message: str) -> NoReturn:
+        try:
+            super().error(message)
+        except SystemExit:
+            raise UsageExit(ExitStatus.BAD_INPUT.value, message) from None
 
 
 class _StoreEveryValue(argparse.Action):

@@ -55,3 +55,7 @@ class CommandRefusedError(InputError):
 
 class CommandFailedError(RunError):
     result: CommandResult
+
+
+class CommandInterrupt(KeyboardInterrupt):
+    result: CommandResult

@@ -7,13 +7,13 @@ import os
 import secrets
 import shlex
 import socket
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import aclosing, suppress
 from pathlib import Path
-from typing import TypedDict
+from typing import TypedDict, TypeVar
 
-from geltrun.model.errors import InputError, RunError
+from geltrun.model.errors import InputError, RunError, is_bad_input
 from geltrun.model.intent import MAX_ORIGIN_TEXT_LENGTH, CommandOrigin
 from geltrun.node.causal_context import ContextInterceptor
 from geltrun.ops.formats.topology_csv import CONTROL_CHARACTER
@@ -21,6 +21,7 @@ from geltrun.ops.operations.client import OperatorClient
 from geltrun.ops.operations.commands import Result, States
 from geltrun.ops.operations.result import (
     CommandFailedError,
+    CommandInterrupt,
     CommandRefusedError,
     CommandResult,
     Outcome,
@@ -31,6 +32,8 @@ from geltrun.storage.run_directory import RunDirectory
 DEFAULT_TIMEOUT_S = 15.0
 # A commit waits for a controller to load the new deployment and to plan from a cold start.
 MIGRATION_TIMEOUT_S = 120.0
+
+Item = TypeVar("Item")
 
 
 class CommandOptions(TypedDict, total=False):
@@ -63,9 +66,7 @@ def run_operation(
     """
     if unknown_names := set(options).difference(known_names):
         raise TypeError(f"unexpected keyword argument {min(unknown_names)!r}")
-    words = [*words, *(["--force"] if options.get("force") else [])]
-    command = _limit_text(shlex.join(map(str, words)))
-    result = CommandResult(command, _limit_text(_find_user()), "")
+    result = create_result([*words, *(["--force"] if options.get("force") else [])])
     timeout_s = options.get("timeout_s", default_timeout_s)
 
     async def call_operation() -> None:
@@ -73,7 +74,8 @@ def run_operation(
         async with aclosing(
             OperatorClient(directory, timeout_s, (ContextInterceptor(),))
         ) as client:
-            client.origin = CommandOrigin(secrets.randbits(63), result.user, command, result.reason)
+            texts = result.user, result.command, result.reason
+            client.origin = CommandOrigin(secrets.randbits(63), *texts)
             client.result, client.on_message = result, options.get("on_message")
             await operation(client)
 
@@ -82,8 +84,14 @@ def run_operation(
         if not 0 < timeout_s < math.inf:
             raise InputError(f"timeout_s is {timeout_s}; expected a finite number above 0")
         call_outside_loop(lambda: asyncio.run(call_operation()))
-    except (InputError, RunError) as cause:
-        is_refused = isinstance(cause, InputError)
+    except BrokenPipeError:  # from ``on_message``
+        raise
+    except KeyboardInterrupt as cause:
+        interrupt = CommandInterrupt()
+        result.outcome, result.error, interrupt.result = Outcome.FAILED, "interrupted", result
+        raise interrupt from cause
+    except (InputError, RunError, OSError) as cause:
+        is_refused = is_bad_input(cause)
         error = (CommandRefusedError if is_refused else CommandFailedError)(str(cause))
         result.outcome = Outcome.REFUSED if is_refused else Outcome.FAILED
         result.error, error.result = str(cause), result
@@ -93,12 +101,23 @@ def run_operation(
     return result
 
 
+def create_result(words: Collection[object]) -> CommandResult:
+    return CommandResult(_limit_text(shlex.join(map(str, words))), _limit_text(_find_user()), "")
+
+
 async def run_change(
     client: OperatorClient, apply_change: Callable[[States], Awaitable[Result]], needs_turn: bool
 ) -> Result:
     if needs_turn:
         return await run_in_turn(client, apply_change)
     return await apply_change(await client.fetch_quorum())
+
+
+def list_items(items: Iterable[Item] | Item) -> list[Item]:
+    """Read an argument of the Python API once. A string or a number is one item."""
+    if isinstance(items, Iterable) and not isinstance(items, str):
+        return list(items)
+    return [items]
 
 
 def format_option(name: str, values: Collection[object]) -> list[object]:
