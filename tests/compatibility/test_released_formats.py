@@ -2,6 +2,7 @@
 
 Each ``run-VERSION.tar.xz`` is the output directory of that release's ``geltrun run`` on
 ``examples/links.csv`` in 2 slices, during which link 0 was drained and slice 1 was frozen.
+Version 0.6.0 has drained that link as the shared-risk group ``channel``.
 """
 
 import hashlib
@@ -24,12 +25,13 @@ from geltrun.model.write_marker import WriteMarker
 from geltrun.router.lease import RouterRecord
 from geltrun.storage import store_upgrade
 from geltrun.storage.controller_store import read_stored_freeze
-from geltrun.storage.deployment import read_controller_config
+from geltrun.storage.deployment import read_controller_config, read_network
 from geltrun.storage.event_log import MAGIC, EventLogWriter, read_events
 from geltrun.storage.log_segments import Retention
 from geltrun.storage.run_directory import RunDirectory
 from geltrun.storage.store import SqliteStore
 from tests.commands import list_events, read_view, run_command
+from tests.ops.operations.test_drain_names import DrainedCluster
 
 ARCHIVES = sorted(Path(__file__).parent.glob("run-*.tar.xz"))
 SITE_COUNT = 5
@@ -115,6 +117,21 @@ def test_released_router_stores_keep_their_plans_and_drains(released_run):
         assert compute_digest(record.plan) == sent_digests[site, record.version]
         drained_links |= Intent.from_records(record.intent).drained_links
     assert drained_links == {0}
+
+
+@pytest.mark.parametrize("released_run", ARCHIVES[4:5], indirect=True)
+def test_released_drain_of_a_group_covers_an_added_circuit_and_ends(released_run):
+    with closing(SqliteStore(released_run / "nodes/router-0/store.sqlite")) as store:
+        assert not store.is_converted  # which would make the router distrust its plan
+        store.save(content := store.load())
+    with closing(SqliteStore(released_run / "nodes/router-0/store.sqlite")) as store:
+        assert store.load() == content and store.marker is not WriteMarker.INVALID
+    cluster = DrainedCluster(read_network(released_run / "deployment").topology)
+    cluster.update_states(records=decode_value(content, RouterRecord).intent)
+    cluster.add_circuit("X-1", "channel")
+    assert cluster.list_drained_links() == {"0", "X-1"}
+    cluster.undrain(groups=["channel"])
+    assert not cluster.list_drained_links()
 
 
 @pytest.mark.parametrize("released_run", ARCHIVES[1:2], indirect=True)

@@ -26,7 +26,8 @@ class IntentKind(StrEnum):
     LINK_DRAIN = "link_drain"
     SITE_DRAIN = "site_drain"
     ROUTER_DRAIN = "router_drain"  # unlike a site's drain, it also moves the ingress traffic
-    # Its target is a checksum of a drained group's or link's name. Only commands read it.
+    # Its target is a checksum of a name: of a drained group, of one drain's hold of a link (see
+    # ``ops.operations.drain_names``), or of a circuit, whose record orders the commands for it.
     DRAIN_NAME = "drain_name"
     FREEZE = "freeze"
     # Version 0.5.0 has stored these for any link or site. Only ``TURN_KEY`` is in use.
@@ -67,6 +68,8 @@ class Version(NamedTuple):
     # In a drain, it is a checksum of the link's or site's name, or 0 up to version 0.4.0.
     # The checksum is negated once the drain is complete, if the command has skipped a router.
     # A drain that is not set, but has a checksum, awaits the return of its removed link or site.
+    # If that is negated, a group's ``undrain`` has written it, and it yields to any other hold.
+    # In a hold, it is the checksum of the link.
     # In a freeze, it is the seconds for which the slice had been frozen already.
     # In a repeated selection of dynamic shares, it is ``compute_repeat_step`` of the previous one.
     step: int = 0
@@ -122,6 +125,10 @@ class IntentRecord:
         )
 
 
+def compute_name_key(noun: str, name: str) -> IntentKey:
+    return IntentKey(IntentKind.DRAIN_NAME, zlib.crc32(f"{noun} {name}".encode()) % MAX_STEP)
+
+
 def compute_repeat_step(mode_record: IntentRecord | None) -> int:
     """Return a positive checksum of a share mode's record, or of the absence of one."""
     version = tuple(mode_record.version) if mode_record else ()
@@ -161,8 +168,15 @@ class Intent:
             targets = select_targets(kind)
             return frozenset(e for e in targets if latest[IntentKey(kind, e)].version.step < 0)
 
+        holds = (e for e in latest.values() if e.key.kind is IntentKind.DRAIN_NAME and e.is_set)
+        yielding_steps = {-each.version.step for each in holds if each.version.step > 0}
+        held_links = (
+            key.target
+            for key, record in latest.items()
+            if key.kind is IntentKind.LINK_DRAIN and record.version.step in yielding_steps
+        )
         return cls(
-            select_targets(IntentKind.LINK_DRAIN),
+            select_targets(IntentKind.LINK_DRAIN).union(held_links),
             select_targets(IntentKind.SITE_DRAIN) | select_targets(IntentKind.ROUTER_DRAIN),
             select_targets(IntentKind.FREEZE),
             latest[DEPLOYMENT_KEY].selections if DEPLOYMENT_KEY in latest else (),
@@ -214,6 +228,11 @@ class OperationalState:
     share_mode: ShareMode = ShareMode.STATIC  # in force
     software_version: str = ""
     lacks_plan: bool = False  # no plan is in force
+    turn_age_s: float = 0.0  # at least this long, ``records`` has had its record of the turn
+
+
+def find_turn(records: Iterable[IntentRecord]) -> IntentRecord | None:
+    return next((each for each in records if each.key == TURN_KEY), None)
 
 
 def has_later_turn(records: Iterable[IntentRecord], turn: IntentRecord) -> bool:

@@ -105,21 +105,6 @@ def _check_extension(base: Topology, extended: Topology) -> None:
             )
 
 
-def find_reversed_links(base: Topology, current: Topology, target: Topology) -> list[int]:
-    """Return the links that changed from ``base`` to ``current``, and differ in ``target``."""
-
-    def list_circuits(topology: Topology) -> dict[int, tuple[str, list[float], tuple[str, ...]]]:
-        link_tags = topology.list_link_tags()
-        return {
-            link: (topology.get_link_name(link), gbps, link_tags[link])
-            for link, gbps in enumerate(topology.compute_link_capacity().tolist())
-        }
-
-    old, new = list_circuits(base), list_circuits(target)
-    circuits = list_circuits(current).items()
-    return [link for link, circuit in circuits if circuit not in (old.get(link), new.get(link))]
-
-
 def extend_slices(network: Network, topology: Topology) -> tuple[int, ...]:
     """Return each site's slice. An added site joins that of its best-connected earlier site."""
     deployed, capacity_gbps = network.topology, topology.compute_arc_capacity()

@@ -337,6 +337,7 @@ class ControlState:
             share_mode=self.share_mode,
             software_version=SOFTWARE_VERSION,
             lacks_plan=plan is None,
+            turn_age_s=self._intent.compute_turn_age(self._now_s),
         )
         return self._drains.include_pending_plan(state)
 

@@ -27,6 +27,7 @@ from geltrun.model.intent import (
     IntentRecord,
     IntentWrite,
     Version,
+    find_turn,
     has_later_turn,
     keep_enforcement,
 )
@@ -65,6 +66,7 @@ class IntentReplica:
         self._log = log
         self._logged_command_ids: deque[int] = deque(maxlen=MAX_CONCURRENT_COMMAND_COUNT)
         self.saved_records = record.intent
+        self._turn_saved_at_s = math.inf  # or the router's start, for a turn from before that
         other_id = config.other.deployment_id if config.other else ""
         self.loaded = LoadedDeployments(config.deployment_id, other_id, config.is_prepared)
         self._selected = self.loaded  # by the records
@@ -104,7 +106,11 @@ class IntentReplica:
         """
         return self.loaded is self._selected and (now_s >= self.settle_at_s or self._keeps_shares)
 
+    def compute_turn_age(self, now_s: float) -> float:
+        return max(now_s - self._turn_saved_at_s, 0.0)
+
     def record_clock_step(self, step_s: float) -> None:
+        self._turn_saved_at_s += step_s
         self._load_at_s += step_s
         self._save_at_s += step_s
         self.settle_at_s += step_s
@@ -154,6 +160,7 @@ class IntentReplica:
 
         An isolated router skips steps without a wait, as it shares no link with one that is behind.
         """
+        self._turn_saved_at_s = min(self._turn_saved_at_s, now_s)
         if self._has_unlogged_step:
             self._has_unlogged_step = False
             self._log(
@@ -223,6 +230,8 @@ class IntentReplica:
         self, records: tuple[IntentRecord, ...], is_durable: bool, now_s: float
     ) -> None:
         if is_durable:
+            if find_turn(records) != find_turn(self.saved_records):
+                self._turn_saved_at_s = now_s
             self.saved_records = records
         else:
             self._save_at_s = now_s + RETRY_DELAY_S

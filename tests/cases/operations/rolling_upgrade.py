@@ -62,9 +62,12 @@ def has_plans(cluster):
     return len(kinds) == cluster.site_count and set(kinds) <= {"plan", "repair"}
 
 
-def restart_node(cluster, node):
+def restart_node(cluster, node, is_downgrade=False):
     cluster.processes[node].terminate()
     cluster.processes.pop(node).wait()
+    if is_downgrade and node.startswith("router"):  # as the upgrade guide says
+        for path in list(cluster.get_node_directory(node).rglob("store.sqlite*")):
+            path.unlink()
     cluster.start_node(node)
 
 
@@ -152,9 +155,10 @@ def run_test(cluster):
     monitor.start()
     nodes = cluster.nodes if "--controllers-first" in sys.argv else cluster.nodes[::-1]
     executables = [old_geltrun if IS_CONTROL else NEW_GELTRUN]
-    for cluster.workspace.program in executables + [old_geltrun] * ("--downgrade" in sys.argv):
+    executables += [old_geltrun] * ("--downgrade" in sys.argv)
+    for index, cluster.workspace.program in enumerate(executables):
         for node in nodes:
-            restart_node(cluster, node)
+            restart_node(cluster, node, is_downgrade=index > 0)
             time.sleep(3)
             if not wait_until(lambda: has_plans(cluster), 60):
                 monitor.violations[f"no plans after the restart of {node}"] += 1

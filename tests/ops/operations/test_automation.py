@@ -1,11 +1,13 @@
 """Operator commands through ``--json`` and the Python API, and their records, on processes."""
 
 import asyncio
+import errno
 import getpass
 import json
 import socket
 from contextlib import ExitStack
 from dataclasses import replace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -21,6 +23,7 @@ from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.scenario import write_scenario
 from geltrun.ops.inspection.tables import format_view
 from geltrun.ops.inspection.timeline import TimelineEntry
+from geltrun.ops.operations.client import OperatorClient
 from geltrun.protocols.rpc.operations_messages import decode_intent_write, encode_intent_write
 from geltrun.storage.deployment import read_network
 from tests.commands import list_events, start_command, wait_until
@@ -141,6 +144,7 @@ def test_api_freezes_and_switches_shares_inside_a_running_event_loop(
 
     messages = []
     asyncio.run(run_commands())
+    assert messages.pop(0) == "Predicted loss: none of the 120 Gbps offered now."
     assert messages == ["Slice 1 is frozen.", "The shares are static.", "The shares are dynamic."]
     [entry] = wait_for_entries(lambda entry: entry["kind"] == "freeze")
     assert (entry["slice"], entry["reason"]) == (1, "canary")
@@ -180,6 +184,7 @@ def test_events_tells_the_steps_of_a_migration_apart(cluster, read_json, wait_fo
         (api.freeze_slice, (0,), {"timeout_s": float("nan")}, "timeout_s is nan"),
         (api.set_share_mode, ("fast",), {}, "mode is 'fast'"),
         (api.resize_circuit, (0,), {"capacity_gbps": -1}, "capacity_gbps is -1"),
+        (api.run_migration_step, ("commit", "absent"), {"slices": iter([])}, "slices is empty"),
         (api.run_migration_step, ("undo", "absent"), {}, "step is 'undo'"),
     ],
 )
@@ -188,6 +193,36 @@ def test_api_refuses_invalid_input(cluster, function, arguments, options, expect
         function(cluster, *arguments, **options)
     assert error.value.result.outcome == "refused"
     assert str(error.value).isprintable()
+
+
+def test_api_reads_an_iterator_once(cluster):
+    with pytest.raises(api.CommandRefusedError, match="slice is 7") as error:
+        api.run_migration_step(cluster, "commit", cluster / "deployment", slices=iter([7]))
+    assert error.value.result.command.endswith("--slice 7")
+    state = api.read_cluster_state(cluster)
+    expected, actual = (
+        api.sweep_failures(state.topology, state.demands, each(["site"])) for each in (list, iter)
+    )
+    assert len(actual) == len(expected) > 0
+
+
+@pytest.mark.parametrize(
+    ("error", "expected_status"), [(OSError(errno.ENOSPC, "full"), 3), (KeyboardInterrupt(), 130)]
+)
+def test_json_has_a_result_after_a_fault_of_the_operators_machine(
+    cluster, read_json, monkeypatch, error, expected_status
+):
+    monkeypatch.setattr(OperatorClient, "fetch_quorum", AsyncMock(side_effect=error))
+    result = read_json("undrain", cluster, "--link", 0, expected_status=expected_status)
+    assert (result["command"], result["outcome"]) == ("undrain --link 0", "failed")
+
+
+def test_json_has_a_result_for_an_invalid_command_line(read_json, capsys):
+    assert "needs --to" in read_json("migrate", "commit", "cluster", expected_status=2)["error"]
+    with pytest.raises(SystemExit, match="2"):
+        main(["circuit", "retire", "cluster", "X-1", "--timeout", "0", "--json"])
+    result = json.loads(capsys.readouterr().out)
+    assert result["outcome"] == "refused" and "--timeout" in result["error"]
 
 
 def test_a_sweep_starts_from_the_traffic_and_the_drains_of_the_cluster(cluster, read_json):
@@ -266,7 +301,7 @@ def test_undrain_of_a_group_keeps_a_drained_group_that_it_contains(cluster):
         ("+0 +east -east", [0]),
         ("+east +0 -east", [0]),
         ("+0 +east -0 +east -east", []),
-        ("+0 +1 -east", []),
+        ("+0 +1 -east", [0, 1]),
         ("+span -3 -7 +west -west", []),
     ],
 )

@@ -196,6 +196,7 @@ def run_freeze(routers, controller_flags):
         catalog=SimpleNamespace(read_active_network=lambda: build_networks(old=RING)["old"]),
         start_states=routers.states,
         version=Version(1),
+        turn_copy_count=0,
         timeout_s=60 if True in controller_flags else 0.01,
         run_command=AsyncMock(side_effect=routers.run_command),
         fetch_controller_states=AsyncMock(side_effect=cycle(states or [{}])),
@@ -247,6 +248,13 @@ def test_overlapping_drain_that_never_completes_leaves_a_drain_enforced(routers,
         routers.run_command(repeat)
     intent = collect_intent(routers.states)
     assert (intent.drained_links, intent.enforced_links) == ({2, 3}, {2})
+
+
+def test_dynamic_shares_are_refused_while_a_router_does_not_respond(routers):
+    del routers.states[4]
+    with pytest.raises(InputError, match="no response from router-4"):
+        routers.run_command(change_share_mode(range(5), ShareMode.DYNAMIC, Version(1)))
+    assert collect_intent(routers.states).share_mode is None
 
 
 def test_dynamic_shares_are_refused_while_only_some_routers_are_upgraded(routers):

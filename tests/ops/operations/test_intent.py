@@ -14,7 +14,7 @@ from geltrun.controller.core import Controller
 from geltrun.lab.simulation.environment import Environment, WriteOutcome
 from geltrun.model import events
 from geltrun.model.errors import InputError
-from geltrun.model.intent import IntentKey, IntentKind, Version
+from geltrun.model.intent import TURN_KEY, IntentKey, IntentKind, Version
 from geltrun.model.migration import LoadedDeployments, Step
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import ForwardingKind
@@ -510,3 +510,17 @@ def test_drain_that_completes_just_before_another_writes_stays_enforced(cluster)
         database = router.synchronizer.database
         assert database.advertisements[LINK_DRAIN].version.sequence == 2
         assert database.intent.enforced_links == {2}
+
+
+def test_router_reports_the_time_since_the_last_change_of_the_turn(cluster):
+    def read_age():
+        return cluster.routers[3].core.get_operational_state().turn_age_s
+
+    run_cycles(cluster, 1)
+    assert not run_flag_command(cluster, TURN_KEY)
+    start_s = cluster.scheduler.now_s
+    run_cycles(cluster, 1)
+    assert not run_flag_command(cluster, FREEZE)
+    assert read_age() == pytest.approx(cluster.scheduler.now_s - start_s, abs=1)
+    assert not run_flag_command(cluster, TURN_KEY)
+    assert read_age() < 1

@@ -15,7 +15,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.ops.operations.circuit_commands import CircuitEdit, _select_deployments
 from geltrun.ops.operations.circuits import replace_topology, set_capacity
 from geltrun.ops.operations.commands import collect_intent
-from geltrun.ops.operations.migrate import Migration, find_lagging_nodes
+from geltrun.ops.operations.migrate import Migration, find_lagging_nodes, has_later_change
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.selection import DeploymentCatalog
 from tests.topologies import build_topology
@@ -40,21 +40,23 @@ class FakeClient:
         self.states = dict.fromkeys(range(OLD.network.topology.site_count), state)
         self.unplanned_slices, self.full_nodes = (), ()
         self.restarting_nodes, self.supplied_files = set(), set()
+        self.has_logged = False
         self.unplanned_field = "has_foreign_lease"
         self.later_steps = []  # of other commands, which run while one waits for plans
 
-    async def apply_steps(self, *steps, check=None):
+    async def apply_steps(self, *steps, check=None, is_forced=False):
         for step in steps:
             self.start_states = dict(self.states)
-            migration = Migration(self, OLD_ID, NEW)
+            migration = Migration(self, OLD_ID, NEW, is_forced)
             await migration.apply_step(step, (), repeat_check=check)
         return migration
 
-    async def run_command(self, command):
+    async def run_command(self, command, is_logged=True):
         replies = None
         try:
             while True:
                 writes = command.send(replies).writes
+                self.has_logged |= is_logged and any(each.records for each in writes.values())
                 sites = writes.keys() & self.states
                 replies = {site: self._apply_write(site, writes[site]) for site in sites}
                 is_waiting = replies and all(each.has_foreign_lease for each in replies.values())
@@ -125,6 +127,51 @@ def test_controller_with_a_full_disk_is_skipped(client):
     client.full_nodes = CONTROLLERS[-1:]
     assert asyncio.run(client.apply_steps(*Step)).skipped_nodes == CONTROLLERS[-1:]
     assert {state.selection for state in client.states.values()} == {LoadedDeployments(NEW_ID)}
+
+
+def test_commit_is_refused_if_no_controller_of_a_slice_can_store_the_deployment(client):
+    client.full_nodes = CONTROLLERS[1:]
+    with pytest.raises(InputError, match=r"no controller of slice 1 can store.*no space left"):
+        asyncio.run(client.apply_steps(Step.PREPARE, Step.COMMIT))
+    assert {state.selection.active_id for state in client.states.values()} == {OLD_ID}
+    asyncio.run(client.apply_steps(Step.PREPARE, is_forced=True))
+    asyncio.run(client.apply_steps(Step.COMMIT))
+    assert {state.selection.active_id for state in client.states.values()} == {NEW_ID}
+
+
+def test_circuit_change_prepares_nothing_if_a_slice_would_lose_its_controller(client):
+    client.full_nodes, client.start_states = CONTROLLERS[:1], dict(client.states)
+    with pytest.raises(InputError, match="no controller of slice 0 can store"):
+        asyncio.run(Migration(client, OLD_ID, NEW).apply_all_steps(None))
+    assert {state.selection for state in client.states.values()} == {LoadedDeployments(OLD_ID)}
+    assert not client.has_logged
+
+
+def test_refused_commit_is_not_logged_and_a_repeated_step_is(client):
+    asyncio.run(client.apply_steps(Step.PREPARE))
+    client.has_logged = False
+    with pytest.raises(InputError, match="refused"):
+        asyncio.run(
+            client.apply_steps(Step.COMMIT, check=AsyncMock(side_effect=InputError("refused")))
+        )
+    assert not client.has_logged
+    asyncio.run(client.apply_steps(Step.PREPARE))
+    assert client.has_logged
+
+
+@pytest.mark.parametrize("is_named", [True, False])
+def test_command_is_overtaken_only_for_the_circuits_of_a_later_one(client, is_named):
+    """The later command names link 1 and leaves it as it is, or is a migration that resizes it."""
+    resized = replace_topology(NEW, set_capacity(NEW.network.topology, "1", 7.0))
+    client.start_states, client.version = dict(client.states), Version(2000)
+    target, named_links = (OLD, [1]) if is_named else (resized, [])
+    asyncio.run(Migration(client, OLD_ID, target, named_links=named_links).apply_all_steps(None))
+    for start_ms, expected_links in (1000, ["1"]), (2000, []), (3000, []):
+        client.version = Version(start_ms)
+        assert [e for e in "012" if has_later_change(client, client.states, e)] == expected_links
+    # A command that has read the record at its start is the later one, whatever its clock.
+    client.start_states, client.version = client.states, Version(1000)
+    assert not has_later_change(client, client.states, "1")
 
 
 def test_router_that_restarts_during_the_transfer_gets_the_files_afterwards(client):

@@ -156,12 +156,6 @@ def _find_ballot_step(states: States) -> Version | None:
     return None
 
 
-def has_later_step(states: States, start_states: States, version: Version) -> bool:
-    """Return whether a command that started after this one has written a step."""
-    record = collect_records(states).get(DEPLOYMENT_KEY)
-    return bool(record and record.version[:2] > _build_ballot(start_states, version).version[:2])
-
-
 def _build_ballot(start_states: States, version: Version) -> IntentRecord:
     keys = BALLOT_KEY, DEPLOYMENT_KEY
     return IntentRecord(BALLOT_KEY, raise_version(start_states, version, keys))

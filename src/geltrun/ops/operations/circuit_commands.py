@@ -11,21 +11,20 @@ from typing import Literal, Unpack
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.limits import MAX_LATENCY_MS, MAX_RATE_GBPS, MIN_CAPACITY_GBPS
-from geltrun.model.migration import find_reversed_links
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.topology_csv import split_tags
 from geltrun.ops.operations import circuits
-from geltrun.ops.operations.ballot import has_later_step
 from geltrun.ops.operations.client import OperatorClient
 from geltrun.ops.operations.commands import States
 from geltrun.ops.operations.guard import Change
-from geltrun.ops.operations.migrate import Migration, list_loaded_ids
+from geltrun.ops.operations.migrate import Migration, has_later_change, list_loaded_ids
 from geltrun.ops.operations.preview import fetch_preview
 from geltrun.ops.operations.result import CommandResult
 from geltrun.ops.operations.runner import (
     MIGRATION_TIMEOUT_S,
     PreviewOptions,
     format_option,
+    list_items,
     run_change,
     run_operation,
 )
@@ -118,7 +117,7 @@ def _get_name(circuit: str | int) -> str:
 
 
 def _list_names(names: Collection[str]) -> tuple[str, ...]:
-    return (names,) if isinstance(names, str) else tuple(names)
+    return tuple(list_items(names))
 
 
 def _run_edit(
@@ -131,8 +130,7 @@ def _run_edit(
 
     async def run_edit(client: OperatorClient) -> None:
         edit.check_values()
-        start_topology = client.catalog.read_active_network().topology
-        apply_change = partial(_change_circuit, client, edit, options, start_topology)
+        apply_change = partial(_change_circuit, client, edit, options)
         await run_change(client, apply_change, needs_turn=not options.get("dry_run"))
 
     words, known_names = edit.list_words(), PreviewOptions.__optional_keys__
@@ -142,18 +140,15 @@ def _run_edit(
 
 
 async def _change_circuit(
-    client: OperatorClient,
-    edit: CircuitEdit,
-    options: PreviewOptions,
-    start_topology: Topology,
-    states: States,
+    client: OperatorClient, edit: CircuitEdit, options: PreviewOptions, states: States
 ) -> None:
     """A command that started later can have had its turn first. This one then keeps its change."""
     loaded = [read_deployment(client.catalog.get_directory(e)) for e in list_loaded_ids(states)]
     source, target = _select_deployments(edit, loaded)
-    topologies = start_topology, source.network.topology, target.network.topology
-    is_overtaken = has_later_step(states, client.start_states, client.version)
-    if is_overtaken and find_reversed_links(*topologies):
+    topology = target.network.topology
+    link = topology.get_link_index(f"id:{edit.circuit}" if edit.change == "add" else edit.circuit)
+    is_overtaken = has_later_change(client, states, topology.get_link_name(link))
+    if is_overtaken and source is not target:
         raise RunError(f"a later command has changed circuit {edit.circuit}")
     if target not in loaded:
         target = await asyncio.to_thread(circuits.recompute_safe_plans, target)
@@ -167,7 +162,7 @@ async def _change_circuit(
         return
     if is_forced := options.get("force", False):
         await preview.report_prediction()
-    migration = Migration(client, source.deployment_id, target, is_forced, states)
+    migration = Migration(client, source.deployment_id, target, is_forced, states, [link])
     await migration.apply_all_steps(None if is_forced else preview.repeat_check)
     client.report_message(f"The cluster runs {client.catalog.get_directory(target.deployment_id)}.")
     migration.report_skipped_nodes()

@@ -96,8 +96,9 @@ class OperatorClient:
         self.start_states: States = {}
         # While this is set, every write carries it, and every round fails if it is superseded.
         self.turn_record: IntentRecord | None = None
+        self.turn_copy_count = 0  # the routers that must store a write of the turn's holder
         self._first_response_at_ms: dict[int, int] = {}  # by router
-        self.origin: CommandOrigin | None = None  # every write carries it
+        self.origin: CommandOrigin | None = None  # routers log it with a write
         self.result = CommandResult("", "", "")
         self.on_message: Callable[[str], object] | None = None
 
@@ -124,11 +125,13 @@ class OperatorClient:
         write_json(inventory, self._inventory_path)
         self._connector = replace(self._connector, inventory=inventory)
 
-    async def run_command(self, command: Command[Result]) -> Result:
+    async def run_command(self, command: Command[Result], is_logged: bool = True) -> Result:
+        """Without ``is_logged``, routers do not log the command, which may still be refused."""
+        origin = self.origin if is_logged else None
         try:
             next_round = next(command)
             while True:
-                next_round = command.send(await self._run_round(next_round))
+                next_round = command.send(await self._run_round(next_round, origin))
         except StopIteration as stop:
             return cast(Result, stop.value)
 
@@ -269,7 +272,7 @@ class OperatorClient:
     async def aclose(self) -> None:
         await asyncio.gather(*(channel.close() for channel in self._channels.values()))
 
-    async def _run_round(self, current: Round) -> States:
+    async def _run_round(self, current: Round, origin: CommandOrigin | None) -> States:
         states: dict[int, OperationalState] = {}
         calls: dict[int, asyncio.Task[OperationalState | None]] = {}
         errors: dict[int, InputError | RunError] = {}  # by router, of its last call
@@ -281,8 +284,8 @@ class OperatorClient:
                 due_routers or (calls and time.monotonic() < responded_at_s + PROBE_TIMEOUT_S)
             ):
                 for router in set(due_routers) - calls.keys():
-                    call = self._call_router(router, current.writes[router], delay_s)
-                    calls[router] = asyncio.create_task(call)
+                    write = replace(current.writes[router], origin=origin)
+                    calls[router] = asyncio.create_task(self._call_router(router, write, delay_s))
                 await asyncio.wait(calls.values(), timeout=RETRY_DELAY_S)
                 for router in [router for router, task in calls.items() if task.done()]:
                     errors.pop(router, None)
@@ -321,8 +324,7 @@ class OperatorClient:
         if write.records:
             if self.turn_record:
                 write = replace(write, records=(self.turn_record, *write.records))
-            message = encode_intent_write(replace(write, origin=self.origin))
-            call = stub.WriteIntent(message, timeout=self.timeout_s)
+            call = stub.WriteIntent(encode_intent_write(write), timeout=self.timeout_s)
         else:
             request = operations_pb2.GetOperationalStateRequest()
             call = stub.GetOperationalState(request, timeout=self.timeout_s)

@@ -74,14 +74,15 @@ def write_flags(
     is_set: bool,
     version: Version,
     get_step: Callable[[IntentKey], int] = lambda _: 0,
+    min_copy_count: int = 0,
 ) -> Command[tuple[IntentRecord, ...]]:
     """Set or clear ``keys`` on the routers of ``states``, and return the records."""
     records = (IntentRecord(key, version._replace(step=get_step(key)), is_set) for key in keys)
-    return supersede_records(states, records)
+    return supersede_records(states, records, min_copy_count)
 
 
 def supersede_records(
-    states: States, new_records: Iterable[IntentRecord]
+    states: States, new_records: Iterable[IntentRecord], min_copy_count: int = 0
 ) -> Command[tuple[IntentRecord, ...]]:
     """Write ``new_records`` with versions above those of ``states``, and return them."""
     latest = collect_records(states)
@@ -89,7 +90,7 @@ def supersede_records(
         replace(each, version=_raise_above(latest.get(each.key), each.version))
         for each in new_records
     )
-    yield from _write_records(states, records)
+    yield from _write_records(states, records, min_copy_count)
     return records
 
 
@@ -102,7 +103,9 @@ def change_share_mode(
     if mode is ShareMode.DYNAMIC:
         states = yield from read_states(routers, lambda replies: set(routers) - replies.keys())
         if missing_routers := set(routers) - states.keys():  # They may have another version.
-            raise RunError(f"no response from {format_routers(missing_routers)}; all must respond")
+            raise InputError(
+                f"no response from {format_routers(missing_routers)}; all must respond"
+            )
         _check_equal_versions(states)
         previous = collect_records(states).get(SHARE_MODE_KEY)
         if previous is None or previous.share_mode is mode:
@@ -135,8 +138,10 @@ def enforce_drains(states: States, records: tuple[IntentRecord, ...]) -> Command
         records = tuple(latest[e.key] for e in records if latest[e.key].version.step > 0)
 
 
-def _write_records(states: States, records: tuple[IntentRecord, ...]) -> Command[States]:
-    replies = yield from store_records(states, records)
+def _write_records(
+    states: States, records: tuple[IntentRecord, ...], min_copy_count: int = 0
+) -> Command[States]:
+    replies = yield from store_records(states, records, min_copy_count)
     if keys := _find_reversed_keys(replies, records):
         raise RunError(f"a later command has reversed {keys[0].kind} {keys[0].target}")
     return replies

@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-import zlib
 from collections.abc import Collection, Mapping
 from contextlib import suppress
 from dataclasses import replace
@@ -37,6 +36,11 @@ from geltrun.ops.operations.commands import (
     wait_for_routers,
     write_flags,
 )
+from geltrun.ops.operations.drain_names import (
+    DrainNames,
+    compute_link_checksum,
+    compute_name_checksum,
+)
 
 _DRAIN_KINDS = IntentKind.LINK_DRAIN, IntentKind.SITE_DRAIN, IntentKind.ROUTER_DRAIN
 # Of a drained router's rate before the command. Its readings may lag behind the traffic.
@@ -70,22 +74,24 @@ def write_drains(
     sites: Collection[int],
     version: Version,
     routers: Collection[int] = (),
-    name_keys: Collection[IntentKey] = (),
+    name_records: Collection[IntentRecord] = (),
+    min_copy_count: int = 0,
 ) -> Command[tuple[IntentRecord, ...]]:
     """``sites`` has the routers of the drained sites, and ``routers`` those that also withdraw.
 
     A drain that another command has enforced, even since ``states``, stays enforced.
-    ``name_keys`` are set in the same write, and their records are not returned.
+    ``name_records`` are part of the same write, and are not returned.
     """
 
-    def get_step(key: IntentKey) -> int:
-        checksum = 0 if key in name_keys else _compute_name_checksum(topology, key)
-        return -checksum if key in enforced_keys else checksum
+    def build_record(key: IntentKey) -> IntentRecord:
+        step = _compute_name_checksum(topology, key) * (-1 if key in enforced_keys else 1)
+        return IntentRecord(key, version._replace(step=step), is_set=True)
 
     intent = collect_intent({**states, **(yield from read_states(states.keys()))})
     enforced_keys = _list_keys(intent.enforced_links, *[intent.enforced_routers] * 2)
     keys = _list_keys(links, sites, routers)
-    records = yield from write_flags(states, [*keys, *name_keys], True, version, get_step)
+    new_records = [*map(build_record, keys), *name_records]
+    records = yield from supersede_records(states, new_records, min_copy_count)
     return records[: len(keys)]
 
 
@@ -95,9 +101,10 @@ def write_undrains(
     sites: Collection[int],
     version: Version,
     routers: Collection[int] = (),
-    name_keys: Collection[IntentKey] = (),
+    name_records: Collection[IntentRecord] = (),
 ) -> Command[None]:
-    yield from write_flags(states, [*_list_keys(links, sites, routers), *name_keys], False, version)
+    records = (IntentRecord(key, version) for key in _list_keys(links, sites, routers))
+    yield from supersede_records(states, [*records, *name_records])
 
 
 async def wait_until_withdrawn(
@@ -142,14 +149,14 @@ def find_inherited_drains(states: States, source: Topology, target: Topology) ->
 
 
 def find_returning_drains(states: States, source: Topology, target: Topology) -> Intent:
-    """Return the drains of removed links and sites that ``target`` adds again, by new index."""
+    """Return the drains that start with ``target``: it adds their subject again, or adds to it."""
     return Intent.from_records(_reassign_drains(states, source, target, Version()))
 
 
 def end_inherited_drains(
     states: States, source: Topology, target: Topology, version: Version
 ) -> Command[None]:
-    """Also resume the returning drains."""
+    """Also write the returning drains. A repeated call writes only what has changed since."""
     if records := _reassign_drains(states, source, target, version):
         yield from supersede_records(states, records)
 
@@ -157,13 +164,50 @@ def end_inherited_drains(
 def _reassign_drains(
     states: States, source: Topology, target: Topology, version: Version
 ) -> list[IntentRecord]:
+    """Return the records with which each drain covers in ``target`` what the operator has named."""
+    latest = collect_records(states)
+    records = _move_drains(latest, source, target, version)
+    records |= _extend_site_drains(latest | records, source, target, version)
+    names = DrainNames([source], latest | records)
+    records |= {each.key: each for each in names.build_migration_records(target, version)}
+    return list(records.values())
+
+
+def _extend_site_drains(
+    latest: Mapping[IntentKey, IntentRecord], source: Topology, target: Topology, version: Version
+) -> dict[IntentKey, IntentRecord]:
+    """An added router has the drain of its site. Only ``drain --site`` writes this kind."""
+    drained_routers = {
+        key.target for key, e in latest.items() if key.kind is IntentKind.SITE_DRAIN and e.is_set
+    }
+    records = {}
+    for router in range(source.router_count, target.router_count):
+        members = target.find_site_routers(target.router_site[router])
+        deployed_members = [each for each in members if each < source.router_count]
+        is_drained = not drained_routers.isdisjoint(deployed_members or members)
+        if is_drained != (router in drained_routers):
+            key = IntentKey(IntentKind.SITE_DRAIN, router)
+            step = _compute_name_checksum(target, key) if is_drained else 0
+            records[key] = IntentRecord(key, version._replace(step=step), is_drained)
+    return records
+
+
+def _move_drains(
+    latest: Mapping[IntentKey, IntentRecord], source: Topology, target: Topology, version: Version
+) -> dict[IntentKey, IntentRecord]:
     """Return the records that keep each drain with its link or site, as ``target`` adds indexes.
 
     A drain whose index goes to another one is *suspended*: it keeps its checksum in a record that
     is not set, at an index that ``target`` lacks.
     """
-    latest = collect_records(states)
-    records: list[IntentRecord] = []
+
+    def get_checksum(record: IntentRecord) -> int:
+        """Return 0 after a group's ``undrain``, unless another drain holds the link."""
+        step = record.version.step
+        return abs(step) if record.is_set or record.key.target in drained_links else max(step, 0)
+
+    drained_links = Intent.from_records(latest.values()).drained_links
+    records: dict[IntentKey, IntentRecord] = {}
     sizes = get_topology_size(source), get_topology_size(target), (MAX_LINK_COUNT, MAX_SITE_COUNT)
     for kind in _DRAIN_KINDS:
         source_count, target_count, max_count = (
@@ -172,7 +216,7 @@ def _reassign_drains(
         added_keys = (IntentKey(kind, index) for index in range(source_count, target_count))
         keys_by_checksum = {_compute_name_checksum(target, key): key for key in added_keys}
         checksums = {
-            key: abs(record.version.step)
+            key: get_checksum(record)
             for key, record in latest.items()
             if key.kind is kind and key.target >= source_count
             if record.is_set or record.version.step
@@ -190,7 +234,7 @@ def _reassign_drains(
                 moved[new_key] = IntentRecord(new_key, drain_version, is_set=True)
             elif key in cleared and checksum and (free_key := next(free_keys, None)):
                 moved[free_key] = IntentRecord(free_key, drain_version)
-        records += (cleared | moved).values()
+        records |= cleared | moved
     return records
 
 
@@ -248,7 +292,14 @@ async def set_freeze(
     if is_frozen and previous and previous.is_set:
         age_s = min(max(round(client.version.sequence / 1000 - previous.frozen_at_s), 0), MAX_STEP)
     await client.run_command(
-        write_flags(client.start_states, [key], is_frozen, client.version, lambda _: age_s)
+        write_flags(
+            client.start_states,
+            [key],
+            is_frozen,
+            client.version,
+            lambda _: age_s,
+            client.turn_copy_count,
+        )
     )
     failure = f"the command is recorded, but may not have reached controller-{slice_index}"
     # The record floods to every router whose link to a responding one is up.
@@ -290,10 +341,8 @@ def _find_forwarding_routers(states: States, networks: Mapping[str, Network]) ->
 
 def _compute_name_checksum(topology: Topology, key: IntentKey) -> int:
     if key.kind is IntentKind.LINK_DRAIN:
-        names = [topology.get_link_name(key.target), *sorted(topology.get_link_routers(key.target))]
-    else:
-        names = [topology.router_names[key.target]]
-    return zlib.crc32("\n".join(names).encode()) % MAX_STEP + 1
+        return compute_link_checksum(topology, key.target)
+    return compute_name_checksum(topology.router_names[key.target])
 
 
 def _list_keys(*targets_of_kinds: Collection[int]) -> list[IntentKey]:

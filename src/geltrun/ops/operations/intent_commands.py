@@ -18,9 +18,10 @@ from geltrun.ops.operations.commands import (
     States,
     change_share_mode,
     collect_intent,
+    collect_records,
     format_routers,
 )
-from geltrun.ops.operations.drain_names import DrainNames
+from geltrun.ops.operations.drain_names import FORMER_GROUP, OWN_DRAIN, DrainNames
 from geltrun.ops.operations.migrate import list_loaded_ids
 from geltrun.ops.operations.result import CommandResult
 from geltrun.ops.operations.runner import (
@@ -28,10 +29,16 @@ from geltrun.ops.operations.runner import (
     GuardedOptions,
     PreviewOptions,
     format_option,
+    list_items,
     run_change,
     run_operation,
 )
 from geltrun.storage.deployment import read_network
+
+_KEPT_LINK_TEXTS = {
+    OWN_DRAIN: "Link {0} also has a drain of its own; end that with --link.",
+    FORMER_GROUP: "Link {0} is also drained by a group that it has left; end that with --link.",
+}
 
 
 @dataclass(frozen=True)
@@ -46,7 +53,7 @@ class _Equipment:
     @classmethod
     def from_arguments(cls, *arguments: Collection[int | str]) -> "_Equipment":
         """A string is one name, and an ``int`` is a row of ``links.csv``."""
-        lists = ([names] if isinstance(names, str | int) else names for names in arguments)
+        lists: list[list[int | str]] = [list_items(names) for names in arguments]
         return cls(*([e if isinstance(e, str) else f"row:{e}" for e in names] for names in lists))
 
     def list_words(self) -> list[object]:
@@ -65,6 +72,7 @@ class _Targets:
     named_links: frozenset[int]  # the part of ``links`` that the command names one by one
     site_routers: frozenset[int]
     routers: frozenset[int]
+    names: DrainNames
 
     @property
     def topology(self) -> Topology:
@@ -165,14 +173,24 @@ async def _record_drain(
     preview = await fetch_preview(client, change, states)
     if not await preview.review_change(options):
         return None
-    keys = DrainNames(targets.networks, states).list_drain_keys(
-        equipment.groups, targets.named_links
-    )
-    # The version is that of the command's start, so it reverses no later ``undrain``.
-    command = drain.write_drains(
-        client.start_states, targets.topology, links, sites, client.version, routers, keys
-    )
-    records = await client.run_command(command)
+    while True:
+        # The version is that of the command's start, so it reverses no later ``undrain``.
+        command = drain.write_drains(
+            client.start_states,
+            targets.topology,
+            targets.links,
+            targets.site_routers,
+            client.version,
+            routers,
+            targets.names.build_drain_records(
+                equipment.groups, targets.named_links, client.version
+            ),
+            client.turn_copy_count,
+        )
+        records = await client.run_command(command)
+        if not (later_targets := await _fetch_later_targets(client, equipment, targets)):
+            break
+        targets = later_targets
     if options.get("force"):  # The solver must not delay a forced drain.
         await preview.report_prediction()
     return drain.wait_until_drained(states, targets.networks, records), routers
@@ -180,43 +198,54 @@ async def _record_drain(
 
 async def _run_undrain(equipment: _Equipment, client: OperatorClient) -> None:
     equipment.check_kind()
-    states = await client.fetch_quorum()
-    targets = _find_targets(client, equipment, states)
-    topology, links, drains = targets.topology, targets.links, DrainNames(targets.networks, states)
-    for other, kept_links in drains.find_kept_links(equipment.groups, targets.named_links).items():
-        links -= kept_links
-        names = ", ".join(map(topology.get_link_name, sorted(kept_links)))
-        client.report_message(
-            f"Group {other.name!r} is drained too, and keeps link {names}."
-            if other.noun == "Group"
-            else f"Link {names} also has a drain of its own; end that with --link."
-        )
+    targets = _find_targets(client, equipment, await client.fetch_quorum(), is_undrain=True)
+    topology, groups, drains = targets.topology, equipment.groups, targets.names
+    links = targets.links | drains.find_held_links(groups)
+    kept_links = drains.find_kept_links(groups, links - targets.named_links)
+    drained_links = drains.drained_links
+    for holder, held_links in sorted(kept_links.items()):
+        links -= held_links
+        if names := ", ".join(map(topology.get_link_name, sorted(held_links & drained_links))):
+            text = _KEPT_LINK_TEXTS.get(holder, "Group {1!r} is drained too, and keeps link {0}.")
+            client.report_message(text.format(names, holder))
     client.result.links = list(map(topology.get_link_name, sorted(links)))
-    keys = drains.list_undrain_keys(equipment.groups, links)
+    records = drains.build_undrain_records(groups, targets.named_links, client.version)
     await client.run_command(
         drain.write_undrains(
-            client.start_states, links, targets.site_routers, client.version, targets.routers, keys
+            client.start_states, (), targets.site_routers, client.version, targets.routers, records
         )
     )
     client.report_message("Undrained.")
 
 
-def _find_targets(client: OperatorClient, equipment: _Equipment, states: States) -> _Targets:
+def _find_targets(
+    client: OperatorClient, equipment: _Equipment, states: States, is_undrain: bool = False
+) -> _Targets:
     networks = {
         each: read_network(client.catalog.get_directory(each)) for each in list_loaded_ids(states)
     }
+    topologies = [each.topology for each in networks.values()]
+    names = DrainNames(topologies, collect_records(states), equipment.groups)
     named_links = frozenset(drain.find_link(networks, name) for name in equipment.links)
-    links = named_links.union(
-        *(drain.find_group_links(networks, name) for name in equipment.groups)
-    )
+    # A migration can have removed a drained group.
+    removed_groups = names.drained_groups.difference(*(each.group_links for each in topologies))
+    groups = [each for each in equipment.groups if not (is_undrain and each in removed_groups)]
+    links = named_links.union(*(drain.find_group_links(networks, name) for name in groups))
     topology = drain.get_largest_topology(networks)
-    site_routers = (topology.find_site_routers(topology.get_site_index(e)) for e in equipment.sites)
+    sites = (topology.find_site_routers(topology.get_site_index(e)) for e in equipment.sites)
     routers = frozenset(map(topology.get_router_index, equipment.routers))
-    old_routers = [index for index, each in states.items() if each.software_version == "0.5.0"]
-    if (routers or equipment.groups) and old_routers:
-        option = "--router" if routers else "--group"
-        raise InputError(f"{option} needs version 0.6.0; upgrade {format_routers(old_routers)}")
-    return _Targets(networks, links, named_links, frozenset[int]().union(*site_routers), routers)
+    return _Targets(networks, links, named_links, frozenset[int]().union(*sites), routers, names)
+
+
+async def _fetch_later_targets(
+    client: OperatorClient, equipment: _Equipment, targets: _Targets
+) -> _Targets | None:
+    """Return them if a migration has added to a named site or group, beside a forced drain."""
+    if client.turn_record or not (equipment.sites or equipment.groups):
+        return None
+    later = _find_targets(client, equipment, await client.fetch_quorum())
+    has_grown = later.links - targets.links or later.site_routers - targets.site_routers
+    return later if has_grown else None
 
 
 async def _run_freeze(

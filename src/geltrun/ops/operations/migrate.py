@@ -1,7 +1,6 @@
 """Migrate a running cluster: send the nodes their files, and apply steps under a ballot."""
 
 import asyncio
-import logging
 import statistics
 from collections.abc import Awaitable, Callable, Collection, Mapping
 from functools import partial
@@ -9,9 +8,10 @@ from itertools import compress
 
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError, RunError
-from geltrun.model.intent import Intent
+from geltrun.model.intent import Intent, IntentKey, compute_name_key
 from geltrun.model.messages import ControllerState
-from geltrun.model.migration import Step, check_compatible
+from geltrun.model.migration import LoadedDeployments, Step, check_compatible
+from geltrun.model.network_changes import find_changes
 from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import Inventory
 from geltrun.ops.operations.ballot import (
@@ -25,13 +25,14 @@ from geltrun.ops.operations.commands import (
     Command,
     States,
     collect_intent,
+    collect_records,
     format_routers,
+    raise_version,
     read_states,
+    write_flags,
 )
 from geltrun.ops.operations.drain import end_inherited_drains
 from geltrun.storage.deployment import read_network
-
-logger = logging.getLogger(__name__)
 
 Check = Callable[[], Awaitable[None]]  # raises ``InputError`` to refuse a commit
 
@@ -68,6 +69,18 @@ def find_lagging_nodes(
     return lagging_nodes
 
 
+def has_later_change(client: OperatorClient, states: States, link_name: str) -> bool:
+    """Return whether a command that started after this one has set or changed the circuit."""
+    key = _compute_circuit_key(link_name)
+    record, version = collect_records(states).get(key), client.version
+    own_version = raise_version(client.start_states, version, [key])
+    return record is not None and record.version > own_version
+
+
+def _compute_circuit_key(link_name: str) -> IntentKey:
+    return compute_name_key("Circuit", link_name)
+
+
 class Migration:
     def __init__(
         self,
@@ -76,11 +89,17 @@ class Migration:
         target: Deployment,
         is_forced: bool = False,
         start_states: States | None = None,
+        named_links: Collection[int] = (),
     ) -> None:
-        """The ballot supersedes those of ``start_states``; by default, of the command's start."""
+        """The ballot supersedes those of ``start_states``; by default, of the command's start.
+
+        No earlier command may change ``named_links`` afterwards, even if this one leaves them.
+        """
+        self._named_links = named_links
         self._client = client
         self._start_states = start_states or client.start_states
         self._is_forced = is_forced
+        self._is_force_inherited = False  # from the ``prepare`` of an earlier command
         self._source_id = source_id
         self._source = source = read_network(client.catalog.get_directory(source_id))
         self._target = target
@@ -91,6 +110,7 @@ class Migration:
         self._added_routers = range(source.topology.router_count, len(self._all_slices))
         self._ballot = Ballot(self._common_slices)
         self.skipped_nodes: list[NodeId] = []  # may lack the target's files
+        self._transfer_errors: dict[NodeId, str] = {}  # of controllers
 
     async def apply_step(
         self,
@@ -111,34 +131,45 @@ class Migration:
         added_slices = [self._all_slices[router] for router in self._added_routers]
         slices = slices or sorted(range(self._source.slice_count), key=added_slices.count)
         controlled_slices = await self._acquire_ballot(step, slices, inventory)
-        ids = self._source_id, self._target.deployment_id
+        ids, selections = (self._source_id, self._target.deployment_id), self._ballot.selections
         if step is Step.COMMIT:
             await self._commit_slices(slices, controlled_slices, repeat_check)
+        elif step is Step.PREPARE:
+            await self._reassign_drains()
         await self._run_steps(
             apply_migration_step(
                 self._ballot, step, *ids, slices, controlled_slices, added_slices, self._is_forced
             )
         )
+        await self._log_repetition(selections)
 
     async def apply_all_steps(self, repeat_check: Check | None) -> None:
         """If ``repeat_check`` raises ``InputError`` before the first commit, undo the prepare."""
         controlled_slices = await self._acquire_ballot(Step.PREPARE)
         ballot, ids = self._ballot, (self._source_id, self._target.deployment_id)
+        slices, selections = range(self._source.slice_count), ballot.selections
+        self._check_controllers(slices, controlled_slices)
+        await self._reassign_drains()
         await self._run_steps(
             apply_migration_step(ballot, Step.PREPARE, *ids, (), is_forced=self._is_forced)
         )
         try:
-            slices = range(self._source.slice_count)
             await self._commit_slices(slices, controlled_slices, repeat_check)
         except InputError:
             if not self._list_committed_slices():
                 await self._run_steps(apply_migration_step(ballot, Step.FINISH, *ids[::-1], ()))
             raise
         await self._run_steps(complete_migration(ballot, *ids, controlled_slices))
+        await self._log_repetition(selections)
 
     def report_skipped_nodes(self) -> None:
-        names = self._client.result.unresponsive_nodes = list(map(str, self.skipped_nodes))
-        if names:
+        self._client.result.unresponsive_nodes = list(map(str, self.skipped_nodes))
+        for node in self._transfer_errors.keys() & self.skipped_nodes:
+            self._client.report_message(
+                f"{node} cannot store the deployment, and plans nothing after the commit until it "
+                f"can: {self._transfer_errors[node]}"
+            )
+        if names := [str(e) for e in self.skipped_nodes if e not in self._transfer_errors]:
             self._client.report_message(
                 f"No response from {', '.join(names)}. "
                 "A node fetches the deployment's files when it returns."
@@ -149,6 +180,7 @@ class Migration:
     ) -> None:
         """The wait for earlier slices' plans can be long, so the checks follow each one."""
         ballot, ids = self._ballot, (self._source_id, self._target.deployment_id)
+        self._check_controllers(slices, controlled_slices)
         for index in slices:
             if index in (committed_slices := self._list_committed_slices()):
                 continue
@@ -162,7 +194,50 @@ class Migration:
             except InputError as error:
                 context = f"the migration stays open before slice {index}: "
                 raise InputError(f"{context if committed_slices else ''}{error}") from error
+            await self._reassign_drains()
             await self._run_steps(apply_migration_step(ballot, Step.COMMIT, *ids, [index]))
+
+    def _check_controllers(
+        self, slices: Collection[int], controlled_slices: Collection[int]
+    ) -> None:
+        """The prediction counts on every slice with a responding controller to get new plans."""
+        if self._is_forced or self._is_force_inherited:
+            return
+        settled_slices = {*controlled_slices, *self._list_committed_slices()}
+        for node, error in sorted(self._transfer_errors.items()):
+            if node.index in slices and node.index not in settled_slices:
+                raise InputError(
+                    f"no controller of slice {node.index} can store deployment "
+                    f"{self._target.deployment_id}, so the commit would leave it on its safe "
+                    f"plans ({error}); repair {node}, or pass --force to do it anyway"
+                )
+
+    async def _reassign_drains(self) -> None:
+        """A forced drain takes no turn, so each commit repeats this for those that came since."""
+        client, topologies = self._client, (self._source.topology, self._target.network.topology)
+        await client.run_command(
+            end_inherited_drains(self._ballot.states, *topologies, client.version)
+        )
+
+    async def _record_circuit_order(self) -> None:
+        """Write this command's version for each circuit that it sets (see ``has_later_change``)."""
+        client, networks = self._client, (self._source, self._target.network)
+        changes = (e for e in find_changes(*networks) if e.owner == "link" and e.name != "latency")
+        links = {*self._named_links, *(each.owner_index for each in changes)}
+        keys = {
+            _compute_circuit_key(each.topology.get_link_name(link))
+            for each in networks
+            for link in links
+            if link < each.topology.link_count
+        }
+        if keys:
+            command = write_flags(client.start_states, sorted(keys), False, client.version)
+            await client.run_command(command, is_logged=False)
+
+    async def _log_repetition(self, selections: tuple[LoadedDeployments, ...]) -> None:
+        """Routers log a command with its first step. One without any writes the last again."""
+        if selections == self._ballot.selections:
+            await self._client.run_command(self._ballot.write_step(selections))
 
     def _list_committed_slices(self) -> list[int]:
         selections = enumerate(self._ballot.selections)
@@ -193,10 +268,8 @@ class Migration:
         supplied_nodes = await self._supply_nodes(controllers, added_routers, check_command)
         routers = (NodeId(Role.ROUTER, router) for router in range(len(self._common_slices)))
         self.skipped_nodes = sorted({*client.list_controllers(), *routers} - supplied_nodes)
-        if target_id not in list_loaded_ids(ballot.states):
-            topologies = self._source.topology, self._target.network.topology
-            command = end_inherited_drains(ballot.states, *topologies, client.version)
-            await client.run_command(command)
+        self._is_force_inherited = step is Step.COMMIT and ballot.is_forced
+        await self._record_circuit_order()
         return sorted({node.index for node in controllers.keys() - self.skipped_nodes})
 
     async def _supply_nodes(
@@ -219,7 +292,8 @@ class Migration:
         while True:
             try:
                 await client.run_command(
-                    ballot.acquire(client.version, target_id, self._start_states, check_command)
+                    ballot.acquire(client.version, target_id, self._start_states, check_command),
+                    is_logged=False,
                 )
                 return supplied_nodes
             except InputError:  # A router refuses the ballot if it was down during the transfer.
@@ -260,12 +334,15 @@ class Migration:
         is_added = node.role is Role.ROUTER and node.index in self._added_routers
         try:
             has_target = await send_deployment(self._target.deployment_id, added_routers)
-            return has_target and (is_added or await send_deployment(self._source_id))
+            has_files = has_target and (is_added or await send_deployment(self._source_id))
+            failure = f"{node} did not respond to the transfer"
         except (InputError, RunError) as error:
             if node.role is Role.ROUTER:
                 raise
-            logger.warning("%s", error)
-            return False
+            has_files, failure = False, str(error)
+        if node.role is Role.CONTROLLER and not has_files:
+            self._transfer_errors[node] = failure
+        return has_files
 
     async def _check_removals(self, step: Step, slices: Collection[int]) -> None:
         source, target = self._source.topology, self._target.network.topology

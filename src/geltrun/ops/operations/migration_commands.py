@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -11,7 +11,8 @@ from typing import Unpack
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import OperationalState
-from geltrun.model.migration import Step, find_reversed_links
+from geltrun.model.migration import Step
+from geltrun.model.network_changes import find_reversed_changes
 from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import Inventory, list_nodes
 from geltrun.ops.formats.inventory_csv import read_inventory_csv
@@ -29,6 +30,7 @@ from geltrun.ops.operations.runner import (
     CommandOptions,
     GuardedOptions,
     format_option,
+    list_items,
     run_operation,
 )
 from geltrun.ops.operations.turn import run_in_turn
@@ -49,7 +51,7 @@ def run_migration_step(
     step: Step | str,
     target_directory: Path | str,
     *,
-    slices: Collection[int] = (),
+    slices: Iterable[int] | int | None = None,
     inventory_path: Path | str | None = None,
     **options: Unpack[GuardedOptions],
 ) -> CommandResult:
@@ -57,12 +59,15 @@ def run_migration_step(
 
     ``inventory_path`` is the inventory CSV with the routers that it adds.
     """
+    slice_indexes = list_items(() if slices is None else slices)
 
     async def run_step(client: OperatorClient) -> None:
         if step not in list(Step):
             raise InputError(f"step is {step!r}; expected {', '.join(Step)}")
+        if slices is not None and not slice_indexes:
+            raise InputError("slices is empty; expected at least one slice, or None for all")
         is_forced = options.get("force", False)
-        request = _StepRequest(Step(step), Path(target_directory), list(slices), is_forced)
+        request = _StepRequest(Step(step), Path(target_directory), slice_indexes, is_forced)
         target, inventory = read_deployment(request.target_directory), None
         client.result.deployment_id = target.deployment_id
         _check_shadow_classes(RunDirectory(Path(cluster_directory)), target)
@@ -72,7 +77,7 @@ def run_migration_step(
         await run_in_turn(client, partial(_apply_step, client, request, target, inventory))
         await _read_slices(client)
 
-    words = "migrate", step, "--to", target_directory, *format_option("--slice", slices)
+    words = "migrate", step, "--to", target_directory, *format_option("--slice", slice_indexes)
     known_names = GuardedOptions.__optional_keys__
     return run_operation(
         cluster_directory, words, run_step, options, known_names, MIGRATION_TIMEOUT_S
@@ -161,13 +166,11 @@ async def _review_reversals(
     """Only ``--force`` or going back may reverse a change that ``target`` predates."""
     catalog, target_id, topology = client.catalog, target.deployment_id, target.network.topology
     current = network.topology
-    links = set(range(topology.link_count, current.link_count))
     first_directory = catalog.list_directories()[0]
     base_id = read_manifest(request.target_directory).base_deployment_id
     base = await client.fetch_network(base_id, states) if base_id else None
     # A target whose base is unknown may predate every change since the first deployment.
     base = base or read_network(first_directory)
-    links.update(find_reversed_links(base.topology, current, topology))
     # A provisioned directory that has run before can also be a second attempt at its migration.
     directory, was_committed = catalog.get_directory(target_id), catalog.was_committed(target_id)
     is_going_back = was_committed and (
@@ -175,15 +178,16 @@ async def _review_reversals(
         or request.target_directory.resolve().name == target_id
         or target_id in list_loaded_ids(states)
     )
-    subjects = [
-        "the last change of " * (link < topology.link_count) + current.describe_link(link)
-        for link in sorted(links)
-    ]
-    if current.site_tags != topology.site_tags == base.topology.site_tags:
-        subjects.append("the last change of the sites' tags")
+    removed_links = range(topology.link_count, current.link_count)
+    subjects = list(map(current.describe_link, removed_links))
+    subjects += dict.fromkeys(
+        each.describe_change(current)
+        for each in find_reversed_changes(base, network, target.network)
+        if not (each.owner == "link" and each.owner_index in removed_links)
+    )
     old, new, inherited = (each.get_operator_policy() for each in (network, target.network, base))
     policy_subject = f"the change to the policy {old}"
-    if old != new and (new == inherited or not (new or base_id)):
+    if old != new and (old != inherited or not (new or base_id)):
         subjects.append(policy_subject)
     for subject in subjects:
         if not (request.is_forced or is_going_back):

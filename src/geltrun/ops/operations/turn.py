@@ -3,10 +3,11 @@
 It is one intent record, which a command stores on a majority of the routers before it reads the
 state for its check. In the record's version, ``sequence`` counts the turns, ``nonce`` names the
 holder, and ``step`` counts its renewals. A waiting command takes over once the record has not
-changed for ``TURN_TIMEOUT_S`` on its own monotonic clock.
+changed for ``TURN_TIMEOUT_S``, on its own monotonic clock or as a router reports.
 
 Safety does not depend on that timeout. Every write of the holder carries the record, and a router
 that knows of a later turn ignores the write. The command then waits for a new turn and starts over.
+A confirmed write is on a majority too, so the next holder reads it from a router that both reach.
 """
 
 import asyncio
@@ -18,7 +19,7 @@ from dataclasses import replace
 from itertools import count
 
 from geltrun.model.errors import InputError, RunError
-from geltrun.model.intent import MAX_SEQUENCE, TURN_KEY, IntentRecord, Version
+from geltrun.model.intent import MAX_SEQUENCE, TURN_KEY, IntentRecord, Version, find_turn
 from geltrun.ops.operations.client import OperatorClient, TurnLostError, create_version
 from geltrun.ops.operations.commands import (
     NONCES_PER_MS,
@@ -50,6 +51,9 @@ async def _wait_for_release(client: OperatorClient) -> States:
         states = await client.fetch_quorum()
         record = collect_records(states).get(TURN_KEY)
         if not (record and record.is_set):
+            return states
+        idle_states = (each for each in states.values() if each.turn_age_s > TURN_TIMEOUT_S)
+        if any(find_turn(each.records) == record for each in idle_states):
             return states
         if previous is None:
             client.report_message("Waiting for another command to end.")
@@ -84,12 +88,12 @@ async def _hold_turn(
     majority_count = len(client.catalog.read_active_network().topology.linked_routers) // 2 + 1
     renewal = asyncio.create_task(renew_record())
     try:
-        copy_count = min(majority_count, len(states))
+        copy_count = client.turn_copy_count = min(majority_count, len(states))
         replies = await write_record(states, record.version, copy_count=copy_count)
         return await apply_change({**states, **replies})
     finally:
         renewal.cancel()
-        client.turn_record = None
+        client.turn_record, client.turn_copy_count = None, 0
         with suppress(InputError, RunError):  # The next command then waits for the timeout.
             sequence, nonce, _ = record.version
             await write_record(states, Version(sequence, nonce + 1), is_set=False)

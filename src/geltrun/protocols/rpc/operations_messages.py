@@ -55,4 +55,5 @@ def decode_operational_state(message: operations_pb2.OperationalState) -> Operat
         decode_share_mode(message.share_mode),
         message.software_version,
         message.lacks_plan,
+        message.turn_age_s,
     )
