@@ -58,6 +58,12 @@ def test_circuits_keep_their_rows_and_directions():
         ([("ab", 0, "X")], [("bc", 1, "X")], [1], {1: "X"}),
         ([("ab", 1, "X"), ("ab", 2)], [("ab", 4, "Y"), ("ab", 2)], [2, 1], {0: "X", 2: "Y"}),
         ([("ab", 2)], [("ab", 4, "Y"), ("ab", 2)], [1, 0], {1: "Y"}),
+        ([("ab", 4), ("ab", 1)], [("ba", 1), ("ab", 4)], [1, 0], {}),
+        ([("ab", 4), ("ab", 1)], [("ab", 1, "X"), ("ab", 4, "Y")], [1, 0], {0: "Y", 1: "X"}),
+        ([("ab", 4, "", ("duct",)), ("ab", 4)], [("ab", 4), ("ab", 4, "", ("duct",))], [1, 0], {}),
+        ([("ab", 4), ("ab", 1)], [("ab", 8), ("ab", 4)], [0, 1], {}),
+        ([("ab", 4)], [("ab", 1), ("ab", 4)], [1, 0], {}),
+        ([("ab", 4)], [("ab", 0), ("ab", 4)], [0, 1], {}),
         ([("ab", 4), ("ab", 1)], [("ab", 4, "Y"), ("ab", 1)], [0, 1], {0: "Y"}),
     ],
 )
@@ -67,7 +73,7 @@ def test_links_match_by_their_ends_only_without_an_id(
     topologies = build_export("abc", *deployed_rows), build_export("abc", *export_rows)
     alignment = Alignment.from_topologies(*topologies)
     assert alignment.link_index.tolist() == expected_index
-    assert alignment.topology.circuit_ids == expected_ids
+    assert (alignment.topology.circuit_ids or {}) == expected_ids
 
 
 @pytest.mark.parametrize(

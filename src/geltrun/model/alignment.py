@@ -7,6 +7,8 @@ lacks is retired: it keeps its row, tags and shared-risk groups, with a capacity
 
 from collections import defaultdict
 from dataclasses import dataclass, replace
+from itertools import chain, product
+from operator import itemgetter
 from typing import TypeVar
 
 import numpy as np
@@ -15,10 +17,19 @@ from msgspec import UNSET, UnsetType
 from geltrun.model.arrays import IntArray
 from geltrun.model.errors import InputError
 from geltrun.model.scenario import Fault, Scenario
-from geltrun.model.topology import Routers, Topology
+from geltrun.model.topology import Routers, Topology, list_member_names
 from geltrun.model.traffic import Demands, TrafficSeries
 
 Traffic = TypeVar("Traffic", Demands, TrafficSeries)
+
+_LinkProperties = tuple[object, float, object]  # capacities, latency, and groups with tags
+_MATCH_KEYS = (
+    itemgetter(0, 1, 2),
+    itemgetter(0, 1),
+    itemgetter(0, 2),
+    itemgetter(0),
+    itemgetter(1, 2),
+)
 
 
 @dataclass(frozen=True, eq=False)
@@ -102,17 +113,29 @@ def _match_links(deployed: Topology, export: Topology) -> IntArray:
                 f"{deployed.describe_link(row)}; first retire it with `geltrun circuit retire`"
             )
 
-    # A link without an ID on either side matches by its ends, in the order of the rows. It gains
-    # or loses an ID only if its bundle is otherwise unchanged, or the links without one do not
-    # pair up.
+    # A link without an ID on either side matches by its ends and its properties, or else in the
+    # order of the rows. It gains or loses an ID only if its bundle is otherwise unchanged, or the
+    # links without one do not pair up.
     free_rows = defaultdict(list)
     for row in np.setdiff1d(np.arange(deployed.link_count), link_index).tolist():
         free_rows[_get_ends(deployed, row)].append(row)
     free_links = defaultdict(list)
     for link in np.flatnonzero(link_index < 0).tolist():
         free_links[_get_ends(export, link)].append(link)
+    properties = _list_link_properties(deployed), _list_link_properties(export)
     for ends, links in free_links.items():
         rows = free_rows[ends]
+        unnamed_links = [link for link in links if link not in export_ids]
+        candidates = unnamed_links if len(unnamed_links) >= len(rows) else links
+        is_retiring = len(export.retired_links.intersection(links)) > len(
+            deployed.retired_links.intersection(rows)
+        )
+        if not (is_retiring or deployed_ids.keys() & rows) and (
+            row_by_link := _pair_equal_links(rows, candidates, *properties)
+        ):
+            link_index[list(row_by_link)] = list(row_by_link.values())
+            rows.clear()
+            continue
         capacities_gbps = export.link_capacity_gbps[links], deployed.link_capacity_gbps[rows]
         if np.array_equal(*capacities_gbps) and not any(
             link in export_ids and row in deployed_ids
@@ -140,6 +163,38 @@ def _match_links(deployed: Topology, export: Topology) -> IntArray:
     is_new = link_index < 0
     link_index[is_new] = deployed.link_count + np.arange(is_new.sum())
     return link_index
+
+
+def _list_link_properties(topology: Topology) -> list[_LinkProperties]:
+    tags, capacity_gbps = topology.list_link_tags(), topology.compute_link_capacity().tolist()
+    groups = list_member_names(topology.group_links, topology.link_count)
+    return [
+        (
+            frozenset(zip(topology.get_link_routers(link), capacity_gbps[link], strict=True)),
+            topology.link_latency_ms.item(link),
+            (groups[link], tags[link]),
+        )
+        for link in range(topology.link_count)
+    ]
+
+
+def _pair_equal_links(
+    rows: list[int],
+    links: list[int],
+    row_properties: list[_LinkProperties],
+    link_properties: list[_LinkProperties],
+) -> dict[int, int]:
+    """Return the row of each link, by the first of ``_MATCH_KEYS`` that matches every row."""
+    for get_key in _MATCH_KEYS:
+        row_keys = {row: get_key(row_properties[row]) for row in rows}
+        row_by_link: dict[int, int] = {}
+        for row, link in chain(zip(rows, links, strict=False), product(rows, links)):
+            if link not in row_by_link and row_keys.get(row) == get_key(link_properties[link]):
+                row_by_link[link] = row
+                del row_keys[row]
+        if not row_keys:
+            return row_by_link
+    return {}
 
 
 def _get_ends(topology: Topology, link: int) -> frozenset[str]:

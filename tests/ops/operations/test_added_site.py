@@ -1,5 +1,6 @@
 """Adding a site as the guide describes it, with one cluster directory for each node."""
 
+import re
 import shutil
 import subprocess
 import sys
@@ -16,6 +17,7 @@ from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import TrafficSeries
 from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
+from geltrun.ops.operations.migration_commands import fetch_migration_status
 from geltrun.router.shares.view import sort_relay_candidates
 from geltrun.storage.deployment import read_network
 from tests.commands import list_events, read_view, run_command, wait_until
@@ -135,6 +137,11 @@ def check_frozen_slice_does_not_block_going_back(cluster):
 def check_site_is_added(cluster, capsys):
     assert run_step("prepare", "new") == 2
     assert "pass --inventory" in capsys.readouterr().err
+    rows = (cluster.root / "new.csv").read_text()
+    swapped_rows = re.sub("router-([34])", lambda match: f"router-{7 - int(match[1])}", rows)
+    (cluster.root / "swapped.csv").write_text(swapped_rows)
+    assert run_step("prepare", "new", "--inventory", "swapped.csv") == 2
+    assert "which is that of router-3; router-4 is 's4'" in capsys.readouterr().err
     assert run_step("prepare", "new", "--inventory", "mistyped.csv") == 0
     check_frozen_slice_does_not_block_going_back(cluster)
     assert run_step("prepare", "new", "--inventory", "new.csv") == 0
@@ -293,3 +300,11 @@ def test_a_bundle_between_two_added_sites_uses_both_members(cluster):
     for node in ADDED_ROUTER, "router-5":
         cluster.start_node(node)
     wait_until(lambda: read_capacities() == [300], 90)
+
+
+def test_second_directory_learns_the_corrected_address_of_an_added_router(cluster):
+    assert run_step("prepare", "new", "--inventory", "mistyped.csv") == 0
+    shutil.copytree("cluster", "second")
+    commit_added_site(cluster)
+    rows = fetch_migration_status("second").slices
+    assert sum(row.router_count for row in rows if row.state == "committed") == 5

@@ -15,9 +15,12 @@ from geltrun.model.node import NodeId, Role
 from geltrun.ops.operations.circuit_commands import CircuitEdit, _select_deployments
 from geltrun.ops.operations.circuits import replace_topology, set_capacity
 from geltrun.ops.operations.commands import collect_intent
+from geltrun.ops.operations.drain import write_drains
 from geltrun.ops.operations.migrate import Migration, find_lagging_nodes, has_later_change
+from geltrun.ops.operations.migration_commands import _check_parallel_drains
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.selection import DeploymentCatalog
+from tests.scripted_routers import ScriptedRouters
 from tests.topologies import build_topology
 
 OLD_ID, NEW_ID = "0" * 16, "1" * 16
@@ -206,6 +209,18 @@ def test_going_back_needs_the_links_of_an_unresponsive_added_router_down(client)
 def test_status_finds_routers_that_disagree_without_a_record(client):
     states = client.states | {1: replace(client.states[1], selection=LoadedDeployments(NEW_ID))}
     assert find_lagging_nodes(OLD.network, states, {}) == {NodeId(Role.ROUTER, 1): OLD_ID}
+
+
+def test_drain_of_one_of_two_resized_links_without_ids_is_ambiguous():
+    def build_network(*capacities_gbps):
+        links = [(0, 1, gbps, 1) for gbps in capacities_gbps]
+        return replace(OLD.network, topology=build_topology(links))
+
+    routers, source = ScriptedRouters(3, OLD_ID), build_network(400, 100)
+    routers.run_command(write_drains(routers.states, source.topology, [0], (), Version(1)))
+    _check_parallel_drains(routers.states, source, build_network(800, 100))
+    with pytest.raises(InputError, match="no circuit IDs to tell them apart"):
+        _check_parallel_drains(routers.states, source, build_network(100, 800))
 
 
 def test_circuit_command_resumes_only_its_own_migration():

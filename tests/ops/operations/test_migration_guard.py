@@ -165,6 +165,19 @@ def test_directory_from_before_a_migration_can_drain(cluster, run_operation, tmp
         run_operation(f"{command} {directory} --link X-2")
 
 
+@pytest.mark.parametrize("command", ["undrain {} --link 0", "migrate status {}"])
+def test_second_directory_follows_a_migration_whose_files_it_has(
+    cluster, catalog, run_operation, tmp_path, command
+):
+    ignore = shutil.ignore_patterns("nodes", "logs")
+    directory = shutil.copytree(cluster.directory, tmp_path / "second", ignore=ignore)
+    run_operation(f"circuit resize CLUSTER 0 --capacity-gbps {600 + len(command)}")
+    name = catalog.find_active_directory().name
+    shutil.copytree(catalog.find_active_directory(), directory / "migration" / name)
+    run_operation(command.format(directory))
+    assert DeploymentCatalog(directory / "deployment").find_active_directory().name == name
+
+
 def test_restored_directory_refuses_a_deployment_that_predates_a_resize(
     cluster, provision_target, run_operation, tmp_path, monkeypatch
 ):

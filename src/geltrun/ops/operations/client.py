@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import TypeVar, cast
 
 import grpc
+import msgspec
 
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError, RunError
@@ -24,6 +25,7 @@ from geltrun.model.intent import (
     has_later_turn,
 )
 from geltrun.model.messages import ControllerState, RouterState
+from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Routing
 from geltrun.node.frames.channel import NodeChannel
@@ -41,7 +43,12 @@ from geltrun.ops.operations.commands import (
 from geltrun.ops.operations.result import CommandResult
 from geltrun.protocols.rpc.clients import RouterClient, fetch_controller_state
 from geltrun.protocols.rpc.control_messages import decode_routings
-from geltrun.protocols.rpc.deployment_files import download_deployment, send_deployment
+from geltrun.protocols.rpc.deployment_files import (
+    INVENTORY_NAME,
+    download_deployment,
+    fetch_file,
+    send_deployment,
+)
 from geltrun.protocols.rpc.generated import operations_pb2
 from geltrun.protocols.rpc.generated.operations_pb2_grpc import (
     ControllerOperationsStub,
@@ -50,11 +57,12 @@ from geltrun.protocols.rpc.generated.operations_pb2_grpc import (
 from geltrun.protocols.rpc.operations_messages import decode_operational_state, encode_intent_write
 from geltrun.storage.deployment import read_manifest, read_network, write_deployment
 from geltrun.storage.run_directory import RunDirectory, write_json
-from geltrun.storage.selection import DeploymentCatalog, list_mirrors
+from geltrun.storage.selection import MIRRORS_PER_SLICE, DeploymentCatalog, list_mirrors
 
 RETRY_DELAY_S = 0.1
 # A node whose response is not required is awaited for this long after the last first response.
 PROBE_TIMEOUT_S = 2.0
+FIRST_ROUTER = NodeId(Role.ROUTER, 0)  # Its cached selection is that of the directory.
 
 _REFUSAL_CODES = (grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED)
 _NO_RESPONSE_CODES = (
@@ -118,12 +126,15 @@ class OperatorClient:
 
     def extend_inventory(self, inventory: Inventory) -> None:
         """Add or replace entries of the cluster's inventory."""
-        is_local = all(entry.is_loopback for entry in self.inventory.entries.values())
-        if is_local and self._connector.credentials is None:  # Its nodes need no --insecure.
-            inventory.check_loopback()
+        self._check_addresses(inventory)
         inventory = Inventory(self.inventory.entries | inventory.entries)
         write_json(inventory, self._inventory_path)
         self._connector = replace(self._connector, inventory=inventory)
+
+    def _check_addresses(self, inventory: Inventory) -> None:
+        is_local = all(entry.is_loopback for entry in self.inventory.entries.values())
+        if is_local and self._connector.credentials is None:  # Its nodes need no --insecure.
+            inventory.check_loopback()
 
     async def run_command(self, command: Command[Result], is_logged: bool = True) -> Result:
         """Without ``is_logged``, routers do not log the command, which may still be refused."""
@@ -136,37 +147,82 @@ class OperatorClient:
             return cast(Result, stop.value)
 
     async def fetch_quorum(self) -> States:
-        async def read_routers() -> States:
-            router_count = self.catalog.read_active_network().topology.router_count
-            return await self.run_command(read_quorum(range(router_count)))
-
-        states = await read_routers()
-        if await self._fetch_deployments(states):
-            states = await read_routers()
+        states = await self.fetch_states(read_quorum)
         self.start_states = self.start_states or {
             router: omit_later_records(state, self.version, self._first_response_at_ms[router])
             for router, state in states.items()
         }
         return states
 
+    async def fetch_states(self, read: Callable[[Collection[int]], Command[States]]) -> States:
+        """Read the active deployment's routers. This directory may have missed a migration."""
+
+        async def read_routers() -> States:
+            router_count = self.catalog.read_active_network().topology.router_count
+            return await self.run_command(read(range(router_count)))
+
+        cached_selection = self.catalog.read_selection(FIRST_ROUTER)
+        states = await read_routers()
+        if not (states and await self._fetch_deployments(states)):
+            return states
+        has_selection = self._update_selection(states, cached_selection)
+        has_addresses = await self._update_addresses(states)
+        return await read_routers() if has_selection or has_addresses else states
+
     async def _fetch_deployments(self, states: States) -> bool:
-        """Catch up if this directory is from before a migration. Return whether that succeeded."""
+        """Return whether this directory has every loaded deployment afterwards."""
 
         def find_missing_ids() -> set[str]:
             loaded_ids = {e for state in states.values() for e in state.selection.deployment_ids}
             return {each for each in loaded_ids if not self.catalog.get_directory(each).exists()}
 
-        if not find_missing_ids():
-            return False
-        for mirror in self._list_mirrors(states):
+        for mirror in self._list_mirrors(states) if find_missing_ids() else ():
             for deployment_id in find_missing_ids():
                 with suppress(grpc.aio.AioRpcError, InputError):
                     await self._copy_deployment(mirror, deployment_id)
-        if find_missing_ids():
-            return False
+        return not find_missing_ids()
+
+    def _update_selection(self, states: States, cached_selection: LoadedDeployments) -> bool:
+        """Return whether the active deployment has changed. A concurrent write has priority."""
         selection = statistics.mode(state.selection for state in states.values())
-        self.catalog.write_selection(NodeId(Role.ROUTER, 0), selection)
+        selection = states[0].selection if 0 in states else selection
+        if selection.active_id == cached_selection.active_id:
+            return False
+        if self.catalog.read_selection(FIRST_ROUTER) == cached_selection:
+            with suppress(OSError):  # Only reading the directory is enough for most commands.
+                self.catalog.write_selection(FIRST_ROUTER, selection)
         return True
+
+    async def _update_addresses(self, states: States) -> bool:
+        """Adopt a mirror's address of a silent added router, if that router responds there."""
+        router_count = read_manifest(self.catalog.find_active_directory()).get_router_count()
+        silent_nodes = (NodeId(Role.ROUTER, e) for e in range(router_count) if e not in states)
+        if not (nodes := list(filter(self.catalog.is_added_router, silent_nodes))):
+            return False
+        previous = self.inventory
+        for mirror in self._list_mirrors(states)[:MIRRORS_PER_SLICE]:
+            with suppress(grpc.aio.AioRpcError, InputError, msgspec.DecodeError):
+                channel = self._get_channel(mirror)
+                content = await fetch_file(channel, "", INVENTORY_NAME, PROBE_TIMEOUT_S)
+                inventory = msgspec.json.decode(content, type=Inventory)
+                await asyncio.gather(*(self._adopt_address(node, inventory) for node in nodes))
+        return self.inventory != previous
+
+    async def _adopt_address(self, node: NodeId, inventory: Inventory) -> None:
+        entry = inventory.entries.get(str(node))
+        if entry in (None, self.inventory.entries.get(str(node))):
+            return
+        candidate = Inventory({str(node): inventory.get_entry(node)})
+        with suppress(grpc.aio.AioRpcError, InputError):
+            self._check_addresses(candidate)
+            connector = replace(self._connector, inventory=candidate)
+            async with connector.open_channel(node) as channel:
+                request = operations_pb2.GetOperationalStateRequest()
+                stub = RouterOperationsStub(channel)
+                await stub.GetOperationalState(request, timeout=PROBE_TIMEOUT_S)
+            self.extend_inventory(candidate)
+            if previous_channel := self._channels.pop(node, None):
+                await previous_channel.close()
 
     async def fetch_network(self, deployment_id: str, states: States) -> Network | None:
         """Read it from this directory, or else from a mirror. Return None if none has it."""

@@ -310,6 +310,7 @@ class Migration:
             known_entry = self._client.inventory.entries.get(str(node))
             if inventory:
                 entry = entries[str(node)] = inventory.get_entry(node)
+                self._check_unused_address(node, entry.address)
                 is_committed = (
                     self._ballot.selections[self._all_slices[router]].active_id == target_id
                 )
@@ -327,6 +328,17 @@ class Migration:
             return None
         self._client.extend_inventory(Inventory(entries))
         return Inventory(entries)
+
+    def _check_unused_address(self, node: NodeId, address: str) -> None:
+        for name, entry in self._client.inventory.entries.items():
+            owner = NodeId.from_name(name)
+            is_deployed = owner.role is not Role.ROUTER or owner.index < len(self._common_slices)
+            if is_deployed and entry.address == address:
+                router_name = self._target.network.topology.router_names[node.index]
+                raise InputError(
+                    f"the inventory gives {node} the address {address}, which is that of {owner}; "
+                    f"{node} is {router_name!r}, since added routers follow the deployed ones"
+                )
 
     async def _send_files(self, node: NodeId, added_routers: Inventory | None) -> bool:
         """Return False if ``node`` is down, or is a controller that cannot store them."""

@@ -12,7 +12,7 @@ from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import OperationalState
 from geltrun.model.migration import Step
-from geltrun.model.network_changes import find_reversed_changes
+from geltrun.model.network_changes import find_changes, find_reversed_changes
 from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import Inventory, list_nodes
 from geltrun.ops.formats.inventory_csv import read_inventory_csv
@@ -153,6 +153,8 @@ async def _review_step(
     await preview.review_change({"force": request.is_forced})
     if step is Step.PREPARE:
         await _review_reversals(client, request, states, source.network, target)
+        if not request.is_forced:
+            _check_parallel_drains(states, source.network, target.network)
     return None if request.is_forced else preview.repeat_check
 
 
@@ -202,6 +204,24 @@ async def _review_reversals(
         client.report_message(f"This migration changes the policy from {old} to {new}.")
 
 
+def _check_parallel_drains(states: States, source: Network, target: Network) -> None:
+    """A drain stays with its row, and links without IDs that all differ may have changed rows."""
+    topology, drained_links = source.topology, collect_intent(states).drained_links
+    resized_links = {
+        each.owner_index
+        for each in find_changes(source, target)
+        if each.name == "capacity" and each.owner_index not in (topology.circuit_ids or {})
+    }.intersection(range(min(topology.link_count, target.topology.link_count)))
+    for link in sorted(resized_links & drained_links):
+        members = resized_links.intersection(topology.find_bundle_links(topology.link_bundle[link]))
+        if other_links := members - drained_links:
+            raise InputError(
+                f"the drained {topology.describe_link(link)} and link {min(other_links)} both "
+                "change their capacity, and have no circuit IDs to tell them apart; drain both, "
+                "or pass --force if the scenario lists them in the deployed order"
+            )
+
+
 async def _check_status(client: OperatorClient) -> None:
     if lagging_nodes := await _read_slices(client):
         node = min(lagging_nodes)
@@ -215,11 +235,10 @@ async def _check_status(client: OperatorClient) -> None:
 
 async def _read_slices(client: OperatorClient) -> dict[NodeId, str]:
     """Set the result's ``slices``. Return the lagging nodes, with their slices' deployment IDs."""
-    network = client.catalog.read_active_network()
     states, controllers = await asyncio.gather(
-        client.run_command(read_states(range(network.topology.router_count))),
-        client.fetch_controller_states(),
+        client.fetch_states(read_states), client.fetch_controller_states()
     )
+    network = client.catalog.read_active_network()
     if not states:
         raise RunError("no router responds")
     lagging_nodes = find_lagging_nodes(network, states, controllers)
