@@ -171,7 +171,7 @@ def test_second_directory_follows_a_migration_whose_files_it_has(
 ):
     ignore = shutil.ignore_patterns("nodes", "logs")
     directory = shutil.copytree(cluster.directory, tmp_path / "second", ignore=ignore)
-    run_operation(f"circuit resize CLUSTER 0 --capacity-gbps {600 + len(command)}")
+    run_operation(f"circuit resize CLUSTER 2 --capacity-gbps {600 + len(command)}")
     name = catalog.find_active_directory().name
     shutil.copytree(catalog.find_active_directory(), directory / "migration" / name)
     run_operation(command.format(directory))
