@@ -1,10 +1,12 @@
 """Calls between nodes over the framed transport, and its fallback to gRPC."""
 
 import asyncio
+import os
 import socket
 import time
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import replace
+from functools import partial
 
 import grpc
 import pytest
@@ -375,3 +377,35 @@ def test_a_socket_retransmits_every_second_during_a_partition():
         except OSError:
             pytest.skip("the kernel is older than Linux 6.15")
     assert interval_ms == 1000
+
+
+@pytest.mark.parametrize("server", ["node", "another key", "another user's token", "only gRPC"])
+@run_in_event_loop
+async def test_another_users_server_must_prove_the_cluster_key(tmp_path, monkeypatch, server):
+    cluster, router, user_id = (
+        LoopbackCluster(tmp_path, [], has_unix_streams=True),
+        EchoRouter(),
+        54321,
+    )
+    context = cluster._build_context("router-0")
+    if server == "another key":
+        authenticator = replace(context.connector.authenticator, key=b"another key")
+        context = replace(
+            context, connector=replace(context.connector, authenticator=authenticator)
+        )
+    serve = partial(serve_only_grpc, context) if server == "only gRPC" else context.serve
+    async with AsyncExitStack() as stack:
+        with monkeypatch.context() as patch:
+            patch.setattr(os, "geteuid", lambda: user_id + (server == "another user's token"))
+            await stack.enter_async_context(serve(router.add_to_server))
+        host, port = context.listen_address.split(":")
+        assert channel_module.find_listening_user(host, int(port)) == os.geteuid()
+        monkeypatch.setattr(channel_module, "find_listening_user", lambda *_: user_id)
+        channel = await stack.enter_async_context(
+            cluster._build_context("replayer-0").open_channel(ROUTER)
+        )
+        if server == "node":
+            assert await find_code(channel, "Router/GetTime") is grpc.StatusCode.OK
+        else:
+            with pytest.raises(grpc.aio.AioRpcError, match="user 54321 listens there"):
+                await RouterClient(channel).get_state(TIMEOUT_S)

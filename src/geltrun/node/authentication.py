@@ -2,7 +2,8 @@
 
 A token is the HMAC of the caller's and the callee's names under the cluster key, which only the
 owner of the cluster directory can read. Whoever listens on a stopped node's port receives tokens,
-so on loopback a token counts only from the user who computed it. See journal/authentication.md.
+so on loopback a token counts only from the user who computed it. Likewise, another user who listens
+must show a token. See journal/authentication.md.
 """
 
 import hmac
@@ -63,6 +64,10 @@ class Authenticator:
                 self.key, self.name, str(callee), f"uid={os.geteuid()}"
             )
         return tuple(metadata.items())
+
+    def compute_server_token(self, server: str, user_id: int | None) -> str:
+        """It shows that ``user_id`` has the key. The token of another user is of no use to it."""
+        return _compute_token(self.key, "server", server, f"listener={user_id}")
 
     def check_cluster(self, metadata: Mapping[str, str]) -> None:
         """Third-party clients send no cluster ID."""

@@ -1,5 +1,6 @@
 """What a node's service receives from the process that hosts it."""
 
+import os
 import socket
 from collections.abc import AsyncIterator, Callable, Collection, Mapping
 from contextlib import ExitStack, aclosing, asynccontextmanager, suppress
@@ -134,7 +135,8 @@ class NodeContext:
         is_replayer = self.node.role is Role.REPLAYER
         limits = CallerLimits(identify_caller, 1.0 if is_replayer else CPU_FRACTION)
         relay = GrpcRelay(build_grpc_server, credentials, self.relayed_peers)
-        server = FrameServer(credentials, self._identify_peer, limits, relay)
+        token = self.connector.authenticator.compute_server_token(str(self.node), os.geteuid())
+        server = FrameServer(credentials, self._identify_peer, limits, relay, token)
         add_services(cast(grpc.aio.Server, server))
         host, _, port = self.listen_address.rpartition(":")
         cluster_id = self.connector.authenticator.cluster_id

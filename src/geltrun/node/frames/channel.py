@@ -4,11 +4,13 @@ A server that does not answer the preface, such as a node of version 0.5.0, is c
 """
 
 import asyncio
+import hmac
 import logging
+import os
 import random
 import socket
 from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable, Iterator
-from contextlib import aclosing, asynccontextmanager, contextmanager, suppress
+from contextlib import aclosing, asynccontextmanager, closing, contextmanager, suppress
 from dataclasses import replace
 from functools import partial
 from typing import Any, Self
@@ -21,6 +23,7 @@ from geltrun.model.errors import InputError, shorten_message
 from geltrun.model.node import NodeId
 from geltrun.node.frames.connection import (
     PREFACE,
+    SERVER_TOKEN_METHOD,
     CallHeader,
     Connection,
     FrameKind,
@@ -40,7 +43,8 @@ from geltrun.node.frames.sockets import (
     read_exactly,
     start_tls,
 )
-from geltrun.node.inventory import Inventory
+from geltrun.node.inventory import Inventory, is_loopback_host
+from geltrun.node.socket_owner import can_find_peer_user, find_listening_user
 from geltrun.node.transport import Connector
 
 CONNECT_TIMEOUT_S = 8.0
@@ -116,12 +120,10 @@ class _FrameClient:
                         del message  # It would otherwise stay in memory until the next one.
                 connection.close()
 
-        connection, reason = self._connection, ""
+        connection = self._connection
         async with asyncio.TaskGroup() as tasks:
             task = tasks.create_task(send_messages())
-            with suppress(OSError, ValueError, InputError, msgspec.DecodeError):
-                content = (await connection.read_frame())[1]
-                reason = shorten_message(msgspec.msgpack.decode(content, type=Status).details)
+            reason = await _read_status_details(connection)
             task.cancel()
         return describe_error(error) if is_tls_refusal(error := connection.read_error) else reason
 
@@ -232,7 +234,7 @@ class NodeChannel:
         try:
             client = self._connect_unix() or await self._connect_tcp()
         except OSError as error:
-            if isinstance(error, socket.gaierror) or is_tls_refusal(error):  # It needs a repair.
+            if isinstance(error, socket.gaierror | PermissionError) or is_tls_refusal(error):
                 _warnings.warn_once(f"cannot connect to {self._node}: {describe_error(error)}")
             logger.debug("cannot connect to %s: %s", self._node, error)
             return
@@ -373,6 +375,7 @@ class NodeChannel:
         connector, entry = self._connector, self._entry
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             with close_on_error(await connect_tcp(entry.host, entry.port)) as stream:
+                await self._verify_listener(*stream.getpeername()[:2])
                 stream.send(PREFACE)
                 if await read_exactly(stream, PREFACE) != PREFACE:
                     stream.close()
@@ -380,6 +383,21 @@ class NodeChannel:
                 if connector.credentials:  # The server must prove that it is this node.
                     stream = await start_tls(stream, connector.credentials, str(self._node))
         return _FrameClient(stream, connector.authenticator.build_metadata(self._node))
+
+    async def _verify_listener(self, host: str, port: int) -> None:
+        """Without certificates, any local user can listen on the port of a stopped node."""
+        authenticator = self._connector.authenticator
+        if not (authenticator.key and is_loopback_host(host) and can_find_peer_user()):
+            return
+        if (user_id := find_listening_user(host, port)) is None:
+            raise ConnectionResetError("the server has stopped listening")
+        if user_id in (0, os.geteuid()):  # They can read the key.
+            return
+        expected_token = authenticator.compute_server_token(str(self._node), user_id)
+        if not hmac.compare_digest(await _fetch_server_token(host, port), expected_token.encode()):
+            raise PermissionError(
+                f"user {user_id} listens there, and does not prove that it has the cluster key"
+            )
 
     async def _connect_grpc(self) -> _GrpcClient:
         channel = replace(self._connector, interceptors=()).open_channel(self._node)
@@ -392,6 +410,23 @@ class NodeChannel:
             await channel.close(None)
             raise
         return _GrpcClient(channel)
+
+
+async def _fetch_server_token(host: str, port: int) -> bytes:
+    """The call has no token of its own. The result is empty if the server has none."""
+    with await connect_tcp(host, port) as stream:
+        stream.send(PREFACE + encode_call(CallHeader(SERVER_TOKEN_METHOD)))
+        if await read_exactly(stream, PREFACE) == PREFACE:
+            with closing(Connection(stream)) as connection:
+                return (await _read_status_details(connection)).encode()
+    return b""
+
+
+async def _read_status_details(connection: Connection) -> str:
+    with suppress(OSError, ValueError, InputError, msgspec.DecodeError):
+        content = (await connection.read_frame())[1]
+        return shorten_message(msgspec.msgpack.decode(content, type=Status).details)
+    return ""
 
 
 def _decode_response(decode: Callable[[bytes], Any], content: bytes) -> Any:

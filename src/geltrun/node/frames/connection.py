@@ -28,6 +28,7 @@ FRAME_HEADER = struct.Struct("<IB")  # length of the content, kind
 READ_BYTES = 2**16
 MAX_READS_PER_WAKEUP = 64
 MAX_CALL_HEADER_BYTES = 2**14
+SERVER_TOKEN_METHOD = "/geltrun.v1.Frames/GetServerToken"  # its status has the result
 
 _WOULD_BLOCK = BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError
 

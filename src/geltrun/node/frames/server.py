@@ -19,6 +19,7 @@ from geltrun.node.call_handlers import FrameReceiver, wrap_handler
 from geltrun.node.caller_limits import CallerLimits, ConnectionTable
 from geltrun.node.frames.connection import (
     PREFACE,
+    SERVER_TOKEN_METHOD,
     CallHeader,
     Connection,
     FrameKind,
@@ -98,7 +99,9 @@ class FrameServer:
         identify_caller: IdentifyCaller,
         limits: CallerLimits,
         relay: GrpcRelay,
+        server_token: str = "",
     ) -> None:
+        self._server_token = server_token
         self._credentials, self._identify_caller = credentials, identify_caller
         self._limits, self._relay = limits, relay
         self._connections = ConnectionTable(MAX_CONNECTIONS_PER_OWNER)
@@ -190,6 +193,8 @@ class FrameServer:
                         self._connections.record_use(task, caller)
                         get_max_bytes = self._limits.get_caller(caller).get_max_request_bytes
                         connection.max_message_bytes = get_max_bytes(header.method)
+                    if header.method == SERVER_TOKEN_METHOD:  # It ends the connection.
+                        raise RequestError(grpc.StatusCode.OK, self._server_token)
                     await self._serve_call(connection, header, caller)
             except Exception as error:  # noqa: BLE001 (the caller gets it as the status)
                 if not connection.is_closed:
