@@ -53,10 +53,14 @@ def test_a_vote_of_skewed_clocks_corrects_a_region_with_a_wrong_time():
     OperatorSchedule(41007409, None, ()).run()
 
 
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="a vote of skewed clocks takes 3.5 s")
+SLOW_VOTE = pytest.mark.xfail(
+    strict=True, raises=InvariantError, reason="a vote of skewed clocks takes 3.5 s"
+)
+
+
 @pytest.mark.parametrize(
     ("schedule_type", "seed"),
-    [(SiblingSchedule, 42000117), (OperatorSchedule, 41007409)],
+    [(SiblingSchedule, 42000117), pytest.param(OperatorSchedule, 41007409, marks=SLOW_VOTE)],
 )
 def test_skewed_clocks_decide_the_time_before_the_timeout(monkeypatch, schedule_type, seed):
     """Only the checker loses its allowance for the timeout. The routers keep theirs."""
