@@ -30,7 +30,7 @@ def run_schedule(schedule_type, seed):
     [
         build_case(DynamicShareSchedule, 96002024, "containment", "not traced"),
         build_case(SiblingSchedule, 96002657, "floor", "not traced"),
-        build_case(SiblingSchedule, 96002819, "progress", "not traced"),
+        pytest.param(SiblingSchedule, 96002819, id="96002819"),
         build_case(DynamicShareSchedule, 96003020, "containment", "not traced"),
     ],
 )

@@ -425,6 +425,14 @@ def test_migration_is_checked_for_the_time_before_an_added_router_starts(cluster
     cluster.check_change(build_site_migration(cluster, ()))
 
 
+def test_freeze_is_checked_before_a_prepared_router_has_started(cluster):
+    change = build_site_migration(cluster, ())
+    cluster.load_target(change, LoadedDeployments("old", "new", is_prepared=True))
+    cluster.fail_links(*range(TOPOLOGY.link_count, change.migration[1].network.topology.link_count))
+    assert cluster.build_snapshot().stopped_routers == {5}
+    cluster.check_change(Change(frozen_slice=0))
+
+
 def test_commit_is_checked_on_the_smaller_safe_allowances_until_the_finish(cluster):
     def set_safe_path(deployment, *sites):
         topology, routings = deployment.network.topology, list(deployment.safe_routings)

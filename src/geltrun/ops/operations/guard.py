@@ -331,7 +331,8 @@ class Guard:
 
     def _add_uncertain_routers(self, model: ClusterModel, routers: frozenset[int]) -> ClusterModel:
         """Equal arguments give one object, which caches its prediction."""
-        if not routers:
+        router_count = model.deployment.network.topology.router_count
+        if not (routers := routers.intersection(range(router_count))):
             return model
         return self._bounds.setdefault((model, routers), replace(model, uncertain_routers=routers))
 
