@@ -194,7 +194,9 @@ class Topology:
         np.maximum.at(
             latency_ms, self.link_arcs.ravel(), (is_counted * self.link_latency_ms[:, None]).ravel()
         )
-        return latency_ms
+        # Equal members keep the bits of their mean, so that a stored safe plan can be recomputed.
+        mean_ms = self.compute_arc_latency(down_links)
+        return np.where(np.isclose(latency_ms, mean_ms, rtol=1e-12, atol=0), mean_ms, latency_ms)
 
     def fail_links(self, down_links: Collection[int]) -> "Topology":
         """Return a topology with the same indexes in which ``down_links`` have no capacity."""
