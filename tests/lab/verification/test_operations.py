@@ -72,6 +72,19 @@ def test_a_path_ends_at_a_drained_router_only_as_a_last_resort(run, links, sites
     assert check_drains(build_history(run)).status == expected_status
 
 
+@pytest.mark.parametrize(("weights", "expected_status"), [([1, 1], "violated"), ([1, 0], "held")])
+def test_a_safe_plan_sends_nothing_to_a_drained_router_beside_a_sibling(
+    run, weights, expected_status
+):
+    network, routers = run.deployment.network, Routers(TOPOLOGY.site_names, np.int32([0, 1, 3, 3]))
+    topology = replace(TOPOLOGY, routers=routers)
+    run.deployment = replace(run.deployment, network=replace(network, topology=topology))
+    run.log_router(0, events.IntentChanged(10, (), (3,), ()))
+    table = replace(build_table(20, (0, 3), (0, 2), weights=weights), endpoint=np.int32([3]))
+    run.change_table(0, 11, table, ForwardingKind.SAFE)
+    assert check_drains(build_history(run)).status == expected_status
+
+
 def test_a_plan_from_before_a_drain_or_after_its_end_may_use_the_site(run):
     run.log_router(0, events.IntentChanged(10, (), (2,), ()))
     roll_out(run, 11, 20, triggered_at_s=9)

@@ -61,7 +61,6 @@ def _check_transit(
     """A frozen plan keeps its paths, also those through a drained router.
 
     A router may cross drained siblings only if no undrained router of its site has another exit.
-    Only a controller moves the ends of paths, so those of a safe plan may be drained routers.
     """
     network, topology = history.network, history.network.topology
     down_links = set(intent.links)
@@ -81,7 +80,7 @@ def _check_transit(
             router, name = history.describe_router(headend, time_s), topology.router_names
             for router_index in sorted(transit_routers):
                 yield f"{router} forwarded through the drained site {name[router_index]!r}"
-            for router_index in sorted(use.egress_routers & intent.sites) * use.is_leased:
+            for router_index in sorted(use.egress_routers & intent.sites):
                 if _can_reach_sibling(history, headend, router_index, intent, down_links):
                     yield f"{router} sent traffic to the drained router {name[router_index]!r}"
 

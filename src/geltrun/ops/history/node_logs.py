@@ -78,7 +78,7 @@ class DrainUse(Event, frozen=True):
     is_leased: bool
     limit_gbps: dict[int, float]  # by arc with a drained member
     transit_sites: frozenset[int]
-    egress_routers: frozenset[int]  # the drained ones at which a path ends
+    egress_routers: frozenset[int]  # the drained ones at which a path ends; see _compute_drain_use
 
 
 class PlanPaths(Event, frozen=True):
@@ -236,7 +236,7 @@ def summarize_router_log(
         has_changed = isinstance(event, ForwardingState | IntentChanged | RouterStarted)
         if has_changed and (had_drains or intent.drained_links or intent.drained_sites):
             is_leased = state.lease_state is not ForwardingKind.SAFE
-            use = _compute_drain_use(policies, topology, router, intent)
+            use = _compute_drain_use(policies, topology, router, intent, is_leased)
             links, frozen_slices = frozenset(intent.drained_links), frozenset(intent.frozen_slices)
             summary.append(
                 DrainUse(event.time_s, intent.time_s, links, frozen_slices, is_leased, *use)
@@ -256,7 +256,7 @@ def get_lease_state(
 
 
 def _compute_drain_use(
-    policies: PolicyTable, topology: Topology, headend: int, intent: IntentChanged
+    policies: PolicyTable, topology: Topology, headend: int, intent: IntentChanged, is_leased: bool
 ) -> tuple[dict[int, float], frozenset[int], frozenset[int]]:
     paths, split = policies.paths, policies.compute_splits()
     limit_gbps = np.where(split > 0, policies.rate_limit_gbps[paths.path_demand], 0.0) * split
@@ -264,9 +264,12 @@ def _compute_drain_use(
     links = [link for link in intent.drained_links if link < topology.link_count]
     transit_sites = frozenset(topology.arc_tail[load_gbps > 0].tolist())
     constraints = PathConstraints(None, frozenset(intent.drained_sites))
-    last_arcs = paths.arc[paths.path_offset[1:][limit_gbps > 0] - 1]
+    egress, is_used = topology.arc_head[paths.arc[paths.path_offset[1:] - 1]], limit_gbps > 0
+    if not is_leased:  # A safe plan is known to reach a sibling only if it sends traffic there.
+        is_to_sibling = is_used & ~np.isin(egress, intent.drained_sites)
+        is_used &= paths.repeat_by_path(paths.sum_by_demand(1.0 * is_to_sibling)) > 0
     return (
         {arc: float(load_gbps[arc]) for arc in topology.link_arcs[links].ravel().tolist()},
         transit_sites & constraints.list_avoided_routers(topology, headend),
-        constraints.drained_routers.intersection(topology.arc_head[last_arcs].tolist()),
+        constraints.drained_routers.intersection(egress[is_used].tolist()),
     )
