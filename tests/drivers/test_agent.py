@@ -17,7 +17,7 @@ from geltrun.node.transport import OBSERVER
 from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.protocols.rpc.generated import operations_pb2
 from geltrun.protocols.rpc.generated.operations_pb2_grpc import RouterOperationsStub
-from geltrun.router import device_gate
+from geltrun.router import device_gate, driver_adapter
 from geltrun.router.service import RouterService
 from geltrun.storage.event_log import read_events
 from tests.drivers.fake_device import FakeDriver, FakeNetwork
@@ -198,6 +198,69 @@ async def test_a_driver_that_stops_reporting_is_started_again(tmp_path):
         cluster.device.is_readable = True
         while (await client.get_state(allows_unmeasured=True)).data_plane_error:
             await asyncio.sleep(0.01)
+
+
+async def raise_cancellation():
+    raise asyncio.CancelledError
+
+
+async def cancel_own_task():
+    asyncio.current_task().cancel()
+    await asyncio.sleep(1)
+
+
+async def wait_for_read_error(client, text):
+    while text not in (await client.get_state(allows_unmeasured=True)).data_plane_error:
+        await asyncio.sleep(0.01)
+
+
+@pytest.mark.parametrize("fail_call", [raise_cancellation, cancel_own_task])
+@run_in_event_loop
+async def test_a_cancelled_call_is_reported_and_repeated(tmp_path, monkeypatch, fail_call):
+    async with start_cluster(tmp_path) as cluster:
+        monkeypatch.setattr(FakeDriver, "apply_state", lambda *_: fail_call())
+        install = cluster.install_limit(2, 10)
+        await cluster.wait_for_state("router-0", lambda e: "CancelledError" in e.device_error)
+        monkeypatch.undo()
+        assert not (await install).refusal
+        await cluster.wait_for_delivery(10)
+
+
+@pytest.mark.parametrize(
+    ("fail_call", "expected_error"),
+    [
+        (raise_cancellation, "CancelledError"),
+        (lambda: asyncio.sleep(0), "run has returned"),
+        (lambda: asyncio.sleep(3600), "did not call receive_counters within 0.5 s"),
+    ],
+)
+@run_in_event_loop
+async def test_a_run_that_ends_or_hangs_is_reported_and_repeated(
+    tmp_path, monkeypatch, fail_call, expected_error
+):
+    monkeypatch.setattr(FakeDriver, "run", lambda *_: fail_call())
+    monkeypatch.setattr(FakeDriver, "report_timeout_s", 0.5)
+    async with start_cluster(tmp_path) as cluster:
+        client = RouterClient(await cluster.connect(OBSERVER, "router-0"))
+        await wait_for_read_error(client, expected_error)
+        monkeypatch.undo()
+        while (await client.get_state(allows_unmeasured=True)).data_plane_error:
+            await asyncio.sleep(0.01)
+
+
+@run_in_event_loop
+async def test_stale_counters_are_no_measurements(tmp_path, monkeypatch):
+    async def report_once(driver, listener):
+        listener.set_failed_links(())
+        listener.receive_counters(np.zeros(4, np.uint64), time.time())
+        await asyncio.Future()
+
+    monkeypatch.setattr(FakeDriver, "run", report_once)
+    monkeypatch.setattr(FakeDriver, "report_timeout_s", 3600.0)
+    monkeypatch.setattr(driver_adapter, "MAX_REPORT_DELAY_S", 0.2)
+    async with start_cluster(tmp_path) as cluster:
+        client = RouterClient(await cluster.connect(OBSERVER, "router-0"))
+        await wait_for_read_error(client, "has reported no counters")
 
 
 @run_in_event_loop

@@ -1,11 +1,12 @@
-"""Which token buckets the Open vSwitch driver drains, by samples of its counters."""
+"""What the Open vSwitch driver derives from samples of its counters."""
 
 import numpy as np
 import pytest
 
 from geltrun.drivers.ovs.connection import MeterSample
 from geltrun.drivers.ovs.counters import CounterHistory
-from geltrun.drivers.ovs.pipeline import MeterKind, Program
+from geltrun.drivers.ovs.pipeline import MeterKind, Program, get_queue_index
+from geltrun.drivers.ovs.switch import get_bundle_interface
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from tests.recorded_runs import RecordedRun, build_table
 
@@ -31,3 +32,26 @@ def test_a_bucket_is_drained_only_if_the_traffic_exceeds_the_new_limit(
     program = Program(meter_policy={7: INDEX}, policer_kbps=np.ones((2, 2)))
     meters = history.find_saturated_meters(program, build_table(limit_rate, (0, 3)))
     assert meters == ({7} if is_saturated else set())
+
+
+@pytest.mark.parametrize(
+    ("load_start", "sent_start"),
+    [(0, 10**9), (10**9, 0)],
+    ids=["restarted switch", "recreated interface"],
+)
+@pytest.mark.parametrize("has_earlier_sample", [False, True])
+def test_drops_are_counted_whenever_the_switch_and_the_interface_started(
+    tmp_path, load_start, sent_start, has_earlier_sample
+):
+    def add_sample(time_s, load, sent):
+        meters = MeterSample(time_s, meter_ids, np.array([load]))
+        history.add_sample(meters, {get_bundle_interface(0): sent})
+
+    history = CounterHistory(RecordedRun(tmp_path, [[1, 1]]).deployment.build_router_config(0), 1e6)
+    meter_ids = np.array([MeterKind.LOAD.get_meter_id(get_queue_index(0, 1))])
+    if has_earlier_sample:
+        add_sample(-1, 10**9, 10**9)
+    for time_s in range(13):  # The link sends half of the traffic of 10 s.
+        count = min(time_s, 10) * 1000
+        add_sample(time_s, load_start + 2 * count, sent_start + count)
+    assert history.build_measurements(np.ones(2)).dropped_byte_count[0] == 10_000

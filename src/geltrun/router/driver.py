@@ -46,6 +46,7 @@ class Driver(ABC):
 
     limits = DeviceLimits()  # the constructor may replace them
     apply_timeout_s = 10.0  # the agent then cancels ``apply_state``, and counts it as failed
+    report_timeout_s = 10.0  # without ``receive_counters``, the agent then cancels ``run``
     # Without a report for this long after a restart, every link counts as having a signal.
     first_report_timeout_s = 3.0
     is_emulated = False  # it logs its own measurements, and carries the scenario's traffic
@@ -71,7 +72,7 @@ class Driver(ABC):
 
     @abstractmethod
     async def run(self, listener: DriverListener) -> None:
-        """Report to ``listener`` until cancelled. After an exception the agent calls it again."""
+        """Report to ``listener`` until cancelled. If it ends, the agent calls it again."""
 
     @abstractmethod
     def get_measurements(self, now_s: float) -> Measurements:

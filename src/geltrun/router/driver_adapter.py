@@ -2,7 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Collection
+import time
+from collections.abc import Callable, Collection, Coroutine
 from dataclasses import replace
 
 import numpy as np
@@ -10,13 +11,15 @@ import numpy as np
 from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.device import DesiredState, Measurements, build_idle_measurements
-from geltrun.model.errors import shorten_message
+from geltrun.model.errors import RunError, shorten_message
 from geltrun.model.flows import TrafficReading
 from geltrun.model.traffic import SHORT_READING_S
 from geltrun.router.counter_meter import CounterMeter
 from geltrun.router.driver import DataPlaneListener, Driver
 
 RESTART_DELAY_S = 1.0  # of ``Driver.run``
+# The measurements are stale once a report of counters is this much later than the previous one was.
+MAX_REPORT_DELAY_S = 2.0
 
 logger = logging.getLogger(__name__)
 
@@ -35,6 +38,9 @@ class DriverAdapter:
         self._record_state_loss = record_state_loss
         self.states: asyncio.Queue[DesiredState] = asyncio.Queue(1)  # to apply
         self._report_error = ""  # of ``run``, until its next report
+        self._report_timeout: asyncio.Timeout | None = None  # while ``run`` is running
+        self._reported_at_s, self._report_interval_s = time.monotonic(), 0.0  # of counters
+        self._meters_rates = False  # the driver does, so it need only report changes
         self._short_meter = CounterMeter(SHORT_READING_S)
         self._meter = CounterMeter(driver.context.settings.share_reading_interval_s)
         self._has_reading = False
@@ -47,9 +53,9 @@ class DriverAdapter:
             tasks.create_task(self._run_driver())
 
     def set_conditions(self, offered_gbps: FloatArray, failed_links: Collection[int]) -> None:
-        self._offered_gbps, self._failed_links = offered_gbps, failed_links
-        self._report_error = ""
-        self._listener.set_conditions(offered_gbps, failed_links)
+        self._offered_gbps = offered_gbps
+        self._record_report(meters_rates=True)
+        self.set_failed_links(failed_links)
 
     def receive_reading(self, reading_gbps: FloatArray) -> None:
         self._listener.receive_reading(reading_gbps)
@@ -61,10 +67,11 @@ class DriverAdapter:
         self._record_state_loss()
 
     def set_failed_links(self, failed_links: Collection[int]) -> None:
-        self.set_conditions(self._offered_gbps, failed_links)
+        self._failed_links = failed_links
+        self._listener.set_conditions(self._offered_gbps, failed_links)
 
     def receive_counters(self, offered_byte_count: IntArray, counted_at_s: float) -> None:
-        self._report_error = ""
+        self._record_report(meters_rates=False)
         counters = offered_byte_count, counted_at_s
         if (reading_gbps := self._meter.measure_rates(*counters)) is not None:
             self.receive_reading(reading_gbps)
@@ -88,6 +95,9 @@ class DriverAdapter:
         """
         if self._report_error:
             raise ConnectionError(self._report_error)
+        age_s = time.monotonic() - self._reported_at_s
+        if not self._meters_rates and age_s > self._report_interval_s + MAX_REPORT_DELAY_S:
+            raise TimeoutError(f"the driver has reported no counters for {age_s:.0f} s")
         measurements = self._driver.get_measurements(now_s)
         has_same_classes = self._offered_gbps.ndim == measurements.offered_byte_count.ndim
         if has_same_classes and not measurements.offered_gbps.any():
@@ -104,13 +114,21 @@ class DriverAdapter:
             resized["capacity_gbps"] = np.minimum(resized["capacity_gbps"], idle.capacity_gbps)
         return replace(measurements, **resized)  # type: ignore[arg-type]  # all are arrays
 
+    def _record_report(self, meters_rates: bool) -> None:
+        previous_s, self._reported_at_s = self._reported_at_s, time.monotonic()
+        self._report_interval_s = self._reported_at_s - previous_s
+        self._meters_rates, self._report_error = meters_rates, ""
+        if (timeout := self._report_timeout) and not timeout.expired():
+            due_at_s = asyncio.get_running_loop().time() + self._driver.report_timeout_s
+            timeout.reschedule(None if meters_rates else due_at_s)
+
     async def _apply_states(self) -> None:
         last_error = ""
         while True:
             state, error, timeout_s = await self.states.get(), "", self._driver.apply_timeout_s
             try:
                 async with asyncio.timeout(timeout_s) as timeout:
-                    await self._driver.apply_state(state)
+                    await _await_call(self._driver.apply_state(state))
             except Exception as exception:
                 error = _describe_error(exception)
                 if timeout.expired():
@@ -124,13 +142,36 @@ class DriverAdapter:
 
     async def _run_driver(self) -> None:
         while True:
+            timeout_s = self._driver.report_timeout_s
+            self._report_timeout = timeout = asyncio.timeout(timeout_s)
             try:
-                return await self._driver.run(self)
+                async with timeout:
+                    await _await_call(self._driver.run(self))
+                raise RunError("run has returned; expected it to report until it is cancelled")
             except Exception as exception:
-                if (error := _describe_error(exception)) != self._report_error:
+                error = _describe_error(exception)
+                if timeout.expired():
+                    error = f"run did not call receive_counters within {timeout_s:g} s"
+                if error != self._report_error:
                     logger.exception("the driver has stopped reporting: %s", error)
                 self._report_error = error
+            finally:
+                self._report_timeout = None
             await asyncio.sleep(RESTART_DELAY_S)
+
+
+async def _await_call(call: Coroutine[object, object, None]) -> None:
+    """Raise ``RunError`` for a cancellation that the agent did not request.
+
+    grpc.aio ends the calls of a closed channel that way. The call has a task of its own, so that
+    the driver cannot cancel the agent's.
+    """
+    try:
+        await asyncio.ensure_future(call)
+    except asyncio.CancelledError as error:
+        if (task := asyncio.current_task()) and task.cancelling():
+            raise
+        raise RunError("the driver's call raised CancelledError") from error
 
 
 def _describe_error(exception: Exception) -> str:

@@ -11,7 +11,13 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.drivers.ovs import openflow
-from geltrun.drivers.ovs.openflow import HEADER, MULTIPART_HEADER, MessageType, encode_message
+from geltrun.drivers.ovs.openflow import (
+    HEADER,
+    MULTIPART_HEADER,
+    MessageType,
+    MultipartType,
+    encode_message,
+)
 from geltrun.model.arrays import IntArray
 from geltrun.model.errors import RunError
 
@@ -28,11 +34,22 @@ class OpenFlowConnection:
     def __init__(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         self._reader, self._writer = reader, writer
         self._clock_offset_s = 0.0
-        writer.write(encode_message(MessageType.HELLO))
 
     @classmethod
     async def open(cls, path: Path) -> "OpenFlowConnection":
-        return cls(*await asyncio.open_unix_connection(str(path)))
+        connection = cls(*await asyncio.open_unix_connection(str(path)))
+        try:
+            version, _, body = await connection._read_message()
+            if not openflow.offers_version(version, body):
+                raise RunError(
+                    f"the bridge at {path} does not offer OpenFlow 1.4;"
+                    " add OpenFlow14 to its `protocols` setting"
+                )
+        except BaseException:
+            connection.close()
+            raise
+        connection._writer.write(encode_message(MessageType.HELLO))
+        return connection
 
     def close(self) -> None:
         """Discard what has not been sent."""
@@ -50,15 +67,22 @@ class OpenFlowConnection:
         self._writer.write(content + encode_message(MessageType.BARRIER_REQUEST))
         await self._receive_message(MessageType.BARRIER_REPLY)
 
+    async def watch_changes(self) -> None:
+        """Make later calls raise ``RunError`` once another client has changed a flow or a meter."""
+        try:
+            await self.send_messages(openflow.encode_change_subscription())
+        except RunError as error:
+            raise RunError(
+                f"cannot monitor the switch's flows, which needs Open vSwitch 3.0: {error}"
+            ) from error
+
+    async def read_meter_configs(self) -> dict[int, tuple[int, int] | None]:
+        return openflow.decode_meter_configs(await self._fetch_meters(MultipartType.METER_CONFIG))
+
     async def read_meters(self) -> MeterSample:
         sent_at_s = time.monotonic()
-        self._writer.write(openflow.encode_meter_request())
-        parts, flags = [], openflow.REPLY_HAS_MORE
-        while flags & openflow.REPLY_HAS_MORE:
-            body = await self._receive_message(MessageType.MULTIPART_REPLY)
-            flags = MULTIPART_HEADER.unpack_from(body)[1]
-            parts.append(body[MULTIPART_HEADER.size :])
-        meters = np.frombuffer(b"".join(parts), openflow.METER_STATISTICS)
+        content = await self._fetch_meters(MultipartType.METER_STATISTICS)
+        meters = openflow.decode_meter_statistics(content)
         # This process can read a reply late, so the age of the oldest meter serves as a clock.
         clock_s = float((meters["age_s"] + meters["age_ns"] / 1e9).max(initial=0.0))
         time_s = min(max(clock_s + self._clock_offset_s, sent_at_s), time.monotonic())
@@ -67,10 +91,27 @@ class OpenFlowConnection:
             time_s, meters["meter_id"].astype(np.int64), meters["byte_count"].astype(np.int64)
         )
 
+    async def _fetch_meters(self, multipart_type: MultipartType) -> bytes:
+        self._writer.write(openflow.encode_meter_request(multipart_type))
+        parts, flags = [], openflow.REPLY_HAS_MORE
+        while flags & openflow.REPLY_HAS_MORE:
+            body = await self._receive_message(MessageType.MULTIPART_REPLY)
+            if (header := MULTIPART_HEADER.unpack_from(body))[0] == multipart_type:
+                flags = header[1]
+                parts.append(body[MULTIPART_HEADER.size :])
+        return b"".join(parts)
+
+    async def _read_message(self) -> tuple[int, int, bytes]:
+        """Return its version, type and body."""
+        header = await self._reader.readexactly(HEADER.size)
+        version, message_type, length, _ = HEADER.unpack(header)
+        return version, message_type, await self._reader.readexactly(length - HEADER.size)
+
     async def _receive_message(self, expected_type: MessageType) -> bytes:
         while True:
-            _, message_type, length, _ = HEADER.unpack(await self._reader.readexactly(HEADER.size))
-            body = await self._reader.readexactly(length - HEADER.size)
+            _, message_type, body = await self._read_message()
+            if openflow.is_foreign_change(message_type, body):
+                raise RunError("another client has changed the switch's flows or meters")
             if message_type == expected_type:
                 return body
             if message_type == MessageType.ECHO_REQUEST:

@@ -56,6 +56,8 @@ class CounterHistory:
         self._outgoing_arc = config.network.topology.find_outgoing_arcs(config.site)
         self._samples = deque[CounterSample]()
         self._dropped = np.zeros(len(self._outgoing_arc), np.int64)
+        # The meters and the kernel's counters start at different times, and restart separately.
+        self._drop_offset: IntArray = self._dropped
 
     def add_sample(self, meters: MeterSample, sent_bytes: dict[str, int]) -> None:
         def select_meters(kind: MeterKind, *shape: int) -> IntArray:
@@ -82,11 +84,15 @@ class CounterHistory:
         samples, delivered = self._samples, select_meters(MeterKind.DELIVERED, 1)
         if samples and ((offered < samples[-1].offered).any() or (load < samples[-1].load).any()):
             samples.clear()  # The switch has restarted.
+        is_reset = sent < samples[-1].sent if samples else True
+        offset = self._dropped + sent - load.sum(axis=0)
+        self._drop_offset = np.where(is_reset, offset, self._drop_offset)
         samples.append(CounterSample(time_s, *counts, sent, delivered))
         while len(samples) > 2 and samples[1].time_s <= time_s - MIN_SPAN_S:
             samples.popleft()
         # What the oldest sample counted and the link has not sent is no longer in a queue.
-        self._dropped = np.maximum(self._dropped, samples[0].load.sum(axis=0) - sent)
+        dropped = samples[0].load.sum(axis=0) - sent + self._drop_offset
+        self._dropped = np.maximum(self._dropped, dropped)
 
     def get_offered_counts(self) -> IntArray:
         return self._scale_counts(self._samples[-1].offered)

@@ -1,6 +1,7 @@
 """Programs one switch, and reports its counters and the signals of its links."""
 
 import asyncio
+import logging
 import time
 from contextlib import closing
 
@@ -33,6 +34,11 @@ POLL_INTERVAL_S = 0.1
 # All routers poll at the same instants, shortly before their agents sample the measurements.
 POLL_PHASE_S = 0.075
 READ_TIMEOUT_S = 5.0
+# A switch that is still unreadable this long after a failed read forwards nothing, although its
+# interfaces keep their carriers. One that restarts sooner keeps its links.
+OUTAGE_DELAY_S = 2.5
+
+logger = logging.getLogger(__name__)
 
 
 class OvsDriver(Driver):
@@ -50,6 +56,8 @@ class OvsDriver(Driver):
         self._measurements: Measurements | None = None  # of the last sample, once computed
         self._class_limits: ClassLimits | None = None  # None unless the switch has their meters
         self._failed_links: frozenset[int] | None = None
+        self._outage_timer: asyncio.TimerHandle | None = None  # from a failed read to the next read
+        self._is_switch_down = False
 
     async def apply_state(self, state: DesiredState) -> None:
         if state.config is not self._pipeline.config:
@@ -61,7 +69,11 @@ class OvsDriver(Driver):
         meter_ids = set[int]()
         if self._history and self._history.config is state.config:
             meter_ids = self._history.find_saturated_meters(self._program, state.policies)
-        await self._programmer.install_program(self._program, state.expires_at_s, meter_ids)
+        try:
+            await self._programmer.install_program(self._program, state.expires_at_s, meter_ids)
+        except BaseException:
+            self._class_limits = None
+            raise
         if self._pipeline.has_class_limits:
             self._class_limits = self._class_limits or ClassLimits()
 
@@ -71,12 +83,15 @@ class OvsDriver(Driver):
             loop.add_reader(monitor.notifications, self._report_links, monitor, listener)
             try:
                 self._report_links(monitor, listener)
-                with closing(await OpenFlowConnection.open(self._switch.openflow_path)) as reader:
+                async with asyncio.timeout(READ_TIMEOUT_S):
+                    reader = await OpenFlowConnection.open(self._switch.openflow_path)
+                with closing(reader):
                     await self._poll_switch(reader, monitor, listener)
             except Exception:
-                self._programmer.invalidate_state()
-                self._class_limits = None
-                listener.record_state_loss()
+                self._record_state_loss(listener)
+                self._outage_timer = self._outage_timer or loop.call_later(
+                    OUTAGE_DELAY_S, self._report_outage, listener
+                )
                 raise
             finally:
                 loop.remove_reader(monitor.notifications)
@@ -97,12 +112,40 @@ class OvsDriver(Driver):
         has_policers = self.context.settings.mode is Mode.BUDGETED
         return Pipeline(config, self._switch.kbps_per_gbps, has_policers)
 
-    def _report_links(self, monitor: InterfaceMonitor, listener: DriverListener) -> None:
+    def _record_state_loss(self, listener: DriverListener) -> None:
+        self._programmer.invalidate_state()
+        self._class_limits = None
+        listener.record_state_loss()
+
+    def _list_links(self) -> list[int]:
         config = self._pipeline.config
-        links = config.network.topology.find_router_links(config.site)
-        if (failed_links := monitor.find_failed_links(links)) != self._failed_links:
+        return config.network.topology.find_router_links(config.site)
+
+    def _report_links(self, monitor: InterfaceMonitor, listener: DriverListener) -> None:
+        failed_links = monitor.find_failed_links(links := self._list_links())
+        self._set_failed_links(frozenset(links) if self._is_switch_down else failed_links, listener)
+
+    def _report_outage(self, listener: DriverListener) -> None:
+        logger.error("the switch does not respond, so its links count as failed")
+        self._is_switch_down = True
+        self._set_failed_links(frozenset(self._list_links()), listener)
+
+    def _end_outage(self) -> None:
+        if self._outage_timer:
+            self._outage_timer.cancel()
+        self._outage_timer, self._is_switch_down = None, False
+
+    def _set_failed_links(self, failed_links: frozenset[int], listener: DriverListener) -> None:
+        if failed_links != self._failed_links:
             self._failed_links, self._measurements = failed_links, None
             listener.set_failed_links(failed_links)
+
+    async def _check_program(self, listener: DriverListener) -> None:
+        try:
+            await self._programmer.check_program()
+        except (RunError, OSError, EOFError) as error:
+            logger.warning("programming the switch again: %s", error)
+            self._record_state_loss(listener)
 
     async def _poll_switch(
         self, connection: OpenFlowConnection, monitor: InterfaceMonitor, listener: DriverListener
@@ -116,10 +159,12 @@ class OvsDriver(Driver):
                     self._history = CounterHistory(
                         self._pipeline.config, self._switch.kbps_per_gbps
                     )
-                    self._report_links(monitor, listener)
                 self._history.add_sample(meters, monitor.read_sent_bytes())
                 self._measurements = None
+                self._end_outage()
+                self._report_links(monitor, listener)
                 listener.receive_counters(self._history.get_offered_counts(), now_s)
+                await self._check_program(listener)
                 if (limits := self._class_limits) and (
                     messages := limits.encode_changes(self._history, self._program.policer_kbps)
                 ):

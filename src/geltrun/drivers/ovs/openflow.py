@@ -5,7 +5,7 @@ bit ranges, and resubmit, are extensions of Open vSwitch; see ovs-actions(7).
 """
 
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -15,13 +15,17 @@ VERSION = 5
 HEADER = struct.Struct("!BBHI")  # version, type, length, transaction ID
 MULTIPART_HEADER = struct.Struct("!HH4x")  # type, flags
 REPLY_HAS_MORE = 1
+# Of every message, since replies come in the order of the requests. It tells the driver's own
+# changes of meters from those of other clients.
+TRANSACTION_ID = int.from_bytes(b"gelt")
 MAX_TIMEOUT_S = 2**16 - 1
 CONTROLLER_PORT = 0xFFFFFFFD
 # The statistics of a meter with one band (7.3.5.12).
 METER_STATISTICS = np.dtype(
     [
         ("meter_id", ">u4"),
-        ("unused", "V20"),
+        ("length", ">u2"),
+        ("unused", "V18"),
         ("byte_count", ">u8"),
         ("age_s", ">u4"),
         ("age_ns", ">u4"),
@@ -32,6 +36,8 @@ METER_STATISTICS = np.dtype(
 _ANY = 0xFFFFFFFF  # port, group, meter or buffer
 _ALL_TABLES = 0xFF
 _NICIRA = 0x2320
+_FLOW_REMOVED, _OWN_FLOW_CHANGE = 2, 4  # events of a flow monitor
+_TIMEOUT_REASONS = 0, 1
 
 
 class MessageType(IntEnum):
@@ -45,9 +51,17 @@ class MessageType(IntEnum):
     MULTIPART_REPLY = 19
     BARRIER_REQUEST = 20
     BARRIER_REPLY = 21
+    SET_ASYNC = 28
     METER_MOD = 29
+    REQUEST_FORWARD = 32
     BUNDLE_CONTROL = 33
     BUNDLE_ADD = 34
+
+
+class MultipartType(IntEnum):
+    METER_STATISTICS = 9
+    METER_CONFIG = 10
+    FLOW_MONITOR = 16
 
 
 class MeterCommand(IntEnum):
@@ -87,8 +101,23 @@ class FlowKey(NamedTuple):
 
 
 def encode_message(message_type: MessageType, body: bytes = b"") -> bytes:
-    """Replies come in the order of the requests, so the transaction ID is always 0."""
-    return HEADER.pack(VERSION, message_type, HEADER.size + len(body), 0) + body
+    return HEADER.pack(VERSION, message_type, HEADER.size + len(body), TRANSACTION_ID) + body
+
+
+def offers_version(hello_version: int, hello_body: bytes) -> bool:
+    """Return whether a hello offers ``VERSION``, by its version bitmap if it has one (7.5.1)."""
+    if hello_body[:2] == b"\0\1":
+        return bool(int.from_bytes(hello_body[4:8]) >> VERSION & 1)
+    return hello_version >= VERSION
+
+
+def split_records(content: bytes, length_offset: int = 0) -> Iterator[bytes]:
+    """Each record has its length in the two bytes at ``length_offset``."""
+    start = 0
+    while start < len(content):
+        length = max(struct.unpack_from("!H", content, start + length_offset)[0], 1)
+        yield content[start : start + length]
+        start += length
 
 
 def encode_instructions(
@@ -152,9 +181,51 @@ def encode_meter(
     return encode_message(MessageType.METER_MOD, body)
 
 
-def encode_meter_request() -> bytes:
-    body = MULTIPART_HEADER.pack(9, 0) + struct.pack("!I4x", _ANY)
+def encode_meter_request(multipart_type: MultipartType) -> bytes:
+    body = MULTIPART_HEADER.pack(multipart_type, 0) + struct.pack("!I4x", _ANY)
     return encode_message(MessageType.MULTIPART_REQUEST, body)
+
+
+def decode_meter_statistics(content: bytes) -> np.ndarray[tuple[int, ...], np.dtype[np.void]]:
+    """Another client's meter can have any number of bands."""
+    size = METER_STATISTICS.itemsize
+    meters = np.frombuffer(content, METER_STATISTICS, len(content) // size)
+    if len(content) % size or (meters["length"] != size).any():
+        records = (record[:size].ljust(size) for record in split_records(content, 4))
+        return np.frombuffer(b"".join(records), METER_STATISTICS)
+    return meters
+
+
+def decode_meter_configs(content: bytes) -> dict[int, tuple[int, int] | None]:
+    """Return each meter's rate and burst by its ID; None unless ``encode_meter`` has its form."""
+    configs: dict[int, tuple[int, int] | None] = {}
+    for record in split_records(content):
+        meter_id, band = int.from_bytes(record[4:8]), struct.unpack("!II", record[-12:-4].ljust(8))
+        is_own = encode_meter(MeterCommand.ADD, meter_id, *band)[HEADER.size + 2 :] == record[2:]
+        configs[meter_id] = band if is_own else None
+    return configs
+
+
+def encode_change_subscription() -> bytes:
+    """Request a message for each change of a flow (7.3.5.17) or of a meter (7.3.10)."""
+    monitor = struct.pack("!IIIHBBHH4x", 1, _ANY, _ANY, 0b1110, _ALL_TABLES, 0, 1, 4)
+    monitor = MULTIPART_HEADER.pack(MultipartType.FLOW_MONITOR, 0) + monitor
+    forwarding = encode_message(MessageType.SET_ASYNC, struct.pack("!HHI", 11, 8, 0b10))
+    return encode_message(MessageType.MULTIPART_REQUEST, monitor) + forwarding
+
+
+def is_foreign_change(message_type: int, body: bytes) -> bool:
+    """Return whether the message reports that another client has changed a flow or a meter."""
+    if message_type == MessageType.REQUEST_FORWARD:
+        return bool(HEADER.unpack_from(body)[3] != TRANSACTION_ID)
+    is_reply = message_type == MessageType.MULTIPART_REPLY
+    if not is_reply or MULTIPART_HEADER.unpack_from(body)[0] != MultipartType.FLOW_MONITOR:
+        return False
+    events = (struct.unpack_from("!2xHxB", r) for r in split_records(body[MULTIPART_HEADER.size :]))
+    return not all(
+        event == _OWN_FLOW_CHANGE or (event == _FLOW_REMOVED and reason in _TIMEOUT_REASONS)
+        for event, reason in events
+    )
 
 
 def encode_bundle(messages: Iterable[bytes]) -> bytes:

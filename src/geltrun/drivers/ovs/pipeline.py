@@ -162,7 +162,7 @@ def check_network(network: Network) -> None:
 
 
 def encode_meter(command: openflow.MeterCommand, meter_id: int, rate_kbps: int) -> bytes:
-    return openflow.encode_meter(command, meter_id, rate_kbps, _compute_burst(meter_id, rate_kbps))
+    return openflow.encode_meter(command, meter_id, rate_kbps, compute_burst(meter_id, rate_kbps))
 
 
 def encode_bucket_drain(program: Program, meter_id: int) -> list[bytes]:
@@ -171,9 +171,7 @@ def encode_bucket_drain(program: Program, meter_id: int) -> list[bytes]:
     They send padding through the meter of a path or a policer, and the next table drops it.
     """
     rate_kbps = program.rate_kbps[meter_id]
-    kbit = (
-        _compute_burst(meter_id, rate_kbps) - SATURATED_BURST_S * rate_kbps - SATURATED_BURST_KBIT
-    )
+    kbit = compute_burst(meter_id, rate_kbps) - SATURATED_BURST_S * rate_kbps - SATURATED_BURST_KBIT
     frame_count = math.ceil(kbit * 125 / MAX_PADDING_BYTES)
     table, metadata = Table.POLICER, meter_id % 2**METER_INDEX_BITS
     if meter_id in program.meter_policy:
@@ -183,7 +181,7 @@ def encode_bucket_drain(program: Program, meter_id: int) -> list[bytes]:
     return [message] * min(frame_count, MAX_PADDING_COUNT)
 
 
-def _compute_burst(meter_id: int, rate_kbps: int) -> int:
+def compute_burst(meter_id: int, rate_kbps: int) -> int:
     """Return the size of the meter's token bucket, in kbit."""
     is_policer = meter_id >> METER_INDEX_BITS == MeterKind.POLICER
     burst_s = POLICER_BURST_S if is_policer else POLICY_BURST_S

@@ -6,7 +6,9 @@ So each change of the flows also purges the cache. That must not race with the t
 it, and therefore follows that thread's round.
 """
 
+import asyncio
 import math
+import time
 from collections.abc import Mapping, Set
 
 from geltrun.clock import node_clock
@@ -19,6 +21,7 @@ from geltrun.drivers.ovs.pipeline import (
     METER_INDEX_BITS,
     MeterKind,
     Program,
+    compute_burst,
     encode_bucket_drain,
     encode_meter,
 )
@@ -26,21 +29,35 @@ from geltrun.drivers.ovs.switch import Switch
 
 # The switch starts a flow's timer when it processes the flow, and drops its cached copies later.
 LEASE_MARGIN_S = 0.1
+LEASE_TOLERANCE_S = 0.01  # a smaller change of the expiry is the time between two clocks' reads
 
 
 class SwitchProgrammer:
-    """It connects at the first call, and again after a failure."""
+    """It connects at the first call, and again after a failure.
+
+    The switch reports every other client's change on that connection, which is a failure too.
+    """
 
     def __init__(self, switch: Switch) -> None:
         self._switch = switch
         self._connections: tuple[OpenFlowConnection, ControlConnection] | None = None
         self._flows: Mapping[FlowKey, bytes] | None = None  # None until all have been replaced
-        self._rate_kbps: Mapping[int, float] = {}  # inf for a meter of an earlier connection
-        self._expires_at_s = math.nan
+        self._rate_kbps: Mapping[int, float] = {}  # inf for a meter of another form
+        self._expires_at_s = math.nan  # on the monotonic clock, as the switch's timer
+        self._lock = asyncio.Lock()  # of the connections
         self._failure_count = 0  # since the switch's state was last known
 
     def invalidate_state(self) -> None:
         self._failure_count += 1
+
+    async def check_program(self) -> None:
+        """Raise an error if the switch may have lost the program. This also answers its probes."""
+        if self._lock.locked() or self._failure_count or not self._connections:
+            return  # ``install_program`` checks it, or will replace it.
+        async with self._lock:
+            self._failure_count += 1
+            await self._connections[0].send_messages(b"")
+            self._failure_count -= 1
 
     async def install_program(
         self, program: Program, expires_at_s: float, saturated_meters: Set[int]
@@ -50,6 +67,12 @@ class SwitchProgrammer:
         A meter that is added or modified has a full token bucket, so each change would admit one
         more burst through ``saturated_meters``. Their buckets are drained.
         """
+        async with self._lock:
+            await self._write_program(program, expires_at_s, saturated_meters)
+
+    async def _write_program(
+        self, program: Program, expires_at_s: float, saturated_meters: Set[int]
+    ) -> None:
         failure_count = self._failure_count
         self._failure_count += 1  # until this call has succeeded
         if failure_count or not self._connections:
@@ -59,7 +82,9 @@ class SwitchProgrammer:
         if before:
             await connection.send_messages(before)
         flow_changes = self._encode_flow_changes(program)
-        lease = [_encode_lease(expires_at_s)] if expires_at_s != self._expires_at_s else []
+        lease, expires_at_s = [], expires_at_s - node_clock.read_time() + time.monotonic()
+        if not math.isclose(expires_at_s, self._expires_at_s, rel_tol=0, abs_tol=LEASE_TOLERANCE_S):
+            lease, self._expires_at_s = [_encode_lease(expires_at_s)], expires_at_s
         if flow_changes or lease:
             # A request after the change could miss its round, and wait 0.5 s for the next.
             control.send_command("revalidator/wait")
@@ -68,10 +93,8 @@ class SwitchProgrammer:
         if flow_changes:
             control.send_command("revalidator/purge")
             await control.wait_for_reply()
-        if after:
-            await connection.send_messages(after)
+        await connection.send_messages(after)  # Even without any, this checks the program.
         self._flows, self._rate_kbps = program.flows, program.rate_kbps
-        self._expires_at_s = expires_at_s
         self._failure_count -= failure_count + 1
 
     async def _reconnect(self) -> tuple[OpenFlowConnection, ControlConnection]:
@@ -82,9 +105,13 @@ class SwitchProgrammer:
         self._flows, self._expires_at_s = None, math.nan
         connection = await OpenFlowConnection.open(self._switch.openflow_path)
         try:
-            self._rate_kbps = dict.fromkeys(
-                (await connection.read_meters()).meter_id.tolist(), math.inf
-            )
+            await connection.watch_changes()
+            self._rate_kbps = {
+                meter_id: band[0]
+                if band and band[1] == compute_burst(meter_id, band[0])
+                else math.inf
+                for meter_id, band in (await connection.read_meter_configs()).items()
+            }
             return connection, await ControlConnection.open(self._switch.control_path)
         except BaseException:
             connection.close()
@@ -100,7 +127,7 @@ class SwitchProgrammer:
             if meter_id not in self._rate_kbps:
                 before.append(encode_meter(MeterCommand.ADD, meter_id, rate_kbps))
                 drains += drain
-            elif meter_id >> METER_INDEX_BITS in (MeterKind.LIMIT, MeterKind.POLICER):
+            elif meter_id >> METER_INDEX_BITS != MeterKind.CLASS_LIMIT:
                 messages = before if rate_kbps < self._rate_kbps[meter_id] else after
                 messages += encode_meter(MeterCommand.MODIFY, meter_id, rate_kbps), *drain
         for meter_id in self._rate_kbps.keys() - program.rate_kbps.keys():
@@ -120,7 +147,7 @@ class SwitchProgrammer:
 
 def _encode_lease(expires_at_s: float) -> bytes:
     """The switch's timers count whole seconds, so the lease can end up to 1 s early."""
-    remaining_s = expires_at_s - node_clock.read_time() - LEASE_MARGIN_S
+    remaining_s = expires_at_s - time.monotonic() - LEASE_MARGIN_S
     if remaining_s < 1:
         return openflow.encode_flow_deletion(LEASE_FLOW)
     timeout_s = 0 if remaining_s == math.inf else int(min(remaining_s, openflow.MAX_TIMEOUT_S))

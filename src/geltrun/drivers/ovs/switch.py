@@ -21,6 +21,7 @@ ANNOUNCEMENT_INTERVAL_S = 0.5
 ANNOUNCEMENT_HEADER = HOST_ADDRESS.to_bytes(6) * 2 + ETH_TYPE_ANNOUNCEMENT.to_bytes(2)
 
 _RTMGRP_LINK = 1
+_SOL_NETLINK, _NETLINK_NO_ENOBUFS = 270, 5
 _SIOCGIFFLAGS = 0x8913
 _IFF_RUNNING = 0x40
 _INTERFACE_REQUEST = struct.Struct("16sH22x")
@@ -73,6 +74,8 @@ class InterfaceMonitor:
         with enter_namespace(namespace_path) if namespace_path.is_symlink() else nullcontext():
             self.notifications = socket.socket(socket.AF_NETLINK, socket.SOCK_RAW)
             self._counters = Path("/proc/thread-self/net/dev").open("rb", buffering=0)  # noqa: SIM115
+        # An overflow would otherwise set POLLERR, after which libuv stops polling the socket.
+        self.notifications.setsockopt(_SOL_NETLINK, _NETLINK_NO_ENOBUFS, 1)
         self.notifications.bind((0, _RTMGRP_LINK))
         self.notifications.setblocking(False)
 
@@ -82,7 +85,7 @@ class InterfaceMonitor:
 
     def find_failed_links(self, links: Iterable[int]) -> frozenset[int]:
         """Discard the notifications, and return the links without a carrier or an interface."""
-        with suppress(OSError):  # There is none, or some were lost.
+        with suppress(BlockingIOError):
             while self.notifications.recv(1):
                 pass
         return frozenset(link for link in links if not self._has_carrier(link))

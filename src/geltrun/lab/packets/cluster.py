@@ -53,5 +53,8 @@ async def _restart_switches(network: PacketNetwork) -> None:
     while True:
         await asyncio.sleep(SWITCH_POLL_INTERVAL_S)
         for router in network.list_stopped_switches():
-            logger.warning("router-%d: its ovs-vswitchd ended; restarting it", router)
-            await asyncio.to_thread(network.restart_switch, router)
+            logger.warning("router-%d: its switch ended; restarting it", router)
+            try:
+                await asyncio.to_thread(network.restart_switch, router)
+            except (RunError, OSError) as error:
+                logger.error("%s", error)

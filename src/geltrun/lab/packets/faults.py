@@ -1,14 +1,18 @@
 """Applies a scenario's faults to the links of a packet network."""
 
 import asyncio
+import logging
 from itertools import chain, groupby
 from operator import attrgetter
 
 from geltrun.lab.emulator.fault_schedule import list_fault_changes
 from geltrun.lab.packets.network import PacketNetwork
+from geltrun.model.errors import RunError
 from geltrun.model.scenario import ROUTER_CRASHES, FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.node.timer import sleep_until
+
+logger = logging.getLogger(__name__)
 
 
 async def inject_link_faults(
@@ -24,4 +28,8 @@ async def inject_link_faults(
             links = [target] if is_link else scenario.topology.find_router_links(target)
             active[key] = links if change.is_active else []
         await sleep_until(time_s)
-        await asyncio.to_thread(network.set_failed_links, list(chain(*active.values())))
+        try:
+            await asyncio.to_thread(network.set_failed_links, list(chain(*active.values())))
+        except RunError as error:
+            logger.error("cannot apply this link fault or any later one: %s", error)
+            raise

@@ -8,6 +8,7 @@ is another pair, which has only a carrier.
 import asyncio
 import itertools
 import os
+import socket
 import subprocess
 import time
 from collections import defaultdict
@@ -79,6 +80,7 @@ class PacketNetwork:
         self.topology, self.layout, self._sandbox = topology, layout, sandbox
         self._failed_links: frozenset[int] = frozenset()
         self._daemons: dict[int, subprocess.Popen[bytes]] = {}  # each router's ovs-vswitchd
+        self._databases: dict[int, subprocess.Popen[bytes]] = {}  # and its ovsdb-server
 
     def build(self) -> None:
         routers, sites = range(self.topology.router_count), range(self.topology.site_count)
@@ -122,6 +124,8 @@ class PacketNetwork:
         """It loses its flows and its counters."""
         self._daemons[router].kill()
         self._daemons[router].wait()
+        if self._databases[router].poll() is not None:
+            self._start_database(router)
         self._start_switch(router)
 
     def _get_namespace(self, router: int) -> Path:
@@ -169,14 +173,8 @@ class PacketNetwork:
         run_program(path, ["tc", "-batch", "-"], itertools.chain(*queues))
         run_program(path, ["ip", "-batch", "-"], (f"link set {name} up" for name in names))
 
-        database_path = switch.directory / "conf.db"
-        run_program(path, ["ovsdb-tool", "create", database_path])
-        command = ["ovsdb-server", database_path, f"--remote=p{_get_database(switch)}"]
-        server = self._sandbox.start_daemon(
-            path, [*command, *_LOG_OPTIONS], _get_environment(switch)
-        )
-        while server.poll() is None and not (switch.directory / "db.sock").exists():
-            time.sleep(0.005)  # ovs-vsctl would retry only after 1 s.
+        run_program(path, ["ovsdb-tool", "create", switch.directory / "conf.db"])
+        self._start_database(router)
         settings = (
             "init -- set Open_vSwitch . other_config:n-handler-threads=1"
             " other_config:n-revalidator-threads=1 other_config:stats-update-interval=3600000"
@@ -192,7 +190,16 @@ class PacketNetwork:
         _run_vsctl(switch, ["--no-wait", *settings.split()])
         self._start_switch(router)
 
+    def _start_database(self, router: int) -> None:
+        switch = self.layout.get_switch(router)
+        command = "ovsdb-server", switch.directory / "conf.db", f"--remote=p{_get_database(switch)}"
+        self._databases[router] = server = self._sandbox.start_daemon(
+            switch.namespace_path, [*command, *_LOG_OPTIONS], _get_environment(switch)
+        )
+        _wait_for_socket(switch.directory / "db.sock", server)  # ovs-vsctl retries only after 1 s.
+
     def _start_switch(self, router: int) -> None:
+        """If it fails, the switch is left stopped."""
         switch = self.layout.get_switch(router)
         command = [
             "ovs-vswitchd",
@@ -204,15 +211,16 @@ class PacketNetwork:
             switch.namespace_path, [*command, *_LOG_OPTIONS], _get_environment(switch)
         )
         try:
-            # A change of the database returns once the daemon has applied it.
-            _run_vsctl(switch, ["set", "Open_vSwitch", ".", f"external_ids:daemon={daemon.pid}"])
+            # The daemon serves that socket only once it has added the bridge's ports.
+            _wait_for_socket(switch.openflow_path, daemon, self._databases[router])
             asyncio.run(_send_first_packet(switch))
-        except (RunError, OSError) as error:
+            enlarge_packet_buffers(daemon.pid)
+        except (RunError, OSError, EOFError) as error:
+            daemon.kill()
             messages = (switch.directory / "ovs-vswitchd.log").read_text().splitlines()[-2:]
             raise RunError(
                 f"the switch of router-{router} did not start: {error}; {messages}"
             ) from error
-        enlarge_packet_buffers(daemon.pid)
 
     def _list_queue_commands(self, arc: int, capacity_gbps: float) -> Iterator[str]:
         """One queue per class, in strict priority.
@@ -255,7 +263,22 @@ def _run_vsctl(switch: Switch, arguments: list[str]) -> None:
     run_program(switch.namespace_path, ["ovs-vsctl", *options, "-vsyslog:off", *arguments])
 
 
+def _wait_for_socket(path: Path, *daemons: subprocess.Popen[bytes]) -> None:
+    """Raise ``RunError`` as soon as one of ``daemons`` has ended."""
+    deadline_s = time.monotonic() + START_TIMEOUT_S
+    while True:
+        with socket.socket(socket.AF_UNIX) as client:
+            if not client.connect_ex(str(path)):
+                return
+        if any(daemon.poll() is not None for daemon in daemons):
+            raise RunError(f"a daemon ended before {path} was open")
+        if time.monotonic() > deadline_s:
+            raise RunError(f"{path} was not open within {START_TIMEOUT_S} s")
+        time.sleep(0.005)
+
+
 async def _send_first_packet(switch: Switch) -> None:
     """The switch opens its sending socket for its first packet."""
-    with closing(await OpenFlowConnection.open(switch.openflow_path)) as connection:
-        await connection.send_messages(encode_announcement(IngressState.UNREADY))
+    async with asyncio.timeout(START_TIMEOUT_S):
+        with closing(await OpenFlowConnection.open(switch.openflow_path)) as connection:
+            await connection.send_messages(encode_announcement(IngressState.UNREADY))

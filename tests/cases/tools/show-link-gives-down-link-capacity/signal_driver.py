@@ -2,6 +2,7 @@
 
 import asyncio
 
+from geltrun.clock import node_clock
 from geltrun.model.device import build_idle_measurements
 from geltrun.router.driver import Driver
 
@@ -12,7 +13,10 @@ class SignalDriver(Driver):
 
     async def run(self, listener):
         listener.set_failed_links(frozenset())
-        await asyncio.Future()
+        while True:
+            now_s = node_clock.read_time()
+            listener.receive_counters(self.get_measurements(now_s).offered_byte_count, now_s)
+            await asyncio.sleep(0.1)
 
     def get_measurements(self, now_s):
         return build_idle_measurements(self.config)
