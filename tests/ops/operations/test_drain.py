@@ -189,15 +189,21 @@ def test_routers_with_equal_records_share_one_decoded_copy(routers):
     assert first.records is second.records
 
 
-def run_freeze(routers, controller_flags):
-    """``controller_flags`` is what the controller reports at each poll; empty for no response."""
-    states = [{NodeId(Role.CONTROLLER, 0): ControllerState(e, "", "old")} for e in controller_flags]
+def run_freeze(routers, controller_flags, other_instances=None):
+    """``controller_flags`` is what the controller reports at each poll; empty for no response.
+
+    ``other_instances`` has the state of each further one, or None if it does not respond.
+    """
+    node, others = NodeId(Role.CONTROLLER, 0), other_instances or {}
+    responses = {other: state for other, state in others.items() if state}
+    states = [{node: ControllerState(flag, "", "old"), **responses} for flag in controller_flags]
     client = SimpleNamespace(
         catalog=SimpleNamespace(read_active_network=lambda: build_networks(old=RING)["old"]),
         start_states=routers.states,
         version=Version(1),
         turn_copy_count=0,
-        timeout_s=60 if True in controller_flags else 0.01,
+        list_controllers=lambda: [node, *others],
+        timeout_s=60 if True in controller_flags and not others else 0.01,
         run_command=AsyncMock(side_effect=routers.run_command),
         fetch_controller_states=AsyncMock(side_effect=cycle(states or [{}])),
     )
@@ -212,6 +218,20 @@ def test_freeze_is_confirmed_by_the_controller_or_by_all_of_its_routers(routers)
         run_freeze(routers, [False])
     with pytest.raises(RunError, match="no response from it or from router-4"):
         run_freeze(routers, [])
+
+
+def test_freeze_needs_each_instance_that_could_lead_routers_without_the_command(routers):
+    other, standby = NodeId(Role.CONTROLLER, 0, 1), ControllerState(False, "", "old", True)
+    run_freeze(routers, [True], {other: None})
+    run_freeze(routers, [True], {other: standby})
+    with pytest.raises(RunError, match="still planning"):
+        run_freeze(routers, [True], {other: replace(standby, is_standby=False)})
+    del routers.states[4]
+    run_freeze(routers, [True], {other: replace(standby, is_frozen=True)})
+    with pytest.raises(RunError, match="no response from it or from router-4"):
+        run_freeze(routers, [True], {other: None})
+    with pytest.raises(RunError, match="still planning"):
+        run_freeze(routers, [True], {other: standby})
 
 
 def test_freeze_needs_no_drained_site_that_is_switched_off(routers):

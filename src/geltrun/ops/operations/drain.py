@@ -286,7 +286,7 @@ def _get_plan_deployment_id(state: OperationalState) -> str:
 async def set_freeze(
     client: OperatorClient, states: States, slice_index: int, is_frozen: bool
 ) -> None:
-    """Return once the slice's leader follows the command, or must hear of it before it can lead."""
+    """Return once each controller that can lead follows the command, or must hear of it first."""
     network, key = client.catalog.read_active_network(), IntentKey(IntentKind.FREEZE, slice_index)
     previous, age_s = collect_records(client.start_states).get(key), 0
     if is_frozen and previous and previous.is_set:
@@ -305,24 +305,32 @@ async def set_freeze(
     # The record floods to every router whose link to a responding one is up.
     reached_routers = set(states).union(*(state.live_neighbours for state in states.values()))
     sites = network.topology.linked_routers.intersection(network.find_slice_routers(slice_index))
-    if reported_flags := await _poll_freeze(client, slice_index, is_frozen):
-        if is_frozen not in reported_flags:
-            raise RunError(f"{failure}, which is still {'planning' if is_frozen else 'frozen'}")
-    elif cut_off_routers := sites - reached_routers - collect_intent(states).drained_sites:
+    cut_off_routers = sites - reached_routers - collect_intent(states).drained_sites
+    flags = await _poll_freeze(client, slice_index, is_frozen, bool(cut_off_routers))
+    if (not is_frozen) in flags:
+        raise RunError(f"{failure}, which is still {'planning' if is_frozen else 'frozen'}")
+    if cut_off_routers and None in flags:
         raise RunError(f"{failure}: no response from it or from {format_routers(cut_off_routers)}")
 
 
-async def _poll_freeze(client: OperatorClient, slice_index: int, is_frozen: bool) -> set[bool]:
-    """Return what the responding leaders report, once that is ``is_frozen`` or at the timeout."""
-    flags: set[bool] = set()
+async def _poll_freeze(
+    client: OperatorClient, slice_index: int, is_frozen: bool, includes_standbys: bool
+) -> set[bool | None]:
+    """Return what the leaders report, once none contradicts ``is_frozen`` or at the timeout.
+
+    None stands for an instance that does not respond. A standby can lead routers that are cut off.
+    """
+    nodes = [node for node in client.list_controllers() if node.index == slice_index]
+    flags: set[bool | None] = {None}
     with suppress(TimeoutError):
         async with asyncio.timeout(client.timeout_s):
             while True:
-                states = (await client.fetch_controller_states()).items()
                 flags = {
-                    s.is_frozen for n, s in states if n.index == slice_index and not s.is_standby
+                    state.is_frozen if state else None
+                    for state in map((await client.fetch_controller_states()).get, nodes)
+                    if includes_standbys or not (state and state.is_standby)
                 }
-                if flags != {not is_frozen}:
+                if (not is_frozen) not in flags:
                     break
                 await asyncio.sleep(RETRY_DELAY_S)
     return flags
