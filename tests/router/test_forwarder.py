@@ -1,4 +1,5 @@
 import itertools
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -7,6 +8,7 @@ from geltrun.lab.dataplane.counters import ByteCounters
 from geltrun.lab.dataplane.spanning_tree import UpstreamRouters
 from geltrun.model.classes import TrafficClass
 from geltrun.model.policer import police_load
+from geltrun.model.policy import ExclusionRule, OperatorPolicy
 from geltrun.model.settings import Mode
 from tests.router.fluid_network import FluidNetwork, build_policy, build_router_config, find_arcs
 from tests.topologies import build_topology
@@ -245,6 +247,34 @@ def test_a_repair_reaches_the_failed_bundle_ahead_of_the_step_interval():
     network.send_traffic([0, 2, 4, 5, 6], 50)
     network.run_for(0.25)
     assert network.get_load(5, 6) == 50
+
+
+def test_traffic_leaves_a_newly_excluded_link_ahead_of_the_step_interval():
+    network = build_bottleneck()
+    network.send_traffic([0, 2, 4, 5, 6], 40)
+    network.run_for(5.01)
+    policy = OperatorPolicy(exclusions=(ExclusionRule(("leased",)),))
+    for site, forwarder in enumerate(network.forwarders):
+        config = build_router_config(network.topology, [0] * 7, site)
+        config = replace(config, network=replace(config.network, operator_policy=policy))
+        forwarder.set_config(config, network.now_s)
+    network.send_traffic([0, 3, 4, 5, 6], 40)
+    network.run_for(0.25)
+    assert (network.get_load(2, 4), network.get_load(3, 4)) == (0, 40)
+
+
+@pytest.mark.xfail(strict=True, reason="a detour advances by one hop per step of up to 1 s")
+def test_rerouted_traffic_arrives_soon_after_a_failure():
+    network = build_bottleneck()
+    network.send_traffic([0, 2, 4], 40)
+    network.run_for(5.01)
+    for site in 2, 4:
+        network.forwarders[site].set_down_links([4], network.now_s)
+    for forwarder in network.forwarders:
+        forwarder.set_link_state([4], network.now_s)
+    network.send_traffic([0, 3, 4], 40)
+    network.run_for(1.5)
+    assert network.get_delivered(4) == 40
 
 
 def test_a_router_without_links_delivers_nothing():

@@ -149,3 +149,9 @@ def test_a_drivers_logged_traffic_counts_once(
     )
     status = describe_cluster(snapshot, 5)
     assert (status.offered_gbps, status.unreachable_gbps) == approx((TOTAL_GBPS, unreachable_gbps))
+
+
+def test_a_site_without_circuits_is_not_listed_as_out_of_service(intact_poll):
+    network = replace(intact_poll.network, topology=intact_poll.topology.fail_links(DUCT_LINKS))
+    snapshot = replace(intact_poll, cluster=replace(intact_poll.cluster, network=network))
+    assert describe_cluster(snapshot, 5).sites_out_of_service is None

@@ -49,7 +49,7 @@ from geltrun.model.arrays import (
     sum_by_index,
 )
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
-from geltrun.model.deployment import RouterConfig
+from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.events import EventSink, LinkLoadChanged
 from geltrun.model.flows import MAX_GENERATION, NO_FLOWS, Flows, FlowUpdate
 from geltrun.model.limits import MAX_TIME_S
@@ -133,6 +133,8 @@ class Forwarder:
     def set_config(self, config: RouterConfig, now_s: float) -> None:
         """Keep the flows and the counters. A migration adds or removes only the last ports."""
         policer_share = self._config.policer_share
+        if _changes_exclusions(self._config.network, config.network):
+            self._pacer.record_command(has_drain=True, now_s=now_s)
         self._load_ports(config)
         topology, port_count = self._topology, self._port_count
         self._min_generation = resize_with_zeros(self._min_generation, topology.router_count)
@@ -448,6 +450,15 @@ class Forwarder:
         ):
             self._logged_reading = reading
             self._log(reading)
+
+
+def _changes_exclusions(old: Network, new: Network) -> bool:
+    """Traffic must leave a newly excluded link as promptly as a drained one."""
+    old_rules, new_rules = (
+        (each.get_operator_policy().exclusions, each.topology.link_tags, each.topology.site_tags)
+        for each in (old, new)
+    )
+    return bool(new.get_operator_policy().exclusions) and old_rules != new_rules
 
 
 def _has_drops(reading: LinkLoadChanged) -> bool:

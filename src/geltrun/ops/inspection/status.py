@@ -8,6 +8,7 @@ from typing import Literal
 import numpy as np
 
 from geltrun.model.classes import CLASS_NAMES, NO_CLASSES, ClassName
+from geltrun.model.link_state import INTACT_LINK_STATE
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import LEASE_CYCLES, Mode
 from geltrun.ops.inspection.policy import count_routers_by_policy
@@ -128,7 +129,11 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
     unusable_links = down_links | snapshot.link_state.drained_links - network.topology.retired_links
     topology, drained_routers = network.topology, sorted(snapshot.link_state.drained_sites)
     is_in_transit = topology.find_sites_with(~np.isin(np.arange(len(names)), drained_routers))
-    unserved_sites = np.flatnonzero(~topology.find_sites_with(snapshot.is_in_service))
+    # A site without circuits to other sites has nothing to repair or undrain.
+    is_connected = topology.find_sites_with(INTACT_LINK_STATE.find_routers_in_service(topology))
+    unserved_sites = np.flatnonzero(
+        is_connected & ~topology.find_sites_with(snapshot.is_in_service)
+    )
     drained_groups = topology.find_groups_within(snapshot.link_state.drained_links)
     routers = snapshot.reached_routers.values()
     errors = {
