@@ -155,6 +155,7 @@ async def _serve_deployment(
             find_restricted_keys(
                 config.network, router_indexes if context.settings.gobgp_port else ()
             ),
+            has_standbys=instance.count > 1,
         )
         runtime = ControllerRuntime(core, context.settings, routers, feed, log, announcer)
         heartbeat_task = asyncio.create_task(context.event_log.log_heartbeats(context.settings))
@@ -225,6 +226,8 @@ class ControllerRuntime:
                 if self._settings.gobgp_port:
                     database = self._core.get_link_state_database()
                     self._announcer.set_link_state(database.link_state, database.intent)
+                    if not self._core.is_standby:
+                        self._announcer.record_campaign()
                 was_leader |= not self._core.is_standby
                 if was_leader and self._core.is_standby:
                     self._announcer.withdraw_all()
@@ -313,6 +316,8 @@ class ControllerRuntime:
                 async for status in self._routers.clients[router].watch_status():
                     _check_sender(router, status.router)
                     self._routers.record_status(router)
+                    if self._settings.gobgp_port:
+                        self._announcer.record_status(status)
                     self._core.receive_status(status, node_clock.read_time())
                     self._has_input.set()
             except _CALL_ERRORS as error:

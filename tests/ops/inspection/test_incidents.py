@@ -18,6 +18,7 @@ from geltrun.ops.inspection.link_history import read_link_history
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.search import find_matches
 from geltrun.ops.inspection.snapshot import Cluster
+from geltrun.storage.selection import DeploymentCatalog
 from tests.bottleneck_network import write_bottleneck_scenario
 from tests.commands import read_view, run_command
 from tests.recorded_runs import TOPOLOGY, RecordedRun, build_history, build_table
@@ -356,3 +357,28 @@ def test_a_past_status_has_what_the_device_admitted(tmp_path, capsys):
     run.write_directory()
     view = read_view(capsys, "show", tmp_path, "demand", "s0", "s3")
     assert (view["offered_gbps"], view["admitted_gbps"], view["limited_by"]) == (25, 15, "device")
+
+
+def list_migration_steps(run, capsys):
+    entries = read_view(capsys, "events", run.directory.root)["events"]
+    return [(each["start_cycle"], each["end_cycle"], each["detail"]) for each in entries]
+
+
+def test_a_repeated_incident_has_its_own_entry(tmp_path, capsys):
+    run = RecordedRun(tmp_path, [[20, 20]])
+    for router, time_s in (1, 10), (2, 11), (1, 50), (2, 51):
+        run.log_router(router, events.MigrationStepApplied(time_s, "test", "next"))
+    run.write_directory()
+    detail = "prepare deployment next: 2 routers"
+    assert list_migration_steps(run, capsys) == [(0.1, 0.11, detail), (0.5, 0.51, detail)]
+
+
+def test_a_router_that_starts_after_a_commit_prepares_no_old_deployment(tmp_path, capsys):
+    run = RecordedRun(tmp_path, [[20, 20]])
+    next_id = "0" * 16
+    run.log_router(1, events.MigrationStepApplied(10, "test", next_id))
+    for router, time_s in (1, 20), (2, 30):
+        run.log_router(router, events.MigrationStepApplied(time_s, next_id, "test"))
+    catalog = DeploymentCatalog(run.write_directory().deployment_directory)
+    catalog.add_target(replace(run.deployment, deployment_id=next_id))
+    assert list_migration_steps(run, capsys)[-1] == (0.3, 0.3, f"commit deployment {next_id}: s2")

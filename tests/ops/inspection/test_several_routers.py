@@ -155,3 +155,20 @@ def test_a_site_without_circuits_is_not_listed_as_out_of_service(intact_poll):
     network = replace(intact_poll.network, topology=intact_poll.topology.fail_links(DUCT_LINKS))
     snapshot = replace(intact_poll, cluster=replace(intact_poll.cluster, network=network))
     assert describe_cluster(snapshot, 5).sites_out_of_service is None
+
+
+def test_status_names_the_traffic_that_ends_at_a_drained_router(intact_poll):
+    """Nothing has moved yet, so all of the 90 Gbps to A end at one of its routers."""
+
+    def get_rate(router):
+        routers = frozenset([router])
+        state = LinkState(drained_sites=routers, withdrawn_routers=routers)
+        snapshot = replace(intact_poll, link_state=state, routers=sources)
+        return describe_cluster(snapshot, 5).drained_router_gbps[ROUTERS[router]]
+
+    def keep_target(router):
+        return replace(router, offered_gbps=router.offered_gbps * [1, 0, 0, 0])
+
+    sources = {index: keep_target(router) for index, router in intact_poll.routers.items()}
+    assert get_rate(A1) + get_rate(A2) == approx(90)
+    assert describe_cluster(intact_poll, 5).drained_router_gbps is None

@@ -14,7 +14,7 @@ from geltrun.model.link_state import LinkState
 from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId, Role
 from geltrun.model.paths import PathSet
-from geltrun.model.plan import NO_ALLOWANCE, Plan, PolicyTable, Routing
+from geltrun.model.plan import NO_ALLOWANCE, ForwardingKind, Plan, PolicyTable, Routing
 from geltrun.model.segments import Identifiers
 from geltrun.node.transport import Connector
 from geltrun.protocols.bgp.announcer import PATH_ID, WATCH_REQUEST, Announcer, open_api_channel
@@ -336,6 +336,54 @@ def test_a_policy_with_an_exclusion_drops_its_traffic_instead_of_being_withdrawn
     send_changes(announcer, speaker)
     wait_for_policies(receiver, {})
     assert "2 policies with an exclusion, such as that of router-0 to site 2" in caplog.text
+
+
+def test_inherited_policies_end_with_the_lease_that_their_router_reports(daemons):
+    previous, restarted = Announcer([0], 0.0), Announcer([0], math.inf)
+    previous.record_acknowledged(build_plan(0, 1, TABLE))
+    send_changes(previous, daemons[0])
+    for kind, safe_at_s in (ForwardingKind.PLAN, 10.0), (ForwardingKind.EMPTY, 0.0):
+        restarted.record_status(SimpleNamespace(router=0, kind=kind, safe_at_s=safe_at_s))
+    assert send_changes(restarted, daemons[0], now_s=9.0, is_connecting=True) == 0
+    assert send_changes(restarted, daemons[0], now_s=10.0) == 2
+    wait_for_policies(daemons[1], {})
+
+
+@pytest.mark.parametrize(
+    ("links", "routers", "expected_count"), [([0], [], 0), ([2], [], 1), ([], [1], 0), ([], [2], 1)]
+)
+def test_inherited_policies_end_if_one_crosses_an_enforced_drain(
+    daemons, links, routers, expected_count
+):
+    links, routers = frozenset(links), frozenset(routers)
+    previous, restarted = Announcer([0], 0.0), Announcer([0], math.inf, topology=TRIANGLE)
+    previous.record_acknowledged(build_plan(0, 1, replace(SPLIT_TABLE, weight=np.uint32([0, 1]))))
+    send_changes(previous, daemons[0])
+    assert send_changes(restarted, daemons[0], is_connecting=True) == 0
+    intent = Intent(links, routers, enforced_links=links, enforced_routers=routers)
+    restarted.set_link_state(LinkState(frozenset(), links, routers), intent)
+    assert send_changes(restarted, daemons[0]) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("has_standbys", "has_campaigned", "is_dropping"),
+    [(False, False, True), (True, True, True), (True, False, False)],
+)
+def test_a_leader_without_a_plan_keeps_the_policies_that_drop_traffic(
+    daemons, has_standbys, has_campaigned, is_dropping
+):
+    options = {"identifiers": Identifiers(binding_sids={(0, 1, 1): 1000})}
+    options["restricted_keys"] = {0: {(1, 1)}}
+    previous = Announcer([0], 0.0, **options)
+    previous.record_acknowledged(build_plan(0, 1, TABLE))
+    send_changes(previous, daemons[0])
+    wait_for_policies(daemons[1], {0: TABLE})
+    restarted = Announcer([0], 20.0, has_standbys=has_standbys, **options)
+    if has_campaigned:
+        restarted.record_campaign()
+    send_changes(restarted, daemons[0], now_s=20.0, is_connecting=True)
+    expected = {("10.0.0.1", "10.0.0.2"): []} if is_dropping else {}
+    wait_until(lambda: daemons[1].read_policies() == expected, 60)
 
 
 def test_the_api_of_another_version_is_named_once(monkeypatch, caplog):

@@ -102,6 +102,7 @@ class ClusterStatus:
     drained_groups: list[str] | None
     drained_sites: list[str]  # all of whose routers are drained
     drained_routers: list[str] | None  # None without routers.csv
+    drained_router_gbps: dict[str, float] | None  # that paths still send there; None if none
     sites_out_of_service: list[str] | None  # none of their routers takes traffic; None if none
     frozen_slices: list[int]
     classes: list[ClassRow] | None
@@ -163,6 +164,7 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
         drained_groups=drained_groups if topology.risk_groups else None,
         drained_sites=[topology.site_names[site] for site in np.flatnonzero(~is_in_transit)],
         drained_routers=[names[each] for each in drained_routers] if topology.has_routers else None,
+        drained_router_gbps=_sum_drained_traffic(snapshot) or None,
         sites_out_of_service=[topology.site_names[site] for site in unserved_sites] or None,
         frozen_slices=sorted(snapshot.frozen_slices),
         classes=describe_classes(snapshot.routers.values()),
@@ -265,6 +267,22 @@ def list_limited_demands(
             for index, target in largest
         ]
     return sorted(rows, key=lambda row: -row.limited_gbps - row.dropped_gbps)[:row_count]
+
+
+def _sum_drained_traffic(snapshot: Snapshot) -> dict[str, float]:
+    """Return by drained router the Gbps that cross it, or end there instead of at a sibling."""
+    topology, state = snapshot.topology, snapshot.link_state
+    drains = state.add_stranded_routers(topology).build_drains()
+    rate_gbps = np.zeros(topology.router_count)
+    for source, router in snapshot.routers.items() if state.drained_sites else ():
+        paths, flow_gbps = router.policies.paths, router.path_flow_gbps
+        tails = topology.arc_tail[paths.arc]
+        is_avoided = ~drains.find_transit_routers(topology, source)[tails]
+        np.add.at(rate_gbps, tails, flow_gbps[paths.hop_path] * is_avoided)
+        ends = topology.arc_head[paths.arc[paths.path_offset[1:] - 1]]
+        np.add.at(rate_gbps, ends, flow_gbps * drains.find_drained_ends(topology, paths))
+    routers = [router for router in sorted(state.drained_sites) if rate_gbps[router] > 0]
+    return {topology.router_names[router]: rate_gbps.item(router) for router in routers}
 
 
 def _compute_delivered_rate(snapshot: Snapshot) -> float | None:

@@ -59,6 +59,8 @@ def _format_value(name: str, value: object) -> str:
         case list():
             return ", ".join(_format_value(name, item) for item in value) or "none"
         case dict():
-            return _format_value(name, [f"{key}: {count}" for key, count in value.items()])
+            return _format_value(
+                name, [f"{key}: {_format_value(name, each)}" for key, each in value.items()]
+            )
     # A control character in a name must not reach the terminal.
     return str(value) if str(value).isprintable() else repr(value)

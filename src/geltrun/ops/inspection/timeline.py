@@ -26,6 +26,8 @@ from geltrun.ops.inspection.recording import Recording
 FIRST_GRANT_TIMEOUT_S = 30.0
 # From the first router that learns of a command, which may run 0.5.0, to the first that logs it.
 MAX_COMMAND_DELAY_S = 5.0
+# Between the routers' records of one incident, and between the retries of a refused plan.
+MAX_MERGED_GAP_S = 2.0
 
 OPERATOR_KINDS = "command", "drain", "freeze", "migration"
 
@@ -92,6 +94,7 @@ def list_timeline(
         for e in commands
     ]
     intervals += [_add_origin(each, commands) for each in _list_intent(history)]
+    intervals += _merge_intervals(_list_migration_steps(history), recording)
     for index in range(history.network.slice_count):
         intervals += _merge_intervals(_list_slice_intervals(history, index), recording)
         intervals += _list_takeovers(history, index)
@@ -129,8 +132,7 @@ def find_first_time(recording: Recording) -> float:
     history, epoch_s = recording.history, recording.settings.epoch_s
     times_s = [each.time_s for each in _list_commands(history)]
     times_s += [each.start_s for each in _list_intent(history)]
-    for router in range(history.network.topology.router_count):
-        times_s += [step.time_s for _, step in _list_migration_steps(history, router)]
+    times_s += [each.start_s for each, _ in _list_migration_steps(history)]
     return min([epoch_s, *times_s])
 
 
@@ -200,20 +202,32 @@ def _add_origin(interval: _Interval, commands: list[events.CommandReceived]) -> 
     return interval._replace(user=user, reason=reason)
 
 
-def _list_migration_steps(history: History, router: int) -> Iterator[tuple[str, events.Event]]:
-    """Yield a description of each step, which follows from the deployments before and after it."""
-    previous, gaps = None, history.deleted_periods[router]
-    for step in history.logs.get_router_log(router).select_events(events.MigrationStepApplied):
-        active_id = previous.deployment_id if previous else step.deployment_id
+def _list_migration_steps(history: History) -> Iterator[tuple[_Interval, int]]:
+    """Yield each step with its router. Its kind follows from the deployments before and after it.
+
+    An added router starts in the others' state, so a log's first step has their description.
+    """
+    steps = [
+        (step, router)
+        for router in range(history.network.topology.router_count)
+        for step in history.logs.get_router_log(router).select_events(events.MigrationStepApplied)
+    ]
+    active_ids: dict[int, str] = {}  # by router
+    details: dict[tuple[str, str], str] = {}  # the last one, by the deployments after the step
+    for step, router in sorted(steps, key=lambda each: each[0].time_s):
+        key, detail = (step.deployment_id, step.other_id), f"prepare deployment {step.other_id}"
         if not step.other_id:
             detail = f"finish deployment {step.deployment_id}"
-        elif step.deployment_id != active_id:
+        elif router not in active_ids:
+            detail = details.get(key, detail)
+        elif step.deployment_id != active_ids[router]:
             detail = f"commit deployment {step.deployment_id}"
-        else:
-            detail = f"prepare deployment {step.other_id}"
-        previous = step
-        if not any(gap.time_s == step.time_s for gap in gaps):  # A checkpoint has repeated it.
-            yield detail, step
+        active_ids[router] = step.deployment_id
+        # A checkpoint repeats the last step.
+        if not any(gap.time_s == step.time_s for gap in history.deleted_periods[router]):
+            details[key], slice_index = detail, int(history.network.router_slice[router])
+            times_s = step.time_s, step.time_s
+            yield _Interval(*times_s, "migration", "slice", slice_index, detail), router
 
 
 def _list_intent(history: History) -> Iterator[_Interval]:
@@ -256,8 +270,6 @@ def _list_slice_intervals(history: History, slice_index: int) -> Iterator[tuple[
                 yield build_instant("revocation", "allowance released", revocation), router
         for refusal in log.select_events(events.PlanRefused):
             yield build_instant("plan_refused", refusal.refusal, refusal), router
-        for detail, step in _list_migration_steps(history, router):
-            yield build_instant("migration", detail, step), router
         for delay in log.select_events(events.TimerDelayed):
             yield (
                 build_interval("timer_delay", "timer ran late", delay.due_at_s, delay.time_s),
@@ -289,12 +301,11 @@ def _list_grant_lapses(history: History, router: int) -> Iterator[tuple[float, f
 def _merge_intervals(
     intervals: Iterable[tuple[_Interval, int]], recording: Recording
 ) -> Iterator[_Interval]:
-    """Join the routers' intervals of one kind that are in the same or adjacent cycles."""
-    groups: dict[tuple[str, str], list[tuple[_Interval, set[int]]]] = defaultdict(list)
-    get_cycle, end_s = recording.settings.get_cycle, recording.history.end_s
+    """Join a slice's intervals of one kind that are at most ``MAX_MERGED_GAP_S`` apart."""
+    groups: dict[tuple[str, int, str], list[tuple[_Interval, set[int]]]] = defaultdict(list)
     for interval, router in sorted(intervals):
-        group, router_indexes = groups[interval.kind, interval.detail], {router}
-        if group and get_cycle(interval.start_s) <= get_cycle(min(group[-1][0].end_s, end_s)) + 1:
+        group, router_indexes = groups[interval.kind, interval.target, interval.detail], {router}
+        if group and interval.start_s <= group[-1][0].end_s + MAX_MERGED_GAP_S:
             previous, router_indexes = group.pop()
             interval = previous._replace(end_s=max(previous.end_s, interval.end_s))
             router_indexes.add(router)

@@ -73,6 +73,9 @@ def _list_site_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[P
     for name in status.sites_out_of_service or ():
         detail = "every router is down, drained or cut off, so the site's traffic is lost"
         yield Problem(Severity.CRITICAL, "site_out_of_service", detail, sites=(name,))
+    for name, rate_gbps in (status.drained_router_gbps or {}).items():
+        detail = f"paths still send {format_number(rate_gbps)} Gbps there"
+        yield Problem(Severity.WARNING, "drain_incomplete", detail, sites=(name,))
     sites = topology.router_site[list(state.drained_sites - state.withdrawn_routers)]
     for name in (topology.site_names[site] for site in np.unique(sites)):
         yield Problem(Severity.INTENDED, "site_drained", "closed to transit traffic", sites=(name,))

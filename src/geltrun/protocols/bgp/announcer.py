@@ -6,6 +6,7 @@ router's latest plan and skips the earlier ones.
 
 import asyncio
 import logging
+import math
 from collections.abc import Iterable, Mapping, Set
 from contextlib import suppress
 from dataclasses import replace
@@ -21,7 +22,7 @@ from geltrun.model.deployment import Network
 from geltrun.model.intent import Intent
 from geltrun.model.link_state import LinkState
 from geltrun.model.messages import RouterStatus
-from geltrun.model.plan import NO_POLICIES, Plan, PolicyTable, avoid_dead_arcs
+from geltrun.model.plan import NO_POLICIES, ForwardingKind, Plan, PolicyTable, avoid_dead_arcs
 from geltrun.model.segments import DERIVED_IDENTIFIERS, Identifiers
 from geltrun.model.topology import Topology
 from geltrun.protocols.bgp import sr_policy
@@ -59,9 +60,11 @@ class Announcer:
         topology: Topology | None = None,
         slice_index: int = 0,
         restricted_keys: Mapping[int, Set[tuple[int, int]]] | None = None,
+        has_standbys: bool = False,
     ) -> None:
         """An earlier process's policies stay until replaced, or until ``inherited_until_s``.
 
+        They end sooner with their router's lease, or if one crosses an enforced drain.
         Those of a site that a migration has removed stay only until the first acknowledgment, which
         shows that ``sites`` are those of the routers' deployment.
         ``restricted_keys`` is the result of ``find_restricted_keys``.
@@ -74,6 +77,10 @@ class Announcer:
         self._routing_state = self._link_state
         self._offline_routers: frozenset[int] = frozenset()  # drained, and cut off
         self._inherited_until_s = inherited_until_s
+        self._inherited_labels: dict[int, list[list[int]]] = {}  # the segment lists, by router
+        self._lease_ends_s: dict[int, float] = {}  # as the routers report them
+        self._outdated_routers: set[int] = set()  # whose inherited policies cross a drain
+        self._is_standby = has_standbys
         self._identifiers = identifiers
         self._plans: dict[int, tuple[Plan, _Announcement]] = {}
         self._first_progress: dict[int, tuple[int, int]] = {}  # (election ID, version) by site
@@ -120,6 +127,31 @@ class Announcer:
         if (intent, stranded_routers) != (previous_intent, previous_stranded_routers):
             for plan, announcement in list(self._plans.values()):
                 self.record_acknowledged(plan, announcement.election_round)
+            self._check_inherited_policies()
+
+    def _check_inherited_policies(self) -> None:
+        """Their backup paths are unknown, so a router then falls back as at its lease's end."""
+        topology, intent = self._topology, self._intent
+        if topology is None or not (intent.enforced_links or intent.enforced_routers):
+            return
+        links = intent.enforced_links & self._link_state.drained_links
+        is_drained = topology.compute_arc_capacity(links) == 0
+        is_drained &= topology.compute_arc_capacity() > 0
+        labels = self._identifiers.get_labels(np.arange(topology.arc_count)).tolist()
+        arcs = {
+            key: a for a, key in enumerate(zip(topology.arc_tail.tolist(), labels, strict=True))
+        }
+        drains = self._routing_state.build_drains(intent.enforced_routers)
+        for router in self._sites.intersection(self._inherited_labels).difference(self._plans):
+            avoided_routers = drains.list_avoided_routers(topology, router)
+            for segment_list in self._inherited_labels[router]:
+                tail = router
+                for label in segment_list:
+                    if (arc := arcs.get((tail, label))) is None:  # The SIDs have changed.
+                        break
+                    if is_drained[arc] or tail in avoided_routers:
+                        self._outdated_routers.add(router)
+                    tail = topology.arc_head.item(arc)
 
     def _avoid_drains(self, plan: Plan) -> PolicyTable:
         """A frozen or outdated plan keeps its weights on drained and retired links."""
@@ -134,6 +166,15 @@ class Announcer:
         has_flow = policies.paths.sum_by_demand(policies.weight.astype(np.float64)) > 0
         return replace(policies, weight=weight * has_flow[policies.paths.path_demand])
 
+    def record_status(self, status: RouterStatus) -> None:
+        """A router that is verifying its store does not know its lease yet."""
+        if status.kind is not ForwardingKind.EMPTY:
+            self._lease_ends_s[status.router] = status.safe_at_s
+
+    def record_campaign(self) -> None:
+        """This instance leads or tries to, so it announces the policies that must drop traffic."""
+        self._is_standby = False
+
     def record_standby_status(self, status: RouterStatus) -> None:
         """Withdraw the inherited policies once another instance fences or programs a router."""
         progress = status.election_id, status.version
@@ -141,7 +182,7 @@ class Announcer:
             self.withdraw_all()
 
     def withdraw_all(self) -> None:
-        self._plans, self._inherited_until_s = {}, 0.0
+        self._plans, self._inherited_until_s, self._is_standby = {}, 0.0, True
 
     async def run_forever(self, api_port: int) -> None:
         """A failure is logged once, until it changes or a call succeeds."""
@@ -171,7 +212,7 @@ class Announcer:
 
     async def read_table(self, stub: gobgp_pb2_grpc.GobgpApiStub) -> None:
         """Learn which of the slice's policies the daemon holds; each is replaced or withdrawn."""
-        self._announced_tables = {}
+        self._announced_tables, self._inherited_labels = {}, {}
         self._announced = {site: {} for site in self._sites}
         request = gobgp_pb2.ListPathRequest(family=FAMILY, enable_only_binary=True)
         async for response in stub.ListPath(request, timeout=CALL_TIMEOUT_S):
@@ -180,6 +221,10 @@ class Announcer:
                 is_reserved = path.identifier == PATH_ID or color in self._identifiers.colors
                 if path.identifier == self._path_id or (is_reserved and site in self._sites):
                     self._announced.setdefault(site, {})[path.nlri_binary, path.identifier] = ()
+                    if site not in self._plans:
+                        segment_lists = sr_policy.decode_segment_lists(path.pattrs_binary)
+                        self._inherited_labels.setdefault(site, []).extend(segment_lists)
+        self._check_inherited_policies()
 
     async def send_changes(self, stub: gobgp_pb2_grpc.GobgpApiStub, now_s: float) -> int:
         """Return the number of policies that were announced or withdrawn."""
@@ -217,9 +262,13 @@ class Announcer:
             return announcement if is_leased else announcement._replace(policies=NO_POLICIES)
         if site in self._offline_routers or (self._plans and site not in self._sites):
             return _WITHDRAWAL
-        if now_s < self._inherited_until_s:
-            return None
-        return _Announcement(NO_POLICIES) if self._plans else _WITHDRAWAL
+        if now_s >= self._inherited_until_s:
+            is_standby = self._is_standby and not self._plans
+            return _WITHDRAWAL if is_standby else _Announcement(NO_POLICIES)
+        has_ended = site in self._outdated_routers or now_s >= self._lease_ends_s.get(
+            site, math.inf
+        )
+        return _Announcement(NO_POLICIES) if has_ended and self._announced[site] else None
 
 
 def find_restricted_keys(

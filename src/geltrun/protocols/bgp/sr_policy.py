@@ -2,7 +2,7 @@
 
 import logging
 import struct
-from collections.abc import Set
+from collections.abc import Iterable, Iterator, Set
 from ipaddress import IPv4Address
 
 import numpy as np
@@ -25,6 +25,7 @@ _NEXT_HOP_SELF = bytes([0x40, 3, 4, 0, 0, 0, 0])
 _LOCAL_PREF_HEADER, _DEFAULT_LOCAL_PREF = bytes([0x40, 5, 4]), 100
 _ROUTE_TARGET_HEADER = bytes([0xC0, 16, 8, 0x01, 0x02])
 _TUNNEL_ENCAPSULATION_HEADER = bytes([0xD0, 23])
+_EXTENDED_LENGTH = 0x10  # an attribute's flag
 _SR_POLICY_TUNNEL_TYPE = 15
 # Sub-TLVs are type, length, flags, a reserved byte and a 32-bit value.
 _PREFERENCE_SUB_TLV = struct.pack("!BB2xI", 12, 6, PREFERENCE)
@@ -98,6 +99,35 @@ def decode_nlri(nlri: bytes) -> tuple[int, int]:
     """Return the headend and the color of an NLRI from ``encode_policies``."""
     _, distinguisher, color, _ = _NLRI.unpack_from(nlri)
     return distinguisher, color
+
+
+def decode_segment_lists(attributes: Iterable[bytes]) -> list[list[int]]:
+    """Return the labels of each segment list in the path attributes of one policy."""
+    segment_lists = []
+    for attribute in attributes:
+        if attribute[1] == _TUNNEL_ENCAPSULATION_HEADER[1]:
+            # The attribute's header has 3 or 4 bytes, and that of its tunnel 4.
+            sub_tlvs = attribute[7 + bool(attribute[0] & _EXTENDED_LENGTH) :]
+            segment_lists += [
+                [
+                    int.from_bytes(segment[2:]) >> _LABEL_SHIFT
+                    for segment_type, segment in _split_sub_tlvs(value[1:])
+                    if segment_type == _TYPE_A_SEGMENT_HEADER >> 24
+                ]
+                for value_type, value in _split_sub_tlvs(sub_tlvs)
+                if value_type == _SEGMENT_LIST_TYPE
+            ]
+    return segment_lists
+
+
+def _split_sub_tlvs(content: bytes) -> Iterator[tuple[int, bytes]]:
+    """Yield each type and value. From type 128 on, a length has 2 bytes (RFC 9012, section 2)."""
+    offset = 0
+    while offset < len(content):
+        start = offset + 2 + (content[offset] >= 128)
+        end = start + int.from_bytes(content[offset + 1 : start])
+        yield content[offset], content[start:end]
+        offset = end
 
 
 def _encode_segment_lists(
