@@ -140,11 +140,9 @@ def test_an_evaluation_holds_no_rows_of_driver_traffic_in_memory(tmp_path):
     assert measure_array_bytes(2000) - measure_array_bytes(2) < 2000 * 8
 
 
-@pytest.mark.parametrize(("sibling_gbps", "expected_gbps"), [(7, 4 + 7 + 20), (None, 4 + 15 + 20)])
-def test_each_router_of_a_site_has_its_drivers_traffic_or_its_part_of_the_scenarios(
-    tmp_path, sibling_gbps, expected_gbps
-):
-    run = RecordedRun(tmp_path, [[30, 20]], is_simulated=False)
+def build_run_with_sibling(tmp_path, cycle_count=1):
+    """Router 4 is the sibling of router 0."""
+    run = RecordedRun(tmp_path, [[30, 20]] * cycle_count, is_simulated=False)
     topology = replace(
         build_topology([*LINKS, (4, 2, 400, 1), (0, 4, 400, 0)]),
         **{name: getattr(TOPOLOGY, name) for name in ("site_names", "latitude", "longitude")},
@@ -161,9 +159,32 @@ def test_each_router_of_a_site_has_its_drivers_traffic_or_its_part_of_the_scenar
     run.versions.append(0)
     run.log_router(4, events.RouterStarted(-5, True, 0, ""))
     run.change_table(4, -5, table, ForwardingKind.SAFE)
+    return run
+
+
+@pytest.mark.parametrize(("sibling_gbps", "expected_gbps"), [(7, 4 + 7 + 20), (None, 4 + 15 + 20)])
+def test_each_router_of_a_site_has_its_drivers_traffic_or_its_part_of_the_scenarios(
+    tmp_path, sibling_gbps, expected_gbps
+):
+    run = build_run_with_sibling(tmp_path)
     for router, gbps in (0, 4), (4, sibling_gbps):
         if gbps:
             run.log_router(router, events.DriverStarted(-1))
             log_offered_rate(run, router, -1, gbps)
     [cycle] = run.compute_report(has_baselines=False).cycles
     assert (cycle.offered_gbps, cycle.delivered_gbps) == approx((expected_gbps, expected_gbps))
+
+
+@pytest.mark.parametrize("stopped_routers", [[4], [0, 4], []], ids=["router", "site", "cut off"])
+def test_the_report_counts_a_drivers_traffic_once_after_a_failure(tmp_path, stopped_routers):
+    run = build_run_with_sibling(tmp_path, cycle_count=2)
+    for router in 0, 4:
+        run.log_router(router, events.DriverStarted(-1))
+        log_offered_rate(run, router, -1, 15)
+        if router in stopped_routers:
+            run.log_fault(FaultKind.ROUTER_PAUSE, router, 50)
+        else:
+            log_offered_rate(run, router, 52, 30 * bool(stopped_routers))
+    if stopped_routers != [4]:
+        run.events["replayer-0"].append(events.IngressChanged(50, 51, (0, 4), (False, False)))
+    assert run.compute_report(has_baselines=False).cycles[1].offered_gbps == approx(30 + 20)

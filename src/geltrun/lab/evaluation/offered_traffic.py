@@ -19,6 +19,7 @@ from geltrun.model.ingress import IngressPairs, compute_ingress_fractions
 from geltrun.model.settings import SAMPLE_INTERVAL_S
 from geltrun.model.traffic import Demands, Pairs
 from geltrun.ops.history.driver_traffic import select_rates
+from geltrun.ops.history.ingress import list_vacated_periods
 from geltrun.ops.history.interruptions import is_in_gaps
 from geltrun.ops.history.stale_traffic import StaleTraffic
 from geltrun.storage.run_directory import RunDirectory
@@ -50,6 +51,10 @@ class OfferedTrafficReader:
             for router in context.driver_periods
         }
         self._driver_periods = context.driver_periods
+        self._vacated_periods = {
+            router: list_vacated_periods(context.ingress, context.faults, router)
+            for router in context.driver_periods
+        }
         self._previous_row: Demands | None = None
 
     def split_rows(self, traffic: CycleTraffic) -> CycleTraffic:
@@ -108,7 +113,7 @@ class OfferedTrafficReader:
     def _read_drivers(self, time_s: float) -> dict[int, FloatArray]:
         sampled_at_s = (time_s // SAMPLE_INTERVAL_S + 0.5) * SAMPLE_INTERVAL_S
         return {
-            router: offered_gbps
+            router: offered_gbps * (not is_in_gaps(time_s, self._vacated_periods[router]))
             for router, driver in self._drivers.items()
             if (offered_gbps := driver.read_rates(sampled_at_s)) is not None
             and is_in_gaps(time_s, self._driver_periods[router])

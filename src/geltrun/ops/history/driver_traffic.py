@@ -26,7 +26,12 @@ from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import Demands, compute_pair_keys, split_pair_keys
 from geltrun.ops.history.applied_conditions import list_driver_periods
 from geltrun.ops.history.history import History
-from geltrun.ops.history.interruptions import subtract_gaps
+from geltrun.ops.history.ingress import (
+    find_ingress_timeline,
+    list_periods_out_of_service,
+    list_vacated_periods,
+)
+from geltrun.ops.history.interruptions import merge_gaps, subtract_gaps, sum_gaps
 from geltrun.ops.history.node_logs import NodeLog
 from geltrun.ops.history.reading import read_corrected_events
 from geltrun.storage.event_log import read_events
@@ -73,7 +78,8 @@ def apply_driver_traffic(
     """Return ``scenario`` with each site's mean offered rates, as its drivers measured them.
 
     That applies to the rows in which all routers of the site have a driver. In the others, an
-    emulated router still carries its part of the scenario's traffic.
+    emulated router still carries its part of the scenario's traffic. A site also has the
+    scenario's while a replayer withholds it, for lack of a router in service.
     """
     topology, settings = history.network.topology, history.manifest.settings
     periods, site_count = find_driver_periods(history), topology.site_count
@@ -89,25 +95,28 @@ def apply_driver_traffic(
         scenario_row = min(row, scenario.traffic.row_count - 1)
         rate_gbps[row, columns] = scenario.traffic.rate_gbps[scenario_row]
     starts_s = [settings.epoch_s + row * row_s for row in rows]
+    ingress = find_ingress_timeline(history)
     for site in sites:
         routers = topology.find_site_routers(site)
         own = slice(*pairs.source.searchsorted([site, site + 1]))
         own_pairs, cleared_rows = pairs.select_pairs(own), set()
-        for reading, end_s in (
-            each for r in routers for each in _read_rates(history, directory, r)
-        ):
-            offered_gbps = select_rates(reading.offered_gbps, own_pairs, site_count)
-            first = max(bisect_right(starts_s, reading.time_s) - 1, 0)
-            for index in range(first, bisect_left(starts_s, end_s)):
-                row, start_s = rows[index], starts_s[index]
-                overlap_s = min(start_s + row_s, end_s) - max(start_s, reading.time_s)
-                span = LogGap(start_s + row_s, start_s)
-                if any(subtract_gaps(span, periods.get(router, [])) for router in routers):
-                    continue
-                if row not in cleared_rows:
-                    cleared_rows.add(row)
-                    rate_gbps[row, own] = 0.0
-                rate_gbps[row, own] += offered_gbps * max(overlap_s / row_s, 0.0)
+        withheld = list_periods_out_of_service(ingress, routers) if ingress else []
+        for router in routers:
+            excluded = withheld + list_vacated_periods(ingress, history.faults, router)
+            for reading, end_s in _read_rates(history, directory, router):
+                offered_gbps = select_rates(reading.offered_gbps, own_pairs, site_count)
+                first = max(bisect_right(starts_s, reading.time_s) - 1, 0)
+                for index in range(first, bisect_left(starts_s, end_s)):
+                    row, span = rows[index], LogGap(starts_s[index] + row_s, starts_s[index])
+                    if any(subtract_gaps(span, periods.get(each, [])) for each in routers):
+                        continue
+                    if row not in cleared_rows:
+                        cleared_rows.add(row)
+                        withheld_s = sum_gaps(merge_gaps(withheld, span.since_s, span.time_s))
+                        rate_gbps[row, own] *= withheld_s / row_s
+                    overlap = LogGap(min(span.time_s, end_s), max(span.since_s, reading.time_s))
+                    overlap_s = sum_gaps(subtract_gaps(overlap, excluded))
+                    rate_gbps[row, own] += offered_gbps * (overlap_s / row_s)
     traffic = pairs.build_series(
         rate_gbps, scenario.traffic.start_time_s, scenario.traffic.interval_s
     )

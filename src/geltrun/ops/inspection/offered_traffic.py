@@ -7,14 +7,13 @@ import numpy as np
 
 from geltrun.model import events
 from geltrun.model.arrays import BoolArray, FloatArray
-from geltrun.model.ingress import MOVE_DELAY_S, IngressTimeline
+from geltrun.model.ingress import IngressTimeline
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
-from geltrun.model.settings import SAMPLE_INTERVAL_S
 from geltrun.model.traffic import Demands
 from geltrun.ops.formats.scenario import read_scenario
 from geltrun.ops.history.clock_steps import ClockCorrections
-from geltrun.ops.history.ingress import read_ingress_timeline
+from geltrun.ops.history.ingress import MEASURED_MOVE_DELAY_S, read_ingress_timeline
 from geltrun.ops.history.reading import read_corrected_events
 from geltrun.ops.inspection.missing_traffic import (
     add_missing_traffic,
@@ -25,8 +24,6 @@ from geltrun.ops.inspection.snapshot import Snapshot
 from geltrun.storage.run_directory import RunDirectory
 
 CACHED_MATRIX_COUNT = 512  # a link's history reads each slice's traffic at each of its samples
-# From a router's last record until its traffic is in the readings of its siblings.
-MEASURED_MOVE_DELAY_S = MOVE_DELAY_S + SAMPLE_INTERVAL_S
 _PERIODIC_TYPES = events.Heartbeat, events.OfferedRatesChanged
 
 
