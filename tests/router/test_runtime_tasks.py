@@ -1,4 +1,4 @@
-"""A router's streams and tasks follow its core, and none ends silently."""
+"""A node's streams and tasks follow its core, and none ends silently."""
 
 import asyncio
 import math
@@ -7,6 +7,7 @@ from dataclasses import replace
 import grpc
 import pytest
 
+from geltrun.controller.service import serve_controller
 from geltrun.model.errors import InputError
 from geltrun.model.messages import Generation, LinkStateUpdate
 from geltrun.model.node import NodeId
@@ -80,3 +81,14 @@ async def test_cancellation_by_grpc_is_a_lost_connection():
     await client.send_stream(header, None)
     with pytest.raises(grpc.aio.AioRpcError, match="UNAVAILABLE"):
         await anext(client.run_call(header, b""))
+
+
+@run_in_event_loop
+async def test_failure_of_a_controllers_background_task_ends_the_controller(tmp_path, monkeypatch):
+    async def log_pauses(_):
+        raise ValueError("the task has failed")
+
+    monkeypatch.setattr("geltrun.controller.service.log_pauses", log_pauses)
+    context = LoopbackCluster(tmp_path, [])._build_context("controller-0")
+    with pytest.RaisesGroup(pytest.RaisesExc(ValueError, match="the task has failed")):
+        await serve_controller(context)

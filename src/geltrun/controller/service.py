@@ -158,11 +158,13 @@ async def _serve_deployment(
             has_standbys=instance.count > 1,
         )
         runtime = ControllerRuntime(core, context.settings, routers, feed, log, announcer)
-        heartbeat_task = asyncio.create_task(context.event_log.log_heartbeats(context.settings))
-        stack.callback(heartbeat_task.cancel)
-        stack.callback(asyncio.create_task(log_pauses(context.event_log.append)).cancel)
-        cache_write = asyncio.to_thread(_cache_selection, context, config.deployment_id)
-        stack.callback(asyncio.create_task(cache_write).cancel)
+        tasks = await stack.enter_async_context(asyncio.TaskGroup())
+        for coroutine in (
+            context.event_log.log_heartbeats(context.settings),
+            log_pauses(log),
+            asyncio.to_thread(_cache_selection, context, config.deployment_id),
+        ):
+            stack.callback(tasks.create_task(coroutine).cancel)
         await runtime.run(partial(wait_for_new_address, context, lambda: config.network))
     return core.find_next_deployment() or config.deployment_id
 
