@@ -112,3 +112,21 @@ def test_the_baseline_delivers_at_the_nearest_router_of_a_site(tmp_path):
     assert delivered_gbps == pytest.approx([170])
     loads = {topology.get_arc_routers(arc): load_gbps[arc] for arc in np.flatnonzero(load_gbps)}
     assert loads == pytest.approx({("a1", "b1"): 140, ("a2", "a1"): 70, ("c", "b2"): 70})
+
+
+def test_the_baseline_ends_at_a_drained_router_only_as_a_last_resort(tmp_path):
+    topology = write_router_triangle(tmp_path)
+    offered_gbps = np.zeros((1, 5, 3))
+    offered_gbps[0, topology.get_router_index("a1"), topology.get_site_index("B")] = 10
+    drained = [topology.get_router_index("b1")]
+
+    def list_entered_routers(unused_links):
+        routing = ShortestPathRouting(topology, unused_links, drained, drained)
+        delivered_gbps, load_gbps = routing.route_traffic(offered_gbps)
+        assert delivered_gbps == pytest.approx([10])
+        return {topology.get_arc_routers(arc)[1] for arc in np.flatnonzero(load_gbps)}
+
+    assert {"b1", "b2"} & list_entered_routers(()) == {"b2"}
+    assert list_entered_routers(topology.find_router_links(topology.get_router_index("b2"))) == {
+        "b1"
+    }

@@ -11,9 +11,12 @@ from benchmarks.inspection import scrape_metrics
 from benchmarks.prometheus import Exporter, start_prometheus
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.model.events import RouterStarted, TrafficPolled
+from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
 from geltrun.shadow.archive import read_comparisons
+from geltrun.storage.deployment import read_manifest
 from geltrun.storage.run_directory import RunDirectory
+from geltrun.storage.selection import DeploymentCatalog
 from tests.commands import list_events, read_view, run_command, start_command, wait_until
 from tests.programs import require_program
 from tests.protocols.bgp.gobgp_pair import start_gobgp_pair
@@ -266,6 +269,12 @@ def test_a_restart_runs_and_measures_an_added_site(
             (tmp_path / "inventory.csv").write_text("\n".join([header, *rows]))
             inventory = "--inventory", tmp_path / "inventory.csv"
             assert run_command("migrate", "prepare", *options, *inventory) == 0
+            row_count = len(read_comparisons(directory.comparison_path))
+            wait_until(lambda: len(read_comparisons(directory.comparison_path)) > row_count + 1)
+            assert (
+                read_comparisons(directory.comparison_path)[-1].comparison.geltrun.peak.utilization
+                > 0
+            )
             assert run_command("migrate", "commit", *options) == 0
             read_until(process, "has 4 sites, not 3")
         process.terminate()
@@ -278,6 +287,12 @@ def test_a_restart_runs_and_measures_an_added_site(
     monkeypatch.setattr("geltrun.cli.shadow_command.run_cluster", lambda *_: pytest.fail("resumed"))
     assert run_command(*command) == 2
     assert "runs a deployment of 4 sites" in capsys.readouterr().err
+    catalog = DeploymentCatalog(directory.deployment_directory)  # as after a `prepare` to go back
+    selection = catalog.read_selection(router := NodeId(Role.ROUTER, 0))
+    first_id = read_manifest(directory.deployment_directory).deployment_id
+    catalog.write_selection(router, LoadedDeployments(selection.active_id, first_id))
+    with pytest.raises(pytest.fail.Exception, match="resumed"):
+        run_command(*command)
 
 
 def test_a_policy_limits_the_links_and_cannot_change_on_resumption(command, tmp_path, capsys):

@@ -20,6 +20,7 @@ from geltrun.cli.shadow_text import SamplePrinter
 from geltrun.model.alignment import Alignment
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError, RunError
+from geltrun.model.node import NodeId, Role
 from geltrun.model.policy import NO_POLICY
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
@@ -183,7 +184,11 @@ def _check_resumable(
     paths = catalog.list_directories()
     _check_networks(arguments, topology, list(map(read_network, paths)), directory.root)
     active_network = catalog.read_active_network()
-    if (count := active_network.topology.router_count) > topology.router_count:
+    # To go back, the added routers must stop before the commit of the prepared deployment.
+    other_id = catalog.read_selection(NodeId(Role.ROUTER, 0)).other_id
+    other_topology = other_id and read_network(catalog.get_directory(other_id)).topology
+    is_prepared = other_topology and other_topology.router_count == topology.router_count
+    if (count := active_network.topology.router_count) > topology.router_count and not is_prepared:
         noun = "routers" if topology.has_routers else "sites"
         raise InputError(
             f"{directory.root} runs a deployment of {count} {noun}, but {arguments.topology}"

@@ -7,6 +7,8 @@ import secrets
 import time
 from collections.abc import Callable
 from dataclasses import replace
+from functools import lru_cache
+from pathlib import Path
 
 from geltrun.lab.evaluation.report import write_slices
 from geltrun.lab.supervisor.local_run import MIN_CONNECT_TIME_S, create_loopback_inventory
@@ -26,7 +28,7 @@ from geltrun.shadow.comparison import compare_routings
 from geltrun.shadow.emulated_network import read_emulated_network
 from geltrun.shadow.report import PeriodFigures, summarize_rows
 from geltrun.shadow.roles import load_shadow_role
-from geltrun.storage.deployment import write_deployment
+from geltrun.storage.deployment import read_network, write_deployment
 from geltrun.storage.files import replace_file, stage_files
 from geltrun.storage.run_directory import (
     RUN_SUPERVISOR_NAME,
@@ -34,6 +36,7 @@ from geltrun.storage.run_directory import (
     RunManifest,
     format_json,
 )
+from geltrun.storage.selection import DeploymentCatalog
 
 SUPERVISOR_NAME = f"{RUN_SUPERVISOR_NAME}-shadow"
 START_POLL_S = 2.0
@@ -138,16 +141,23 @@ def _is_ready(router: RouterSnapshot) -> bool:
 
 def _find_sample_error(snapshot: Snapshot, router_count: int) -> str | None:
     """The traffic is unknown without a router or a replayer. A controller's failure counts."""
-    if (migrated_count := snapshot.topology.router_count) != router_count:
+    # From ``migrate prepare`` on, the snapshot's own topology has the added routers.
+    catalog = DeploymentCatalog(snapshot.cluster.directory.deployment_directory)
+    if (migrated_count := _read_router_count(catalog.find_active_directory())) != router_count:
         noun = "routers" if snapshot.topology.has_routers else "sites"
         return (
             f"the deployment has {migrated_count} {noun}, not {router_count}; "
             "start `geltrun shadow` again with its topology"
         )
-    errors = snapshot.node_errors.items()
-    return next(
-        (f"{node}: {text}" for node, text in errors if node.role is not Role.CONTROLLER), None
-    )
+    for node, text in snapshot.node_errors.items():
+        if node.role is Role.REPLAYER or (node.role is Role.ROUTER and node.index < router_count):
+            return f"{node}: {text}"
+    return None
+
+
+@lru_cache(maxsize=1)
+def _read_router_count(deployment_directory: Path) -> int:
+    return read_network(deployment_directory).topology.router_count
 
 
 def _record_sample(snapshot: Snapshot, duration_s: float) -> PeriodFigures | str:

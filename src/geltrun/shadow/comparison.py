@@ -54,10 +54,19 @@ class Comparison:
 
 
 def compare_routings(snapshot: Snapshot, duration_s: float) -> Comparison:
-    """Return the totals if the state of ``snapshot`` lasts for ``duration_s``."""
-    network, link_state = snapshot.network, snapshot.link_state
+    """Return the totals if the state of ``snapshot`` lasts for ``duration_s``.
+
+    Only a prepared router, which does not run yet, may lack measurements.
+    """
+    network, link_state = (
+        snapshot.network,
+        snapshot.link_state.add_stranded_routers(snapshot.topology),
+    )
     unused_links = link_state.down_links | link_state.drained_links
-    routing = _build_routing(network.topology, unused_links, link_state.drained_sites)
+    withdrawn_routers = link_state.withdrawn_routers | link_state.stranded_routers
+    routing = _build_routing(
+        network.topology, unused_links, link_state.drained_sites, withdrawn_routers
+    )
     shape = CLASS_COUNT if network.has_classes else 1, *routing.lowest_latency_ms.shape
     offered_gbps, admitted_gbps, delay = np.zeros(shape), np.zeros(shape), np.zeros(2)
     for site, router in snapshot.routers.items():
@@ -65,7 +74,7 @@ def compare_routings(snapshot: Snapshot, duration_s: float) -> Comparison:
         delay[0] += router.compute_arc_load(network.topology.arc_count) @ routing.latency_ms
     delay[1] = (admitted_gbps * routing.lowest_latency_ms).sum()
     # A policer does not count its drops by class.
-    drop_fraction = min(snapshot.policer_drop_gbps.sum() / (admitted_gbps.sum() or 1.0), 1.0)
+    drop_fraction = min(np.nansum(snapshot.policer_drop_gbps) / (admitted_gbps.sum() or 1.0), 1.0)
     delivered_gbps = admitted_gbps.sum(axis=(1, 2)) * (1 - drop_fraction)
 
     def build_outcome(
@@ -84,6 +93,6 @@ def compare_routings(snapshot: Snapshot, duration_s: float) -> Comparison:
         duration_s,
         offered_gbps.sum(axis=(1, 2)) * duration_s,
         delay * duration_s,
-        build_outcome(capacity_gbps, delivered_gbps, snapshot.slice_load_gbps.sum(axis=0)),
+        build_outcome(capacity_gbps, delivered_gbps, np.nansum(snapshot.slice_load_gbps, axis=0)),
         build_outcome(routing.capacity_gbps, *routing.route_traffic(offered_gbps)),
     )

@@ -12,6 +12,7 @@ import numpy as np
 
 from geltrun.lab.evaluation.forwarding import settle_unpoliced_traffic
 from geltrun.model.arrays import FloatArray, sum_by_index
+from geltrun.model.path_constraints import NOT_DRAINED, PathConstraints
 from geltrun.model.topology import Topology
 from geltrun.solver.paths import compute_distances
 
@@ -23,14 +24,21 @@ DRAINED_SITE_LATENCY_MS = 2.0**26  # likewise
 
 class ShortestPathRouting:
     def __init__(
-        self, topology: Topology, unused_links: Collection[int], drained_sites: Collection[int]
+        self,
+        topology: Topology,
+        unused_links: Collection[int],
+        drained_sites: Collection[int],
+        withdrawn_routers: Collection[int] = (),
     ) -> None:
         site_count, tail, head = topology.site_count, topology.arc_tail, topology.arc_head
         self.capacity_gbps = topology.compute_arc_capacity(unused_links)
         self.latency_ms = topology.compute_arc_latency(unused_links)
         latency_ms = np.where(self.capacity_gbps > 0, self.latency_ms, np.inf)
         metric = np.maximum(np.round(latency_ms * METRIC_UNITS_PER_MS), 1.0)
-        is_drained = np.isin(tail, list(drained_sites))
+        # A drained router is the last resort both for transit and as the end of a path.
+        drains = PathConstraints(None, frozenset(drained_sites), (), frozenset(withdrawn_routers))
+        group = drains.compute_drain_groups(topology)
+        is_drained = (group[head] != NOT_DRAINED) & (group[head] != group[tail])
         metric += DRAINED_SITE_METRIC * is_drained
         source, target = np.indices((topology.router_count, site_count)).reshape(2, -1)
         path_ms, cost = (  # [source, target]

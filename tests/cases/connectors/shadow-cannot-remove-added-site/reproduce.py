@@ -40,7 +40,7 @@ def check_promise(workspace):
         if not resume_cluster("links.csv"):
             return True, "a way back", f"{result.stderr.strip()}; {workspace.read_output('shadow')}"
         result = run_step("commit", "shadow/deployment", check=False)
-    return result.returncode, "a way back", f"commit exits with {result.returncode}"
+    return result.returncode, "a way back", f"commit exits with {result.returncode} {result.stderr}"
 
 
 run_reproduction(check_promise)
