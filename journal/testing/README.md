@@ -38,3 +38,4 @@
 - [Testing changing series, imports and clients' records](changing-series-and-client-records.md)
 - [A second reading of the checks that policies and drivers changed](second-reading-of-policy-and-drivers.md)
 - [Running every case again, on one harness](every-case-on-one-harness.md)
+- [Testing clocks, snapshots, share outages and commands in partitions](clocks-snapshots-and-partitioned-commands.md)
