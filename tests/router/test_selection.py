@@ -56,6 +56,20 @@ def test_cached_selection_without_a_record_is_replaced_by_the_first_deployment(l
     assert (router.config.deployment_id, router.is_caught_up) == (OLD_ID, True)
 
 
+def test_copy_of_the_last_step_is_used_only_by_a_complete_mirror_of_its_cluster(catalog):
+    earlier, record = (
+        IntentRecord(DEPLOYMENT_KEY, Version(1, 2**61, step), False, (selection,) * 2)
+        for step, selection in enumerate([COMMITTED, NEW])
+    )
+    for each in record, earlier:
+        catalog.write_step("cluster", each)
+    assert catalog.read_mirrored_step("cluster", NODE) == record
+    assert catalog.read_mirrored_step("other", NODE) is None
+    assert catalog.read_mirrored_step("cluster", NodeId(Role.CONTROLLER, 0)) is None
+    (catalog.get_directory(NEW_ID) / "router-0.msgpack.zst").unlink()
+    assert catalog.read_mirrored_step("cluster", NODE) is None
+
+
 def test_starting_router_keeps_its_cached_topology_to_reach_its_neighbours(load_config):
     config, database = load_config(NEW), LinkStateDatabase(DEPLOYMENT.network.topology)
     replica = IntentReplica(config, database, RouterRecord(NODE.index), load_config, [].append)

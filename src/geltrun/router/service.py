@@ -15,7 +15,13 @@ from geltrun.clock import node_clock
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.events import StoreOpened
-from geltrun.model.intent import BALLOT_KEY, IntentRecord, IntentWrite
+from geltrun.model.intent import (
+    BALLOT_KEY,
+    DEPLOYMENT_KEY,
+    IntentRecord,
+    IntentWrite,
+    select_latest,
+)
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
 from geltrun.model.write_marker import WriteMarker
@@ -72,6 +78,7 @@ class RouterService:
         self, context: NodeContext, locked_at_monotonic_s: float, build_data_plane: BuildDriver
     ) -> None:
         self._context = context
+        self._cluster_id = context.connector.authenticator.cluster_id
         self._catalog = catalog = DeploymentCatalog(context.deployment_directory)
         config = catalog.read_start_config(context.node, partial(read_usable_config, context))
         self._controller = NodeId(Role.CONTROLLER, config.slice_index)
@@ -121,6 +128,7 @@ class RouterService:
             tasks.create_task(self._fetch_deployments())
             tasks.create_task(self._follow_addresses())
             tasks.create_task(self._fetch_steps())
+            tasks.create_task(self._restore_step())
             tasks.create_task(self._cache_selections())
             tasks.create_task(context.event_log.log_heartbeats(context.settings))
             if not self._data_plane.is_emulated:
@@ -305,6 +313,23 @@ class RouterService:
             arguments = self._context.node, self._runtime.get_operational_state().selection
             with suppress(OSError):  # The store has the selection too, and reports a full disk.
                 await asyncio.to_thread(self._catalog.write_selection, *arguments)
+                advertisements = self._runtime.get_control_state().status.advertisements
+                records = select_latest(e for e in advertisements if isinstance(e, IntentRecord))
+                if record := records.get(DEPLOYMENT_KEY):
+                    await asyncio.to_thread(self._catalog.write_step, self._cluster_id, record)
+
+    async def _restore_step(self) -> None:
+        """Flood the copy of the last step, which any later step supersedes."""
+        if DEPLOYMENT_KEY in select_latest(self._runtime.get_operational_state().records):
+            return
+        with suppress(InputError):  # The copy, or the first deployment, is damaged.
+            if record := self._catalog.read_mirrored_step(self._cluster_id, self._context.node):
+                self._receive_step(record)
+
+    def _receive_step(self, record: IntentRecord) -> None:
+        nonce = self._runtime.get_operational_state().boot_nonce
+        for each in IntentRecord(BALLOT_KEY, record.version._replace(step=0)), record:
+            self._runtime.receive_intent(IntentWrite((each,), nonce))
 
     async def _fetch_deployments(self) -> None:
         while True:
@@ -320,9 +345,7 @@ class RouterService:
                 continue
             mirrors = list_mirrors(self._runtime.config.network)
             if record := await fetch_step(self._context, mirrors[attempt % len(mirrors)]):
-                nonce = self._runtime.get_operational_state().boot_nonce
-                for each in IntentRecord(BALLOT_KEY, record.version._replace(step=0)), record:
-                    self._runtime.receive_intent(IntentWrite((each,), nonce))
+                self._receive_step(record)
 
     async def _follow_addresses(self) -> None:
         """Only the addresses of the routers that a migration has added can be missing or wrong."""

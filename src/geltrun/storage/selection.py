@@ -2,6 +2,7 @@
 
 The routers' intent records decide the selection. Each node's file only caches it for its next
 start. A node without a usable file starts on the cluster's first deployment, and catches up.
+The last step's record also has a copy here, in case every router's store is lost.
 
 A node holds only its own parts of a deployment. The first routers of each slice are *mirrors*: they
 hold every part, for the nodes that were down during a migration or restored from before it.
@@ -18,6 +19,7 @@ from typing import Literal, TypeVar
 
 from geltrun.model.deployment import Deployment, Network, RouterConfig
 from geltrun.model.errors import InputError
+from geltrun.model.intent import IntentRecord
 from geltrun.model.migration import LoadedDeployments, check_compatible
 from geltrun.model.node import NodeId, Role
 from geltrun.storage.deployment import (
@@ -34,6 +36,7 @@ from geltrun.storage.files import read_file, stage_files
 from geltrun.storage.run_directory import RunDirectory, read_json, write_json
 
 MIRRORS_PER_SLICE = 2
+STEP_NAME = "last-step.json"
 
 Config = TypeVar("Config")
 
@@ -45,6 +48,13 @@ class _SelectionFile:
     selection: LoadedDeployments
     format_version: Literal[1] = 1
     first_deployment_id: str = ""  # of the cluster that wrote it; empty up to release 0.4.0
+
+
+@dataclass(frozen=True)
+class _StepFile:
+    cluster_id: str
+    record: IntentRecord
+    format_version: Literal[1] = 1
 
 
 class DeploymentCatalog:
@@ -124,6 +134,31 @@ class DeploymentCatalog:
             with stage_files(self._directory) as staging_directory:
                 content = _SelectionFile(selection, first_deployment_id=self._first_id)
                 write_json(content, staging_directory / f"{node}.json")
+
+    def write_step(self, cluster_id: str, record: IntentRecord) -> None:
+        """Keep the later one of ``record`` and the present copy. It is durable on return."""
+        if (previous := self._read_step(cluster_id)) is None or previous < record:
+            with stage_files(self._directory) as staging_directory:
+                write_json(_StepFile(cluster_id, record), staging_directory / STEP_NAME)
+
+    def read_mirrored_step(self, cluster_id: str, node: NodeId) -> IntentRecord | None:
+        """Return the copy only to a mirror with all files, since every other node will ask one."""
+        if (record := self._read_step(cluster_id)) is None:
+            return None
+        deployment_ids = {name for each in record.selections for name in each.deployment_ids}
+        for directory in map(self.get_directory, deployment_ids - {self._first_id}):
+            if _find_missing_file(directory, node, ""):
+                return None
+        return record if node in list_mirrors(read_network(self._first_directory)) else None
+
+    def _read_step(self, cluster_id: str) -> IntentRecord | None:
+        path = self._directory / STEP_NAME
+        try:
+            content = read_json(path, _StepFile) if path.exists() else None
+        except InputError as error:
+            logger.warning("ignoring the copy of the last migration step: %s", error)
+            return None
+        return content.record if content and content.cluster_id == cluster_id else None
 
     def store_file(self, node: NodeId, deployment_id: str, name: str, content: bytes) -> str:
         """Store the file if it is absent or damaged. Return the next one for ``node``, or ""."""

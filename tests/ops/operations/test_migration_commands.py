@@ -43,7 +43,7 @@ class FakeClient:
         self.states = dict.fromkeys(range(OLD.network.topology.site_count), state)
         self.unplanned_slices, self.full_nodes = (), ()
         self.restarting_nodes, self.supplied_files = set(), set()
-        self.has_logged = False
+        self.cluster_id, self.has_logged = "cluster", False
         self.unplanned_field = "has_foreign_lease"
         self.later_steps = []  # of other commands, which run while one waits for plans
 

@@ -96,6 +96,7 @@ class OperatorClient:
         raise_descriptor_limit()
         connector = Connector.from_directory(directory, OPERATOR)
         self._connector = replace(connector, interceptors=interceptors)
+        self.cluster_id = connector.authenticator.cluster_id
         self.settings = directory.read_manifest().settings
         self.catalog = DeploymentCatalog(directory.deployment_directory)
         self._channels: dict[NodeId, NodeChannel] = {}

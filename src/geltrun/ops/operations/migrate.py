@@ -8,7 +8,13 @@ from itertools import compress
 
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError, RunError
-from geltrun.model.intent import Intent, IntentKey, compute_name_key
+from geltrun.model.intent import (
+    DEPLOYMENT_KEY,
+    Intent,
+    IntentKey,
+    compute_name_key,
+    select_latest,
+)
 from geltrun.model.messages import ControllerState
 from geltrun.model.migration import LoadedDeployments, Step, check_compatible
 from geltrun.model.network_changes import find_changes
@@ -403,7 +409,9 @@ class Migration:
         """
         states = await self._client.run_command(read_states(self._ballot.states.keys()))
         all_states = *states.values(), *self._ballot.states.values()
-        intent = Intent.from_records(record for state in all_states for record in state.records)
+        records = select_latest(record for state in all_states for record in state.records)
+        intent = Intent.from_records(records.values())
+        self._client.catalog.write_step(self._client.cluster_id, records[DEPLOYMENT_KEY])
         for selection in intent.selections:
             self._client.catalog.record_commit(selection.active_id)
         for router, slice_index in enumerate(self._all_slices):
