@@ -112,6 +112,16 @@ def test_an_overload_at_the_end_of_a_log_is_a_violation(tmp_path, is_lost):
     assert verdict.status == "violated", verdict.detail
 
 
+def test_the_trace_has_the_logged_shares_where_clocks_may_differ(tmp_path):
+    run = build_share_transfer(tmp_path)
+    log_final_heartbeats(run)
+    run.compute_report()
+    trace = np.load(run.directory.trace_directory / "cycle-00000.npz")
+    is_selected = (trace["share_source"] == 2) & (trace["share_target"] == 3)
+    assert trace["share_time_s"][is_selected] == approx([0, 40.1])
+    assert trace["share_fraction"][is_selected] == approx(np.array([[0.5, 0.5], [0.3, 0.7]]))
+
+
 def test_an_empty_log_proves_nothing(tmp_path, capsys):
     run = RecordedRun(tmp_path, [[20, 20]], is_simulated=False)
     run.events["router-0"].clear()

@@ -175,9 +175,47 @@ def test_a_miss_beside_a_silent_controller_is_unknown(
     run = build_run(tmp_path, 1)
     for index in 0, 1:
         run.log_estimate(index, 0, [20, 20])
-        run.install_plan(index, 1, limit_gbps)
+        run.install_plan(index, 1, 20 if index else limit_gbps)
     run.events["controller-0"] += map(events.Heartbeat, range(5, logged_until_s + 1, 5))
     assert check_promises(run)["throughput"].status == expected_status
+
+
+@pytest.mark.parametrize("has_statistics", [False, True])
+@pytest.mark.parametrize(
+    ("limits_gbps", "expected_status"),
+    [
+        ((20, 10), "violated"),
+        ((10, 10), "violated"),
+        ((10, 20), "not_exercised"),
+        ((20, 18.5), "not_exercised"),
+        ((18.5, 20), "held"),
+    ],
+)
+def test_a_silent_controller_hides_no_miss_of_another_slice(
+    tmp_path, limits_gbps, expected_status, has_statistics
+):
+    """Slice 0 is silent. A verdict must be right whether or not its controller was down."""
+    run = build_run(tmp_path, 1)
+    for index, limit_gbps in enumerate(limits_gbps):
+        run.log_estimate(index, 0, [20, 20])
+        run.install_plan(index, 1, limit_gbps)
+    run.events["controller-0"] += map(events.Heartbeat, range(5, 51, 5))
+    verdict = run.compute_report(has_statistics=has_statistics).promises["throughput"]
+    assert verdict.status == expected_status, verdict.detail
+
+
+@pytest.mark.parametrize("has_statistics", [False, True])
+@pytest.mark.parametrize(("limit_gbps", "expected_status"), [(5, "not_exercised"), (20, "held")])
+def test_a_miss_far_above_the_optimum_is_not_held(
+    tmp_path, limit_gbps, expected_status, has_statistics
+):
+    """The routers keep crossing the drained s2, without which only s0 has a path."""
+    run = build_run(tmp_path, 1)
+    run.log_router(0, events.IntentChanged(-1, (), (2,), ()))
+    run.install_plan(1, 1, limit_gbps)
+    verdict = run.compute_report(has_statistics=has_statistics).promises["throughput"]
+    assert verdict.status == expected_status, verdict.detail
+    assert ("above the optimum of 20.0 Gbps" in verdict.detail) == (expected_status != "held")
 
 
 @pytest.mark.parametrize(

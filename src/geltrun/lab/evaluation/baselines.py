@@ -200,10 +200,10 @@ class Baselines:
         return rates, (self._optimum.solution or self._central).price
 
     def _build_usable_network(self, time_s: float) -> _UsableNetwork:
-        context = self._context
+        context, usable = self._context, self._context.compute_usable_conditions(time_s)
         return _UsableNetwork(
-            context.compute_usable_conditions(time_s).capacity_gbps,
-            context.build_path_constraints(time_s),
+            usable.capacity_gbps,
+            context.build_path_constraints(usable),
             context.ingress.get_fractions(time_s) if context.ingress else None,
         )
 

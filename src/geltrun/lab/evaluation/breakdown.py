@@ -61,10 +61,10 @@ class LossAnalysis:
         state.advance_time(1.0, DROP_TOLERANCE)
         settled_gbps = state.compute_pair_totals()[DELIVERED]
         loss = dict.fromkeys(CAUSES, 0.0)
-        usable_gbps = context.compute_usable_conditions(settled_at_s).capacity_gbps
-        constraints = context.build_path_constraints(settled_at_s).remove_hop_limit()
+        usable = context.compute_usable_conditions(settled_at_s)
+        constraints = context.build_path_constraints(usable).remove_hop_limit()
         ungranted_routers = context.list_ungranted_routers(settled_at_s)
-        for routers, budget_gbps in self._list_budgets(usable_gbps):
+        for routers, budget_gbps in self._list_budgets(usable.capacity_gbps):
             pairs = np.flatnonzero(np.isin(demands.source, routers))
             settled = float(settled_gbps[pairs].sum())
             any_paths = self._solve_any_paths(pairs, budget_gbps, constraints, optimum_gbps)

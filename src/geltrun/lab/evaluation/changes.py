@@ -57,27 +57,38 @@ Change = TableChange | PolicerChange
 class ChangeStream:
     """Holds one change of each router in memory. It starts with the state before ``cycles``."""
 
-    def __init__(
-        self,
+    def __init__(self, streams: Iterable[Iterator[Change]]) -> None:
+        self._changes = iter(heapq.merge(*streams, key=_get_time))
+        self._next_change = next(self._changes, None)
+
+    @classmethod
+    def from_logs(
+        cls,
         directory: RunDirectory,
         context: RunContext,
         cycles: range,
         positions: Sequence[LogPosition],
-    ) -> None:
-        since_s, skew_s = context.settings.get_cycle_start(cycles.start), context.skew_s
-        since_s -= skew_s + _get_grant_lifetime(context)
+    ) -> "ChangeStream":
+        """Where clocks may differ, its shares are bounds, which can sum to more than a link."""
+        skew_s = context.skew_s
         rogues = [fault for fault in context.faults if fault.kind is FaultKind.CONTROLLER_ROGUE]
         streams: list[Iterator[Change]] = []
         for router, position in enumerate(positions):
             tables = context.read_router_events(
                 directory, router, ForwardingChanged, position.logged_at_s
             )
-            events = context.read_router_events(directory, router, SharesChanged, since_s)
-            shares = _add_held_shares(context, router, events)
+            shares = _read_shares(directory, context, cycles, router)
             streams.append(_select_tables(tables, router, position))
             streams.append(_allow_for_skew(shares, skew_s, rogues) if skew_s else shares)
-        self._changes = iter(heapq.merge(*streams, key=_get_time))
-        self._next_change = next(self._changes, None)
+        return cls(streams)
+
+    @classmethod
+    def from_logged_shares(
+        cls, directory: RunDirectory, context: RunContext, cycles: range
+    ) -> "ChangeStream":
+        """Only the shares that the policers had, each on its router's clock."""
+        routers = range(context.network.topology.router_count)
+        return cls(_read_shares(directory, context, cycles, router) for router in routers)
 
     def take_changes(self, until_s: float) -> Iterator[Change]:
         while (change := self._next_change) and change.time_s < until_s:
@@ -122,6 +133,15 @@ def _select_tables(
     for index, event in zip(range(position.change_count), tables, strict=False):
         time_s = position.corrected_s.get(index, event.time_s)
         yield TableChange(time_s, router, event.kind, event.version, event.policies)
+
+
+def _read_shares(
+    directory: RunDirectory, context: RunContext, cycles: range, router: int
+) -> Iterator[PolicerChange]:
+    since_s = context.settings.get_cycle_start(cycles.start)
+    since_s -= context.skew_s + _get_grant_lifetime(context)
+    events = context.read_router_events(directory, router, SharesChanged, since_s)
+    return _add_held_shares(context, router, events)
 
 
 def _add_held_shares(

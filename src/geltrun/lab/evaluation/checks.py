@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
 from geltrun.lab.evaluation.schema import UnknownInterval
@@ -38,6 +38,7 @@ class Checks:
         references: References,
         cycles: list[CycleSummary],
         policy_findings: dict[int, PolicyFindings],
+        silent_cycles: Collection[int],
     ) -> "Checks":
         logs = history.logs.by_writer.items()
         # The start of a cycle, before its rollout, says nothing about its throughput.
@@ -48,9 +49,6 @@ class Checks:
             min(get_start(cycles[-1].cycle + 1), history.end_s),
         )
         duration_s = sum(min(get_start(c.cycle + 1), end_s) - get_start(c.cycle) for c in cycles)
-        silent_cycles = {
-            each.cycle for each in cycles if history.may_lack_controller(get_start(each.cycle + 1))
-        }
         return cls(
             cycles,
             {

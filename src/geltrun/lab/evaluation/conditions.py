@@ -16,12 +16,10 @@ from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.deployment import Network
 from geltrun.model.events import (
     GrantsChanged,
-    IngressChanged,
     LogGap,
     PlanSent,
 )
 from geltrun.model.ingress import IngressTimeline
-from geltrun.model.link_state import LinkState
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.scenario import ROUTER_CRASHES, FaultKind
 from geltrun.model.settings import ClusterSettings, Mode
@@ -36,7 +34,7 @@ from geltrun.ops.history.faults import (
     list_disconnections,
 )
 from geltrun.ops.history.history import History
-from geltrun.ops.history.ingress import build_ingress_timeline
+from geltrun.ops.history.ingress import find_ingress_timeline
 from geltrun.ops.history.intent import LoggedIntent, find_intent
 from geltrun.ops.history.interruptions import merge_gaps
 from geltrun.ops.history.migrations import CapacityChange, apply_capacity_changes
@@ -144,7 +142,7 @@ class RunContext:
             refused_periods,
             history.numbering,
             history.failure_skew_s,
-            _read_ingress(history),
+            find_ingress_timeline(history),
             history.policies,
         )
 
@@ -212,11 +210,13 @@ class RunContext:
             dataclasses.replace(self.network, operator_policy=each or UNSET) for each in policies
         ]
 
-    def build_path_constraints(self, time_s: float) -> PathConstraints:
-        networks = self.list_networks(time_s)
+    def build_path_constraints(self, usable: NetworkConditions) -> PathConstraints:
+        """``usable`` is a result of ``compute_usable_conditions``."""
+        networks, topology = self.list_networks(usable.time_s), self.network.topology
         exclusions = (rule for each in networks for rule in each.get_operator_policy().exclusions)
-        drains = LinkState(drained_sites=self.get_drains(time_s).sites)
-        constraints = self.network.build_path_constraints(drains)
+        dead_links = np.flatnonzero(~usable.capacity_gbps[topology.link_arcs].any(axis=1))
+        state = self.get_drains(usable.time_s).build_link_state(topology, dead_links.tolist())
+        constraints = self.network.build_path_constraints(state.add_stranded_routers(topology))
         return dataclasses.replace(constraints, exclusions=tuple(exclusions))
 
     def list_ungranted_routers(self, time_s: float) -> list[int]:
@@ -337,14 +337,6 @@ class _GapIndex:
     def find_keys(self, time_s: float) -> IntArray:
         """Return those that have a gap at ``time_s``."""
         return np.asarray(self._key[(self._start_s <= time_s) & (time_s < self._end_s)], int)
-
-
-def _read_ingress(history: History) -> IngressTimeline | None:
-    logs, topology = history.logs.by_writer.values(), history.network.topology
-    events = [event for log in logs for event in log.select_events(IngressChanged)]
-    added_routers = (each.target for each in history.absences if each.kind in ROUTER_FAULTS)
-    timeline = build_ingress_timeline(topology, events, min(added_routers, default=None))
-    return timeline if events or topology.has_routers else None
 
 
 def _list_unmeasured_periods(history: History, router: int) -> list[LogGap]:

@@ -15,7 +15,6 @@ from geltrun.lab.evaluation.changes import (
     Change,
     ChangeStream,
     LogPosition,
-    PolicerChange,
     TableChange,
 )
 from geltrun.lab.evaluation.churn import ChurnMeter
@@ -33,7 +32,7 @@ from geltrun.lab.evaluation.offered_traffic import OfferedTrafficReader
 from geltrun.lab.evaluation.policy_monitor import PolicyMonitor
 from geltrun.lab.evaluation.recovery import FailureRecovery, compute_recovery
 from geltrun.lab.evaluation.replay import CycleReplay, CycleTraffic
-from geltrun.lab.evaluation.trace import write_cycle_trace
+from geltrun.lab.evaluation.trace import TraceWriter
 from geltrun.lab.verification.isolation import Deliveries
 from geltrun.lab.verification.policy import PolicyChecker, PolicyFindings
 from geltrun.lab.verification.traffic import (
@@ -72,6 +71,8 @@ class RangeResult:
     timelines: dict[int, LossTimeline] = field(default_factory=dict)  # near network events
     recoveries: dict[float, FailureRecovery] = field(default_factory=dict)  # by time of failure
     policy_findings: dict[int, PolicyFindings] = field(default_factory=dict)  # if there is a policy
+    # Of the cycles whose throughput verdict depends on whether those slices had a controller.
+    silent_slices: dict[int, list[int]] = field(default_factory=dict)
 
     def add_result(self, other: "RangeResult") -> "RangeResult":
         self.pair_delivered_gbps += other.pair_delivered_gbps
@@ -90,6 +91,7 @@ class CycleRange:
     cycles: range
     traffic: TrafficSeries  # the rows of the range and the one before, as far as they exist
     pairs: IngressPairs  # of ``traffic``; every array by pair has these
+    first_share: FloatArray  # [slice, arc], of the first deployment; ``context`` has the largest
     first_row: int  # of traffic, in the scenario
     rows_per_cycle: int
     pair_latency_ms: FloatArray  # [pair], of the lowest-latency path; inf if unservable
@@ -103,16 +105,19 @@ class CycleRange:
     has_telemetry_lag: bool
     has_statistics: bool
     stale_traffic: list[StaleTraffic]
+    silent_slices: dict[int, list[int]]  # by cycle; see ``History.list_silent_slices``
 
     def evaluate_cycles(self) -> RangeResult:
         directory, context = self.run_directory, self.context
         pair_count, arc_count = len(self.pairs.source), context.share.shape[1]
         result = RangeResult(np.zeros(pair_count), np.zeros(pair_count), np.zeros(arc_count))
-        stream = ChangeStream(directory, context, self.cycles, self.positions)
+        stream = ChangeStream.from_logs(directory, context, self.cycles, self.positions)
         changes = list(stream.take_changes(context.settings.get_cycle_start(self.cycles.start)))
         configuration = Configuration.from_changes(context, changes)
-        changes = [each for each in changes if self.has_trace and isinstance(each, TableChange)]
-        changes.append(PolicerChange(-math.inf, np.arange(arc_count), *configuration[1:]))
+        first_tables = [e for e in changes if self.has_trace and isinstance(e, TableChange)]
+        del changes
+        trace_context = dataclasses.replace(context, share=self.first_share)
+        trace = TraceWriter(directory, trace_context, self.cycles) if self.has_trace else None
         if self.has_statistics:
             estimates = EstimateReader(directory, context, self.cycles, self.pairs)
         measurements = MeasurementReader(directory, context, self.cycles)
@@ -123,7 +128,10 @@ class CycleRange:
         for index, cycle in enumerate(self.cycles):
             traffic = offered.split_rows(self._get_traffic(cycle))
             evaluation = _CycleEvaluation(self, result, traffic, configuration)
-            evaluation.replay_changes(stream, [] if cycle else changes, checker)
+            tables = evaluation.replay_changes(stream, checker)
+            if trace:
+                tables = tables if cycle else [*first_tables, *tables]
+                trace.write_cycle(traffic, tables, self.traffic.has_classes)
             configuration = evaluation.configuration
             if self.has_measurements:
                 evaluation.add_measurement(measurements)
@@ -158,6 +166,7 @@ class _CycleEvaluation:
         self._context, self._cycle = job.context, traffic.cycle
         self._is_servable = np.isfinite(job.pair_latency_ms)
         self._is_controlled = job.context.find_controlled_slices(traffic.cycle)
+        self._silent_slices = job.silent_slices[traffic.cycle]
         self._settled_at_s = job.context.settings.compute_settled_time(traffic.cycle)
         self._settled_configuration: Configuration | None = None  # if a later change replaces it
         self._planned_routers: set[int] = set()
@@ -165,15 +174,19 @@ class _CycleEvaluation:
         self.configuration = first
 
     def replay_changes(
-        self, stream: ChangeStream, traced_changes: list[Change], checker: PolicyChecker | None
-    ) -> None:
-        """Call this first. It advances ``configuration`` to the cycle's end."""
+        self, stream: ChangeStream, checker: PolicyChecker | None
+    ) -> list[TableChange]:
+        """Call this first. It advances ``configuration`` to the cycle's end.
+
+        Return the changes for the trace, if there is one.
+        """
+        traced_changes: list[TableChange] = []
 
         def take_changes(until_s: float) -> Iterator[Change]:
             for change in stream.take_changes(until_s):
                 if change.time_s > self._settled_at_s and not self._settled_configuration:
                     self._settled_configuration = state.copy_configuration()
-                if job.has_trace:
+                if isinstance(change, TableChange) and job.has_trace:
                     traced_changes.append(change)
                 if isinstance(change, TableChange) and monitor:
                     monitor.record_change(change)
@@ -205,9 +218,7 @@ class _CycleEvaluation:
             for router, table in enumerate(self.configuration.tables):
                 meter.set_table(router, table)
             self._update_summary(churn=meter.churn, total_churn=total_meter and total_meter.churn)
-        if job.has_trace:
-            has_classes = job.traffic.has_classes
-            write_cycle_trace(job.run_directory, context, self._cycle, traced_changes, has_classes)
+        return traced_changes
 
     def add_measurement(self, reader: MeasurementReader) -> None:
         """Of the routers' measurement and the replay, the worse figure counts."""
@@ -239,11 +250,14 @@ class _CycleEvaluation:
         self._add_central(sum_by_index(pair_slice, connected_gbps, context.network.slice_count))
         if cycle >= context.settings.get_cycle(context.end_s + TIME_TOLERANCE_S):
             return  # The promise is judged only on complete cycles.
-        self._result.is_central_bounded[cycle] = self.summary.is_throughput_proven
-        if not self.summary.is_throughput_proven:
-            cycles, baselines = range(cycle, cycle + 1), Baselines(context, has_optimum=False)
-            reader = EstimateReader(job.run_directory, context, cycles, job.pairs)
-            self._solve_baselines(baselines, reader.read_cycle(traffic))
+        self._result.is_central_bounded[cycle] = self._is_throughput_proven()
+        if not self._is_throughput_proven():
+            reader = EstimateReader(job.run_directory, context, range(cycle, cycle + 1), job.pairs)
+            estimates = reader.read_cycle(traffic)
+            self._solve_baselines(Baselines(context, has_optimum=False), estimates)
+            if self.summary.exceeds_baseline(self.summary.central_gbps):
+                rates = Baselines(context).compute_rates(traffic, estimates.replans)
+                self._update_summary(optimum_gbps=rates.compute_mean_optimum())
 
     def add_statistics(self, estimates: CycleEstimates, baselines: Baselines) -> None:
         job, traffic, cycle, rates = self._job, self._traffic, self._cycle, None
@@ -271,12 +285,15 @@ class _CycleEvaluation:
         while True:
             rates = baselines.compute_rates(self._traffic, estimates.replans, state_factor)
             self._add_central(rates.compute_mean_central())
-            if self.summary.is_throughput_proven or not rates.unsolved_segments:
+            if self._is_throughput_proven() or not rates.unsolved_segments:
                 return rates
             lowest = self._summarize_central(*self._compute_lowest_central(rates))
-            if _list_verdicts(lowest) == _list_verdicts(self.summary):
+            if _list_verdicts(lowest) == _list_verdicts(self.summary) and not self._silent_slices:
                 return rates
             state_factor *= 4
+
+    def _is_throughput_proven(self) -> bool:
+        return self.summary.is_throughput_proven and self._cycle not in self._result.silent_slices
 
     def _compute_lowest_central(self, rates: BaselineRates) -> tuple[float, float]:
         """Return central's Gbps if its unsolved segments deliver only what the replay does.
@@ -368,6 +385,24 @@ class _CycleEvaluation:
     def _add_central(self, slice_gbps: FloatArray) -> None:
         healthy_gbps = float(slice_gbps[self._is_controlled].sum())
         self.summary = self._summarize_central(float(slice_gbps.sum()), healthy_gbps)
+        self._result.silent_slices.pop(self._cycle, None)
+        if self._silent_slices and self._depends_on_silent_slices(slice_gbps):
+            self._result.silent_slices[self._cycle] = self._silent_slices
+
+    def _depends_on_silent_slices(self, central_gbps: FloatArray) -> bool:
+        """Return whether promise 5 holds with some of their controllers down, and not with others.
+
+        ``central_gbps`` is by slice.
+        """
+        delivered_gbps = self._result.deliveries[self._cycle].slice_gbps
+        margin_gbps = (
+            delivered_gbps - MIN_THROUGHPUT_VS_CENTRAL * central_gbps
+        ) * self._is_controlled
+        silent_gbps = margin_gbps[self._silent_slices]
+        other_gbps = np.delete(margin_gbps, self._silent_slices).sum()
+        lowest_gbps = other_gbps + silent_gbps.clip(max=0).sum()
+        highest_gbps = other_gbps + silent_gbps.clip(min=0).sum() + self.summary.unknown_gbps
+        return bool(lowest_gbps < 0 <= highest_gbps)
 
     def _summarize_central(self, central_gbps: float, healthy_gbps: float) -> CycleSummary:
         is_up, delivered_gbps = self._is_controlled, self._result.deliveries[self._cycle].slice_gbps

@@ -128,6 +128,7 @@ def _build_report(
         later_result = evaluation.evaluate_cycles(run_directory, history, later)
         cycles += later_result.cycles.values()
         result.policy_findings |= later_result.policy_findings
+        result.silent_slices |= later_result.silent_slices
         result.peak_utilization = np.maximum(result.peak_utilization, later_result.peak_utilization)
     mean_gbps = scenario.compute_mean_rates(0, 0.0, cycle_count * scenario.cycle_s)
     end_s = history.manifest.settings.get_cycle_start(cycle_count)
@@ -135,7 +136,9 @@ def _build_report(
     return RunSummary(
         evaluation.deployments.first_id,
         history,
-        Checks.from_cycles(history, references, cycles, result.policy_findings),
+        Checks.from_cycles(
+            history, references, cycles, result.policy_findings, result.silent_slices
+        ),
         result,
         measure_events(context, end_s, result.timelines),
         mean_demands=scenario.traffic.build_demands(mean_gbps),
@@ -157,9 +160,8 @@ def check_period(
         ]
         result = evaluation.evaluate_cycles(directory, history, cycles)
         references = evaluation.read_references(directory, history, result)
-        checks = Checks.from_cycles(
-            history, references, list(result.cycles.values()), result.policy_findings
-        )
+        summaries, findings = list(result.cycles.values()), result.policy_findings
+        checks = Checks.from_cycles(history, references, summaries, findings, result.silent_slices)
     if any(result.is_central_bounded.values()):
         verdict = checks.promises["throughput"]
         detail = f"{verdict.detail}; ratios above {MIN_THROUGHPUT_VS_CENTRAL:.0%} are lower bounds"
@@ -229,6 +231,7 @@ class _Deployments(NamedTuple):
     first_id: str
     first_network: Network
     networks: dict[str, Network]  # by ID
+    first_share: FloatArray  # [slice, arc], with 0 on the arcs that later deployments add
     share: FloatArray  # [slice, arc], the largest
     safe_digests: dict[int, set[str]]  # by router, of its safe plans' paths
     numbering: Numbering  # of ``share``; ``networks`` have their own indexes
@@ -244,8 +247,9 @@ class _Deployments(NamedTuple):
         _, numbering = renumber_networks(networks)
         run_shares = [numbering.renumber_arcs(name, share) for name, share in shares.items()]
         arc_count = max(share.shape[1] for share in run_shares)
-        max_share = np.max([resize_with_zeros(share, arc_count) for share in run_shares], axis=0)
-        return cls(*next(iter(networks.items())), networks, max_share, safe_digests, numbering)
+        run_shares = [resize_with_zeros(share, arc_count) for share in run_shares]
+        first, max_share = next(iter(networks.items())), np.max(run_shares, axis=0)
+        return cls(*first, networks, run_shares[0], max_share, safe_digests, numbering)
 
 
 @dataclass(frozen=True, eq=False)
@@ -362,7 +366,7 @@ class _Evaluation:
             for router in history.states
             for each in list_stale_traffic(self.scenario, history, router)
         ]
-        jobs = []
+        jobs, get_start = [], context.settings.get_cycle_start
         for index, cycles in enumerate(ranges):
             first_row = min(max(cycles.start * row_count - 1, 0), traffic.row_count - 1)
             rate_gbps = traffic.rate_gbps[first_row : cycles.stop * row_count]
@@ -372,6 +376,7 @@ class _Evaluation:
                 cycles,
                 dataclasses.replace(traffic, rate_gbps=rate_gbps),
                 self.scenario.ingress_pairs,
+                self.deployments.first_share,
                 first_row,
                 row_count,
                 self.pair_latency_ms,
@@ -385,9 +390,9 @@ class _Evaluation:
                 has_measurements=not history.manifest.is_simulated,
                 has_telemetry_lag=self.scenario.telemetry.model is TelemetryModel.COUNTERS,
                 stale_traffic=stale_traffic,
+                silent_slices={c: history.list_silent_slices(get_start(c + 1)) for c in cycles},
             )
             jobs.append(cycle_range.evaluate_cycles)
-        get_start = context.settings.get_cycle_start
         costs = [len(context.list_change_times(*map(get_start, (r.start, r.stop)))) for r in ranges]
         order = sorted(range(len(jobs)), key=lambda index: -costs[index])
         results = self._run_jobs([jobs[index] for index in order], "Evaluating cycles")

@@ -1,12 +1,15 @@
 """The trace: every change of every router's forwarding state, one file per cycle."""
 
+import math
 from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 
-from geltrun.lab.evaluation.changes import Change, PolicerChange, TableChange
+from geltrun.lab.evaluation.changes import Change, ChangeStream, PolicerChange, TableChange
 from geltrun.lab.evaluation.conditions import RunContext
+from geltrun.lab.evaluation.network_state import Configuration
+from geltrun.lab.evaluation.replay import CycleTraffic
 from geltrun.model.arrays import FloatArray, build_offsets
 from geltrun.model.classes import CLASS_NAMES
 from geltrun.model.paths import PathSet
@@ -31,7 +34,25 @@ def concatenate_tables(tables: Sequence[PolicyTable]) -> PolicyTable:
     )
 
 
-def write_cycle_trace(
+class TraceWriter:
+    """Writes ``cycles`` in order."""
+
+    def __init__(self, directory: RunDirectory, context: RunContext, cycles: range) -> None:
+        self._directory, self._context = directory, context
+        self._shares = ChangeStream.from_logged_shares(directory, context, cycles)
+        earlier = self._shares.take_changes(context.settings.get_cycle_start(cycles.start))
+        shares = Configuration.from_changes(context, earlier)[1:]
+        self._first_shares = PolicerChange(-math.inf, np.arange(context.share.shape[1]), *shares)
+
+    def write_cycle(
+        self, traffic: CycleTraffic, tables: Sequence[TableChange], has_classes: bool
+    ) -> None:
+        changes: list[Change] = [*tables] if traffic.cycle else [*tables, self._first_shares]
+        changes += self._shares.take_changes(traffic.period_s[1])
+        _write_cycle_trace(self._directory, self._context, traffic.cycle, changes, has_classes)
+
+
+def _write_cycle_trace(
     directory: RunDirectory,
     context: RunContext,
     cycle: int,

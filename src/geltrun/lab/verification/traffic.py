@@ -9,6 +9,7 @@ from geltrun.lab.verification.verdict import Verdict, build_verdict
 MAX_UTILIZATION = 1.05
 MAX_OVERLOADED_FRACTION = 0.001
 MIN_THROUGHPUT_VS_CENTRAL = 0.95
+MAX_THROUGHPUT_VS_OPTIMUM = 1.05  # above it, the baselines do not describe the evaluated network
 UTILIZATION_TOLERANCE = 1e-6  # routers log their measurements in single precision
 
 
@@ -96,6 +97,20 @@ class CycleSummary:
         weight = MIN_THROUGHPUT_VS_CENTRAL if margin_gbps >= 0 else 1 - MIN_THROUGHPUT_VS_CENTRAL
         return abs(margin_gbps) < self.unknown_gbps + weight * self.max_unmeasured_gbps
 
+    def exceeds_baseline(self, baseline_gbps: float | None) -> bool:
+        """Return whether far more than ``baseline_gbps`` is delivered, and the verdict needs one.
+
+        It needs none if 95% of the servable traffic is delivered.
+        """
+        servable_gbps = self.offered_gbps - self.unservable_gbps
+        if (
+            baseline_gbps is None
+            or self.delivered_gbps >= MIN_THROUGHPUT_VS_CENTRAL * servable_gbps
+        ):
+            return False
+        known_gbps = self.delivered_gbps - self.unknown_gbps - UTILIZATION_TOLERANCE * servable_gbps
+        return known_gbps > MAX_THROUGHPUT_VS_OPTIMUM * baseline_gbps
+
     @property
     def is_throughput_proven(self) -> bool:
         ratios = self.throughput_vs_central, self.healthy_slices_vs_central
@@ -159,16 +174,13 @@ def check_throughput(
 ) -> Verdict:
     """While a controller is down, the promise is judged on the other slices' traffic.
 
-    One may have been down in ``silent_cycles``. A miss in those leaves the promise not exercised.
+    The verdict on ``silent_cycles`` depends on whether a controller without records was down. Such
+    a cycle leaves the promise not exercised, and so does one far above the optimum.
     """
-    missed_cycles = {
-        cycle.cycle
-        for cycle in cycles
-        if cycle.cycle in silent_cycles and (ratio := cycle.promised_ratio) is not None
-        if ratio < MIN_THROUGHPUT_VS_CENTRAL
-    }
-    unknown = [c for c in cycles if c.is_throughput_unknown or c.cycle in missed_cycles]
-    cycles = [c for c in cycles if not (c.is_throughput_unknown or c.cycle in missed_cycles)]
+    invalid = [cycle for cycle in cycles if cycle.exceeds_baseline(cycle.optimum_gbps)]
+    has_silent_cycle = any(cycle.cycle in silent_cycles for cycle in cycles)
+    unknown = [c for c in cycles if c.is_throughput_unknown or c.cycle in silent_cycles]
+    cycles = [c for c in cycles if not (c.is_throughput_unknown or c.cycle in silent_cycles)]
     included = [cycle for cycle in cycles if cycle.are_controllers_up]
     excluded = [cycle for cycle in cycles if not cycle.are_controllers_up]
     ratios = [ratio for c in included if (ratio := c.promised_ratio) is not None]
@@ -186,13 +198,18 @@ def check_throughput(
         details.append(f"worst of all {worst[0]:.1%} in cycle {worst[1]}")
     if unknown:
         details = [*details * bool(cycles), f"unknown in {_describe_cycles(unknown)}"]
-    if missed_cycles:
+    if has_silent_cycle:
         details.append("a controller's log ends early, and it may have been down")
+    if invalid:
+        details.append(
+            f"the baselines are invalid in {_describe_cycles(invalid)}: cycle {invalid[0].cycle}"
+            f" delivered {invalid[0].delivered_gbps:.1f} Gbps, above the optimum of"
+            f" {invalid[0].optimum_gbps:.1f} Gbps"
+        )
     evidence, ratios = "; ".join(details), ratios + other_ratios
     is_violated = any(ratio < MIN_THROUGHPUT_VS_CENTRAL for ratio in ratios)
-    return build_verdict(
-        [evidence] if is_violated else [], evidence, bool(ratios) and not missed_cycles
-    )
+    is_exercised = bool(ratios) and not (has_silent_cycle or invalid)
+    return build_verdict([evidence] if is_violated else [], evidence, is_exercised)
 
 
 def _describe_cycles(cycles: Sequence[CycleSummary]) -> str:

@@ -178,8 +178,8 @@ class History:
                     times_s[node] = since_s
         return times_s
 
-    def may_lack_controller(self, time_s: float) -> bool:
-        """Return whether all of a slice's instances are down or silent, and at least one silent."""
+    def list_silent_slices(self, time_s: float) -> list[int]:
+        """Return those whose instances are all down or silent, and at least one silent."""
 
         def may_be_down(node: NodeId) -> bool:
             return self.silent_controllers.get(node, math.inf) < time_s or any(
@@ -188,7 +188,7 @@ class History:
             )
 
         indexes = {node.index for node, at_s in self.silent_controllers.items() if at_s < time_s}
-        return any(all(map(may_be_down, self.logs.list_controllers(index))) for index in indexes)
+        return [i for i in sorted(indexes) if all(map(may_be_down, self.logs.list_controllers(i)))]
 
     @property
     def complete_cycle_count(self) -> int:
