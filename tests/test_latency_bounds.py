@@ -18,6 +18,7 @@ from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats.topology_csv import write_topology
 from geltrun.storage.deployment import write_deployment
+from geltrun.te.latency import compute_sample_latency
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from tests.topologies import build_topology
 
@@ -65,6 +66,11 @@ def test_interactive_traffic_avoids_a_bundle_with_a_member_above_its_bound(fault
 def test_only_a_live_member_counts(down_links, expected):
     scenario = build_scenario(MIXED_BUNDLE, 50)
     assert list_interactive_paths(scenario, policy=BOUND, down_links=down_links) == [expected]
+
+
+def test_the_latencies_by_which_routers_select_relays_are_the_means():
+    """Routers of every release must select the same ones."""
+    assert compute_sample_latency(build_topology(MIXED_BUNDLE))[0, 2] == 40
 
 
 def test_a_bound_that_only_the_mean_of_a_bundle_meets_is_refused():

@@ -133,10 +133,12 @@ def test_random_fault_schedules_without_controllers_keep_every_invariant(seed):
 
 
 def test_a_drain_is_not_complete_while_a_safe_plan_ends_at_the_router():
-    def has_egress_traffic(router):
+    """Those paths have no weight while a sibling is reachable, but remain the last resort."""
+
+    def list_egress_weights(router):
         policies = router.core.policies
         last_arcs = policies.paths.arc[policies.paths.path_offset[1:] - 1]
-        return site.absent in site.topology.arc_head[last_arcs[policies.weight > 0]]
+        return policies.weight[site.topology.arc_head[last_arcs] == site.absent].tolist()
 
     site = Site(slices=(0, 1))
     heir = site.cluster.routers[site.heirs[0]]
@@ -144,8 +146,9 @@ def test_a_drain_is_not_complete_while_a_safe_plan_ends_at_the_router():
     heir.run_step(partial(heir.core.receive_intent, write))
     run_seconds(site.cluster, 2.5)
     site.check_heirs()
-    senders = list(filter(has_egress_traffic, site.cluster.routers.values()))
+    senders = list(filter(list_egress_weights, site.cluster.routers.values()))
     assert senders
+    assert not any(any(list_egress_weights(each)) for each in senders)
     assert all(site.absent in e.core.get_operational_state().transit_sites for e in senders)
 
 

@@ -43,6 +43,12 @@ class Network:
         return self.latency_bound is not UNSET
 
     @property
+    def routing_latency_ms(self) -> FloatArray:
+        """[arc], by which paths are ranked. With classes it is the one that a bound applies to."""
+        topology = self.topology
+        return topology.arc_max_latency_ms if self.has_classes else topology.arc_latency_ms
+
+    @property
     def router_slice(self) -> IntArray:
         """[router]; deployments store it as ``site_slice``."""
         return self.site_slice

@@ -185,7 +185,7 @@ class Topology:
     def compute_arc_max_latency(self, down_links: Collection[int] = ()) -> FloatArray:
         """Return the latency in ms of each arc's slowest live member, or of all if none is live.
 
-        A bundle spreads each policy over all of them. So latency bounds and routing use this.
+        A bundle spreads each policy over all of them, so a latency bound applies to this.
         """
         is_counted, latency_ms = (
             self._compute_member_weights(down_links) > 0,

@@ -124,7 +124,7 @@ class PolicyFitter:
             links := [e for e in unusable_links if e < topology.link_count]
         ):
             return topology.compute_arc_max_latency(links).take(self.arcs)
-        return topology.arc_max_latency_ms.take(self.arcs)
+        return network.routing_latency_ms.take(self.arcs)
 
     def compute_limit_load(self, policies: PolicyTable) -> FloatArray:
         """Return each arc's load at the rate limits of ``policies``, which has the same paths."""

@@ -275,7 +275,7 @@ class _Stage(ABC):
 
     @cached_property
     def arc_cost(self) -> FloatArray:
-        return compute_latency_cost(self.finder.network.topology, self.settings.latency_cost)
+        return compute_latency_cost(self.finder.network, self.settings.latency_cost)
 
     def _compute_path_cost(self, paths: PathSet) -> FloatArray:
         return paths.sum_along_paths(self.arc_cost)

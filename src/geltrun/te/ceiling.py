@@ -134,7 +134,8 @@ class _PathSearch:
 
     def _find_interactive_paths(self, price: FloatArray, max_cost: FloatArray) -> PathSet:
         """While a pair's path is above its bound, repeat its search with more weight on latency."""
-        finder, latency = self._interactive, compute_relative_latency(self._finder.network.topology)
+        finder = self._interactive
+        latency = compute_relative_latency(finder.network.topology, is_max=True)
         found = [finder.find_cheapest_paths(price, max_cost)]
         for weight in _LATENCY_WEIGHTS:
             is_slow = found[-1].sum_by_demand(1.0 * finder.find_unbounded_paths(found[-1])) > 0
@@ -155,7 +156,7 @@ def _select_first_splits(
         )
         path_sets, old_gbps = [kept], start.flow_gbps[index]
     is_missing = (rate_gbps > 0) & (np.diff(path_sets[0].demand_offset) == 0 if start else True)
-    latency_ms = finder.network.topology.arc_max_latency_ms
+    latency_ms = finder.network.routing_latency_ms
     path_sets.append(finder.find_cheapest_paths(latency_ms, np.where(is_missing, np.inf, 0.0)))
     paths, indexes = merge_paths(*path_sets)
     weight = np.append(old_gbps, np.ones(path_sets[-1].path_count))

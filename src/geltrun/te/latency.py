@@ -5,6 +5,7 @@ from functools import lru_cache
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
+from geltrun.model.deployment import Network
 from geltrun.model.topology import Topology
 
 # Of the mean latency between sites. It breaks ties, also where every latency is 0.
@@ -13,19 +14,26 @@ _SAMPLE_ROUTER_COUNT = 16
 _MAX_LINEAR_LATENCY = 3.0  # relative; above it, an arc's cost approaches twice the cost at it
 
 
-@lru_cache(maxsize=2)
-def compute_relative_latency(topology: Topology) -> FloatArray:
-    """Return each arc's latency over the mean lowest latency between sites; always positive."""
+@lru_cache(maxsize=4)
+def compute_relative_latency(topology: Topology, is_max: bool = False) -> FloatArray:
+    """Return each arc's latency over the mean lowest latency between sites; always positive.
+
+    With ``is_max`` it is that of the slowest member, which leads a search to paths within a bound.
+    """
     latency_ms = compute_sample_latency(topology)
     mean_latency_ms = float(latency_ms[np.isfinite(latency_ms)].mean()) or 1.0
-    latency = topology.arc_max_latency_ms / mean_latency_ms + _HOP_LATENCY_FRACTION
+    arc_latency_ms = topology.arc_max_latency_ms if is_max else topology.arc_latency_ms
+    latency = arc_latency_ms / mean_latency_ms + _HOP_LATENCY_FRACTION
     latency.flags.writeable = False  # every caller receives this array
     return latency
 
 
-def compute_latency_cost(topology: Topology, mean_path_cost: float) -> FloatArray:
+def compute_latency_cost(network: Network, mean_path_cost: float) -> FloatArray:
     """Return each arc's cost. It is bounded, so that no arc costs more than traffic is worth."""
-    latency, limit = compute_relative_latency(topology), _MAX_LINEAR_LATENCY
+    latency, limit = (
+        compute_relative_latency(network.topology, network.has_classes),
+        _MAX_LINEAR_LATENCY,
+    )
     return mean_path_cost * np.where(latency > limit, limit * (2 - limit / latency), latency)
 
 
@@ -33,9 +41,7 @@ def compute_sample_latency(topology: Topology) -> FloatArray:
     """Return the lowest ``latency_ms[sample router, router]``; inf where there is no path."""
     routers = np.arange(topology.router_count)
     sample = routers[:: max(len(routers) // _SAMPLE_ROUTER_COUNT, 1)]
-    return np.array(
-        [compute_distances_from(topology, topology.arc_max_latency_ms, s) for s in sample]
-    )
+    return np.array([compute_distances_from(topology, topology.arc_latency_ms, s) for s in sample])
 
 
 def compute_distances_from(topology: Topology, arc_cost: FloatArray, source: int) -> FloatArray:

@@ -35,7 +35,7 @@ class PathFinder:
     @cached_property
     def shortest_paths(self) -> PathSet:
         """Each demand's path of the lowest latency."""
-        return self.find_cheapest_paths(self.network.topology.arc_max_latency_ms)
+        return self.find_cheapest_paths(self.network.routing_latency_ms)
 
     @cached_property
     def _max_latency_ms(self) -> FloatArray:

@@ -116,7 +116,7 @@ class Planner:
         # equal views solve equal problems.
         is_shortest = np.arange(paths.path_count) == paths.demand_offset[paths.path_demand]
         settings = self._settings
-        arc_cost = compute_latency_cost(self._network.topology, settings.latency_cost)
+        arc_cost = compute_latency_cost(self._network, settings.latency_cost)
         problem = FlowProblem(
             paths,
             paths.sum_along_paths(arc_cost),
@@ -137,10 +137,15 @@ class Planner:
         if unusable_links == self._unusable_links:
             return
         self._unusable_links = unusable_links
-        latency_ms = self._topology.compute_arc_max_latency(unusable_links)
-        if not np.allclose(latency_ms, self._network.topology.arc_max_latency_ms):
-            topology = self._topology.fail_links(unusable_links)
-            self._network, self._path_inputs = replace(self._network, topology=topology), ()
+        topology, network = self._topology, self._network
+        compute = (
+            topology.compute_arc_max_latency
+            if network.has_classes
+            else topology.compute_arc_latency
+        )
+        if not np.allclose(compute(unusable_links), network.routing_latency_ms):
+            self._network = replace(network, topology=topology.fail_links(unusable_links))
+            self._path_inputs = ()
 
     def _build_unlimited_routings(
         self,

@@ -63,7 +63,7 @@ def select_policy_paths(
     finder, budget_gbps = allocation.finder, allocation.budget_gbps
     with np.errstate(divide="ignore"):
         narrowness = np.sqrt((budget_gbps.sum() / max(len(budget_gbps), 1) or 1.0) / budget_gbps)
-    arc_cost = compute_latency_cost(finder.network.topology, settings.latency_cost)
+    arc_cost = compute_latency_cost(finder.network, settings.latency_cost)
     arc_weight = allocation.price + arc_cost + settings.narrowness_cost * narrowness
     # Large pairs lose the most to failures and bursts, and get the most paths.
     rate_gbps = allocation.traffic.active_gbps
@@ -167,7 +167,7 @@ def _compute_expected_flows(
     lower_rows *= flow_gbps / (total_gbps + EPSILON_GBPS)
     flow_gbps += fixed_gbps
     shortest = paths.demand_offset.take(paths.path_demand)
-    latency_ms = paths.sum_along_paths(finder.network.topology.arc_max_latency_ms)
+    latency_ms = paths.sum_along_paths(finder.network.routing_latency_ms)
     is_active = (flow_gbps > 0) & (allocation.traffic.resume_factor == 1).take(paths.path_demand)
     detours = np.flatnonzero(is_active & (latency_ms > max_stretch * latency_ms.take(shortest)))
     targets = compile_paths(paths).gather_paths(

@@ -77,7 +77,7 @@ class JointClassSolver:
 
     @cached_property
     def _arc_cost(self) -> FloatArray:
-        return compute_latency_cost(self.finder.network.topology, self.settings.latency_cost)
+        return compute_latency_cost(self.finder.network, self.settings.latency_cost)
 
     @cached_property
     def _tier_value(self) -> FloatArray:

@@ -258,8 +258,9 @@ class Predictor:
             network = replace(self.deployment.network, topology=topology)
         elif self.operator_policy:
             network = replace(network, operator_policy=self.operator_policy)
-        if self.latency_bound and self.demands.has_classes:
-            network = replace(network, latency_bound=self.latency_bound)
+        if self.demands.has_classes:
+            bound = self.latency_bound or network.latency_bound or LatencyBound()
+            network = replace(network, latency_bound=bound)
         if self.max_utilization < 1:
             policy = network.get_operator_policy().limit_utilization(self.max_utilization)
             network = replace(network, operator_policy=policy)

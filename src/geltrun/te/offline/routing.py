@@ -203,7 +203,8 @@ def _get_max_count(finder: PathFinder) -> int:
 
 
 def _limit_latency_cost(finder: PathFinder, settings: PlannerSettings) -> PlannerSettings:
-    latency = compute_relative_latency(finder.network.topology)[finder.capacity_gbps > 0]
+    latency = compute_relative_latency(finder.network.topology, finder.network.has_classes)
+    latency = latency[finder.capacity_gbps > 0]
     max_cost = MAX_ARC_COST / latency.max(initial=1)
     return replace(settings, latency_cost=min(settings.latency_cost, max_cost))
 

@@ -82,7 +82,7 @@ class FlowSolver:
         group, row, target = np.indices(self._shape).reshape(3, -1)
         traffic_class = group.astype(np.int8) if network.has_classes else NO_CLASSES
         self._demands = Demands(routers[row], target, np.zeros(len(target)), traffic_class)
-        self._arc_cost = compute_latency_cost(network.topology, settings.latency_cost)
+        self._arc_cost = compute_latency_cost(network, settings.latency_cost)
         # The link penalty alone must not make a long path unprofitable.
         max_hop_count = min(network.max_segment_depth, network.topology.router_count - 1)
         self._unit_value = 1 + settings.link_penalty * max_hop_count / 2
@@ -144,7 +144,7 @@ class _PathSearch:
         self._finder, self._arc_cost, self._bound_cost = finder, arc_cost, bound_cost
         self._demand_gbps, self._latency_ms = (
             demand_gbps,
-            finder.network.topology.arc_max_latency_ms,
+            finder.network.routing_latency_ms,
         )
         demands = finder.demands
         is_bounded = (demand_gbps > 0) & (demands.pair_class == TrafficClass.INTERACTIVE)
