@@ -126,6 +126,8 @@ def _print_changes(previous: Topology, topology: Topology) -> None:
         print(f"Restored {topology.describe_link(link)}")
     for link in range(previous.link_count, topology.link_count):
         print(f"Added {topology.describe_link(link)}")
+    for router in range(previous.router_count, topology.router_count):
+        print(f"Added {topology.router_names[router]!r} as router-{router}")
     old_gbps, new_gbps = previous.compute_link_capacity(), topology.compute_link_capacity()
     for link, (old, new) in enumerate(zip(old_gbps.tolist(), new_gbps.tolist(), strict=False)):
         if any(old) and any(new) and old != new:

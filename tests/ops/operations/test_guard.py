@@ -8,7 +8,14 @@ import numpy as np
 import pytest
 
 from geltrun.model.errors import InputError
-from geltrun.model.intent import DEPLOYMENT_KEY, IntentKey, IntentKind, IntentRecord, Version
+from geltrun.model.intent import (
+    DEPLOYMENT_KEY,
+    IntentKey,
+    IntentKind,
+    IntentRecord,
+    Version,
+    compute_name_key,
+)
 from geltrun.model.messages import LinkAdvertisement
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.paths import PathSet
@@ -210,6 +217,15 @@ def test_last_circuit_of_a_site_is_not_retired_while_its_router_is_down(cluster)
         cluster.check_change(change)
     topology = circuits.add_circuit(TOPOLOGY.fail_links([3, 4]), "X-1", ["s3", "s2"], 1, 400)
     cluster.check_change(cluster.build_migration(topology))
+
+
+def test_link_that_joins_a_drained_group_is_checked_without_the_added_circuit(cluster):
+    cluster.write_flag(IntentKind.LINK_DRAIN, 4)
+    cluster.write_flag(*compute_name_key("Group", "duct"))
+    topology = circuits.add_circuit(TOPOLOGY, "X-1", ["s3", "s2"], 1, 400)
+    cluster.check_change(cluster.build_migration(replace(topology, risk_groups={"other": (3,)})))
+    with pytest.raises(InputError, match=r"before the commit, .* cut off site 's3'"):
+        cluster.check_change(cluster.build_migration(replace(topology, risk_groups={"duct": (3,)})))
 
 
 def test_resize_of_a_failed_link_is_checked_for_its_heal(cluster):

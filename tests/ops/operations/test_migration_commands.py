@@ -13,7 +13,7 @@ from geltrun.model.intent import Intent, OperationalState, Version, select_lates
 from geltrun.model.migration import LoadedDeployments, Step
 from geltrun.model.node import NodeId, Role
 from geltrun.ops.operations.circuit_commands import CircuitEdit, _select_deployments
-from geltrun.ops.operations.circuits import replace_topology, set_capacity
+from geltrun.ops.operations.circuits import add_circuit, replace_topology, set_capacity
 from geltrun.ops.operations.commands import collect_intent
 from geltrun.ops.operations.drain import write_drains
 from geltrun.ops.operations.migrate import Migration, find_lagging_nodes, has_later_change
@@ -221,6 +221,12 @@ def test_drain_of_one_of_two_resized_links_without_ids_is_ambiguous():
     _check_parallel_drains(routers.states, source, build_network(800, 100))
     with pytest.raises(InputError, match="no circuit IDs to tell them apart"):
         _check_parallel_drains(routers.states, source, build_network(100, 800))
+
+
+@pytest.mark.parametrize("circuit_id", ["X-1 ", "Zu\u0308rich-1"])
+def test_circuit_id_that_no_export_could_match_is_refused(circuit_id):
+    with pytest.raises(InputError, match="as a circuit list spells it"):
+        add_circuit(build_topology([(0, 1, 100, 1)]), circuit_id, ["s0", "s1"], 1, 100)
 
 
 def test_circuit_command_resumes_only_its_own_migration():

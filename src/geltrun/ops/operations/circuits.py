@@ -14,6 +14,7 @@ from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_NAME_LENGTH, check_count
 from geltrun.model.topology import Topology
+from geltrun.ops.formats.table import normalize_cell
 from geltrun.ops.formats.topology_csv import CONTROL_CHARACTER, GROUP_SEPARATOR, split_tags
 from geltrun.te.provision.forecast import redivide_forecast
 from geltrun.te.provision.pipeline import MIN_PARALLEL_PATH_COUNT
@@ -104,6 +105,8 @@ def _check_name(noun: str, name: str) -> None:
     check_count(noun, "characters", len(name), 1, MAX_SITE_NAME_LENGTH)
     if CONTROL_CHARACTER.search(name):
         raise InputError(f"{noun} is {name!r}; expected a name without control characters")
+    if name != (expected := normalize_cell(name)):  # A later export would not match it.
+        raise InputError(f"{noun} is {name!a}; expected {expected!a}, as a circuit list spells it")
 
 
 def replace_topology(deployment: Deployment, topology: Topology) -> Deployment:

@@ -91,6 +91,17 @@ class Change:
         source, target = (each.network.topology for each in self.migration)
         return [each for each in self.added_sites if target.router_site[each] < source.site_count]
 
+    @property
+    def _has_joining_link(self) -> bool:
+        """Whether a deployed link joins a shared-risk group, which can be drained."""
+        assert self.migration, "only a migration changes groups"
+        source, target = (each.network.topology for each in self.migration)
+        return any(
+            link < source.link_count and link not in source.group_links.get(group, ())
+            for group, links in target.group_links.items()
+            for link in links
+        )
+
     @cached_property
     def is_reduction(self) -> bool:
         """False for a migration that keeps the policy, and lowers no capacity, share or limit."""
@@ -105,6 +116,7 @@ class Change:
             < (source.network.max_paths_per_policy or np.inf)
             or has_lower_share(target, source)
             or bool(self.added_siblings)
+            or self._has_joining_link
             or (
                 bool(policy := target.network.get_operator_policy())
                 and not (
@@ -453,6 +465,9 @@ class Guard:
                 )
                 for each in outcomes
             ]
+        if links := moved.drained_links.intersection(range(topologies[0].link_count)):
+            context = "once the drain of a group covers its new links, before the commit, "
+            outcomes.append(_Outcome(before, before.add_drains(links, ()), context))
         if has_lower_share(target, source) and not is_prepared:
             if before.settings.share_mode is ShareMode.STATIC:  # No controller plans for a prepare.
                 before = before.keep_plans(Reaction.NEW_PLAN)

@@ -37,7 +37,7 @@ from geltrun.ops.operations.commands import (
     read_states,
     write_flags,
 )
-from geltrun.ops.operations.drain import end_inherited_drains
+from geltrun.ops.operations.drain import end_inherited_drains, find_returning_drains
 from geltrun.storage.deployment import read_network
 
 Check = Callable[[], Awaitable[None]]  # raises ``InputError`` to refuse a commit
@@ -221,9 +221,13 @@ class Migration:
     async def _reassign_drains(self) -> None:
         """A forced drain takes no turn, so each commit repeats this for those that came since."""
         client, topologies = self._client, (self._source.topology, self._target.network.topology)
-        await client.run_command(
-            end_inherited_drains(self._ballot.states, *topologies, client.version)
-        )
+        states, target = self._ballot.states, self._target.network.topology
+        drains = find_returning_drains(states, *topologies)
+        await client.run_command(end_inherited_drains(states, *topologies, client.version))
+        names = [target.describe_link(link) for link in sorted(drains.drained_links)]
+        names += [f"router {target.router_names[e]!r}" for e in sorted(drains.drained_sites)]
+        for name in names:
+            client.report_message(f"A drain that is in force also covers {name}.")
 
     async def _record_circuit_order(self) -> None:
         """Write this command's version for each circuit that it sets (see ``has_later_change``)."""
