@@ -8,7 +8,7 @@ The check of a resumed cluster knew only the deployment in force.
 
 ## Fix
 
-It also accepts the other deployment of an open migration.
+It also accepts the other deployment of an open migration. The first attempt ended there, and the commit then failed: the new inventory lacked the stopped router, whose address its neighbours need. It now lists the routers of both deployments.
 
 ## Test
 

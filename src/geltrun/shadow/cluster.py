@@ -15,7 +15,7 @@ from geltrun.lab.supervisor.local_run import MIN_CONNECT_TIME_S, create_loopback
 from geltrun.lab.supervisor.machine import supervise_nodes
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import RunError
-from geltrun.model.node import Role
+from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.node.authentication import write_cluster_key
@@ -79,7 +79,13 @@ async def run_cluster(
         replace_file(directory.manifest_path, format_json(replace(manifest, settings=settings)))
 
     nodes = list_nodes(network := read_emulated_network(directory))
-    with create_loopback_inventory(directory, nodes) as inventory:
+    # During a migration the nodes need the addresses of its routers, also of those that do not run.
+    catalog = DeploymentCatalog(directory.deployment_directory)
+    selection, listed_nodes = catalog.read_selection(NodeId(Role.ROUTER, 0)), nodes
+    for deployment_id in filter(None, (selection.active_id, selection.other_id)):
+        loaded_nodes = list_nodes(read_network(catalog.get_directory(deployment_id)))
+        listed_nodes = max(listed_nodes, loaded_nodes, key=len)
+    with create_loopback_inventory(directory, listed_nodes) as inventory:
         options = [
             NodeOptions(directory, inventory, node, retained_log_mib=retained_log_mib)
             for node in nodes
