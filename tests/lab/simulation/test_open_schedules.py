@@ -28,10 +28,9 @@ def run_schedule(schedule_type, seed):
 @pytest.mark.parametrize(
     ("schedule_type", "seed"),
     [
-        build_case(DynamicShareSchedule, 96002024, "containment", "not traced"),
-        build_case(SiblingSchedule, 96002657, "floor", "not traced"),
+        build_case(DynamicShareSchedule, 96002024, "containment", "an old generation returns"),
+        build_case(SiblingSchedule, 96002657, "floor", "each change defers the revocation"),
         pytest.param(SiblingSchedule, 96002819, id="96002819"),
-        build_case(DynamicShareSchedule, 96003020, "containment", "not traced"),
     ],
 )
 def test_every_router_admits_its_traffic_after_overlapping_faults(schedule_type, seed):

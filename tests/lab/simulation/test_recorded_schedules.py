@@ -68,6 +68,12 @@ def test_skewed_clocks_decide_the_time_before_the_timeout(monkeypatch, schedule_
     schedule_type(seed, None, ()).run()
 
 
+def test_a_witness_of_two_writes_stays_in_service_after_the_restore_of_its_neighbour():
+    schedule = DynamicShareSchedule(96003020, None, ())
+    add_devices(schedule, 96003020)
+    schedule.run()
+
+
 def test_a_late_witness_repeats_no_quarantine():
     DynamicShareSchedule(51000008, None, ()).run()
 
@@ -121,8 +127,8 @@ def test_an_interrupted_announcement_revokes_no_member_that_has_lost_its_disk():
     OperatorSchedule(93002197, None, ()).run()
 
 
-@pytest.mark.xfail(strict=True, raises=InvariantError, reason="the awaited echoes take 4 s")
 def test_a_returning_hub_leaves_no_running_router_to_be_revoked():
+    """Echoes can still be slow: seed 96002819 in ``test_open_schedules`` has the same cause."""
     schedule = OperatorSchedule(95000365, None, ())
     add_devices(schedule, 95000365)
     schedule.run()
