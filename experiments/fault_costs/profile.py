@@ -47,6 +47,8 @@ def main() -> None:
         for line in (
             path.read_text().splitlines() if node_by_process.get(path.name) in nodes else ()
         ):
+            if line.count("\t") != 2 or not line[0].isdigit():  # A power loss has torn it.
+                continue
             time_s, cpu_s, stack = line.split("\t")
             if (
                 options.start_s <= float(time_s) - epoch_s < options.end_s
