@@ -21,7 +21,7 @@ from harness.workspace import (
     require_condition,
 )
 
-CYCLE_S = 20
+CYCLE_S = 30
 METRIC_PERIOD_S = 4
 SITE_GBPS = 3 * PAIR_GBPS
 
