@@ -1,0 +1,1 @@
+"""Random sequences of operator's commands and faults, checked against the traffic that flows."""
