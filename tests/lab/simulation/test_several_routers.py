@@ -308,13 +308,24 @@ def test_router_whose_only_exit_is_a_drained_sibling_loses_no_traffic(
 
 
 def test_siblings_carry_a_drained_routers_traffic_on_safe_plans(tmp_path, network):
-    """The sibling's links are then full, and another slice retains 1.5% of them in both runs."""
+    """The sibling's links are then full, and another slice retains 1.5% of them in both runs.
 
-    def compute_lost_gbps(name, faults):
-        cycle = run_scenario(network, tmp_path / name, faults, load=0.6)[1]["cycles"][1]
+    Traffic to the site must leave the drained router too, and has only its safe allowances to the
+    sibling. So it loses what it would if that router stopped.
+    """
+
+    def compute_lost_gbps(name, faults, traffic):
+        inputs = replace(scenario, traffic=traffic), deployment_directory
+        cycle = run_scenario(inputs, tmp_path / name, faults, load=0.6)[1]["cycles"][1]
         return cycle["optimum_gbps"] - cycle["delivered_gbps"]
 
+    scenario, deployment_directory = network
+    traffic, max_added_gbps = scenario.traffic, 1e-3 * scenario.traffic.rate_gbps.sum()
+    is_inbound = traffic.target == scenario.topology.router_site[10]
+    outbound = replace(traffic, rate_gbps=traffic.rate_gbps * ~is_inbound)
     kills = [Fault(FaultKind.CONTROLLER_KILL, index, 0) for index in range(2)]
     drain = Fault(FaultKind.ROUTER_DRAIN, 10, 0, offset_s=10.0)
-    added_gbps = compute_lost_gbps("safe", [*kills, drain]) - compute_lost_gbps("plans", [drain])
-    assert added_gbps < 1e-3 * network[0].traffic.rate_gbps.sum()
+    stop = replace(drain, kind=FaultKind.ROUTER_PAUSE)
+    for name, reference, rates in ("plans", [drain], outbound), ("stop", [*kills, stop], traffic):
+        safe_gbps = compute_lost_gbps(f"safe-{name}", [*kills, drain], rates)
+        assert safe_gbps - compute_lost_gbps(name, reference, rates) < max_added_gbps
