@@ -198,3 +198,16 @@ def test_heals_that_follow_each_other_cost_few_merges(gap_s, expected_count):
         if (deadline_s := flooder.get_merge_deadline()) < (index + 1) * gap_s or index == 11:
             batch_count += bool(flooder.take_batch(deadline_s))
     assert batch_count == expected_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its origin is still unreachable")
+def test_the_echo_of_a_revoked_router_behind_a_held_link_is_forwarded_promptly():
+    """In the chain 0 - 1 - 2 - 3, router 0 holds its link down until router 3 has echoed."""
+    chain = build_topology([(router, router + 1, 100, 1) for router in range(3)])
+    flooder, _ = build_flooder(chain)
+    flooder.merge_advertisements([Generation(0, 7, 1e9, (2, 3)), LinkAdvertisement(2, 1, (2,))])
+    take_updates(flooder, 0.0)
+    take_updates(flooder, 50.0)
+    echo = LinkAdvertisement(3, 1, (2,), (7,))
+    flooder.receive_advertisements(2, [echo], 100.0)
+    assert any(echo in take_updates(flooder, now_s).get(0, ()) for now_s in (100.0, 100.5, 101.0))
