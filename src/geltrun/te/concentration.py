@@ -16,15 +16,19 @@ MIN_PART_COUNT = 16
 
 
 def concentrate_rates(
-    topology: Topology, capacity_gbps: FloatArray, rate_gbps: FloatArray
+    topology: Topology,
+    capacity_gbps: FloatArray,
+    rate_gbps: FloatArray,
+    present_row_count: int | None = None,
 ) -> FloatArray:
     """Return ``rate_gbps[row, router, site]`` on fewer pairs. All rows move alike.
 
-    A router without traffic, or without an arc that has ``capacity_gbps``, keeps its rates.
+    A router without traffic, or without an arc that has ``capacity_gbps``, keeps its rates. Only
+    the first ``present_row_count`` rows are traffic; the others are reserves for earlier peaks.
     """
     if topology.router_count == topology.site_count:
         return rate_gbps
-    is_sending = rate_gbps.any(axis=(0, 2))
+    is_sending = rate_gbps[:present_row_count].any(axis=(0, 2))
     is_sending &= sum_by_index(topology.arc_tail, capacity_gbps, topology.router_count) > 0
     senders = np.flatnonzero(is_sending)
     site = topology.router_site[senders]

@@ -90,8 +90,9 @@ class ShareAllocator:
             traffic.rate_gbps,
             0.0 if peaks is None else peaks.reshape(rows[1:].shape),
         )
-        rows = concentrate_rates(self._network.topology, traffic.capacity_gbps, np.vstack([*rows]))
-        rate_gbps, is_flood, error = self._bound_rates(rows[: len(traffic.rate_gbps)])
+        topology, class_count = self._network.topology, len(traffic.rate_gbps)
+        rows = concentrate_rates(topology, traffic.capacity_gbps, np.vstack([*rows]), class_count)
+        rate_gbps, is_flood, error = self._bound_rates(rows[:class_count])
         _, fall_gbps, burst_gbps = rows.reshape(3, *rate_gbps.shape)
         # The higher classes keep the scatter of their readings, and beside a flood all classes do.
         scatter_gbps = np.minimum(fall_gbps, self.settings.scatter * error * rate_gbps)
