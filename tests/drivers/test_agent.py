@@ -305,3 +305,31 @@ async def test_counters_and_failed_links_supply_what_a_driver_does_not_measure(
         await cluster.wait_for_state("router-0", lambda e: e.offered_gbps[3] == expected_gbps)
         cluster.network.failed_links.add(0)
         await cluster.wait_for_state("router-0", lambda state: not state.capacity_gbps.all())
+
+
+@run_in_event_loop
+async def test_the_unchanged_parts_of_a_state_are_the_same_objects(tmp_path):
+    async with start_cluster(tmp_path) as cluster:
+        cluster.network.failed_links.add(2)
+        await wait_until(lambda: cluster.device.state.down_links == {2})
+        previous = cluster.device.state
+        cluster.network.failed_links.add(3)
+        await wait_until(lambda: cluster.device.state.down_links == {2, 3})
+        assert cluster.device.state.blocked_links is previous.blocked_links
+        previous = cluster.device.state
+        await cluster.install_limit(2, 10)
+        assert cluster.device.state.down_links is previous.down_links
+
+
+@run_in_event_loop
+async def test_a_loan_is_returned_as_early_as_the_device_needs(tmp_path, monkeypatch):
+    monkeypatch.setattr(FakeDriver, "limits", DeviceLimits(expiry_lead_s=13.0))
+    cluster = FakeCluster(tmp_path, 60.0)
+    context = cluster._build_context("router-0")
+    sequencer = RouterService(context, math.inf, cluster.network.build_driver)._runtime._sequencer
+    sequencer._router.is_first_start = True
+    sequencer._start_share_agent(start_s := context.settings.epoch_s)
+    held, end_s = sequencer.share_agent._held, start_s + context.settings.share_lease_s
+    assert not held.find_ungranted_owners(end_s - 13.1).any()
+    assert held.find_ungranted_owners(end_s - 12.9).all()
+    assert held.compute_units(start_s, -math.inf, np.full(4, -math.inf))[2] == end_s - 13

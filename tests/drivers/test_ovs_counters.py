@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from geltrun.drivers.ovs.class_limits import ClassLimits
 from geltrun.drivers.ovs.connection import MeterSample
 from geltrun.drivers.ovs.counters import CounterHistory
 from geltrun.drivers.ovs.pipeline import MeterKind, Program, get_queue_index
@@ -55,3 +56,21 @@ def test_drops_are_counted_whenever_the_switch_and_the_interface_started(
         count = min(time_s, 10) * 1000
         add_sample(time_s, load_start + 2 * count, sent_start + count)
     assert history.build_measurements(np.ones(2)).dropped_byte_count[0] == 10_000
+
+
+@pytest.mark.parametrize(("load_fraction", "is_limited"), [(1.0, False), (1.05, True)])
+def test_only_a_slice_above_its_share_has_its_classes_limited_or_its_bucket_drained(
+    tmp_path, load_fraction, is_limited
+):
+    history = CounterHistory(RecordedRun(tmp_path, [[1, 1]]).deployment.build_router_config(0), 1e6)
+    queue, program = get_queue_index(0, 1), Program(policer_kbps=np.full((2, 2), 8000.0))
+    meter_ids = [kind.get_meter_id(queue) for kind in (MeterKind.LOAD, MeterKind.PASSED)]
+    meter_ids = np.array([*meter_ids, MeterKind.CLASS_LOAD.get_meter_id(queue * CLASS_COUNT)])
+    limits, changes, drained_meters = ClassLimits(), [], set()
+    for index in range(50):
+        load = round(load_fraction * 1e5 * index) + 10_000 * (index % 2)  # with bursts of 10 ms
+        byte_count = np.array([load, load, load // 2])
+        history.add_sample(MeterSample(index / 10, meter_ids, byte_count), {})
+        changes.append(limits.encode_changes(history, program.policer_kbps))
+        drained_meters |= history.find_saturated_meters(program, build_table(1, (0, 3)))
+    assert (any(changes[1:]), bool(drained_meters)) == (is_limited, is_limited)

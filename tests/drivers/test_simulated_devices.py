@@ -1,7 +1,7 @@
 """The cores with slow and failing devices, on the virtual clock."""
 
 import logging
-from functools import cache
+from functools import cache, partial
 from itertools import chain
 
 import pytest
@@ -14,6 +14,7 @@ from checking.machine_faults import MachineSchedule
 from checking.operator import MigrationSchedule, OperatorSchedule
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.lab.simulation.cluster import SimulatedCluster
+from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, IntentWrite, Version
 from geltrun.model.node import Role
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
@@ -208,3 +209,23 @@ def test_the_schedules_detect_a_planted_bug(monkeypatch, plant_bug, known_seeds)
     plant_bug(monkeypatch)
     seeds = chain(known_seeds, range(known_seeds[0] % 6, 600, 6))
     assert any(": device " in each for seed in seeds for each in list_violations(seed))
+
+
+def test_a_member_leaves_its_bundle_once_its_drain_is_enforced():
+    def write_record(record):
+        process = cluster.routers[router]
+        process.run_step(partial(process.core.receive_intent, IntentWrite((record,))))
+        advance_time(cluster, 3.0)
+        return {
+            end: each.state.drained_links
+            for end, each in devices.items()
+            if each.state.drained_links
+        }
+
+    cluster, devices = start_cluster(ShareMode.STATIC)
+    router, neighbour, links = find_wide_bundle(cluster)
+    key = IntentKey(IntentKind.LINK_DRAIN, min(links))
+    drain = IntentRecord(key, Version(1, 0, 1), True)
+    assert write_record(drain) == {}
+    assert write_record(drain.mark_enforced()) == {router: {min(links)}, neighbour: {min(links)}}
+    assert write_record(IntentRecord(key, Version(2), False)) == {}

@@ -33,7 +33,7 @@ from geltrun.controller.rollout import Rollout
 from geltrun.controller.scheduler import PlanningScheduler
 from geltrun.controller.session import RouterSession
 from geltrun.model import events
-from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
 from geltrun.model.clock import NodeClock
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import ControllerConfig
@@ -178,6 +178,9 @@ class Controller:
                 self._log_estimate(estimate, now_s)
             self._estimated_cycle = cycle
             self._scheduler.set_estimate(estimate, now_s)
+
+    def list_steps(self) -> tuple[IntArray, FloatArray]:
+        return self._estimator.list_steps()
 
     def receive_reply(self, reply: RouterReply, now_s: float) -> None:
         status, session = reply.status, self._sessions[reply.status.router]

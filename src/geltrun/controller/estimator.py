@@ -155,6 +155,11 @@ class Estimator:
         self._trend.reset_groups(self._group[pairs])
         return len(pairs) > 0
 
+    def list_steps(self) -> tuple[IntArray, FloatArray]:
+        """Return the keys of the pairs that have had a step, and the scenario time of the last."""
+        has_step = self._filter["step_time_s"] > -np.inf
+        return self._key[has_step], self._filter["step_time_s"][has_step]
+
     def set_routers_in_service(self, is_in_service: BoolArray, time_s: float) -> bool:
         """Return whether the estimate has changed. ``time_s`` is the scenario time."""
         has_changed, self._is_in_service = is_in_service != self._is_in_service, is_in_service

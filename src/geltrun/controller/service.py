@@ -76,9 +76,10 @@ async def serve_controller(
     operations = OperationsService(context)
     context.sample_sources.append(operations.collect_samples)
     async with context.serve(operations.add_to_server):
+        reader = None
         while True:
-            deployment_id = await _serve_deployment(
-                context.reload_inventory(), config, build_controller, operations
+            deployment_id, reader = await _serve_deployment(
+                context.reload_inventory(), config, build_controller, operations, reader
             )
             try:
                 config = _read_usable_config(context, deployment_id)
@@ -110,8 +111,12 @@ async def _serve_deployment(
     config: ControllerConfig,
     build_controller: BuildController,
     operations: OperationsService,
-) -> str:
-    """Serve until the core must be replaced. Return the ID of the routers' deployment."""
+    reader: GnmiReader | None,
+) -> tuple[str, GnmiReader | None]:
+    """Serve until the core must be replaced.
+
+    Return the ID of the routers' deployment, and the ``reader`` for the next call.
+    """
     instance = Instance(
         nonce=secrets.randbits(63),
         index=context.node.instance,
@@ -137,8 +142,9 @@ async def _serve_deployment(
             nodes = [NodeId(Role.ROUTER, router) for router in range(router_count)]
             grpc_channels = map(context.connector.open_channel, nodes)
             channels = [await stack.enter_async_context(each) for each in grpc_channels]
-            feed = GnmiReader(
-                channels, context.settings, site_count=config.network.topology.site_count
+            site_count = config.network.topology.site_count
+            feed = reader = GnmiReader(
+                channels, context.settings, site_count=site_count, previous=reader
             )
         else:
             feed_channel = context.open_channel(NodeId(Role.REPLAYER, config.slice_index))
@@ -166,7 +172,7 @@ async def _serve_deployment(
         ):
             stack.callback(tasks.create_task(coroutine).cancel)
         await runtime.run(partial(wait_for_new_address, context, lambda: config.network))
-    return core.find_next_deployment() or config.deployment_id
+    return core.find_next_deployment() or config.deployment_id, reader
 
 
 class ControllerRuntime:
@@ -255,6 +261,8 @@ class ControllerRuntime:
             if delay_s > 0:
                 await asyncio.sleep(min(delay_s, MAX_SLEEP_S))
                 continue
+            if isinstance(self._feed, GnmiReader):
+                self._feed.record_steps(*self._core.list_steps())
             try:
                 samples += await self._feed.read(
                     read.first_cycle, read.last_cycle, TELEMETRY_TIMEOUT_S, read.offset_s

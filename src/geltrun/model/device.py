@@ -24,8 +24,8 @@ class DeviceLimits:
     # The weights of a policy that admits traffic sum to exactly this. None for any uint32 weights.
     bucket_count: int | None = None
     min_rate_gbps: float = 0.0  # a rate limit is 0, or at least this
-    # A plan's policies are replaced this long before they expire. It must cover two calls of
-    # ``apply_state``, and the resolution of the device's timer.
+    # Policies are replaced this long before their plan or a loan expires. It must cover two calls
+    # of ``apply_state``, and the resolution of the device's timer.
     expiry_lead_s: float = 2.0
 
     def __post_init__(self) -> None:
@@ -68,6 +68,9 @@ class DesiredState:
     # Announce the routes that attract the site's traffic: as usual if it is ``READY``, as a last
     # resort if it is ``UNREADY``, and not at all if it is ``DRAINED``.
     ingress_state: IngressState
+    # Of this router: members that it must leave out when it divides a bundle's traffic. They keep
+    # their signal and accept traffic. No bundle has all of its members here.
+    drained_links: frozenset[int] = frozenset()
 
 
 @dataclass(frozen=True, eq=False)

@@ -14,6 +14,7 @@ from geltrun.model.device import DesiredState, Measurements, build_idle_measurem
 from geltrun.model.errors import RunError, shorten_message
 from geltrun.model.flows import TrafficReading
 from geltrun.model.traffic import SHORT_READING_S
+from geltrun.router.cached_counters import CachedCounterMeter
 from geltrun.router.counter_meter import CounterMeter
 from geltrun.router.driver import DataPlaneListener, Driver
 
@@ -43,6 +44,7 @@ class DriverAdapter:
         self._meters_rates = False  # the driver does, so it need only report changes
         self._short_meter = CounterMeter(SHORT_READING_S)
         self._meter = CounterMeter(driver.context.settings.share_reading_interval_s)
+        self._cached_meter = CachedCounterMeter(driver.context.settings.gnmi_cache_s)
         self._has_reading = False
         self._offered_gbps: FloatArray = np.zeros(driver.config.network.topology.site_count)
         self._failed_links: Collection[int] | None = None
@@ -73,11 +75,13 @@ class DriverAdapter:
     def receive_counters(self, offered_byte_count: IntArray, counted_at_s: float) -> None:
         self._record_report(meters_rates=False)
         counters = offered_byte_count, counted_at_s
+        cached_gbps = self._cached_meter.measure_rates(*counters)
         if (reading_gbps := self._meter.measure_rates(*counters)) is not None:
-            self.receive_reading(reading_gbps)
+            self.receive_reading(reading_gbps if cached_gbps is None else cached_gbps)
         if (rate_gbps := self._short_meter.measure_rates(*counters)) is None:
             return
-        if not self._has_reading:
+        rate_gbps = rate_gbps if cached_gbps is None else cached_gbps
+        if not (self._has_reading or np.isnan(rate_gbps).all()):
             self._has_reading = True
             self.receive_reading(rate_gbps)
         self.receive_short_reading(TrafficReading(counted_at_s, rate_gbps))

@@ -79,7 +79,7 @@ class Forwarding:
     def __init__(
         self, settings: ClusterSettings, log: events.EventSink, limits: DeviceLimits = NO_LIMITS
     ) -> None:
-        self._settings, self._limits = settings, limits
+        self._settings, self.limits = settings, limits
         self._log = log
         self._offered_gbps: FloatArray = np.zeros(0)
         self._measured_gbps: FloatArray = self._offered_gbps
@@ -132,7 +132,7 @@ class Forwarding:
         config, record, link_state, shares, admits_traffic, now_s, *limits = inputs
         self._inputs = inputs
         self.kind, lease_end_s = record.get_lease_state(now_s)
-        lead_s = self._limits.expiry_lead_s * (self.kind is ForwardingKind.PLAN)
+        lead_s = self.limits.expiry_lead_s * (self.kind is ForwardingKind.PLAN)
         if lead_s and record.plan and now_s >= lease_end_s - lead_s:  # An early bridge is safe.
             self.kind, lease_end_s, lead_s = ForwardingKind.BRIDGE, record.plan.safe_at_s, 0.0
         moves = self._anticipate_move(inputs)
@@ -187,6 +187,9 @@ class Forwarding:
             return self._inputs.enforced_links.union(plan.drained_links)
         return self._inputs.link_state.drained_links
 
+    def get_enforced_links(self) -> frozenset[int]:
+        return self._inputs.enforced_links
+
     def get_avoided_routers(self) -> frozenset[int]:
         """A controller routes around drained routers. A safe plan only stops using their paths."""
         config, drains = self._inputs.config, self._build_drains()
@@ -222,7 +225,7 @@ class Forwarding:
             self._measured_gbps, self._fit = factor * self._measured_gbps, None
             delay_s = MOVE_DELAY_S + METERING_DELAY_SCENARIO_S
             self._meter_at_s = inputs.now_s + delay_s * settings.cycle_s / settings.interval_s
-            if self._limits is not NO_LIMITS:
+            if self.limits is not NO_LIMITS:
                 self._meter_at_s = self._moved_at_s = self._meter_at_s + COUNTER_DELAY_S
         return self._moves
 
@@ -261,7 +264,7 @@ class Forwarding:
         )
         if self._settings.mode is not Mode.BUDGETED:
             policies = fitter.avoid_dead_arcs(budget.capacity_gbps * inputs.admits_traffic)
-            return fitter.round_policies(policies, self._limits, None)
+            return fitter.round_policies(policies, self.limits, None)
         budget_gbps = budget.compute_budget() * inputs.admits_traffic
         key = budget.latency_ms.tobytes(), bool(inputs.shares.granted_units)
         # The rate limits do not show whether the traffic exceeds a smaller soft budget.
@@ -277,7 +280,7 @@ class Forwarding:
         policies = fitter.fit_budget(budget_gbps, budget.latency_ms, budget.soft_fraction)
         if policies is fitter.policies and inputs.shares.granted_units:
             policies = fitter.raise_limits(budget_gbps)
-        policies = fitter.round_policies(policies, self._limits, budget_gbps)
+        policies = fitter.round_policies(policies, self.limits, budget_gbps)
         self._fit = _Fit(fitter, policies, budget_gbps, key) if inputs.admits_traffic else None
         self._refit_at_s = math.inf
         return policies

@@ -15,6 +15,7 @@ import math
 from collections.abc import Callable, Hashable
 from dataclasses import dataclass, replace
 from functools import partial
+from typing import Any
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
@@ -30,6 +31,7 @@ from geltrun.model.messages import (
     is_status_poll,
 )
 from geltrun.model.shares import Envelope, MemberReport, ShareMessage
+from geltrun.router.bundles import find_partial_failures
 from geltrun.router.core import PendingWrite, Router
 from geltrun.router.device_gate import Action, DeviceGate
 from geltrun.router.pauses import PauseDetector
@@ -142,18 +144,29 @@ class Sequencer:
         if synchronizer.is_synchronized:
             down_links = synchronizer.database.link_state.down_links
         config, policies, share = router.forwarding_config, router.policies, router.policer_share
-        values = synchronizer.blocked_links, down_links, router.ingress_state
-        expires_at_s = router.forwarding.expires_at_s
-        if not (
-            last
-            and (last.config, last.policies, last.expires_at_s) == (config, policies, expires_at_s)
-            and last.policer_share is share
-            and (last.blocked_links, last.down_links, last.ingress_state) == values
-        ):
-            last = self._desired_state = DesiredState(
-                config, policies, expires_at_s, share, *values
-            )
+        values: dict[str, Any] = {
+            "config": config,
+            "policies": policies,
+            "expires_at_s": router.forwarding.expires_at_s,
+            "blocked_links": synchronizer.blocked_links,
+            "down_links": down_links,
+            "ingress_state": router.ingress_state,
+            "drained_links": self._find_drained_members(),
+        }
+        if not last:
+            last = DesiredState(policer_share=share, **values)
+        changes = {name: value for name, value in values.items() if value != getattr(last, name)}
+        if changes or last.policer_share is not share:
+            last = replace(last, policer_share=share, **changes)
+        self._desired_state = last
         return last
+
+    def _find_drained_members(self) -> frozenset[int]:
+        """A drain is enforced only once the headends fit into the other members of its bundle."""
+        if not (links := self._router.forwarding.get_enforced_links()):
+            return links
+        own_links = links & frozenset().union(*self._synchronizer.bundles.values())
+        return frozenset(find_partial_failures(self._synchronizer.database.topology, own_links))
 
     def request_status(self) -> None:
         """Push the status even if it has not changed, because a watcher has connected."""
@@ -273,7 +286,8 @@ class Sequencer:
 
     def _start_share_agent(self, now_s: float) -> None:
         inputs, is_first_start = self._router.get_share_inputs(), self._router.is_first_start
-        self.share_agent = ShareAgent(inputs, self._router.settings, now_s, is_first_start)
+        lead_s = self._router.forwarding.limits.expiry_lead_s
+        self.share_agent = ShareAgent(inputs, self._router.settings, now_s, is_first_start, lead_s)
         if self._reading_gbps is not None:
             self.share_agent.record_reading(self._reading_gbps, now_s)
 

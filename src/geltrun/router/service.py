@@ -174,12 +174,8 @@ class RouterService:
         with suppress(TimeoutError):
             async with asyncio.timeout_at(self._hold_state_until_s):
                 await self._runtime.is_synchronized.wait()
-        try:
-            state = self._states.read_state()
-        except Exception as error:  # A driver can raise any.
-            if not request.allows_unmeasured:
-                raise
-            state = replace(self._runtime.get_control_state(), data_plane_error=repr(error))
+        states = self._states
+        state = states.read_available_state() if request.allows_unmeasured else states.read_state()
         return encode_state(replace(state, expired_routing=self._runtime.find_expired_routing()))
 
     async def GetTime(self, _: object, call: Call) -> control_pb2.RouterTime:
@@ -228,19 +224,16 @@ class RouterService:
         control_pb2_grpc.add_RouterServicer_to_server(self, server)
         forwarding_pb2_grpc.add_ForwardingServicer_to_server(self, server)
         operations_pb2_grpc.add_RouterOperationsServicer_to_server(self, server)
-        gnmi = GnmiService(self._context, lambda: self._runtime.config, self._states.read_state)
+        read_state = self._states.read_available_state
+        gnmi = GnmiService(self._context, lambda: self._runtime.config, read_state)
         files = DeploymentFileService(self._context, self._runtime.adjacencies_changed.set)
         for service in gnmi, files, self._shares:
             service.add_to_server(server)
 
     def _collect_samples(self) -> Iterator[Sample]:
         """The lease's alerts must also fire while the device cannot be read."""
-        config = self._runtime.config
-        try:
-            state = self._states.read_state()
-        except Exception:  # noqa: BLE001 (log_driver_readings reports it)
-            return collect_router_samples(config, self._runtime.get_control_state(), False)
-        return collect_router_samples(config, state)
+        config, state = self._runtime.config, self._states.read_available_state()
+        return collect_router_samples(config, state, not state.data_plane_error)
 
     def _build_share_transport(self) -> ShareTransport:
         return ShareTransport(self._context, lambda: self._runtime.config.network)

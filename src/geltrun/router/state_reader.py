@@ -60,6 +60,13 @@ class StateReader:
             )
         return state
 
+    def read_available_state(self) -> RouterState:
+        """As ``read_state``. While that fails, return the control state with the error."""
+        try:
+            return self.read_state()
+        except Exception as error:  # noqa: BLE001 (log_driver_readings reports it)
+            return replace(self._get_control_state(), data_plane_error=repr(error))
+
 
 def _mask_invalid_rates(rate_gbps: FloatArray) -> FloatArray:
     return np.where((rate_gbps >= 0) & (rate_gbps < MAX_RATE_GBPS), rate_gbps, np.nan)

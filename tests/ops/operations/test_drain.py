@@ -293,3 +293,15 @@ def test_drain_that_is_written_just_before_the_mark_of_another_is_enforced(route
     routers.run_command(drain.write_drains(states, RING, [2], (), Version(2)))
     routers.run_command(drain.enforce_drains(states, records))
     assert collect_intent(routers.states).enforced_links == {2}
+
+
+def test_drain_of_a_member_returns_once_both_ends_have_left_it_out_of_their_bundle(routers):
+    topology = build_topology([*LINKS, LINKS[0]])
+    records = write_drains(routers, [5], topology=topology)
+    with pytest.raises(RunError, match="has not rerouted"):
+        wait_for_drains(routers, records, old=topology)
+    assert not collect_intent(routers.states).enforced_links
+    routers.update_states(avoided_links=frozenset([5]))
+    wait_for_drains(routers, records, old=topology)
+    for router in 0, 1:
+        assert collect_intent({router: routers.states[router]}).enforced_links == {5}

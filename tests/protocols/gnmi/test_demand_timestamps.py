@@ -3,6 +3,7 @@
 import math
 from dataclasses import replace
 
+import grpc
 import numpy as np
 import pytest
 from pygnmi.create_gnmi_path import gnmi_path_degenerator, gnmi_path_generator
@@ -10,6 +11,7 @@ from pygnmi.spec.v080 import gnmi_pb2
 
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import PolicyTable
+from geltrun.node.call_errors import RequestError
 from geltrun.protocols.gnmi.counter_samples import decode_sample
 from geltrun.protocols.gnmi.reader import DEMANDS_REQUEST
 from geltrun.protocols.gnmi.service import GnmiService
@@ -23,7 +25,7 @@ from tests.router.loopback_cluster import LoopbackCluster, run_in_event_loop
 NOW_S = 3.375
 
 
-def build_service(tmp_path, last_change_s=math.inf, class_shape=()):
+def build_service(tmp_path, last_change_s=math.inf, class_shape=(), **policy_fields):
     """The driver refreshes its counters at 2 Hz; those of index 2 are a quarter second later."""
 
     def get_state():
@@ -36,12 +38,12 @@ def build_service(tmp_path, last_change_s=math.inf, class_shape=()):
     context = LoopbackCluster(tmp_path, [])._build_context("router-0")
     runtime = RouterService(context, math.inf, DataPlane)._runtime
     paths = PathSet.from_lists([[[0]]])
-    policies = PolicyTable(np.int32([2]), np.ones(1), paths, np.uint32([1]))
-    states = StateReader(get_state, runtime.get_control_state, measures_deliveries=False)
+    policies = PolicyTable(np.int32([2]), np.ones(1), paths, np.uint32([1]), **policy_fields)
+    states = StateReader(get_state, runtime.get_control_state, is_emulated=False)
     for index in range(28):
         now_s = index / 8
         states.read_measurements()
-    return GnmiService(context, lambda: runtime.data_plane.config, states.read_state)
+    return GnmiService(context, lambda: runtime.data_plane.config, states.read_available_state)
 
 
 @pytest.mark.parametrize("class_shape", [(), (3,)])
@@ -94,3 +96,27 @@ async def test_each_leaf_has_the_time_of_its_collection(tmp_path, mode, path, le
         if gnmi_path_degenerator(update.path).endswith(f"/{leaf}")
     }
     assert times_s == expected_s
+
+
+@run_in_event_loop
+async def test_counters_by_site_are_dated_although_the_policies_have_classes(tmp_path):
+    service = build_service(tmp_path, traffic_class=np.int8([2]))
+    path = "geltrun/policies/policy[site=2]/class[name=bulk]/admitted-octets"
+    assert [e.timestamp / 1e9 for e in await list_notifications(service, path, "Get")] == [3.25]
+
+
+@pytest.mark.parametrize("mode", ["Get", "ONCE", "STREAM"])
+@run_in_event_loop
+async def test_an_unreadable_device_withholds_only_the_counters(tmp_path, mode):
+    def raise_error():
+        raise ConnectionError("the switch is down")
+
+    service = build_service(tmp_path)
+    service._get_state.__self__._get_state = raise_error
+    notifications = await list_notifications(service, "/", mode)
+    paths = [gnmi_path_degenerator(update.path) for e in notifications for update in e.update]
+    assert "geltrun/plan/lease-state" in paths
+    assert not any(path.endswith("octets") for path in paths)
+    with pytest.raises(RequestError, match="the switch is down") as error:
+        await service._build_get_response(DEMANDS_REQUEST)
+    assert error.value.code is grpc.StatusCode.UNAVAILABLE

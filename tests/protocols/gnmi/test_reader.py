@@ -10,6 +10,7 @@ import pytest
 from pygnmi.spec.v080 import gnmi_pb2
 
 from geltrun.controller.estimator import Estimator
+from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.settings import ClusterSettings
 from geltrun.protocols.gnmi import reader
 from geltrun.protocols.gnmi.counter_samples import decode_sample
@@ -68,7 +69,9 @@ def estimate_rates(request, monkeypatch):
         channel.unary_unary = channel.stream_stream = lambda *_, **__: call_get
         return channel
 
-    async def read_router(get_response, get_other_response=None, cache_s=0.0):
+    async def read_router(
+        get_response, get_other_response=None, cache_s=0.0, restart_at_s=None, step=None
+    ):
         channels = [
             build_channel(get_response),
             *[build_channel(get_other_response or get_response)] * 3,
@@ -78,6 +81,12 @@ def estimate_rates(request, monkeypatch):
         estimator, rows = Estimator(DEPLOYMENT.build_controller_config(0), 300.0), []
         for time_s in range(0, 1801, request.param):
             clock.now_s, cycle = float(time_s), time_s // 300
+            if time_s == restart_at_s:
+                gnmi_reader = reader.GnmiReader(channels, settings, previous=gnmi_reader)
+                estimator = Estimator(DEPLOYMENT.build_controller_config(0), 300.0)
+            if step and time_s == step.time_s:
+                estimator.apply_steps(0, step.report, time_s)
+            gnmi_reader.record_steps(*estimator.list_steps())
             for sample in await gnmi_reader.read(cycle, cycle, 60):
                 estimator.update(sample)
             rows.append(estimator.compute_estimate(cycle).demands.to_dense(4)[0, 2:])
@@ -622,3 +631,28 @@ def test_steps_every_minute_are_followed_behind_a_drivers_cache(estimate_rates):
     rate_gbps = estimate_rates(build_driver_responder(get_counters))[12:60, 1].reshape(-1, 12)
     assert np.allclose(rate_gbps[:, 3:7], 30, 0.1)
     assert np.allclose(rate_gbps[:, 9:], 20, 0.1)
+
+
+@pytest.mark.parametrize("is_dated", [False, True])
+def test_a_new_core_keeps_the_rates_of_cached_counters(estimate_rates, is_dated):
+    def get_response(time_s):
+        counted_at_s = (time_s + 13) // 30 * 30 - 13
+        if is_dated:
+            return build_response(counted_at_s, now_s=time_s)
+        return build_response(time_s, count_bytes(counted_at_s))
+
+    rates = estimate_rates(get_response, cache_s=30.0 * (not is_dated), restart_at_s=900)
+    assert np.allclose(rates[len(rates) // 2 :], EXPECTED_GBPS, 0.12)
+
+
+def test_cached_counters_do_not_undo_a_step_that_the_estimator_knows(estimate_rates):
+    def get_response(time_s):
+        counters = count_bytes(time_s)
+        counters[3] += int(40 * GIGABIT * max(time_s - 899, 0))
+        return build_response(time_s, counters)
+
+    report = SimpleNamespace(rates_gbps=(3 * CLASS_COUNT + TrafficClass.DEFAULT, 60.0))
+    rates = estimate_rates(
+        get_response, cache_s=30.0, step=SimpleNamespace(time_s=900, report=report)
+    )
+    assert np.allclose(rates[len(rates) // 2 :, 1], 60, 0.05)

@@ -22,6 +22,7 @@ async def generate_no_requests():
 def stream_demands(state, max_update_count=128, **fields):
     subscription = {"path": gnmi_path_generator("geltrun/demands"), "mode": "ON_CHANGE"} | fields
     request = gnmi_pb2.SubscriptionList(subscription=[subscription])
+    state.data_plane_error = ""
     subscription = Subscription(build_columns(TOPOLOGY), lambda: state, request, max_update_count)
     return subscription.generate_responses(generate_no_requests())
 

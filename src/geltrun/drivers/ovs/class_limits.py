@@ -2,31 +2,45 @@
 
 A meter cannot prefer a class. So while a slice exceeds its policer, a meter in front of that holds
 each lower class to what the higher ones leave. The policer alone guarantees the share.
+
+A healthy slice can fill its share exactly, and its policies pass bursts. So it exceeds its policer
+only once its excess would have used up most of the policer's token bucket.
 """
 
 import numpy as np
 
-from geltrun.drivers.ovs.counters import CounterHistory
+from geltrun.drivers.ovs.counters import CounterHistory, CounterSample
 from geltrun.drivers.ovs.openflow import MeterCommand
-from geltrun.drivers.ovs.pipeline import MAX_RATE_KBPS, MeterKind, encode_meter, get_queue_index
-from geltrun.model.arrays import FloatArray
+from geltrun.drivers.ovs.pipeline import (
+    MAX_RATE_KBPS,
+    MIN_BURST_KBIT,
+    POLICER_BURST_S,
+    MeterKind,
+    encode_meter,
+    get_queue_index,
+)
+from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import CLASS_COUNT
 
 MARGIN = 0.1  # of the higher classes' load; it keeps tokens in the policer's bucket
 # Of the policer's rate. A change refills the meter's bucket, so it must not follow noise.
 MIN_DECREASE, MIN_INCREASE = 0.02, 0.1
+MAX_BUCKET_USE = 0.75
+RATE_TOLERANCE = 1.005  # so that an old excess decays, even if the load then equals the rate
 
 
 class ClassLimits:
     def __init__(self) -> None:
         self._rate_kbps: FloatArray = np.zeros(0)  # [lower class, slice, outgoing arc], as written
+        self._sample: CounterSample | None = None
+        self._excess_kbit: FloatArray = np.zeros(())  # [slice, outgoing arc], at that sample
 
     def encode_changes(self, history: CounterHistory, policer_kbps: FloatArray) -> bytes:
         """``policer_kbps`` is ``[slice, outgoing arc]``. The first call writes every meter."""
         higher_kbps = history.compute_class_loads().cumsum(axis=0)
         rate_kbps = np.maximum(policer_kbps - (1 + MARGIN) * higher_kbps, 1.0)
-        is_limited = history.find_policed_queues(policer_kbps) & (higher_kbps > 0)
-        rate_kbps = np.where(is_limited, rate_kbps, MAX_RATE_KBPS)
+        is_limited = self._find_exceeded_policers(history.get_last_sample(), policer_kbps)
+        rate_kbps = np.where(is_limited & (higher_kbps > 0), rate_kbps, MAX_RATE_KBPS)
         if self._rate_kbps.shape != rate_kbps.shape:
             self._rate_kbps = np.full_like(rate_kbps, np.inf)
         change_kbps = rate_kbps - self._rate_kbps
@@ -40,3 +54,11 @@ class ClassLimits:
             meter_id = MeterKind.CLASS_LIMIT.get_meter_id(index)
             messages.append(encode_meter(MeterCommand.MODIFY, meter_id, meter_kbps))
         return b"".join(messages)
+
+    def _find_exceeded_policers(self, sample: CounterSample, policer_kbps: FloatArray) -> BoolArray:
+        previous, self._sample = self._sample or sample, sample
+        passed_kbit = RATE_TOLERANCE * policer_kbps * (sample.time_s - previous.time_s)
+        excess_kbit = self._excess_kbit + (sample.load - previous.load) / 125 - passed_kbit
+        burst_kbit = MIN_BURST_KBIT + POLICER_BURST_S * policer_kbps
+        self._excess_kbit = np.clip(excess_kbit, 0, burst_kbit)
+        return self._excess_kbit > MAX_BUCKET_USE * burst_kbit

@@ -11,6 +11,7 @@ from geltrun.drivers.ovs.connection import MeterSample
 from geltrun.drivers.ovs.pipeline import (
     ACCESS_PORT,
     METER_INDEX_BITS,
+    POLICY_BURST_S,
     MeterKind,
     Program,
     get_queue_index,
@@ -94,6 +95,9 @@ class CounterHistory:
         dropped = samples[0].load.sum(axis=0) - sent + self._drop_offset
         self._dropped = np.maximum(self._dropped, dropped)
 
+    def get_last_sample(self) -> CounterSample:
+        return self._samples[-1]
+
     def get_offered_counts(self) -> IntArray:
         return self._scale_counts(self._samples[-1].offered)
 
@@ -109,17 +113,17 @@ class CounterHistory:
         indexes = set(
             (policies.endpoint * CLASS_COUNT + policies.policy_class)[is_limited].tolist()
         )
-        queues = np.argwhere(self.find_policed_queues(program.policer_kbps)).tolist()
+        # A policer must pass the bursts of the policies that fill it.
+        is_policed = self._find_excess(
+            lambda each: (each.load, each.passed), program.policer_kbps, POLICY_BURST_S
+        )
+        queues = np.argwhere(is_policed).tolist()
         return {
             meter_id for meter_id, index in program.meter_policy.items() if index in indexes
         } | {
             MeterKind.POLICER.get_meter_id(get_queue_index(slice_index, port + 1))
             for slice_index, port in queues
         }
-
-    def find_policed_queues(self, policer_kbps: FloatArray) -> BoolArray:
-        """Return whether each load exceeds ``policer_kbps[slice, outgoing arc]``."""
-        return self._find_excess(lambda each: (each.load, each.passed), policer_kbps)
 
     def compute_class_loads(self) -> FloatArray:
         """Return ``CounterSample.class_load`` in kbit/s, of the period in which it is higher."""
@@ -133,14 +137,16 @@ class CounterHistory:
     def _list_period_starts(self) -> list[CounterSample]:
         return [self._samples[-min(len(self._samples), RECENT_SAMPLE_COUNT)], self._samples[0]]
 
-    def _find_excess(self, select_counts: _SelectCounts, limit_kbps: FloatArray) -> BoolArray:
-        """Return where the traffic is above its limit by more than a frame, or is being dropped."""
+    def _find_excess(
+        self, select_counts: _SelectCounts, limit_kbps: FloatArray, burst_s: float = 0.0
+    ) -> BoolArray:
+        """Return where traffic exceeds its limit by a frame and a burst, or is being dropped."""
         last, is_excessive = self._samples[-1], np.zeros(limit_kbps.shape, bool)
         for first in self._list_period_starts():
             arrived, passed = np.subtract(select_counts(last), select_counts(first))
-            excess = arrived - limit_kbps * 125 * max(last.time_s - first.time_s, 1e-9)
             is_dropping = (first is self._samples[0]) & (passed < arrived)
-            is_excessive |= excess > np.where(is_dropping, 0, FRAME_BYTES)
+            duration_s = max(last.time_s - first.time_s, 1e-9) + burst_s * ~is_dropping
+            is_excessive |= arrived - limit_kbps * 125 * duration_s > FRAME_BYTES * ~is_dropping
         return is_excessive
 
     def build_measurements(self, capacity_gbps: FloatArray) -> Measurements:

@@ -274,9 +274,24 @@ def wait_until_drained(
     routers = _find_forwarding_routers(states, networks).union(states)
     failure = "a controller that is down or frozen has not rerouted"
     states = yield from wait_for_routers(routers, has_rerouted, failure, records, find_missing)
-    if len(states) < topology.router_count:
+    members = [e for e in links if topology.bundle_link_count[topology.link_bundle[e]] > 1]
+    if members or len(states) < topology.router_count:
         yield from enforce_drains(states, records)
+    if members:
+        yield from _wait_until_unbundled(states, topology, members)
     return states
+
+
+def _wait_until_unbundled(states: States, topology: Topology, members: list[int]) -> Command[None]:
+    """A device leaves a member out of its bundle once the drain is enforced, and then replies."""
+
+    def has_enforced(state: OperationalState) -> bool:
+        intent = Intent.from_records(state.records)
+        return intent.enforced_links >= intent.drained_links.intersection(members)
+
+    ends = {*topology.link_source[members].tolist(), *topology.link_target[members].tolist()}
+    failure = "a drained member is still in its bundle at"
+    yield from wait_for_routers(ends & states.keys(), has_enforced, failure)
 
 
 def _get_plan_deployment_id(state: OperationalState) -> str:

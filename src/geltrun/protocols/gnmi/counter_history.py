@@ -6,6 +6,7 @@ values for a rate, so a counter's first rate comes with a 0 from one cycle earli
 
 import math
 from bisect import bisect_left
+from typing import TypeVar
 
 import numpy as np
 
@@ -20,7 +21,7 @@ from geltrun.model.counter_rates import (
     sum_rates,
 )
 from geltrun.model.limits import MAX_RATE_GBPS
-from geltrun.model.traffic import BYTES_PER_GIGABIT, CounterReads
+from geltrun.model.traffic import BYTES_PER_GIGABIT, CounterReads, compute_pair_keys
 from geltrun.protocols.gnmi.counter_samples import CounterSample
 
 # A driver may poll a device that has a cache of its own, and then dates a value late by up to its
@@ -38,6 +39,7 @@ MAX_CACHE_S, CACHE_INTERVAL_COUNT = 300.0, 2
 MIN_IDLE_S = 30.0  # in which such a cache refreshes all counters, if it does so in turn
 _SAMPLE_FIELDS = "time_s", "byte_count"
 
+_Array = TypeVar("_Array", FloatArray, BoolArray)
 _Counters = np.ndarray[tuple[int, ...], np.dtype[np.void]]
 
 
@@ -50,6 +52,33 @@ class CounterHistory:
         self._dtype = _build_dtype(cache_s, read_interval_s)
         self._counters: _Counters = np.zeros(0, self._dtype)  # ascending; every one ever listed
         self._first_time_s, self._last_time_s = np.full((2, site_count), np.nan)  # [site]
+
+    def start_deployment(self, router_count: int, site_count: int) -> None:
+        """Keep the samples, and give a new estimator each counter's last rate as its first."""
+        rows = self._counters
+        rows = rows[(rows["site"] < router_count) & (rows["key"] // CLASS_COUNT < site_count)]
+        rows["total_bytes"], rows["total_time_s"], self._counters = 1.0, _UNMEASURED_TIME_S, rows
+
+        def resize_array(array: _Array, value: float) -> _Array:
+            added_count = max(router_count - len(array), 0)
+            return np.pad(array[:router_count], (0, added_count), constant_values=value)
+
+        self._cache_s = resize_array(self._cache_s, self._declared_cache_s)
+        self._has_changed = resize_array(self._has_changed, False)
+        self._first_time_s = resize_array(self._first_time_s, np.nan)
+        self._last_time_s = resize_array(self._last_time_s, np.nan)
+
+    def record_steps(self, pair_key: IntArray, time_s: FloatArray) -> None:
+        """Each of these pairs' rates changed at its time, so no later rate may span that."""
+        rows = self._counters
+        target, pair_class = np.divmod(rows["key"], CLASS_COUNT)
+        row_key = compute_pair_keys(rows["site"], target, pair_class.astype(np.int8))
+        _, row, pair = np.intersect1d(row_key, pair_key, assume_unique=True, return_indices=True)
+        is_new = time_s[pair] > rows["step_at_s"][row] + MAX_TIME_ERROR_S
+        rows["step_at_s"][row[is_new]], rows["last_gbps"][row[is_new]] = (
+            time_s[pair[is_new]],
+            np.nan,
+        )
 
     def add_samples(self, samples: dict[int, CounterSample], cached_sites: set[int]) -> None:
         """``samples`` is by site, and omits counters that are 0.
@@ -114,10 +143,17 @@ class CounterHistory:
     def measure_rates(self) -> tuple[FloatArray, list[int]]:
         """Return each counter's Gbps or NaN, and the sites at which one has an impossible value."""
         rows, count = self._counters, len(self._counters)
-        time_s, limit_gbps = rows["time_s"], np.full(count, MAX_RATE_GBPS)
+        cache_s, limit_gbps = self._cache_s[rows["site"]], np.full(count, MAX_RATE_GBPS)
+        # The rate of a live counter spans one read, which the estimator skips after a step.
+        has_long_span = (cache_s > 0) | (
+            DATED_SPAN_AGES * rows["max_age_s"] > self._read_interval_s
+        )
+        has_step = has_long_span & (rows["step_at_s"] > -np.inf)
+        is_outdated = has_step[:, None] & (rows["time_s"] < (rows["step_at_s"] + cache_s)[:, None])
+        time_s = np.where(is_outdated, np.nan, rows["time_s"])
         started_at_s = np.fmin.reduce(time_s, axis=1)
         samples = Samples(time_s, rows["byte_count"], np.arange(count), limit_gbps, started_at_s)
-        counters = parse_counters(samples, self._cache_s[rows["site"]])
+        counters = parse_counters(samples, cache_s)
         max_span_s = MAX_DATED_SPAN_READS * self._read_interval_s
         min_span_s = np.clip(DATED_SPAN_AGES * rows["max_age_s"], 1e-3, max_span_s)
         error_s = self._update_time_errors(counters)
@@ -125,12 +161,16 @@ class CounterHistory:
         is_warmed_up = self.is_warmed_up[rows["site"]] | (
             rows["total_time_s"] != _UNMEASURED_TIME_S
         )
+        warm_up_s = self._compute_warm_up()[rows["site"]]
+        is_warmed_up &= ~has_step | (time_s[:, -1] - started_at_s > warm_up_s)
         is_measured = rows["has_new_sample"] & is_warmed_up & ~counters.is_held
         fault_count = counters.reset_count + counters.decrease_count + counters.excess_count
         is_faulty = rows["has_new_sample"] & counters.is_held & (fault_count > 0)
         gbps = np.where(is_measured, gbps, np.nan)
         gbps[rows["has_new_sample"] & self._find_unchanged_counters()] = 0.0
         rows["has_new_sample"] = False
+        rows["last_gbps"] = np.where(np.isnan(gbps), rows["last_gbps"], gbps)
+        gbps = np.where(rows["total_time_s"] == _UNMEASURED_TIME_S, rows["last_gbps"], gbps)
         return gbps, np.unique(rows["site"][is_faulty]).tolist()
 
     def _update_time_errors(self, counters: Counters) -> FloatArray:
@@ -163,14 +203,18 @@ class CounterHistory:
     @property
     def is_warmed_up(self) -> BoolArray:
         """[site]: whether its samples span enough time for rates, despite its cache."""
-        error_count = MIN_SPAN_ERRORS if self._declared_cache_s else SPAN_ERRORS
-        warm_up_s = error_count * np.minimum(self._cache_s, self._read_interval_s)
-        warm_up_s = np.maximum(warm_up_s, self._cache_s)
+        warm_up_s = self._compute_warm_up()
         if not (self._declared_cache_s or self._has_changed[self._cache_s == 0].any()):
             # No router is known to be live, so one without a change may have any cache.
             warm_up_s[~self._has_changed] = MAX_CACHE_S
         is_warmed_up: BoolArray = self._last_time_s - self._first_time_s > warm_up_s
         return is_warmed_up
+
+    def _compute_warm_up(self) -> FloatArray:
+        """Return for each site the time that the samples of a rate must span."""
+        error_count = MIN_SPAN_ERRORS if self._declared_cache_s else SPAN_ERRORS
+        warm_up_s = error_count * np.minimum(self._cache_s, self._read_interval_s)
+        return np.asarray(np.maximum(warm_up_s, self._cache_s))
 
     def integrate_rates(
         self, gbps: FloatArray, sites: list[int], cycle: int, time_s: float, interval_s: float
@@ -204,6 +248,7 @@ class CounterHistory:
         added["site"], added["key"], added["time_s"] = site, new_key, np.nan
         added["time_s"][:, -1] = added["changed_at_s"] = self._last_time_s[site]
         added["total_bytes"], added["total_time_s"] = 1.0, _UNMEASURED_TIME_S
+        added["step_at_s"], added["last_gbps"] = -np.inf, np.nan
         return added
 
 
@@ -227,7 +272,7 @@ def _build_dtype(cache_s: float, read_interval_s: float) -> np.dtype[np.void]:
             *((name, np.int32) for name in ("site", "key")),
             *((name, float, shape) for name in _SAMPLE_FIELDS),  # oldest first
             *((name, bool) for name in ("has_new_sample", "is_idle")),
-            *((name, float) for name in ("max_age_s", "changed_at_s")),
+            *((name, float) for name in ("max_age_s", "changed_at_s", "step_at_s", "last_gbps")),
             ("time_errors_s", float, (2,)),  # the largest recent ones, ascending
             *((name, float) for name in ("total_bytes", "total_time_s")),  # in scenario time
         ]

@@ -12,6 +12,7 @@ import numpy as np
 from pygnmi.spec.v080 import gnmi_pb2, gnmi_pb2_grpc
 
 from geltrun.clock import node_clock
+from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import MIN_READ_INTERVAL_S, Telemetry
 from geltrun.protocols.gnmi.cache_detector import CacheDetector
@@ -82,10 +83,12 @@ class GnmiReader:
         settings: ClusterSettings,
         max_timeout_s: float = READ_TIMEOUT_S,
         site_count: int | None = None,
+        previous: "GnmiReader | None" = None,
     ) -> None:
         """``channels`` has one per router, and by default each router is a site.
 
-        Each channel connects ahead of the first read.
+        Each channel connects ahead of the first read. The samples of ``previous``, the reader of
+        this process's last core, spare a cache its warm-up.
         """
         self._routers = [_Router(channel, site_count or len(channels)) for channel in channels]
         read_interval_s = MIN_READ_INTERVAL_S * settings.reaction_scale
@@ -94,6 +97,18 @@ class GnmiReader:
         self._max_timeout_s = min(max_timeout_s, settings.cycle_s / 8)
         self._has_baseline = False
         self._cached_routers: set[int] = set()
+        if previous:
+            self._history, self._cached_routers = previous._history, previous._cached_routers
+            self._history.start_deployment(len(channels), site_count or len(channels))
+            for router, earlier in zip(self._routers, previous._routers, strict=False):
+                router.detector = earlier.detector
+
+    def record_steps(self, pair_key: IntArray, scenario_time_s: FloatArray) -> None:
+        """Take the estimator's steps, which a mean over earlier samples would undo."""
+        settings = self._settings
+        start_s = settings.epoch_s - node_clock.read_time() + time.monotonic()
+        time_s = start_s + scenario_time_s * settings.cycle_s / settings.interval_s
+        self._history.record_steps(pair_key, time_s)
 
     async def read(
         self, first_cycle: int, last_cycle: int, timeout_s: float, offset_s: float = 0.0

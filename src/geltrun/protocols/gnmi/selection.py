@@ -29,7 +29,7 @@ class ColumnSelection:
     async def read_batches(
         self, state: RouterState, batch_size: int = BATCH_SIZE
     ) -> AsyncIterator[list[Row]]:
-        rows = iter(self.column.read_rows(state))
+        rows = iter(self.column.read_rows(state) if self.column.is_available(state) else ())
         while batch := list(islice(rows, batch_size)):
             is_full = len(batch) == batch_size
             for index, required in self.key_filter.items():

@@ -136,6 +136,9 @@ class GnmiService:
         paths = request.path or [gnmi_pb2.Path()]
         state, response, leaf_count = self._get_state(), gnmi_pb2.GetResponse(), 0
         for index, selections in enumerate(select_paths(self._columns, request, paths)):
+            if not any(selection.column.is_available(state) for selection in selections):
+                detail = f"path[{index}] needs the device: {state.data_plane_error}"
+                raise RequestError(grpc.StatusCode.UNAVAILABLE, detail)
             builders: dict[float, NotificationBuilder] = {}  # by the time of their values
             # The whole tree is operational state.
             for selection in [] if request.type == gnmi_pb2.GetRequest.CONFIG else selections:

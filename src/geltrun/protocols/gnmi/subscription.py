@@ -129,6 +129,8 @@ class Subscription:
         state, now_s = self._get_state(), time.monotonic()
         for sampler in (each for each in samplers if each.get_next_deadline() <= now_s):
             is_heartbeat, column = sampler.start_sample(now_s), sampler.selection.column
+            if not column.is_available(state):
+                continue  # Its leaves are unknown, and not deleted.
             previous, sampler.values = sampler.values, {}
             async for rows in sampler.selection.read_batches(state, self._batch_size):
                 sampler.values.update(rows)

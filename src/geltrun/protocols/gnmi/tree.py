@@ -58,6 +58,10 @@ class Column:
     counter_field: str = ""
     find_index: Callable[[RouterState, Keys], _Index] = lambda _state, _keys: ()
 
+    def is_available(self, state: RouterState) -> bool:
+        """Only counters need the device."""
+        return not (self.counter_field and state.data_plane_error)
+
     def group_by_time(self, state: RouterState, rows: list[Row]) -> dict[float, list[Row]]:
         """Return ``rows`` by the time of their collection (gNMI specification, 3.5.2.3)."""
         if self.counter_field not in state.counted_at_s:
@@ -182,15 +186,18 @@ def _build_native_columns() -> list[Column]:
         "policies/policy[site]/class[name]/rate-limit-bps": _read_class_rate_limits,
     }
     fields = {"offered-octets": "offered_byte_count", "admitted-octets": "admitted_byte_count"}
-    return [
-        Column(f"geltrun/{path}", reader, True, fields.get(path.split("/")[-1], ""), _find_site)
-        for path, reader in readers.items()
-    ]
+    columns = []
+    for path, reader in readers.items():
+        field = fields.get(path.split("/")[-1], "")
+        columns.append(Column(f"geltrun/{path}", reader, True, field, partial(_find_site, field)))
+    return columns
 
 
-def _find_site(_: RouterState, keys: Keys) -> _Index:
+def _find_site(field: str, state: RouterState, keys: Keys) -> _Index:
+    """A driver may count by site, although the policies have classes."""
     site, *class_name = keys
-    return CLASS_NAMES.index(str(class_name[0])) if class_name else slice(None), int(site)
+    has_classes = class_name and getattr(state, field).ndim == 2
+    return CLASS_NAMES.index(str(class_name[0])) if has_classes else slice(None), int(site)
 
 
 def _list_policy_keys(identifiers: Identifiers, state: RouterState) -> list[Keys]:

@@ -54,14 +54,21 @@ logger = logging.getLogger(__name__)
 
 class ShareAgent:
     def __init__(
-        self, inputs: ShareInputs, settings: ClusterSettings, now_s: float, is_first_start: bool
+        self,
+        inputs: ShareInputs,
+        settings: ClusterSettings,
+        now_s: float,
+        is_first_start: bool,
+        expiry_lead_s: float = 0.0,
     ) -> None:
         """At the start of cycle 0, every owner implicitly grants the provisioned shares."""
         start_at_s = settings.epoch_s if is_first_start else now_s
         self._inputs, self._ran_at_s = inputs, now_s
         self._timing = timing = ShareTiming.from_settings(settings)
         self._config = config = ShareConfig.from_config(inputs.config, inputs.selections)
-        self._held = HeldGrants(config, timing, start_at_s if is_first_start else -math.inf)
+        self._held = HeldGrants(
+            config, timing, start_at_s if is_first_start else -math.inf, expiry_lead_s
+        )
         self._owner = ShareOwner(config, timing, start_at_s, is_first_start=True)
         self._resets = ResetHistory(config.router, settings.clock_error_s)
         self._resets.set_resets(inputs.resets)

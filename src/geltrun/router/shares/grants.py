@@ -37,9 +37,19 @@ _ISSUED, _VOID, _LOAN_END, _LEASE_END, _FRESH, _FLOOR_END = range(6)
 
 
 class HeldGrants:
-    def __init__(self, config: ShareConfig, timing: ShareTiming, start_at_s: float) -> None:
-        """Hold the implicit grant of the provisioned shares at ``start_at_s``; none at -inf."""
+    def __init__(
+        self,
+        config: ShareConfig,
+        timing: ShareTiming,
+        start_at_s: float,
+        expiry_lead_s: float = 0.0,
+    ) -> None:
+        """Hold the implicit grant of the provisioned shares at ``start_at_s``; none at -inf.
+
+        The device needs ``expiry_lead_s`` to replace the policies that use a loan.
+        """
         self._timing = timing
+        self._expiry_guard_s = max(timing.expiry_guard_s, expiry_lead_s)
         self._units_key: list[bytes]  # what ``_units`` and ``_is_borrowing`` were computed from
         self._load_config(config)
         self._share_units = self.provisioned_units
@@ -190,7 +200,7 @@ class HeldGrants:
             self._units, self._is_borrowing = self._select_units(is_loaned, is_leased, is_limited)
         expires_at_s = loan_end_s[self._is_borrowing].min(initial=math.inf)
         changes_at_s = min(
-            loan_end_s[is_loaned].min(initial=math.inf) - timing.expiry_guard_s,
+            loan_end_s[is_loaned].min(initial=math.inf) - self._expiry_guard_s,
             lease_end_s[is_leased].min(initial=math.inf) + self.expiry_batch_s,
             floor_end_s[floor_end_s > now_s].min(initial=math.inf) + self.expiry_batch_s,
         )
@@ -214,7 +224,7 @@ class HeldGrants:
         return is_limited
 
     def find_ungranted_owners(self, now_s: float) -> BoolArray:
-        return_at_s = self._time_s[_LOAN_END] - self._timing.expiry_guard_s
+        return_at_s = self._time_s[_LOAN_END] - self._expiry_guard_s
         is_expired: BoolArray = return_at_s <= now_s + self.expiry_batch_s
         return is_expired | self.is_on_floor
 

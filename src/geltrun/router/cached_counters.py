@@ -1,0 +1,75 @@
+"""Derives the offered rates of a device that caches its counters. No I/O.
+
+Between two refreshes such a counter looks idle, and a refresh looks like a burst. So each rate is
+measured between changes of its counter, and holds until the next is overdue. A device is *live*
+once any counter has changed in two successive polls.
+"""
+
+import math
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.traffic import BYTES_PER_GIGABIT
+from geltrun.router.counter_refreshes import MAX_REFRESH_INTERVAL_S
+
+IDLE_PERIOD_COUNT = 2.0  # a counter that is unchanged for so many refresh periods has rate 0
+MIN_SPAN_POLLS = 5  # of a rate, since the time of a change errs by up to one poll
+
+
+class CachedCounterMeter:
+    def __init__(self, declared_period_s: float) -> None:
+        """``declared_period_s`` is the greatest age of a counter's value, or 0 if it is unknown."""
+        self._declared_period_s = declared_period_s
+        self._period_s = math.inf  # the shortest time between two changes of one counter
+        self._is_live = False
+        self._reset_counters(np.zeros(0, np.uint64), math.inf)
+
+    def _reset_counters(self, byte_count: IntArray, now_s: float) -> None:
+        self._byte_count: IntArray = byte_count.copy()
+        self._started_at_s = self._polled_at_s = now_s
+        self._changed_at_s = np.full(byte_count.shape, -np.inf)
+        # The start of each counter's next span, and the bytes and the duration of its last one.
+        self._start_count: IntArray = byte_count.copy()
+        self._start_s = np.full(byte_count.shape, -np.inf)
+        self._span_bytes, self._span_s = np.zeros((2, *byte_count.shape))
+
+    def measure_rates(self, byte_count: IntArray, now_s: float) -> FloatArray | None:
+        """Take every poll. Return Gbps, with NaN where unknown; None if the device is live."""
+        if byte_count.shape != self._byte_count.shape or now_s < self._polled_at_s:
+            self._reset_counters(byte_count, now_s)
+        elif now_s > self._polled_at_s and not self._is_live:
+            self._record_changes(byte_count, now_s)
+        if self._is_live:
+            return None
+        if self._period_s == math.inf:
+            # Rates for only the counters that were refreshed first would make the others look idle.
+            max_period_s = self._declared_period_s or MAX_REFRESH_INTERVAL_S
+            first_at_s = self._started_at_s if self._declared_period_s else -math.inf
+            unchanged_s = now_s - self._changed_at_s.max(initial=first_at_s)
+            is_idle = unchanged_s > IDLE_PERIOD_COUNT * max_period_s
+            return np.full(byte_count.shape, 0.0 if is_idle else np.nan)
+        span_s = np.where(self._span_s > 0, self._span_s, self._period_s)
+        is_active = now_s - self._changed_at_s <= self._get_idle_time()
+        return np.where(is_active, self._span_bytes / span_s / BYTES_PER_GIGABIT, 0.0)
+
+    def _record_changes(self, byte_count: IntArray, now_s: float) -> None:
+        poll_s, interval_s = now_s - self._polled_at_s, now_s - self._changed_at_s
+        has_grown, is_reset = byte_count > self._byte_count, byte_count < self._byte_count
+        shortest_s = float(interval_s[has_grown].min(initial=math.inf))
+        self._period_s = min(self._period_s, shortest_s)
+        # A cache whose period is close to the polling interval also changes in most polls.
+        self._is_live = shortest_s <= poll_s and not 0 < self._declared_period_s <= 2 * poll_s
+        is_resumed = has_grown & (interval_s >= self._get_idle_time())
+        span_s = now_s - self._start_s
+        is_measured = has_grown & (is_resumed | (span_s >= MIN_SPAN_POLLS * poll_s))
+        self._span_bytes[is_measured] = (byte_count - self._start_count)[is_measured]
+        # The first change after a pause has the bytes of one period, which 0 stands for.
+        self._span_s[is_measured] = np.where(is_resumed, 0.0, span_s)[is_measured]
+        is_start = is_measured | is_reset
+        self._start_count[is_start], self._start_s[is_start] = byte_count[is_start], now_s
+        self._changed_at_s[has_grown | is_reset] = now_s
+        self._byte_count, self._polled_at_s = byte_count.copy(), now_s
+
+    def _get_idle_time(self) -> float:
+        return IDLE_PERIOD_COUNT * max(self._period_s, self._declared_period_s)

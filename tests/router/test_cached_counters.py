@@ -1,0 +1,69 @@
+"""The rates that an agent derives from a device that caches its counters."""
+
+from types import SimpleNamespace
+from unittest.mock import Mock
+
+import numpy as np
+import pytest
+
+from geltrun.model.settings import ClusterSettings
+from geltrun.model.traffic import BYTES_PER_GIGABIT
+from geltrun.router.driver_adapter import DriverAdapter
+from tests.router.loopback_cluster import DEPLOYMENT
+
+RATE_GBPS = np.array([0.0, 10, 30, 20])
+
+
+def list_rates(count_gigabits, declared_period_s, poll_s, duration_s):
+    """Return the times of the short readings, and their rates."""
+    context = SimpleNamespace(settings=ClusterSettings(gnmi_cache_s=declared_period_s))
+    listener, driver = Mock(), Mock(context=context, config=DEPLOYMENT.build_router_config(0))
+    adapter = DriverAdapter(driver, listener, Mock(), Mock())
+    for time_s in np.arange(0, duration_s, poll_s).tolist():
+        byte_count = (1e3 + count_gigabits(time_s)) * BYTES_PER_GIGABIT
+        adapter.receive_counters(byte_count.astype(np.uint64), time_s)
+    readings = [call.args[0] for call in listener.receive_short_reading.call_args_list]
+    return np.array([e.arrives_at_s for e in readings]), np.array([e.rate_gbps for e in readings])
+
+
+def date_counters(time_s, period_s, is_staggered=True):
+    phase = 0.13 + is_staggered * np.arange(4) / 4
+    return (np.floor(time_s / period_s + phase) - phase) * period_s
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+@pytest.mark.parametrize("is_staggered", [False, True])
+@pytest.mark.parametrize("period_s", [2.0, 30.0])
+def test_constant_traffic_has_its_rate_or_none_at_all(period_s, is_staggered, is_declared):
+    time_s, rate_gbps = list_rates(
+        lambda t: RATE_GBPS * date_counters(t, period_s, is_staggered),
+        period_s * is_declared,
+        0.1,
+        6 * period_s,
+    )
+    is_known = np.isfinite(rate_gbps).any(axis=1) & (is_declared or rate_gbps.any(axis=1))
+    assert is_known[time_s > 2 * period_s].all()
+    assert np.allclose(rate_gbps[is_known], RATE_GBPS, rtol=0.06)
+
+
+def test_cached_traffic_that_stops_and_resumes_is_followed_without_a_burst():
+    def count_gigabits(time_s):
+        counted_at_s = date_counters(time_s, 2.0)
+        return RATE_GBPS * (np.minimum(counted_at_s, 10) + np.maximum(counted_at_s - 30, 0))
+
+    time_s, rate_gbps = list_rates(count_gigabits, 2.0, 0.1, 40)
+    assert not rate_gbps[(time_s > 17) & (time_s < 30)].any()
+    assert np.allclose(rate_gbps[time_s > 35], RATE_GBPS, rtol=0.06)
+    assert (np.nanmax(rate_gbps, axis=0) <= 1.06 * RATE_GBPS).all()
+
+
+def test_a_declared_period_near_the_polling_interval_is_averaged():
+    time_s, rate_gbps = list_rates(lambda t: RATE_GBPS * date_counters(t, 0.55), 0.55, 0.5, 30)
+    assert np.allclose(rate_gbps[time_s > 5], RATE_GBPS, rtol=0.21)
+
+
+@pytest.mark.parametrize("declared_period_s", [0.0, 30.0])
+def test_a_stop_of_live_counters_shows_at_once(declared_period_s):
+    time_s, rate_gbps = list_rates(lambda t: RATE_GBPS * min(t, 5), declared_period_s, 0.1, 10)
+    assert np.allclose(rate_gbps[time_s < 5], RATE_GBPS)
+    assert not rate_gbps[time_s > 5.7].any()
