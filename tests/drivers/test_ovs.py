@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import math
+import socket
 import time
 from dataclasses import replace
 from unittest.mock import Mock
@@ -12,6 +13,7 @@ import pytest
 from pytest import approx
 
 from geltrun.clock import node_clock
+from geltrun.drivers.ovs.namespaces import enter_namespace
 from geltrun.model.classes import LatencyBound, TrafficClass
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_POLICIES, PolicyTable
@@ -298,3 +300,31 @@ def test_a_slice_policer_drops_the_lowest_class():
     chain = build_topology([(0, 1, 100, 1), (1, 2, 100, 1), (0, 3, 100, 1)])
     with PacketTestbed(chain, latency_bound=LatencyBound()) as testbed:
         asyncio.run(run(testbed))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fragments have no source port")
+def test_all_fragments_of_a_datagram_take_the_path_of_its_connection():
+    async def find_used_arcs(testbed, port, payload_bytes):
+        with enter_namespace(testbed.network.layout.get_host_namespace(0)):
+            sender = socket.socket(type=socket.SOCK_DGRAM)
+        with sender, testbed.measure_traffic() as traffic:
+            sender.bind(("", port))
+            sender.sendto(bytes(payload_bytes), ("10.0.3.1", 5000))
+            received = await asyncio.get_running_loop().sock_recv(receiver, 10_000)
+            assert len(received) == payload_bytes
+        return tuple(np.flatnonzero(traffic.offered[FIRST_ARCS]))
+
+    async def run(testbed):
+        await start_diamond(testbed, build_policy((64, 64, 128)), 0)
+        used_arcs = set()
+        for port in 40_000, 40_002, 40_004:
+            used_arcs.add(arcs := await find_used_arcs(testbed, port, 500))
+            assert await find_used_arcs(testbed, port, 4000) == arcs
+        assert used_arcs == {(0,), (1,), (2,)}
+
+    with PacketTestbed(DIAMOND) as testbed:
+        with enter_namespace(testbed.network.layout.get_host_namespace(3)):
+            receiver = socket.socket(type=socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
+        with receiver:
+            receiver.bind(("", 5000))
+            asyncio.run(asyncio.wait_for(run(testbed), 60))
