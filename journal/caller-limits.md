@@ -15,7 +15,8 @@ thing: the bytes of requests, gNMI's `Get`, the number of subscriptions. What th
 Three things escaped that budget:
 
 - **Reconnections.** An error closes a framed connection, so a refused caller returns with a handshake. Handshakes have a budget per
-  host, and an error's status waits for a budget of its own.
+  host, and an error's status waits for a budget of its own. With TLS, handshakes in order of arrival left a backlog of abandoned
+  connections, behind which that host completed almost no call for a minute. The newest now come first.
 - **Parsing,** which cannot be interrupted. At 16 MiB, packed integers took 0.12 s and unknown fields 0.13 to 0.23 s. Alternating
   the two members of a `oneof` took 0.6 s and 1 GB, which I had not expected. As plain fields they take 0.08 s. Requests that
   need no size may have 1 MiB.
@@ -24,7 +25,7 @@ Three things escaped that budget:
 `limits/faulty-callers-hurt-no-other-slice` sends 18 kinds of load on both transports. On `small`, 0.6.0 had 135 link failures in 65 s, and
 its worst other slice admitted 99.18% of the reference. With the limits there were none, and it admitted 100.00%.
 
-**What remains.** A flood delays the new connections of other programs on its own host, by seconds, and all observers share one
+**What remains.** A flood competes with the new connections of other programs on its own host, and all observers share one
 budget. Routers trust each other: their streams have limits of size, but none of rate, since they carry the hellos.
 
 ## The fields that a caller sets

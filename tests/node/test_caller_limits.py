@@ -221,3 +221,17 @@ async def test_caller_has_few_files_in_memory_at_once(tmp_path, monkeypatch, is_
         calls = (fetch_file(channel, "square", "manifest.json", TIMEOUT_S) for _ in range(12))
         assert await asyncio.gather(*calls) == [b"content"] * 12
     assert max(open_counts) <= MAX_OPEN_READS
+
+
+@run_in_event_loop
+async def test_new_handshake_precedes_the_backlog_of_its_host():
+    async def shake_hands(index):
+        await budget.wait_until_ready()
+        indexes.append(index)
+
+    budget, indexes = caller_limits.CallerLimits(None, 0.25).get_host_budget("host"), []
+    while budget._ready_at_s < time.monotonic() + 0.9:
+        budget.record_cpu_time(1.0)
+    await asyncio.gather(*map(shake_hands, range(100)))
+    assert indexes[0] == 99
+    assert sorted(indexes) == list(range(100))

@@ -49,8 +49,11 @@ class CallerLimits:
         """``identify_caller`` takes a call."""
         self._identify_caller, self._cpu_fraction = identify_caller, cpu_fraction
         self._callers: dict[str, Caller] = {}
-        # For the handshakes of a host, which precede its callers' identities.
-        self.get_host_budget = lru_cache(MAX_HOST_COUNT)(lambda _: CpuBudget(cpu_fraction))
+        # For the handshakes of a host, which precede its callers' identities. The newest come
+        # first, so that one program's backlog does not delay the others on its host.
+        self.get_host_budget = lru_cache(MAX_HOST_COUNT)(
+            lambda _: CpuBudget(cpu_fraction, serves_newest_first=True)
+        )
 
     def get_caller(self, name: str) -> Caller:
         if name not in self._callers:

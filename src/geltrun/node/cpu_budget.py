@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 import types
+from collections import OrderedDict
 from collections.abc import Awaitable, Generator
 from typing import Any, TypeVar
 
@@ -16,13 +17,15 @@ Result = TypeVar("Result")
 class CpuBudget:
     """A token bucket. A *step* is what a coroutine runs between two suspensions.
 
-    Once the bucket is empty, steps wait in order of arrival, and timers run between them.
+    Once the bucket is empty, steps wait, and timers run between them.
     """
 
-    def __init__(self, cpu_fraction: float) -> None:
+    def __init__(self, cpu_fraction: float, serves_newest_first: bool = False) -> None:
+        self._serves_newest_first = serves_newest_first
         self._cpu_fraction = cpu_fraction
         self._ready_at_s = -math.inf  # on the monotonic clock
-        self._queue = asyncio.Lock()
+        self._waiters = OrderedDict[asyncio.Future[None], None]()  # oldest first
+        self._is_release_scheduled = False
 
     def record_cpu_time(self, cpu_s: float) -> None:
         now_s, fraction = time.monotonic(), self._cpu_fraction
@@ -30,9 +33,27 @@ class CpuBudget:
         self._ready_at_s = min(ready_at_s + cpu_s / fraction, now_s + MAX_DELAY_S)
 
     async def wait_until_ready(self) -> None:
-        if self._queue.locked() or time.monotonic() < self._ready_at_s:
-            async with self._queue:
-                await asyncio.sleep(self._ready_at_s - time.monotonic())
+        if not self._is_release_scheduled and time.monotonic() >= self._ready_at_s:
+            return
+        self._waiters[waiter := asyncio.get_running_loop().create_future()] = None
+        if not self._is_release_scheduled:
+            self._release_waiter()
+        try:
+            await waiter
+        finally:
+            self._waiters.pop(waiter, None)
+
+    def _release_waiter(self) -> None:
+        """The next call follows the released step, and so knows its cost."""
+        self._is_release_scheduled = bool(self._waiters)
+        if not self._waiters:
+            return
+        if (delay_s := self._ready_at_s - time.monotonic()) > 0:
+            asyncio.get_running_loop().call_later(delay_s, self._release_waiter)
+            return
+        if not (waiter := self._waiters.popitem(self._serves_newest_first)[0]).done():
+            waiter.set_result(None)
+        asyncio.get_running_loop().call_soon(self._release_waiter)
 
     @types.coroutine
     def run_steps(self, awaitable: Awaitable[Result]) -> Generator[Any, None, Result]:

@@ -14,6 +14,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from functools import cache
 
 from geltrun.node.frames.resolver import resolve_host
+from geltrun.node.socket_owner import TCP_ESTABLISHED
 from geltrun.node.transport import Credentials
 
 LISTEN_BACKLOG = 4096
@@ -191,7 +192,10 @@ async def start_tls(
     stream: socket.socket, credentials: Credentials, server_name: str | None
 ) -> ssl.SSLSocket:
     """Take over ``stream``. It is the server's end without ``server_name``."""
-    is_server = server_name is None
+    if is_server := server_name is None:  # A client that has given up is not worth a signature.
+        await _wait_until_ready(stream, is_write=False)
+        if stream.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] != TCP_ESTABLISHED:
+            raise ConnectionResetError("the client has closed the connection")
     context = _build_tls_context(credentials, is_server)
     secure = context.wrap_socket(stream, is_server, False, server_hostname=server_name)
     with close_on_error(secure):

@@ -31,7 +31,7 @@ from geltrun.protocols.rpc.generated import control_pb2, operations_pb2
 from geltrun.storage.deployment import read_router_config
 from geltrun.storage.run_directory import RunDirectory
 
-PHASE_S = 2.0
+PHASE_S, MAX_EXTENSION_COUNT = 2.0, 15  # A phase is extended until it has a result.
 CALLS_PER_GRPC_CHANNEL = 60
 # The limits of the protocol reference.
 PLAN_BYTES, READ_REQUEST_BYTES = 16 * 2**20, 2**20
@@ -195,9 +195,11 @@ class FaultyCaller:
                 if index % CALLS_PER_GRPC_CHANNEL == 0:
                     channel = await stack.enter_async_context(open_channel(node))
                 tasks.append(asyncio.create_task(repeat_call(channel)))
-            ended_tasks, _ = await asyncio.wait(tasks, timeout=PHASE_S)
-            for task in ended_tasks:
-                task.result()
+            for _ in range(MAX_EXTENSION_COUNT):
+                for task in (await asyncio.wait(tasks, timeout=PHASE_S))[0]:
+                    task.result()
+                if self.counts.keys() - {"UNAVAILABLE", "DEADLINE_EXCEEDED"}:
+                    break
             while tasks := [task for task in tasks if task.cancel()]:
                 await asyncio.wait(tasks, timeout=0.1)
 
