@@ -131,4 +131,5 @@ def _list_totals(report: Report) -> list[tuple[str, str]]:
             counters += f", within {measured.max_load_difference:.3%} of capacity from the replay"
         rows.append(("router counters", counters))
         rows.append(("", f"delivered {measured.delivered_vs_replay:.2%} of the replay"))
+        rows.append(("", "the replay has no delay; emulated flows lag, most on busy CPUs"))
     return rows

@@ -508,6 +508,13 @@ def test_an_empty_disk_on_a_clock_before_cycle_0_is_no_lost_write(
     assert verdict.status == expected_status, verdict.detail
 
 
+def test_a_new_store_on_a_right_clock_must_not_pass_for_the_old_one(run):
+    run.log_router(0, events.StoreOpened(2, "boot", True, "", 7))
+    run.log_router(0, events.RouterStarted(200, True, 0, ""))
+    run.log_router(0, events.StoreOpened(200, "boot", True, "", 8, 0))
+    assert_violated(check_durability(build_history(run)), "restarted with version 0")
+
+
 def test_files_that_are_overwritten_just_after_a_power_loss_count_as_restored(run):
     run.log_router(0, events.StoreOpened(2, "boot", True, "", 7))
     run.install_plan(0, 50, 40)

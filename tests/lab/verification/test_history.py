@@ -1,5 +1,6 @@
 """Which faults, drains and cycles the logs show, when records are missing or on wrong clocks."""
 
+import itertools
 import math
 from dataclasses import replace
 
@@ -13,6 +14,7 @@ from geltrun.model.node import NodeId
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.node.inventory import Inventory, InventoryEntry
+from geltrun.ops.history.node_logs import NodeLog
 from geltrun.ops.history.numbering import find_largest_network
 from geltrun.ops.history.reading import has_stopped
 from geltrun.ops.inspection.recording import Recording
@@ -245,6 +247,89 @@ def test_a_controllers_start_is_dated_by_its_correction(tmp_path, error_s):
     run.install_plan(0, 32, 40)
     assert list_periods(run, FaultKind.CONTROLLER_KILL) == [(1.01, 30)]
     assert [fault.end_cycle for fault in run.compute_report().faults] == [0.3]
+
+
+@pytest.mark.parametrize("error_s", [3600, 30, -3600])
+def test_a_start_is_dated_by_a_correction_that_follows_its_first_plan(tmp_path, error_s):
+    run = build_run(tmp_path, 2)
+    run.install_plan(0, 1, 20)
+    for writer in "router-0", "controller-0":
+        run.events[writer].append(events.Heartbeat(5))
+    run.log_router(0, events.RouterStarted(10 + error_s, True, 1, "d1"))
+    run.log_controller(0, events.ControllerStarted(10 + error_s))
+    run.install_plan(0, 12 + error_s, 20)
+    for writer in "router-0", "controller-0":
+        run.events[writer].append(events.ClockStepped(15, -error_s))
+    for router, time_s in itertools.product((0, 1), (16, 100)):
+        run.install_plan(router, time_s, 15)
+    assert list_periods(run, FaultKind.ROUTER_RESTART) == [(5, 10)]
+    assert list_periods(run, FaultKind.CONTROLLER_KILL) == [(5, 10)]
+    report = run.compute_report()
+    assert report.promises["durability"].status == "held"
+    assert report.promises["fallback"].status == "not_exercised"
+    assert report.cycles[1].delivered_gbps == pytest.approx(30)
+
+
+def test_an_estimate_on_a_clock_that_is_ahead_delays_no_later_one(tmp_path):
+    run = build_run(tmp_path, 1)
+    run.log_controller(0, events.ControllerStarted(3600))
+    run.log_estimate(0, 36, [20, 20], 1)
+    run.log_controller(0, events.ClockStepped(2, -3600))
+    run.log_estimate(0, 0, [10, 20], 3)
+    run.log_estimate(1, 0, [20, 20], 3)
+    assert run.compute_report().cycles[0].estimate_disagreement == 0.5
+
+
+@pytest.mark.parametrize(
+    "later_records",
+    [
+        [events.ClockStepped(3620, 3600)],
+        [events.TimerDelayed(3620, 20), events.ClockStepped(21, -3600)],
+    ],
+    ids=["stop", "jump"],
+)
+def test_a_later_fault_of_a_clock_does_not_move_the_start(later_records):
+    start = events.RouterStarted(10, True, 0, "")
+    records = [start, events.PlanAccepted(11, 0, 1, 1, 0, 400, 400, ""), events.Heartbeat(15)]
+    assert NodeLog.from_records(records + later_records).events[0] == start
+
+
+@pytest.mark.parametrize("role", ["controller", "router"])
+def test_a_restored_machine_ran_until_the_last_plan_in_another_log(run, role):
+    log = run.events[f"{role}-0"]
+    run.install_plan(0, 1, 20)
+    backup = list(log)
+    for time_s in 101, 201:
+        run.install_plan(0, time_s, 20)
+    starts = events.ControllerStarted(210, True), events.RouterStarted(210, True, 3, "d3")
+    log[:] = [*backup, starts[role == "router"]]
+    for router, time_s in (0, 301), *itertools.product([1], range(1, 400, 100)):
+        run.install_plan(router, time_s, 20)
+    kind = FaultKind.ROUTER_RESTART if role == "router" else FaultKind.CONTROLLER_KILL
+    assert list_periods(run, kind) == [(pytest.approx(201, abs=0.1), 210)]
+
+
+@pytest.mark.parametrize(
+    ("changes_s", "expected_periods"),
+    [([], []), ([101], [(101, math.inf)]), ([101, 202], [(101, 202)]), ([250], [])],
+)
+def test_a_scheduled_drain_is_listed_as_the_routers_logged_it(
+    tmp_path, changes_s, expected_periods
+):
+    run = build_run(tmp_path, faults=(Fault(FaultKind.ROUTER_DRAIN, 2, 1, 2),))
+    for time_s, routers in zip(changes_s, [(2,), ()], strict=False):
+        run.log_router(0, events.IntentChanged(time_s, (), routers, (), routers))
+    assert list_periods(run, FaultKind.ROUTER_DRAIN) == expected_periods
+
+
+@pytest.mark.parametrize(
+    ("node", "started_at_s", "expected_periods"),
+    [("router-2", -6, [(100, 200)]), ("router-2", 150, []), ("router-1", -6, [])],
+)
+def test_a_scheduled_clock_step_needs_a_supervisor(tmp_path, node, started_at_s, expected_periods):
+    run = build_run(tmp_path, faults=(Fault(FaultKind.CLOCK_STEP, 2, 1, 2, step_s=5),))
+    run.events["supervisor-router-0"].insert(0, events.NodesStarted(started_at_s, (node,)))
+    assert list_periods(run, FaultKind.CLOCK_STEP) == expected_periods
 
 
 @pytest.mark.parametrize("is_corrected", [True, False])

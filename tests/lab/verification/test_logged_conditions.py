@@ -243,6 +243,34 @@ def test_a_repair_after_over_one_second_is_an_overload_on_several_machines(
     assert verdict.status == expected_status, verdict.detail
 
 
+@pytest.mark.parametrize(
+    ("offset_at_s", "expected_status"),
+    [(10, "violated"), (190, "not_exercised"), (390, "not_exercised"), (490, "violated")],
+)
+def test_a_clock_offset_excuses_only_the_repairs_near_it(tmp_path, offset_at_s, expected_status):
+    run = build_run(tmp_path, 5, rate_gbps=30, faults=(Fault(FaultKind.LINK_DOWN, 3, 3),))
+    run.log_router(2, events.ClockOffsetMeasured(offset_at_s, 0.9))
+    for site in 0, 1:
+        run.change_table(site, 302.5, build_table(25, (site, 2, 3)))
+    assert check_promises(run)["overload"].status == expected_status
+
+
+@pytest.mark.parametrize(
+    ("delay_s", "expected_status"), [(0.9, "not_exercised"), (1.1, "violated")]
+)
+def test_a_measured_overload_needs_no_allowance_for_clock_skew(tmp_path, delay_s, expected_status):
+    """Router s2 dates both the failure and the end of its overload, which lasts ``delay_s``."""
+    run = build_run(tmp_path, 2, rate_gbps=30, faults=(Fault(FaultKind.LINK_DOWN, 3, 1),))
+    run.log_router(2, events.ClockOffsetMeasured(90, 0.9))
+    for time_s, capacity_gbps, load_gbps in (90, 100, 30), (100, 50, 30), (100 + delay_s, 50, 25):
+        loads_gbps = np.array([[0.0, 0.0, load_gbps]] * 2)
+        arrays = np.array([400.0, 400.0, capacity_gbps]), loads_gbps, 0 * loads_gbps
+        run.log_router(2, events.LinkLoadChanged(time_s, *arrays, 0.0))
+    for site in 0, 1:
+        run.change_table(site, 101.8, build_table(25, (site, 2, 3)))
+    assert check_promises(run)["overload"].status == expected_status
+
+
 def test_a_router_that_is_down_does_not_fall_back(tmp_path):
     run = build_run(tmp_path, 6)
     run.install_plan(0, 1, 20)

@@ -20,6 +20,7 @@ from geltrun.model.events import (
     PlanSent,
 )
 from geltrun.model.ingress import IngressTimeline
+from geltrun.model.node import NodeId
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.scenario import ROUTER_CRASHES, FaultKind
 from geltrun.model.settings import ClusterSettings, Mode
@@ -96,9 +97,11 @@ class RunContext:
     # By link, when it carried nothing because one end had briefly timed it out.
     refused_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
     numbering: Numbering = IDENTITY_NUMBERING
-    failure_skew_s: float = 0.0
+    # By the time of each start and end of a link's failure.
+    failure_skew_s: dict[float, float] = dataclasses.field(default_factory=dict)
     ingress: IngressTimeline | None = None  # on the node clock; None if no traffic can move
     policies: PolicyTimeline = dataclasses.field(default_factory=PolicyTimeline)
+    controller_corrections: dict[NodeId, ClockCorrections] = dataclasses.field(default_factory=dict)
 
     @classmethod
     def from_history(cls, history: History, share: FloatArray) -> "RunContext":
@@ -141,9 +144,19 @@ class RunContext:
             {router: _list_unmeasured_periods(history, router) for router in history.states},
             refused_periods,
             history.numbering,
-            history.failure_skew_s,
+            {
+                time_s: history.find_failure_skew(time_s)
+                for fault in faults
+                if fault.kind is FaultKind.LINK_DOWN
+                for time_s in (fault.start_s, fault.end_s)
+            },
             find_ingress_timeline(history),
             history.policies,
+            {
+                node: history.logs.get_log(node).clock_corrections
+                for index in range(history.network.slice_count)
+                for node in history.logs.list_controllers(index)
+            },
         )
 
     @property
@@ -309,9 +322,12 @@ class RunContext:
         """Return when, on some tolerated clock, a link has just failed or is already back."""
         if fault.kind is not FaultKind.LINK_DOWN:
             return []
+        start_skew_s, end_skew_s = (
+            self.failure_skew_s.get(time_s, 0.0) for time_s in (fault.start_s, fault.end_s)
+        )
         return [
-            (fault.start_s, fault.start_s + FIRST_SECOND_S + self.failure_skew_s),
-            (max(fault.end_s - self.failure_skew_s, fault.start_s), fault.end_s),
+            (fault.start_s, fault.start_s + FIRST_SECOND_S + start_skew_s),
+            (max(fault.end_s - end_skew_s, fault.start_s), fault.end_s),
         ]
 
 

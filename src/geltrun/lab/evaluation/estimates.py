@@ -17,9 +17,8 @@ from geltrun.model.arrays import FloatArray, take_matches
 from geltrun.model.events import DemandEstimated, LeadershipChanged
 from geltrun.model.limits import MAX_CONTROLLERS_PER_SLICE
 from geltrun.model.node import NodeId, Role
-from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import MIN_READ_INTERVAL_S, Demands, Pairs, match_pairs
-from geltrun.storage.event_log import read_events
+from geltrun.ops.history.reading import read_corrected_events
 from geltrun.storage.run_directory import RunDirectory
 
 DISAGREEMENT_RATIO = 1.1
@@ -61,10 +60,10 @@ class EstimateReader:
     def __init__(
         self, directory: RunDirectory, context: RunContext, cycles: range, pairs: Pairs
     ) -> None:
-        self._settings = settings = context.settings
+        self._settings = context.settings
         streams = (
             _read_estimates(
-                directory, NodeId(Role.CONTROLLER, index, instance), settings, cycles, pairs
+                directory, NodeId(Role.CONTROLLER, index, instance), context, cycles, pairs
             )
             for index in range(context.network.slice_count)
             for instance in range(MAX_CONTROLLERS_PER_SLICE)
@@ -136,16 +135,21 @@ def _match_site_pairs(demands: Demands, pairs: Pairs) -> FloatArray:
 
 
 def _read_estimates(
-    directory: RunDirectory, node: NodeId, settings: ClusterSettings, cycles: range, pairs: Pairs
+    directory: RunDirectory, node: NodeId, context: RunContext, cycles: range, pairs: Pairs
 ) -> Iterator[Estimate]:
     """Yield the estimates that a controller made while it was not a standby."""
+    settings, corrections = context.settings, context.controller_corrections.get(node, {})
     path, since_s = directory.get_event_log_path(node), settings.get_cycle_start(cycles.start - 1)
     cycle, is_standby = None, False
-    for event in read_events(path, [DemandEstimated, LeadershipChanged], since_s):
+    for event in read_corrected_events(
+        path, [DemandEstimated, LeadershipChanged], since_s, corrections
+    ):
         if isinstance(event, LeadershipChanged):
             is_standby = event.is_standby
         if not isinstance(event, DemandEstimated) or event.cycle < cycles.start:
             continue
+        if corrections and abs(event.cycle - settings.get_cycle(event.time_s)) > 1:
+            continue  # It was made on a wrong clock, for another cycle.
         time_s = event.time_s if event.cycle == cycle else settings.get_cycle_start(event.cycle)
         cycle, rate_gbps = event.cycle, event.demands.rate_gbps
         if not is_standby:

@@ -30,6 +30,7 @@ from geltrun.model.scenario import FaultKind
 from geltrun.ops.history.history import History
 from geltrun.ops.history.interruptions import NO_RESTART
 from geltrun.ops.history.node_logs import ForwardingState, NodeLog
+from geltrun.ops.history.supervisor_clocks import MAX_LOAD_TIME_S
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 
 _NO_PATHS_DIGEST = compute_digest(NO_POLICIES.paths)
@@ -170,13 +171,14 @@ def _check_plan_content(
             yield event.time_s, f"held a version {event.version} that differs from the one sent"
         if isinstance(event, PlanAccepted) and event.slice_index != slice_index:
             yield event.time_s, f"accepted a plan of slice {event.slice_index}, not {slice_index}"
+    corrections = log.find_plan_corrections()
     # A slow disk can finish a write after the lease ends; the plan must then not take effect.
     for accepted, state in zip(log.events, log.events[1:], strict=False):
         if (
             isinstance(accepted, PlanAccepted)
             and isinstance(state, ForwardingState)
             and state.kind in (ForwardingKind.PLAN, ForwardingKind.BRIDGE)
-            and state.time_s >= accepted.safe_at_s
+            and state.time_s >= accepted.safe_at_s + corrections.get(accepted.version, 0.0)
         ):
             yield state.time_s, f"installed version {state.version} after it expired"
 
@@ -240,9 +242,8 @@ def _find_store_faults(history: History, router: int) -> dict[Event, _StoreFault
                 fault.end_s == start.time_s for fault in power_losses
             )
             # On a clock before cycle 0, a router takes an empty disk for a first start's store.
-            is_recreated = (
-                start.has_store and start.version == 0 and _is_other_file(store, previous)
-            )
+            is_recreated = start.has_store and start.version == 0
+            is_recreated &= _is_other_file(store, previous) and _is_early_start(history, log, start)
             has_no_store = is_recreated or not start.has_store
             if has_no_store and store.corrupt_name not in ("", previous.corrupt_name):
                 faults[start] = _StoreFault.CORRUPT
@@ -256,6 +257,11 @@ def _find_store_faults(history: History, router: int) -> dict[Event, _StoreFault
         elif store and store.has_valid_marker and store.time_s >= start.time_s:
             faults[event] = _StoreFault.ERASED
     return faults
+
+
+def _is_early_start(history: History, log: NodeLog, start: RouterStarted) -> bool:
+    """Return whether the router's own clock was before cycle 0 when its process was created."""
+    return log.get_logged_time(start) < history.manifest.settings.epoch_s + MAX_LOAD_TIME_S
 
 
 def _is_other_file(store: StoreOpened, previous: StoreOpened) -> bool:

@@ -73,12 +73,14 @@ def _check_lease_ends(history: History, router: int) -> Iterator[tuple[float, st
     expires_at_s: dict[int, float] = {}
     bridge_at_s: dict[int, float] = {}
     state: ForwardingState | None = None
-    pending_steps = _find_pending_steps(log)
+    pending_steps, corrections = _find_pending_steps(log), log.find_plan_corrections()
     for event in [*log.events, LogGap(history.end_s, history.end_s)]:
         if isinstance(event, PlanAccepted):
-            bridge_at_s[event.version] = event.bridge_at_s
-            cycle = min(event.cycle, settings.get_cycle(event.time_s + 2 * settings.clock_error_s))
-            expires_at_s[event.version] = settings.get_cycle_start(cycle + LEASE_CYCLES)
+            step_s = corrections.get(event.version, 0.0)
+            bridge_at_s[event.version] = event.bridge_at_s + step_s
+            latest_s = event.time_s - step_s + 2 * settings.clock_error_s
+            cycle = min(event.cycle, settings.get_cycle(latest_s))
+            expires_at_s[event.version] = settings.get_cycle_start(cycle + LEASE_CYCLES) + step_s
         elif isinstance(event, RouterStarted) and (
             not event.has_store or history.has_lost_disk(router, event)
         ):
@@ -149,13 +151,15 @@ def _check_states(history: History, router: int) -> Iterator[tuple[float, str]]:
     safe_at_s: dict[int, float] = {}
     empty_until_s: float | None = None  # set from a lost store until the next plan
     log = history.logs.get_router_log(router)
-    pending_steps = _find_pending_steps(log)
+    pending_steps, corrections = _find_pending_steps(log), log.find_plan_corrections()
     is_restored = False  # The backup can date from a quarantine after a lost store.
     for event in log.events:
         if isinstance(event, RouterStarted):
             is_restored |= history.has_lost_disk(router, event)
         if isinstance(event, PlanAccepted):
-            safe_at_s[event.version] = settings.get_cycle_start(event.cycle + LEASE_CYCLES)
+            # The correction of a clock that was behind ends the lease at once.
+            step_s = min(corrections.get(event.version, 0.0), 0.0)
+            safe_at_s[event.version] = settings.get_cycle_start(event.cycle + LEASE_CYCLES) + step_s
         elif isinstance(event, RouterStarted) and not event.has_store:
             cycle = settings.get_cycle(event.time_s)
             empty_until_s = settings.get_cycle_start(cycle + LEASE_CYCLES)

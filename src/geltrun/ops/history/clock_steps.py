@@ -10,6 +10,7 @@ from geltrun.model.events import (
     ClockStepped,
     ControllerStarted,
     Event,
+    Heartbeat,
     LinkLoadChanged,
     LogGap,
     PlanAccepted,
@@ -30,8 +31,14 @@ MAX_ORDER_ERROR_S = 10.0  # between the records of consecutive processes with ri
 def find_clock_corrections(events: Iterable[Event]) -> ClockCorrections:
     processes = _split_by_process(events)
     corrections: ClockCorrections = {}
+    has_node_clock = any(isinstance(e, Heartbeat) for e in itertools.chain(*processes))
+    previous_s = -math.inf
     for records in processes:
         corrections |= _find_step_corrections(records)
+        if has_node_clock:
+            _add_group_corrections(records, corrections, previous_s)
+        last_record = list(correct_times(records, corrections))[-1] if corrections else records[-1]
+        previous_s = last_record.time_s
     return corrections | _find_order_corrections(processes, corrections)
 
 
@@ -50,9 +57,9 @@ def _split_by_process(events: Iterable[Event]) -> list[list[Event]]:
 
 
 def _find_step_corrections(records: Sequence[Event]) -> ClockCorrections:
-    """A plan is accepted only on a confirmed clock, so a step before the first corrects the start.
+    """A step before the first plan corrects the start.
 
-    Later steps are those of release 0.3's wall clock. One is undone if the next one reverses it.
+    A later one is undone if the next one reverses it, as with release 0.3's wall clock.
     """
     corrections: ClockCorrections = {}
     start, last_step = records[0], None
@@ -78,6 +85,33 @@ def _find_step_corrections(records: Sequence[Event]) -> ClockCorrections:
         if isinstance(event, CORRECTED_TYPES):
             unconfirmed.append(event)
     return corrections
+
+
+def _add_group_corrections(
+    records: Sequence[Event], corrections: ClockCorrections, previous_s: float
+) -> None:
+    """A group without a time source installs plans on a wrong clock, and steps only afterwards.
+
+    A right node clock never steps back, except after a jump. It steps forward after a stop, so such
+    a step corrects only a start that precedes ``previous_s``, the last record of the last process.
+    """
+    tolerance_s = ClusterSettings.clock_error_s
+    affected: list[Event] = []  # the starts and steps that share the present error
+    max_delay_s = 0.0
+    for event in records:
+        if isinstance(event, TimerDelayed):
+            max_delay_s = max(max_delay_s, event.time_s - event.due_at_s)
+        if isinstance(event, ClockStepped) and affected:
+            # What the step changes of the corrected times; 0 if ``corrections`` account for it.
+            step_s = event.step_s + corrections.get(event, 0.0) - corrections.get(affected[-1], 0.0)
+            lag_s = previous_s - records[0].time_s - corrections.get(records[0], 0.0)
+            is_ahead = step_s < -tolerance_s and max_delay_s < -step_s - tolerance_s
+            if is_ahead or MAX_ORDER_ERROR_S < lag_s < step_s + MAX_ORDER_ERROR_S:
+                corrections |= {each: corrections.get(each, 0.0) + step_s for each in affected}
+            elif abs(step_s) > tolerance_s:
+                affected = []
+        if isinstance(event, CORRECTED_TYPES):
+            affected.append(event)
 
 
 def _find_order_corrections(

@@ -26,7 +26,7 @@ PlanKey = tuple[int, int]  # election ID, version
 class ClockAlignment(NamedTuple):
     # By router, then by the index of each forwarding state whose time on the common clock differs.
     corrected_s: dict[int, dict[int, float]]
-    has_offsets: bool  # some timestamp contradicted a message
+    offset_times_s: set[int]  # the seconds in which a timestamp contradicted a message
 
 
 class AlignedStates(Mapping[int, list[ForwardingState]]):
@@ -56,7 +56,7 @@ def align_forwarding_states(
     routers = {
         router_index: _RouterClock(log, clock_error_s) for router_index, log in router_logs.items()
     }
-    now_s, has_offsets = -math.inf, False
+    now_s, offset_times_s = -math.inf, set()
     # A controller that starts on a clock that is ahead must not delay its routers' records.
     for time_s, event in _date_events(controller_log, clock_error_s=0.0):
         now_s = max(now_s, time_s)
@@ -66,12 +66,14 @@ def align_forwarding_states(
                 router.sent_at_s.setdefault(key, now_s)
             elif key in router.unread_keys:
                 now_s = max(now_s, router.read_until_accepted(key))
-        has_offsets |= now_s != event.time_s
+        if now_s != event.time_s:
+            offset_times_s.add(int(now_s))
     for router in routers.values():
         router.read_until_accepted(None)
-        has_offsets |= router.has_offset
+        offset_times_s |= router.offset_times_s
     return ClockAlignment(
-        {router_index: router.corrected_s for router_index, router in routers.items()}, has_offsets
+        {router_index: router.corrected_s for router_index, router in routers.items()},
+        offset_times_s,
     )
 
 
@@ -81,7 +83,7 @@ class _RouterClock:
         self.unread_keys = {(e.election_id, e.version) for e in log.select_events(PlanAccepted)}
         self.corrected_s: dict[int, float] = {}
         self._state_count = 0
-        self.has_offset = False
+        self.offset_times_s: set[int] = set()
         self._events = _date_events(log, clock_error_s)
         self._now_s = -math.inf
 
@@ -97,7 +99,8 @@ class _RouterClock:
                 key = event.election_id, event.version
                 self.unread_keys.discard(key)
                 self._now_s = max(self._now_s, self.sent_at_s.get(key, -math.inf))
-                self.has_offset |= self._now_s != event.time_s
+                if self._now_s != event.time_s:
+                    self.offset_times_s.add(int(self._now_s))
                 if key == last_key:
                     break
         return self._now_s

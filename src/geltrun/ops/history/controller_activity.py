@@ -83,6 +83,10 @@ class ControllerActivity:
         """Return whether a router then accepted a plan whose sender's records are missing."""
         return any(start_s <= time_s < end_s for time_s in self._unlogged_plan_times_s)
 
+    def find_last_unlogged_plan(self, start_s: float, end_s: float) -> float:
+        """Return when a router last accepted such a plan in that time, or else ``start_s``."""
+        return max([start_s, *(time_s for time_s in self._unlogged_plan_times_s if time_s < end_s)])
+
     def has_accepted_plan(self, start_s: float, end_s: float) -> bool:
         return any(start_s <= time_s < end_s for time_s in self._plan_times_s)
 

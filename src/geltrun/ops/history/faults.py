@@ -22,6 +22,7 @@ from geltrun.model.events import (
     MigrationStepApplied,
     NeighbourLost,
     NodesStarted,
+    NodesStopped,
     PlanAcknowledged,
     PlanSent,
     RouterStarted,
@@ -33,6 +34,7 @@ from geltrun.model.settings import TIME_TOLERANCE_S, ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.ops.history.applied_conditions import list_applied_periods, list_driver_periods
 from geltrun.ops.history.controller_activity import MAX_RECORD_INTERVAL_S, ControllerActivity
+from geltrun.ops.history.intent import list_drain_periods
 from geltrun.ops.history.interruptions import (
     NO_RESTART,
     Interruption,
@@ -43,7 +45,7 @@ from geltrun.ops.history.interruptions import (
 from geltrun.ops.history.node_logs import DrainUse, ForwardingState, NodeLog, NodeLogs
 from geltrun.ops.history.signal_losses import SignalLosses, list_all_signal_losses, list_neighbours
 from geltrun.ops.history.supervisor_clocks import correct_supervisor_times
-from geltrun.storage.run_directory import RunManifest
+from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunManifest
 
 ROUTER_FAULTS = ROUTER_CRASHES | {FaultKind.ROUTER_PAUSE}  # the router forwards nothing
 CONTROLLER_FAULTS = frozenset(kind for kind in FaultKind if kind.role is Role.CONTROLLER)
@@ -107,7 +109,7 @@ def find_faults(
         applied
         for fault in scheduled_faults
         if fault.kind not in PROCESS_FAULTS
-        for applied in _list_applied_intervals(fault, network, settings, logs, faults)
+        for applied in _list_applied_intervals(fault, network, manifest, logs, faults)
     ]
     if not manifest.is_simulated:
         topology = network.topology
@@ -120,9 +122,13 @@ def find_faults(
     for index in range(network.slice_count):
         known = [f for f in faults if f.kind in CONTROLLER_FAULTS and f.target == index]
         restarts = list(_infer_restarts(logs, network, index, known, settings.clock_error_s))
-        faults += restarts
         if not manifest.is_simulated:
             activity = ControllerActivity(logs, index, network.find_slice_routers(index), settings)
+            # A restore of a machine also takes its log back, but not those of its routers.
+            restarts = [
+                dataclasses.replace(f, start_s=activity.find_last_unlogged_plan(f.start_s, f.end_s))
+                for f in restarts
+            ]
             nodes = logs.list_controllers(index)
             stops = list(_infer_stops(activity, nodes, known + restarts, end_s))
             outages = find_slice_outages(known + restarts + stops, nodes)
@@ -131,6 +137,7 @@ def find_faults(
             ]
             faults += stops
             faults += _infer_inactivity(activity, index, outages, router_outages, settings, end_s)
+        faults += restarts
     faults = [f for f in faults if f.start_s < end_s and f.end_s >= settings.epoch_s - skew_s]
     return sorted(faults, key=lambda fault: fault.start_s)
 
@@ -163,16 +170,25 @@ def _list_all_outages(topology: Topology, faults: Sequence[FaultInterval]) -> li
 def _list_applied_intervals(
     fault: Fault,
     network: Network,
-    settings: ClusterSettings,
+    manifest: RunManifest,
     logs: NodeLogs,
     known_faults: Sequence[FaultInterval],
 ) -> Iterator[FaultInterval]:
-    """A fault that a replayer imposes is in effect only while some router has it."""
+    """A fault that a replayer imposes is in effect only while some router has it.
+
+    A drain and a clock step need a supervisor, and a drain also the operator's certificate.
+    """
+    settings = manifest.settings
     start_s = settings.get_time(fault.start_cycle, fault.offset_s)
     end_s = (
         math.inf if fault.end_cycle is None else settings.get_time(fault.end_cycle, fault.end[1])
     )
     topology, periods = network.topology, [LogGap(end_s, start_s)]
+    if fault.kind is FaultKind.ROUTER_DRAIN and not manifest.is_simulated:
+        drains = merge_gaps(list_drain_periods(logs, fault.target), start_s, math.inf)
+        periods = [period for period in drains[:1] if period.since_s < end_s]
+    if fault.kind is FaultKind.CLOCK_STEP and not manifest.is_simulated:
+        periods *= _is_supervised(logs, NodeId(Role.ROUTER, fault.target), start_s)
     routers = network.find_slice_routers(fault.target) if fault.kind in SHARE_FAULTS else []
     if fault.kind is FaultKind.LINK_DOWN:
         routers = [int(topology.link_source[fault.target]), int(topology.link_target[fault.target])]
@@ -194,6 +210,18 @@ def _list_applied_intervals(
         ]
         end_s = min([period.time_s, *restored_at_s])
         yield FaultInterval(fault.kind, fault.target, period.since_s, end_s, "scenario")
+
+
+def _is_supervised(logs: NodeLogs, node: NodeId, time_s: float) -> bool:
+    """Return whether a supervisor may run ``node`` at ``time_s``. Older ones log no start."""
+    for writer, log in logs.by_writer.items():
+        is_running = writer.startswith(RUN_SUPERVISOR_NAME) and not log.event_counts[NodesStarted]
+        for event in correct_supervisor_times(log, logs) if log.event_counts[NodesStarted] else ():
+            if isinstance(event, NodesStarted | NodesStopped) and event.time_s <= time_s:
+                is_running = isinstance(event, NodesStarted) and str(node) in event.nodes
+        if is_running:
+            return True
+    return False
 
 
 def _list_common_losses(

@@ -2,6 +2,7 @@
 
 import math
 import statistics
+from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
@@ -62,6 +63,8 @@ from geltrun.ops.history.policies import PolicyTimeline
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunManifest
 
+MAX_OFFSET_RECORD_INTERVAL_S = 60.0  # twice that of ``ClockOffsetMeasured``
+
 
 @dataclass(frozen=True, eq=False)
 class History:
@@ -82,7 +85,7 @@ class History:
     numbering: Numbering = IDENTITY_NUMBERING  # of ``network``, ``logs`` and the faults
     # By router, when its index belonged to a router of another slice, which going back removed.
     replaced_periods: Mapping[int, list[LogGap]] = field(default_factory=dict)
-    has_clock_offsets: bool = False  # some record shows that two nodes' clocks differed
+    offset_times_s: Sequence[int] = ()  # ascending; a record then shows that two clocks differed
     policies: PolicyTimeline = field(default_factory=PolicyTimeline)
 
     @classmethod
@@ -108,14 +111,18 @@ class History:
         corrected_s: dict[int, dict[int, float]] = {}
         # Only `geltrun run`, which keeps every node on one machine, has a log of this name.
         has_one_clock = manifest.is_simulated or RUN_SUPERVISOR_NAME in logs.by_writer
-        has_offsets = any(log.event_counts[ClockOffsetMeasured] for log in logs.by_writer.values())
+        offset_times_s = {
+            int(event.time_s)
+            for log in logs.by_writer.values()
+            for event in log.select_events(ClockOffsetMeasured)
+        }
         for index in range(network.slice_count):
             routers = {
                 router: logs.get_router_log(router) for router in network.find_slice_routers(index)
             }
             alignment = align_forwarding_states(logs.get_controller_log(index), routers, error_s)
             corrected_s |= alignment.corrected_s
-            has_offsets |= alignment.has_offsets
+            offset_times_s |= alignment.offset_times_s
         first_routers = range(next(iter(networks.values())).topology.router_count)
         due_at_s = dict.fromkeys(
             () if manifest.is_simulated else first_routers, manifest.settings.epoch_s
@@ -128,7 +135,7 @@ class History:
         absences = list(find_absences(sizes, logs))
         faults = exclude_absences(faults, absences, end_s)
         changes = find_capacity_changes(topologies, network.topology, logs)
-        skew_s = 0.0 if has_one_clock and not has_offsets else 2 * error_s
+        skew_s = 0.0 if has_one_clock and not offset_times_s else 2 * error_s
         states = AlignedStates(logs, corrected_s)
         unknown = _find_unknown_periods(
             manifest, logs, interruptions, faults + absences, end_s, read_at_s == math.inf
@@ -154,14 +161,18 @@ class History:
             len({each.max_segment_depth for each in networks.values()}) > 1,
             numbering=numbering,
             replaced_periods=replaced,
-            has_clock_offsets=has_offsets,
+            offset_times_s=sorted(offset_times_s),
             policies=policies,
         )
 
-    @property
-    def failure_skew_s(self) -> float:
-        """Like ``skew_s``, but without a recorded offset only what routers leave uncorrected."""
-        return self.skew_s if self.has_clock_offsets else min(self.skew_s, MIN_STEP_S)
+    def find_failure_skew(self, time_s: float) -> float:
+        """Return ``skew_s`` near a recorded offset, and else what routers leave uncorrected.
+
+        A lasting offset is recorded in every cycle, or every 30 s.
+        """
+        margin_s = self.manifest.settings.cycle_s + MAX_OFFSET_RECORD_INTERVAL_S
+        start, stop = (bisect_left(self.offset_times_s, time_s + s) for s in (-margin_s, margin_s))
+        return self.skew_s if start < stop else min(self.skew_s, MIN_STEP_S)
 
     @cached_property
     def silent_controllers(self) -> dict[NodeId, float]:

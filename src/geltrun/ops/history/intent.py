@@ -3,11 +3,12 @@
 import math
 from bisect import bisect_right
 from collections.abc import Collection, Sequence
+from itertools import pairwise
 from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.events import IntentChanged, RouterStarted
+from geltrun.model.events import IntentChanged, LogGap, RouterStarted
 from geltrun.model.link_state import LinkState
 from geltrun.model.topology import Topology
 from geltrun.ops.history.node_logs import NodeLog, NodeLogs
@@ -67,6 +68,12 @@ def list_intent_changes(logs: NodeLogs) -> list[LoggedIntent]:
         if targets != changes[-1][1:]:
             changes.append(LoggedIntent(record.since_s, *targets))
     return changes
+
+
+def list_drain_periods(logs: NodeLogs, router: int) -> list[LogGap]:
+    """Return when ``router`` was drained, in parts that may be adjacent."""
+    changes = pairwise([*list_intent_changes(logs), LoggedIntent(math.inf)])
+    return [LogGap(end.since_s, start.since_s) for start, end in changes if router in start.sites]
 
 
 def _list_known_intents(log: NodeLog) -> list[tuple[LoggedIntent, bool]]:

@@ -31,7 +31,7 @@ class Interruption(NamedTuple):
     restart: RouterStarted  # NO_RESTART at the end of the log
     timeouts: list[NeighbourLost]  # of the neighbours' hold timers, between the two
     has_exit_record: bool = False  # so none was lost
-    # Before the log's first record: its last acknowledgment in a controller's log.
+    # Before ``restart``: the last acknowledgment in a controller's log of a plan that this lacks.
     acknowledged_at_s: float = -math.inf
 
     @property
@@ -64,49 +64,43 @@ def find_interruptions(
         for timeout, is_final in _list_timeouts(topology, logs, router):
             timeouts[timeout.neighbour].append(timeout)
             final_timeouts[timeout.neighbour] += [timeout] if is_final else []
-    acknowledgments = _list_earlier_acknowledgments(logs, due_at_s)
+    restarted_routers = [
+        router
+        for router, due_s in due_at_s.items()
+        if any(e.time_s > due_s for e in logs.get_router_log(router).select_events(RouterStarted))
+    ]
+    acknowledgments = _list_unlogged_acknowledgments(logs, restarted_routers)
     for router in range(topology.router_count):
         log = logs.get_router_log(router)
         starts = [*log.select_events(RouterStarted), NO_RESTART]
         for last, start in zip(log.last_records, starts, strict=True):
-            if last or start is NO_RESTART:
-                last_s = (start if start.is_erasure else last).time_s if last else -math.inf
-                candidates = (final_timeouts if start is NO_RESTART else timeouts)[router]
-                evidence = [each for each in candidates if last_s < each.time_s < start.time_s]
-                yield Interruption(router, last_s, start, evidence, isinstance(last, ProcessExited))
-            elif router in acknowledgments:
-                alive_s = _find_earlier_acknowledgment(log, acknowledgments[router])
-                evidence = [
-                    each for each in timeouts[router] if alive_s < each.time_s < start.time_s
-                ]
-                yield Interruption(router, -math.inf, start, evidence, acknowledged_at_s=alive_s)
+            if not (last or start is NO_RESTART or start.time_s > due_at_s.get(router, math.inf)):
+                continue
+            last_s = (start if start.is_erasure else last).time_s if last else -math.inf
+            times_s = (time_s for time_s in acknowledgments[router] if time_s < start.time_s)
+            acknowledged_at_s = max(times_s, default=-math.inf)
+            candidates = (final_timeouts if start is NO_RESTART else timeouts)[router]
+            alive_s = max(last_s, acknowledged_at_s)
+            evidence = [each for each in candidates if alive_s < each.time_s < start.time_s]
+            has_exit_record = isinstance(last, ProcessExited) and alive_s == last_s
+            yield Interruption(router, last_s, start, evidence, has_exit_record, acknowledged_at_s)
 
 
-def _list_earlier_acknowledgments(
-    logs: NodeLogs, due_at_s: Mapping[int, float]
-) -> dict[int, list[PlanAcknowledged]]:
-    """Return those before its first start, for each router whose log begins after ``due_at_s``."""
-    started_at_s = {
-        router: start.time_s
-        for router in due_at_s
-        for start in logs.get_router_log(router).select_events(RouterStarted)[:1]
-        if start.time_s > due_at_s[router]
+def _list_unlogged_acknowledgments(
+    logs: NodeLogs, routers: Iterable[int]
+) -> dict[int, list[float]]:
+    """Return by router the times of those whose plan its log lacks, with a default of none."""
+    keys = {
+        router: {(plan.election_id, plan.version) for plan in log.select_events(PlanAccepted)}
+        for router in routers
+        for log in [logs.get_router_log(router)]
     }
-    acknowledgments: dict[int, list[PlanAcknowledged]] = {router: [] for router in started_at_s}
-    for log in logs.by_writer.values() if started_at_s else ():
+    times_s = defaultdict(list)
+    for log in logs.by_writer.values() if keys else ():
         for each in log.select_events(PlanAcknowledged):
-            if each.time_s < started_at_s.get(each.headend, -math.inf):
-                acknowledgments[each.headend].append(each)
-    return acknowledgments
-
-
-def _find_earlier_acknowledgment(log: NodeLog, acknowledgments: list[PlanAcknowledged]) -> float:
-    """Return the time of the last one whose plan the router's ``log`` lacks."""
-    keys = {(plan.election_id, plan.version) for plan in log.select_events(PlanAccepted)}
-    times_s = (
-        each.time_s for each in acknowledgments if (each.election_id, each.version) not in keys
-    )
-    return max(times_s, default=-math.inf)
+            if each.headend in keys and (each.election_id, each.version) not in keys[each.headend]:
+                times_s[each.headend].append(each.time_s)
+    return times_s
 
 
 def find_damaged_periods(log: NodeLog) -> Iterator[LogGap]:

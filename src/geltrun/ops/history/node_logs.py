@@ -22,6 +22,7 @@ from geltrun.model.events import (
     IntentChanged,
     LeaseStateRetained,
     LogGap,
+    PlanAccepted,
     RouterStarted,
 )
 from geltrun.model.limits import MAX_CONTROLLERS_PER_SLICE
@@ -30,7 +31,12 @@ from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.topology import Topology
-from geltrun.ops.history.clock_steps import ClockCorrections, correct_times, find_clock_corrections
+from geltrun.ops.history.clock_steps import (
+    CORRECTED_TYPES,
+    ClockCorrections,
+    correct_times,
+    find_clock_corrections,
+)
 from geltrun.ops.history.numbering import IDENTITY_NUMBERING, EventRenumberer, Numbering
 from geltrun.storage.event_log import RefitSummary
 
@@ -127,6 +133,24 @@ class NodeLog:
         """Return each start of the node, with the last record before the next."""
         starts = self.select_events(RouterStarted, ControllerStarted)
         return list(zip(starts, filter(None, self.last_records[1:]), strict=True))
+
+    def get_logged_time(self, event: Event) -> float:
+        """Return the time of a start or a clock step without its correction."""
+        times_s = {e.time_s + step_s: e.time_s for e, step_s in self.clock_corrections.items()}
+        return times_s.get(event.time_s, event.time_s)
+
+    def find_plan_corrections(self) -> dict[int, float]:
+        """Return by version what was added to the time of each plan accepted on a wrong clock.
+
+        The plan's cycle and lease are still on that clock.
+        """
+        corrections, step_s = {}, 0.0
+        for event in self.events if self.clock_corrections else ():
+            if isinstance(event, CORRECTED_TYPES):
+                step_s = event.time_s - self.get_logged_time(event)
+            elif isinstance(event, PlanAccepted) and step_s:
+                corrections[event.version] = step_s
+        return corrections
 
     def list_running_gaps(self) -> list[LogGap]:
         """Return the gaps that are more than the torn last record of a process."""
