@@ -10,14 +10,18 @@ from pathlib import Path
 
 import numpy as np
 
-from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.codec import encode_value
-from geltrun.model.limits import MAX_PATHS_PER_POLICY, PREFERRED_PATHS_PER_POLICY
+from geltrun.model.limits import PREFERRED_PATHS_PER_POLICY
 from geltrun.model.messages import LinkAdvertisement, RouterStatus
 from geltrun.model.plan import Allowance, ForwardingKind, Plan, Routing
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import GrantCopy, GrantRequest
-from geltrun.protocols.rpc.control_messages import decode_request, encode_request, encode_status
+from geltrun.protocols.rpc.control_messages import (
+    compute_max_plan_bytes,
+    decode_request,
+    encode_request,
+    encode_status,
+)
 from geltrun.router.validation import validate_plan
 from geltrun.storage.deployment import read_deployment
 
@@ -37,10 +41,6 @@ def measure_needs(directory: Path) -> dict[str, float]:
     plan = Plan(config.deployment_id, config.slice_index, config.router, 1, 1, 0, 1, 1, 1, routing)
     message = encode_request(plan)
 
-    def compute_plan_bound(path_count: int) -> int:
-        policy_bytes = 17 + path_count * (8 + 4 * network.max_segment_depth)
-        return CLASS_COUNT * topology.site_count * policy_bytes + 12 * topology.arc_count
-
     def check_plan() -> None:
         decode_request(message.FromString(message.SerializeToString()))
         validate_plan(plan, config, ClusterSettings(), None)
@@ -55,8 +55,10 @@ def measure_needs(directory: Path) -> dict[str, float]:
         "routers of the largest slice": slice_size,
         "most neighbours": int(np.bincount(topology.arc_tail).max()),
         "bytes of the largest safe plan, with every arc's allowance": message.ByteSize(),
-        "bytes of any plan with 16 paths": compute_plan_bound(PREFERRED_PATHS_PER_POLICY),
-        "bytes of any plan with 64 paths": compute_plan_bound(MAX_PATHS_PER_POLICY),
+        "bytes of any plan with 16 paths": compute_max_plan_bytes(
+            network, PREFERRED_PATHS_PER_POLICY
+        ),
+        "bytes of any plan with 64 paths": compute_max_plan_bytes(network),
         "bytes of a copy of grants": len(encode_value(GrantCopy(requests, *arrays))),
         "bytes of the largest file": max(path.stat().st_size for path in directory.iterdir()),
         "CPU ms to decode and check that safe plan": measure_cpu_ms(check_plan),

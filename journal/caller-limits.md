@@ -18,8 +18,9 @@ Three things escaped that budget:
   host, and an error's status waits for a budget of its own. With TLS, handshakes in order of arrival left a backlog of abandoned
   connections, behind which that host completed almost no call for a minute. The newest now come first.
 - **Parsing,** which cannot be interrupted. At 16 MiB, packed integers took 0.12 s and unknown fields 0.13 to 0.23 s. Alternating
-  the two members of a `oneof` took 0.6 s and 1 GB, which I had not expected. As plain fields they take 0.08 s. Requests that
-  need no size may have 1 MiB.
+  the two members of a `oneof` took 0.6 s and 1 GB, which I had not expected. As plain fields they take 0.08 s. With a fixed
+  limit of 16 MiB, one bundle of `small` still went down during such requests, on cores that other work shared. So a plan may have the size
+  of its network's largest valid one, and any other request 1 MiB. On `growth`, that still allows a pause of about 0.1 s.
 - **Memory.** Files are read two at a time per caller, and connections are closed in order of last use.
 
 `limits/faulty-callers-hurt-no-other-slice` sends 18 kinds of load on both transports. On `small`, 0.6.0 had 135 link failures in 65 s, and
@@ -48,8 +49,8 @@ From `python -m experiments.caller_limits` on deployments of seed 1. The counts 
 
 | | Limit | `fleet` | `growth` |
 | --- | --- | --- | --- |
-| Largest safe plan, with an allowance on every arc | 16 MiB | 0.19 MB | 0.38 MB |
-| Any valid plan: three classes, 64 paths of full depth to every site | 16 MiB | 2.3 MB | 10.9 MB |
+| Largest safe plan, with an allowance on every arc | the next row | 0.19 MB | 0.38 MB |
+| Any valid plan: three classes, 64 paths of full depth to every site | this size | 2.4 MB | 11.0 MB |
 | Largest advertisement, a copy of grants | 2 MiB | 59 kB | 45 kB |
 | Routers of a generation | 5,000 | 135 | 56 |
 | Largest file | 64 MiB | 5.8 MB | 11.6 MB |

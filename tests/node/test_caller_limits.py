@@ -3,10 +3,16 @@
 import asyncio
 import time
 from contextlib import AsyncExitStack
+from dataclasses import replace
 
 import grpc
+import numpy as np
 import pytest
 
+from geltrun.model.classes import CLASS_COUNT
+from geltrun.model.limits import MAX_PATHS_PER_POLICY
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import Allowance, Plan, PolicyTable, Routing
 from geltrun.node import caller_limits
 from geltrun.node.cpu_budget import BURST_CPU_S, CpuBudget
 from geltrun.node.frames import grpc_relay, server
@@ -14,6 +20,7 @@ from geltrun.node.frames.channel import NodeChannel
 from geltrun.node.frames.connection import PREFACE
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.rpc.clients import RouterClient
+from geltrun.protocols.rpc.control_messages import compute_max_plan_bytes, encode_request
 from geltrun.protocols.rpc.deployment_files import (
     MAX_OPEN_READS,
     DeploymentFileService,
@@ -22,9 +29,10 @@ from geltrun.protocols.rpc.deployment_files import (
 from geltrun.protocols.rpc.generated import control_pb2, control_pb2_grpc
 from geltrun.storage.selection import DeploymentCatalog
 from tests.node.test_frames import ROUTER, EchoRouter, bind_bytes, find_code
-from tests.router.loopback_cluster import TIMEOUT_S, LoopbackCluster, run_in_event_loop
+from tests.router.loopback_cluster import DEPLOYMENT, TIMEOUT_S, LoopbackCluster, run_in_event_loop
 
 STEP_CPU_S = 0.005
+MAX_PLAN_BYTES = 3 * 2**20
 on_both_transports = pytest.mark.parametrize("is_grpc", [False, True])
 
 
@@ -132,14 +140,16 @@ async def test_short_calls_that_wait_for_the_budget_count_as_open(tmp_path, monk
     [
         (OBSERVER, "SendRequest", caller_limits.MAX_READ_REQUEST_BYTES),
         ("controller-0", "GetTime", caller_limits.MAX_READ_REQUEST_BYTES),
-        ("controller-0", "SendRequest", caller_limits.MAX_PLAN_BYTES),
+        ("controller-0", "SendRequest", MAX_PLAN_BYTES),
     ],
 )
 @run_in_event_loop
 async def test_oversized_request_is_not_parsed(tmp_path, is_grpc, caller, method, max_bytes):
     cluster = LoopbackCluster(tmp_path, [], has_unix_streams=caller != OBSERVER)
     async with (
-        cluster._build_context("router-0").serve(EchoRouter().add_to_server),
+        cluster._build_context("router-0").serve(
+            EchoRouter().add_to_server, lambda: MAX_PLAN_BYTES
+        ),
         open_channel(cluster, caller, is_grpc) as channel,
     ):
         call_method = channel.unary_unary(
@@ -235,3 +245,15 @@ async def test_new_handshake_precedes_the_backlog_of_its_host():
     await asyncio.gather(*map(shake_hands, range(100)))
     assert indexes[0] == 99
     assert sorted(indexes) == list(range(100))
+
+
+def test_largest_valid_plan_fits_the_limit_of_its_network():
+    network = replace(DEPLOYMENT.network, max_segment_depth=30)
+    topology, count = network.topology, CLASS_COUNT * network.topology.site_count
+    paths = PathSet.from_lists([[[0] * network.max_segment_depth] * MAX_PATHS_PER_POLICY] * count)
+    indexes, weight = np.ones(count, np.int32), np.ones(paths.path_count, np.uint32)
+    policies = PolicyTable(indexes, np.ones(count), paths, weight, indexes)
+    routing = Routing(policies, Allowance.from_dense(np.ones(topology.arc_count)))
+    plan = Plan("0" * 16, 1, 3, 2**62, 2**62, 2**40, 1.0, 1.0, 2**63, routing)
+    size = encode_request(replace(plan, drained_links=tuple(range(topology.link_count)))).ByteSize()
+    assert size <= compute_max_plan_bytes(network) < 1.1 * size

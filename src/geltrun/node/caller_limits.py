@@ -24,13 +24,15 @@ MAX_CALLS_PER_NODE = 128
 MAX_CALLS_PER_CLIENT = 1024
 CPU_FRACTION = 0.25
 # Parsing a request blocks the event loop, and no budget can interrupt it.
-MAX_PLAN_BYTES = 16 * 2**20
 MAX_READ_REQUEST_BYTES = 2**20
 MAX_HOST_COUNT = 4096  # whose budgets a node remembers
 
 
 class Caller:
-    def __init__(self, name: str, cpu_fraction: float) -> None:
+    def __init__(
+        self, name: str, cpu_fraction: float, get_max_plan_bytes: Callable[[], int]
+    ) -> None:
+        self._get_max_plan_bytes = get_max_plan_bytes
         self.name = name  # empty for all callers without a valid identity
         self.call_count = 0
         self.budget = CpuBudget(cpu_fraction)
@@ -41,13 +43,20 @@ class Caller:
         if self.name == OPERATOR or self.name.startswith((Role.ROUTER, Role.REPLAYER)):
             return MAX_MESSAGE_BYTES
         is_plan = self.name.startswith(Role.CONTROLLER) and method.endswith("/SendRequest")
-        return MAX_PLAN_BYTES if is_plan else MAX_READ_REQUEST_BYTES
+        plan_bytes = min(self._get_max_plan_bytes(), MAX_MESSAGE_BYTES) if is_plan else 0
+        return max(plan_bytes, MAX_READ_REQUEST_BYTES)
 
 
 class CallerLimits:
-    def __init__(self, identify_caller: Callable[[Any], str], cpu_fraction: float) -> None:
+    def __init__(
+        self,
+        identify_caller: Callable[[Any], str],
+        cpu_fraction: float,
+        get_max_plan_bytes: Callable[[], int] = lambda: 0,
+    ) -> None:
         """``identify_caller`` takes a call."""
         self._identify_caller, self._cpu_fraction = identify_caller, cpu_fraction
+        self._get_max_plan_bytes = get_max_plan_bytes
         self._callers: dict[str, Caller] = {}
         # For the handshakes of a host, which precede its callers' identities. The newest come
         # first, so that one program's backlog does not delay the others on its host.
@@ -57,7 +66,7 @@ class CallerLimits:
 
     def get_caller(self, name: str) -> Caller:
         if name not in self._callers:
-            self._callers[name] = Caller(name, self._cpu_fraction)
+            self._callers[name] = Caller(name, self._cpu_fraction, self._get_max_plan_bytes)
         return self._callers[name]
 
     @contextmanager

@@ -110,7 +110,11 @@ class NodeContext:
         return inventory.get_entry(node).host != inventory.get_entry(self.node).host
 
     @asynccontextmanager
-    async def serve(self, add_services: Callable[[grpc.aio.Server], None]) -> AsyncIterator[None]:
+    async def serve(
+        self,
+        add_services: Callable[[grpc.aio.Server], None],
+        get_max_plan_bytes: Callable[[], int] = lambda: 0,
+    ) -> AsyncIterator[None]:
         """Listen for the duration of the ``async with`` block."""
 
         def build_grpc_server() -> grpc.aio.Server:
@@ -133,7 +137,9 @@ class NodeContext:
         credentials = self.connector.credentials
         # A replayer's work is to answer its one controller.
         is_replayer = self.node.role is Role.REPLAYER
-        limits = CallerLimits(identify_caller, 1.0 if is_replayer else CPU_FRACTION)
+        limits = CallerLimits(
+            identify_caller, 1.0 if is_replayer else CPU_FRACTION, get_max_plan_bytes
+        )
         relay = GrpcRelay(build_grpc_server, credentials, self.relayed_peers)
         token = self.connector.authenticator.compute_server_token(str(self.node), os.geteuid())
         server = FrameServer(credentials, self._identify_peer, limits, relay, token)

@@ -31,7 +31,11 @@ from geltrun.node.monitoring.router_metrics import collect_router_samples
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.gnmi.service import GnmiService
 from geltrun.protocols.rpc.addresses import wait_for_new_address
-from geltrun.protocols.rpc.control_messages import encode_state, encode_status
+from geltrun.protocols.rpc.control_messages import (
+    compute_max_plan_bytes,
+    encode_state,
+    encode_status,
+)
 from geltrun.protocols.rpc.deployment_files import (
     FETCH_INTERVAL_S,
     DeploymentFileService,
@@ -120,7 +124,9 @@ class RouterService:
         context, runtime = self._context, self._runtime
         context.sample_sources.append(self._collect_samples)
         async with (
-            context.serve(self._add_to_server),
+            context.serve(
+                self._add_to_server, lambda: compute_max_plan_bytes(runtime.config.network)
+            ),
             self._shares.tasks,
             asyncio.TaskGroup() as tasks,
         ):

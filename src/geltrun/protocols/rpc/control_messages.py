@@ -15,8 +15,9 @@ from typing import Any
 import numpy as np
 
 from geltrun.model.classes import CLASS_COUNT
+from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
-from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_COUNT, check_count
+from geltrun.model.limits import MAX_LINK_COUNT, MAX_PATHS_PER_POLICY, MAX_SITE_COUNT, check_count
 from geltrun.model.messages import (
     Fence,
     Generation,
@@ -60,6 +61,14 @@ _KIND_BY_NUMBER = {
     control_pb2.ForwardingKind.Value(f"FORWARDING_KIND_{kind.name}"): kind
     for kind in ForwardingKind
 }
+
+
+def compute_max_plan_bytes(network: Network, path_count: int = MAX_PATHS_PER_POLICY) -> int:
+    """Return a bound on the request of a valid plan with ``path_count`` paths per policy."""
+    topology = network.topology
+    policy_bytes = 20 + path_count * (8 + 4 * network.max_segment_depth)
+    array_bytes = CLASS_COUNT * topology.site_count * policy_bytes
+    return array_bytes + 12 * topology.arc_count + 3 * topology.link_count + 1024
 
 
 def encode_request(request: RouterRequest, has_policies: bool = True) -> control_pb2.RouterRequest:

@@ -26,15 +26,14 @@ from geltrun.node.frames.connection import PREFACE
 from geltrun.node.frames.sockets import raise_descriptor_limit
 from geltrun.node.transport import OBSERVER, Connector
 from geltrun.protocols.rpc.clients import RouterClient
-from geltrun.protocols.rpc.control_messages import encode_request
+from geltrun.protocols.rpc.control_messages import compute_max_plan_bytes, encode_request
 from geltrun.protocols.rpc.generated import control_pb2, operations_pb2
 from geltrun.storage.deployment import read_router_config
 from geltrun.storage.run_directory import RunDirectory
 
 PHASE_S, MAX_EXTENSION_COUNT = 2.0, 15  # A phase is extended until it has a result.
 CALLS_PER_GRPC_CHANNEL = 60
-# The limits of the protocol reference.
-PLAN_BYTES, READ_REQUEST_BYTES = 16 * 2**20, 2**20
+READ_REQUEST_BYTES = 2**20  # the limit of the protocol reference
 SEND_REQUEST = "/geltrun.v1.Router/SendRequest"
 FORBIDDEN_METHODS = [
     "/geltrun.v1.Router/GetTime",
@@ -100,7 +99,8 @@ class FaultyCaller:
                 build_phase("frozen plans", 50, f"{service}/GetFrozenPlans", content, controller),
             ]
         poll = encode_request(Fence(*self.recipient, 0)).SerializeToString()
-        entries = [0] * (PLAN_BYTES - 100)
+        plan_bytes = max(compute_max_plan_bytes(self.config.network), READ_REQUEST_BYTES)
+        entries = [0] * (plan_bytes - 100)
         routers = control_pb2.RouterRequest(fence={"generation": {"revoked_sites": entries}})
         links = control_pb2.RouterRequest(plan={"drained_links": entries})
         return [
@@ -109,7 +109,7 @@ class FaultyCaller:
             build_phase("revoked routers", 4, SEND_REQUEST, routers.SerializeToString()),
             build_phase("drained links", 4, SEND_REQUEST, links.SerializeToString()),
             build_phase(
-                "plans and fences", 4, SEND_REQUEST, repeat_empty_fields([1, 2], PLAN_BYTES)
+                "plans and fences", 4, SEND_REQUEST, repeat_empty_fields([1, 2], plan_bytes)
             ),
             ("generations", 1, self.router, self.announce_generation),
             ("plans", 1, self.router, self.send_plan),
