@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
+import grpc
 import numpy as np
 
 from geltrun.model.paths import PathSet
@@ -48,7 +49,12 @@ def reproduce_bug(workspace):
             status.deployment_id, faulty_slice, hub, status.election_id, status.version + 1, 1,
             status.bridge_at_s, status.safe_at_s, status.boot_nonce, Routing(policies, allowance),
         )  # fmt: skip
-        print(f"a plan of {PATH_COUNT} paths: refusal={cluster.send_request(plan).refusal}")
+        try:
+            refusal = cluster.send_request(plan).refusal
+        except grpc.aio.AioRpcError as error:
+            if (refusal := error.code()) is not grpc.StatusCode.RESOURCE_EXHAUSTED:
+                raise
+        print(f"a plan of {PATH_COUNT} paths: refusal={refusal}")
         delivered_gbps = []
         while cluster.get_cycle() < 4.5:
             time.sleep(2)
