@@ -119,10 +119,7 @@ class SliceBidder:
         if not solved or is_repair or self._is_solve_due(solved.job, job, is_due):
             self._solved = solved = self._solve_network(job, peaks)
             self._recalled_share = np.minimum(self._recalled_share, solved.bid[-1, self._index])
-            is_request |= not is_due and (
-                _has_large_shortfall(solved, self._published.share)
-                or self._is_short(solved, self._published.own_share, MIN_GAIN, NOISE_FRACTION)
-            )
+            is_request |= not is_due and self._is_gain(solved, is_repair)
         if (is_request or is_due) and (not old or self._published is not solved):
             self._published, self._published_at_s = solved, now_s
             self._recalled_share *= 0
@@ -137,6 +134,19 @@ class SliceBidder:
         bid[-1] = np.minimum(bid[-1], self._provisioned_share)
         is_same, self._sent_bid = np.array_equal(bid, self._sent_bid) and not is_request, bid
         return BidResult(self.config.bidder_id, None if is_same else bid, is_request)
+
+    def _is_gain(self, solution: _Solution, is_repair: bool) -> bool:
+        """Return whether ``solution`` is worth a transfer.
+
+        Another relay can have published for other inputs, so the grants may lack a part of the
+        published shares. A repair must not count on that part.
+        """
+        job, share = solution.job, self._published.own_share
+        if is_repair and job.time_s > self._published_at_s + TRANSFER_TIMEOUT_S:
+            share = np.minimum(share, job.granted_share)
+        return _has_large_shortfall(solution, self._published.share) or self._is_short(
+            solution, share, MIN_GAIN, NOISE_FRACTION
+        )
 
     def _solve_network(self, job: BidJob, peaks: FloatArray) -> _Solution:
         ceiling, flows, bid = self._allocator.solve_network(job.traffic, peaks)
