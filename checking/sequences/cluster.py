@@ -22,8 +22,8 @@ from checking.operator import FOLLOW_INTERVAL_S, MigratingDeployment
 from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.environment import Environment, WriteOutcome
 from geltrun.lab.simulation.processes import RouterProcess
-from geltrun.model.deployment import Deployment, RouterConfig
-from geltrun.model.device import build_idle_measurements, build_router_state
+from geltrun.model.deployment import Deployment, Network, RouterConfig
+from geltrun.model.device import NO_LIMITS, build_idle_measurements, build_router_state
 from geltrun.model.messages import RouterState
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId
@@ -41,10 +41,14 @@ from geltrun.storage.run_directory import RunDirectory, RunManifest, write_json
 from geltrun.storage.selection import DeploymentCatalog
 
 CALL_DELAY_S = 0.01
+RETRY_DELAY_S = 0.5  # The real delay would spend a third of the CPU time on polling.
 
 
 class DiskEnvironment(Environment):
-    def __init__(self) -> None:
+    def __init__(self, network: Network) -> None:
+        """The devices have the limits for which ``network`` was provisioned."""
+        if max_path_count := network.max_paths_per_policy:
+            self.device_limits = replace(NO_LIMITS, max_paths_per_policy=max_path_count)
         self.full_disks: set[NodeId] = set()
 
     def draw_write_outcome(self, node: NodeId) -> WriteOutcome:
@@ -66,7 +70,7 @@ class CommandedCluster(SimulatedCluster):
             settings,
             range(deployment.network.slice_count),
             lambda _: lambda _: None,
-            DiskEnvironment(),
+            DiskEnvironment(deployment.network),
             has_share_agents=settings.share_mode is ShareMode.DYNAMIC,
         )
         self.root, directory = root, RunDirectory(root)
@@ -104,6 +108,7 @@ class CommandedCluster(SimulatedCluster):
         with ExitStack() as stack:
             for module, name, value in (
                 *((module, "time", clock) for module in (client, drain, turn)),
+                (client, "RETRY_DELAY_S", RETRY_DELAY_S),
                 (client, "secrets", SimpleNamespace(randbits=self._generator.getrandbits)),
                 (client, "NodeChannel", lambda _, node: _Channel(self, node)),
                 (client, "send_deployment", send_deployment),

@@ -182,8 +182,9 @@ class Sequence:
 
             return self._call_in_copy(force_command)
 
-        is_guarded = "--force" in (refusal.error or "")
-        kind = classify_refusal() if is_guarded else "refusal that --force does not lift"
+        # The others are steps out of order, and deployments that would reverse a confirmed change.
+        is_guarded = "--force to do it anyway" in (refusal.error or "")
+        kind = classify_refusal() if is_guarded else "refusal for another reason than loss"
         self.findings.counts[kind] += 1
         self.findings.trace.append(f"    {kind}")
         if kind.startswith("harmless"):
