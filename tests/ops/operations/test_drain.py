@@ -242,6 +242,16 @@ def test_freeze_needs_no_drained_site_that_is_switched_off(routers):
     assert drain.collect_intent(routers.states).frozen_slices == {0}
 
 
+def test_drain_fails_if_it_was_reversed_during_its_wait(routers):
+    records = write_drains(routers, sites=[0])
+    command = drain.wait_until_drained(routers.states, build_networks(old=RING), records)
+    next(command)
+    next_round = command.send(routers.states)
+    routers.run_command(drain.write_undrains(routers.states, (), [0], Version(2)))
+    with pytest.raises(RunError, match="a later command has reversed site_drain 0"):
+        routers.run_command(command, next_round)
+
+
 def test_complete_drain_is_enforced_if_it_has_skipped_a_router(routers):
     write_drains(routers, sites=[0])
     routers.update_states(avoided_links=frozenset([2, 5]))

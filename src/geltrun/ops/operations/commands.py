@@ -142,8 +142,7 @@ def _write_records(
     states: States, records: tuple[IntentRecord, ...], min_copy_count: int = 0
 ) -> Command[States]:
     replies = yield from store_records(states, records, min_copy_count)
-    if keys := _find_reversed_keys(replies, records):
-        raise RunError(f"a later command has reversed {keys[0].kind} {keys[0].target}")
+    check_not_reversed(replies, records)
     return replies
 
 
@@ -175,9 +174,11 @@ def store_records(
     return replies
 
 
-def _find_reversed_keys(states: States, records: tuple[IntentRecord, ...]) -> list[IntentKey]:
-    latest = collect_records(states)
-    return [e.key for e in records if replace(latest.get(e.key, e), version=e.version) != e]
+def check_not_reversed(states: States, records: tuple[IntentRecord, ...]) -> None:
+    latest = select_latest([*collect_records(states).values(), *records])
+    for record in records:
+        if replace(latest[record.key], version=record.version) != record:
+            raise RunError(f"a later command has reversed {record.key.kind} {record.key.target}")
 
 
 def find_missing_routers(routers: Collection[int], states: States) -> set[int]:

@@ -26,6 +26,7 @@ from geltrun.ops.operations.client import PROBE_TIMEOUT_S, RETRY_DELAY_S, Operat
 from geltrun.ops.operations.commands import (
     Command,
     States,
+    check_not_reversed,
     collect_intent,
     collect_records,
     enforce_drains,
@@ -273,7 +274,13 @@ def wait_until_drained(
 
     routers = _find_forwarding_routers(states, networks).union(states)
     failure = "a controller that is down or frozen has not rerouted"
-    states = yield from wait_for_routers(routers, has_rerouted, failure, records, find_missing)
+    while True:
+        states = yield from wait_for_routers(routers, has_rerouted, failure, records, find_missing)
+        # The wait for one router can be long, and the other routers' replies precede it.
+        latest_states = yield from read_states(states.keys())
+        check_not_reversed({**states, **latest_states}, records)
+        if all(map(has_rerouted, latest_states.values())):
+            break
     members = [e for e in links if topology.bundle_link_count[topology.link_bundle[e]] > 1]
     if members or len(states) < topology.router_count:
         yield from enforce_drains(states, records)
