@@ -8,16 +8,17 @@ import traceback
 from collections import Counter
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
 from checking.sequences.generator import SEEDS_PER_NETWORK
 from checking.sequences.sequence import Findings, Violation, run_sequence
 
 
-def run_seed(seed: int) -> Findings:
+def run_seed(seed: int, forces_refusals: bool = True) -> Findings:
     logging.disable(logging.WARNING)
     gc.disable()  # One collection per seed saves a third of the time.
     try:
-        return run_sequence(seed)
+        return run_sequence(seed, forces_refusals=forces_refusals)
     except Exception:  # noqa: BLE001 (it counts as a violation)
         return Findings(violations=[Violation(seed, -1, "exception", traceback.format_exc(-3))])
     finally:
@@ -30,12 +31,16 @@ def main(argv: Sequence[str] | None = None) -> int:
     parser.add_argument("--count", type=int, default=2000)
     parser.add_argument("--workers", type=int, default=4)
     parser.add_argument("--trace", action="store_true", help="print each step and its result")
+    parser.add_argument(
+        "--skip-refusals", action="store_true", help="do not force refused commands"
+    )
     arguments = parser.parse_args(argv)
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     counts = Counter[str]()
     gc.freeze()
+    run = partial(run_seed, forces_refusals=not arguments.skip_refusals)
     with ProcessPoolExecutor(arguments.workers) as executor:
-        for findings in executor.map(run_seed, seeds, chunksize=SEEDS_PER_NETWORK):
+        for findings in executor.map(run, seeds, chunksize=SEEDS_PER_NETWORK):
             counts.update(findings.counts)
             counts.update(f"violation: {each.kind}" for each in findings.violations)
             counts["sequences with a violation"] += bool(findings.violations)

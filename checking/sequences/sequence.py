@@ -81,12 +81,14 @@ class Findings:
     trace: list[str] = field(default_factory=list)
 
 
-def run_sequence(seed: int, steps: list[Step] | None = None) -> Findings:
-    """``steps`` replace those of the seed."""
+def run_sequence(
+    seed: int, steps: list[Step] | None = None, forces_refusals: bool = True
+) -> Findings:
+    """``steps`` replace those of the seed. ``forces_refusals`` changes no violation."""
     with TemporaryDirectory(prefix="geltrun-sequence-") as directory:
         sequence = Sequence(seed, Path(directory), steps)
         for index in range(len(sequence.steps)):
-            sequence.check_step(index)
+            sequence.check_step(index, forces_refusals)
         return sequence.findings
 
 
@@ -107,7 +109,7 @@ class Sequence:
         self._step_index, self._is_checking = 0, False
         self._settle_cluster()
 
-    def check_step(self, index: int) -> None:
+    def check_step(self, index: int, forces_refusals: bool = True) -> None:
         step, self._step_index, self._is_checking = self.steps[index], index, True
         is_settled = self._now_s >= self._settled_at_s
         before = self.oracle.measure_delivery() if is_settled else None
@@ -120,7 +122,8 @@ class Sequence:
             if result.outcome is Outcome.COMPLETED:
                 self._check_traffic()
         if result and result.outcome is Outcome.REFUSED:
-            self._check_refusal(step, result, before)
+            if forces_refusals:
+                self._check_refusal(step, result, before)
         elif result:
             measure = self._measure_settled
             end_s, after = measure() if step.delay_s is None else self._call_in_copy(measure)
