@@ -148,3 +148,13 @@ def test_freeze_is_checked_without_any_drained_link(cluster, run_freeze):
     cluster.fail_links(0)
     with pytest.raises(InputError, match=r"no plans yet .* cut off site"):
         run_freeze()
+
+
+def test_freeze_needs_a_majority_only_if_it_may_overtake_a_drain(cluster, run_freeze):
+    del cluster.states[2], cluster.states[3], cluster.states[4]
+    states = cluster.states
+    record_drain(cluster, [1])
+    with pytest.raises(InputError, match="2 routers respond; expected at least 3"):
+        run_freeze()
+    cluster.states = states
+    run_freeze()

@@ -165,7 +165,8 @@ class Guard:
 
     def check_change(self) -> None:
         """Raise ``InputError`` if the change needs ``--force``."""
-        if self.change.is_reduction:
+        index = self.change.frozen_slice
+        if self.change.is_reduction and (index is None or self._has_outdated_plans(index)):
             self._check_majority()
         for check_bound in self._check_connectivity, self._check_loss:
             check_bound(self._transient_faults, frozenset())
