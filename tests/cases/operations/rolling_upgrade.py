@@ -78,6 +78,7 @@ class Monitor(threading.Thread):
         super().__init__(daemon=True)
         self.cluster, self.violations, self.is_running = cluster, Counter(), True
         self.versions, self.fractions, self.peak_utilization = {}, [], 0.0
+        self.downgraded_nodes = set()  # They start without a store, and so without a plan.
 
     def run(self):
         while self.is_running:
@@ -91,6 +92,8 @@ class Monitor(threading.Thread):
 
     def check_router(self, site, state):
         status = state.status
+        if not status.version and f"router-{site}" in self.downgraded_nodes:
+            return
         if (status.election_id, status.version) < self.versions.get(site, (0, 0)):
             self.violations[f"router-{site} went back to an earlier plan"] += 1
         self.versions[site] = status.election_id, status.version
@@ -158,6 +161,7 @@ def run_test(cluster):
     executables += [old_geltrun] * ("--downgrade" in sys.argv)
     for index, cluster.workspace.program in enumerate(executables):
         for node in nodes:
+            monitor.downgraded_nodes.update([node] if index else [])
             restart_node(cluster, node, is_downgrade=index > 0)
             time.sleep(3)
             if not wait_until(lambda: has_plans(cluster), 60):
