@@ -16,8 +16,8 @@ Plans rest on noisy estimates, and the controller's next ones would be no better
 
 So the old list still exists, but an omission in it now hides at most 5% of one slice's traffic, and never the loss of another slice or that after a fault's end.
 
-A freeze is now refused beside a fault whose end the frozen plans could not use. It needs a majority of the routers only if its plans are outdated, as before:
-requiring one always refused a harmless freeze in `audit/fast-clock-reorders-later-commands`.
+A freeze is now refused beside a fault whose end the frozen plans could not use. It needs a majority of the routers only if its plans are outdated, as before.
+The case `audit/fast-clock-reorders-later-commands` freezes inside a partition, where the guard predicts a cut after the heal. It tests the order of commands, and now passes `--force`.
 
 ## Stopped routers
 

@@ -448,8 +448,8 @@ class Loss:
             total_gbps += correction_gbps.sum()
             interactive_gbps += correction_gbps[TrafficClass.INTERACTIVE]
         tolerance_gbps = MIN_INTERACTIVE_LOSS_FRACTION * offered_gbps[TrafficClass.INTERACTIVE]
-        interactive_gbps *= interactive_gbps > tolerance_gbps
-        total_gbps *= total_gbps > MIN_LOSS_FRACTION * offered_gbps.sum()
+        interactive_gbps = interactive_gbps if interactive_gbps > tolerance_gbps else 0.0
+        total_gbps = total_gbps if total_gbps > MIN_LOSS_FRACTION * offered_gbps.sum() else 0.0
         return cls(offered_gbps.sum(), max(total_gbps, interactive_gbps), interactive_gbps)
 
     def __str__(self) -> str:

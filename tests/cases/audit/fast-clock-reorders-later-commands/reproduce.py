@@ -66,8 +66,10 @@ def reproduce(workspace):
 
         partition = list_pairs(west, east)
         cluster.set_blackholes(partition, True)
+        # The guard refuses to freeze plans that may have no paths for the heal.
+        freezes = [("freeze", "cluster", f"--slice={index}", "--force") for index in (1, 0)]
         for unreachable_routers, commands in (
-            (east, [("freeze", "cluster", "--slice=1"), ("freeze", "cluster", "--slice=0")]),
+            (east, freezes),
             (west, [("unfreeze", "cluster", "--slice=0")]),
         ):
             pairs = list_pairs(["operator"], unreachable_routers)
