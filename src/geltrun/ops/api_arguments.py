@@ -55,6 +55,7 @@ def check_arguments(function: Callable[Parameters, Result]) -> Callable[Paramete
         converted = {name: _convert_value(name, e, types[name]) for name, e in values.items()}
         return cast(Callable[..., Result], function)(**converted)
 
+    call_function.__module__ = "geltrun.api"  # where pickle finds it, for a process pool
     return call_function
 
 
