@@ -9,8 +9,8 @@ from geltrun.model.classes import TrafficClass
 from geltrun.model.link_state import LinkState
 from geltrun.model.path_constraints import PathConstraints
 from geltrun.model.paths import PathSet
-from geltrun.model.plan import PolicyTable
-from geltrun.model.policy import ExclusionRule
+from geltrun.model.plan import Plan, PolicyTable
+from geltrun.model.policy import ExclusionRule, OperatorPolicy
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.shares import RouterShares
 from geltrun.model.traffic import Demands, TrafficSeries
@@ -120,3 +120,88 @@ def test_a_safe_plan_ends_at_a_drained_router_only_as_the_last_resort(link_state
     arcs = [SIBLING_ARC, DRAINED_ARC]
     allowance_gbps = 100 * config.safe_routing.allowance.to_dense(TOPOLOGY.arc_count)[arcs]
     assert load_gbps[arcs] / allowance_gbps == pytest.approx(expected_fill, rel=1e-3)
+
+
+def compute_forwarded_load(config, link_state, offered_gbps, routing=None, mode=Mode.BUDGETED):
+    """Return each arc's load. Without ``routing`` it is that of the safe plan.
+
+    The drain of router 3 is enforced.
+    """
+    record = RouterRecord(0)
+    if routing:
+        plan = Plan(config.deployment_id, 0, config.router, 1, 1, 0, 100.0, 100.0, 0, routing)
+        record = replace(record, plan=plan)
+    forwarding = Forwarding(ClusterSettings(mode=mode), lambda _: None)
+    forwarding.set_offered(offered_gbps, 0.0)
+    shares, limits = RouterShares(b"", config.policer_share), (frozenset(), frozenset())
+    for now_s in 0.0, 5.0:
+        inputs = config, record, link_state, shares, True, now_s, *limits
+        forwarding.update(ForwardingInputs(*inputs, frozenset([DRAINED_ROUTER])))
+    assert (forwarding.get_leased_plan() is not None) == bool(routing)
+    flow_gbps = forwarding.policies.compute_path_flow(offered_gbps)
+    return forwarding.policies.paths.compute_arc_load(flow_gbps, config.network.topology.arc_count)
+
+
+@pytest.mark.parametrize("mode", [Mode.BUDGETED, Mode.LP])
+@pytest.mark.parametrize(
+    ("links", "link_state", "source", "target", "expected_gbps"),
+    [
+        (LINKS, replace(DRAINS, down_links=frozenset([1])), 2, 0, 50),
+        ([*LINKS[1:], (1, 2, 100, 5)], replace(DRAINS, down_links=frozenset([0])), 0, 2, 50),
+        (LINKS, replace(DRAINS, withdrawn_routers=frozenset([2, 3])), 0, 2, 150),
+    ],
+    ids=["only-exit-of-sibling", "unreachable-sibling", "drained-sibling"],
+)
+def test_an_enforced_drain_keeps_the_last_resort_of_a_plan(
+    links, link_state, source, target, expected_gbps, mode
+):
+    topology = build_router_topology(links, [0, 1, 2, 2])
+    link_state = replace(link_state, drained_sites=link_state.withdrawn_routers)
+    link_state = link_state.add_stranded_routers(topology)
+    demands = Demands(np.int32([source]), np.int32([target]), np.array([1.0 * expected_gbps]))
+    history = demands.build_series(demands.rate_gbps[None], 0, 300)
+    deployment = provision_deployment(topology, history, ProvisionSettings(1))
+    config = deployment.build_controller_config(0)
+    capacity_gbps = topology.compute_arc_capacity(link_state.down_links)
+    result = Planner(config, mode).compute_routings(
+        build_estimate(demands), capacity_gbps, config.share, [source], link_state
+    )
+    offered_gbps = 1.0 * expected_gbps * (np.arange(3) == target)
+    load_gbps = compute_forwarded_load(
+        deployment.build_router_config(source),
+        link_state,
+        offered_gbps,
+        result.routings[source],
+        mode,
+    )
+    assert load_gbps[topology.arc_head == DRAINED_ROUTER].any()
+    assert load_gbps[topology.arc_tail == source].sum() == pytest.approx(expected_gbps, rel=1e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a safe plan adds no path")
+def test_a_safe_plan_without_a_path_to_the_sibling_sends_nothing_to_the_drained_router():
+    """Router 0 has 16 wide routes to router 3, and a narrow one over router 1 to the sibling."""
+    relays = range(4, 20)
+    links = [(0, 1, 10, 50), (1, 2, 10, 50), (2, 3, 400, 0.1)]
+    links += [(end, relay, 400, 1) for relay in relays for end in (0, DRAINED_ROUTER)]
+    topology = build_router_topology(links, [0, 1, 2, 2, *(each - 1 for each in relays)])
+    history = TrafficSeries(np.int32([0]), np.int32([2]), np.array([[5.0]]), 0, 300)
+    config = provision_deployment(topology, history, ProvisionSettings(1)).build_router_config(0)
+    load_gbps = compute_forwarded_load(config, DRAINS, 5.0 * (np.arange(topology.site_count) == 2))
+    assert load_gbps[topology.arc_head == 2].sum() == pytest.approx(5, rel=1e-3)
+    assert not load_gbps[topology.arc_head == DRAINED_ROUTER].any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a router closes arcs, not paths")
+def test_the_last_resort_of_one_class_is_closed_to_the_others_on_a_safe_plan():
+    topology = replace(TOPOLOGY, link_tags={"satellite": (1,)})
+    policy = OperatorPolicy(
+        exclusions=(ExclusionRule(("satellite",), (TrafficClass.INTERACTIVE,)),)
+    )
+    history = TrafficSeries(SOURCE[:2], TARGET[:2], np.array([[10.0, 120.0]]), 0, 300, CLASSES[:2])
+    deployment = provision_deployment(
+        topology, history, ProvisionSettings(1, operator_policy=policy)
+    )
+    offered_gbps = np.outer([10.0, 120.0, 0.0], [0, 0, 1])
+    load_gbps = compute_forwarded_load(deployment.build_router_config(0), DRAINS, offered_gbps)
+    assert load_gbps[DRAINED_ARC] == pytest.approx(10, rel=1e-3)

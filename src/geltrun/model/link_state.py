@@ -76,16 +76,16 @@ class LinkState:
         """Return the routers that a path from ``source`` may not leave; see ``build_drains``."""
         return self.build_drains().list_avoided_routers(topology, source)
 
-    def build_drains(self, drained_routers: frozenset[int] | None = None) -> PathConstraints:
+    def build_drains(self, enforced_routers: frozenset[int] | None = None) -> PathConstraints:
         """Return the constraints that the drained routers impose.
 
-        Call it on the result of ``add_stranded_routers``. ``drained_routers`` replaces
-        ``drained_sites``, for a plan that follows only the enforced drains.
+        Call it on the result of ``add_stranded_routers``. A leased plan avoids only
+        ``enforced_routers``, but all drains decide whether a sibling can replace one of them.
         """
         constraints = NO_CONSTRAINTS.replace_drains(self)
-        if drained_routers is not None:
-            constraints = replace(constraints, drained_routers=drained_routers)
-        return constraints
+        if enforced_routers is None:
+            return constraints
+        return replace(constraints, pending_routers=self.drained_sites - enforced_routers)
 
 
 INTACT_LINK_STATE = LinkState()

@@ -43,6 +43,8 @@ class PathConstraints:
     drained_routers: frozenset[int] = frozenset()
     exclusions: tuple[ExclusionRule, ...] = ()
     withdrawn_routers: frozenset[int] = frozenset()  # the drained ones that siblings replace
+    # The drained ones that a plan in force may still use. Path searches ignore this.
+    pending_routers: frozenset[int] = frozenset()
 
     def replace_drains(self, drains: Drains) -> "PathConstraints":
         routers = drains.withdrawn_routers | drains.stranded_routers
@@ -64,7 +66,8 @@ class PathConstraints:
 
     def find_egress_routers(self, topology: Topology) -> BoolArray:
         """Return the routers at which a path should end."""
-        return self.compute_drain_groups(topology) < topology.site_count
+        is_egress = self.compute_drain_groups(topology) < topology.site_count
+        return self._add_pending_routers(is_egress)
 
     def find_drained_ends(self, topology: Topology, paths: PathSet) -> BoolArray:
         """Return the paths that end at a drained router whose siblings replace it."""
@@ -74,13 +77,17 @@ class PathConstraints:
     def find_transit_routers(self, topology: Topology, source: int) -> BoolArray:
         """Return the routers that a path from ``source`` may leave."""
         group = self.compute_drain_groups(topology)
-        is_transit: BoolArray = (group == NOT_DRAINED) | (group == group[source])
-        return is_transit
+        return self._add_pending_routers((group == NOT_DRAINED) | (group == group[source]))
+
+    def _add_pending_routers(self, is_open: BoolArray) -> BoolArray:
+        """During a migration, the drains can name routers of a later topology."""
+        is_open[[each for each in self.pending_routers if each < len(is_open)]] = True
+        return is_open
 
     def list_avoided_routers(self, topology: Topology, source: int) -> frozenset[int]:
         """Return the routers that a path from ``source`` may not leave."""
         if not (self.drained_routers and topology.has_routers):
-            return self.drained_routers - {source}
+            return self.drained_routers - self.pending_routers - {source}
         return frozenset(np.flatnonzero(~self.find_transit_routers(topology, source)).tolist())
 
     def find_closed_arcs(

@@ -86,8 +86,9 @@ class RoutingBudget:
         unusable_links: frozenset[int],
         unverified_links: frozenset[int],
         drains: PathConstraints,
+        is_budgeted: bool,
     ) -> None:
-        """``deployment_id`` is that of the routing."""
+        """``deployment_id`` is that of the routing. The other modes ignore its allowance."""
         links = self._select_own_links(unusable_links), self._select_own_links(unverified_links)
         if (key := (deployment_id, links, drains)) == self._links_key:
             return
@@ -100,7 +101,7 @@ class RoutingBudget:
             self.capacity_gbps[self._find_excluded_arcs()] = 0.0
         if drains.drained_routers:
             width_gbps = self._planned_allowance.to_dense(self._topology.arc_count)
-            width_gbps[arcs] *= self.capacity_gbps
+            width_gbps[arcs] = self.capacity_gbps * (width_gbps[arcs] if is_budgeted else 1.0)
             inputs = self._topology, self.config.router, self.fitter.policies.paths, width_gbps
             self.capacity_gbps[drains.find_closed_arcs(*inputs).take(arcs)] = 0.0
         self.latency_ms = self.fitter.compute_latency(links[0])

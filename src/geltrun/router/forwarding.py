@@ -261,6 +261,7 @@ class Forwarding:
             inputs.link_state.down_links | self.get_avoided_links(),
             inputs.link_state.unverified_links,
             self._build_drains(),
+            self._settings.mode is Mode.BUDGETED,
         )
         if self._settings.mode is not Mode.BUDGETED:
             policies = fitter.avoid_dead_arcs(budget.capacity_gbps * inputs.admits_traffic)
