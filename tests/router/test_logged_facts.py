@@ -56,6 +56,7 @@ async def test_a_drivers_readings_are_logged_when_they_change(monkeypatch):
             is_done.set()
         return SimpleNamespace(
             device_lag_s=0.0,
+            admitted_gbps=None,
             time_s=next(times_s),
             offered_gbps=np.array([0.0, gbps]),
             capacity_gbps=np.array([100.0]),
@@ -83,6 +84,7 @@ async def record_driver(monkeypatch, get_capacity, offered_gbps=0.0):
     def get_state():
         return SimpleNamespace(
             device_lag_s=0.0,
+            admitted_gbps=None,
             time_s=clock.time_s,
             offered_gbps=np.array([0.0, offered_gbps]),
             capacity_gbps=np.array([get_capacity(clock.time_s)]),

@@ -36,7 +36,6 @@ def test_a_router_with_a_stored_lease_is_not_sampled_before_it_has_grants(monkey
             time_s=time.time(),
             node_errors={},
             routers={0: router},
-            topology=SimpleNamespace(router_count=1),
         )
 
     def stop_sampling(_, snapshot):
@@ -44,6 +43,7 @@ def test_a_router_with_a_stored_lease_is_not_sampled_before_it_has_grants(monkey
 
     poller = SimpleNamespace(poll_snapshot=poll_snapshot)
     monkeypatch.setattr(cluster, "open_poller", lambda *_: nullcontext(poller))
+    monkeypatch.setattr(cluster, "_find_sample_error", lambda *_: None)
     monkeypatch.setattr(cluster, "_record_sample", lambda snapshot, _: snapshot)
     manifest = SimpleNamespace(settings=ClusterSettings())
     with pytest.raises(InterruptedError, match="0"):
