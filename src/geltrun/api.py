@@ -391,6 +391,7 @@ def find_lowest_peak_utilization(
     Failures, drains and the policy's exclusions apply. Ceilings, shares and segment depths do not.
     """
     predictor, _, damaged = _build_predictor(topology, demands, options)
+    damaged = predictor.close_drained_exits(damaged)
     constraints = predictor.build_constraints(damaged)
     demands = predictor.move_demands(predictor.demands, damaged)
     return compute_least_peak_utilization(damaged, demands, constraints.remove_hop_limit())

@@ -124,6 +124,36 @@ def test_a_drained_router_still_relays_for_a_sibling_that_has_no_other_exit():
     assert [each.lost_gbps for each in failures] == [0, 0, 0]
 
 
+def build_dual_homed_inputs():
+    """Site 0 has the routers r0 and r1. It sends 60 Gbps, and receives 20."""
+    topology = build_router_topology([(0, 1, 400, 0.1), (0, 2, 100, 1), (1, 2, 100, 1)], [0, 0, 1])
+    return topology, api.build_demands(topology, {("s0", "s1"): 60, ("s1", "s0"): 20})
+
+
+@pytest.mark.parametrize(
+    "options", [{"drained_routers": ["r0", "r1"]}, {"drained_routers": "r0", "down_routers": "r1"}]
+)
+def test_a_site_without_a_router_in_service_sends_nothing(options):
+    inputs = build_dual_homed_inputs()
+    summary = api.plan_traffic(*inputs, **options).summary
+    assert (summary.offered_gbps, summary.unreachable_gbps) == (80, 60)
+    assert (summary.carried_gbps, summary.upper_bound_gbps) == pytest.approx((20, 20), rel=1e-2)
+    assert api.find_lowest_peak_utilization(*inputs, **options) <= 0.201
+
+
+def test_the_failure_of_a_drained_routers_sibling_loses_all_that_the_site_sends():
+    failures = api.sweep_failures(*build_dual_homed_inputs(), "router", drained_routers="r0")
+    failure = next(each for each in failures if each.name == "r1")
+    assert (failure.lost_gbps, failure.unreachable_gbps) == pytest.approx((60, 60))
+
+
+def test_no_upgrade_is_bought_for_traffic_that_a_drained_site_does_not_send():
+    topology, demands = build_dual_homed_inputs()
+    options = {"drained_routers": ["r0", "r1"], "load": 4}
+    assert not api.rank_upgrades(topology, demands, **options)
+    assert not api.select_upgrades(topology, demands, kinds=(), **options).circuits
+
+
 @pytest.mark.parametrize(
     ("routers", "rows", "expected"),
     [

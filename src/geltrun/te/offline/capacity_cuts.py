@@ -102,6 +102,8 @@ class CutFinder:
         # The floor of a bulk demand has priority over default traffic.
         floor_fraction = PAIR_FLOOR_FRACTION * (self.lowest_class is TrafficClass.DEFAULT)
         fraction = np.where(demands.pair_class <= self.lowest_class, 1.0, floor_fraction)
+        if damaged.has_routers:  # See ``Predictor.close_drained_exits``.
+            fraction *= ~np.isin(demands.source, list(predictor.drains.withdrawn_routers))
         demands = demands.build_demands(fraction * demands.rate_gbps)
         demands = demands.select_pairs(demands.rate_gbps > 0)
         if not predictor.deployment or predictor.share_mode is ShareMode.DYNAMIC:

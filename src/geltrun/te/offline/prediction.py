@@ -97,6 +97,7 @@ class Predictor:
         self, topology: Topology, previous: NetworkRouting | None = None
     ) -> NetworkRouting:
         """Solve twice, so that a warm start from the result gains nothing by itself."""
+        topology = self.close_drained_exits(topology)
         demands = self.move_demands(self.demands, topology)
         share, finders = self._build_finders(topology, demands)
         allocations = [
@@ -109,6 +110,7 @@ class Predictor:
         self, topology: Topology, previous: NetworkRouting | None = None, is_refined: bool = True
     ) -> NetworkRouting:
         """``topology`` has the live capacity. ``previous``, any earlier result, is a warm start."""
+        topology = self.close_drained_exits(topology)
         demands = self.move_demands(self.demands, topology)
         share, finders = self._build_finders(topology, demands)
         return self._route_slices(
@@ -190,6 +192,23 @@ class Predictor:
             return demands
         is_in_service = find_routers_in_service(topology, (), self.drains.withdrawn_routers)
         return redivide_demands(demands, topology, is_in_service)
+
+    def close_drained_exits(self, topology: Topology) -> Topology:
+        """Return ``topology`` without the capacity out of sites that have no router in service.
+
+        ``move_demands`` leaves their demands at their routers, though a withdrawn one takes none.
+        """
+        if not (topology.has_routers and self.drains.withdrawn_routers):
+            return topology
+        is_in_service = find_routers_in_service(topology, (), self.drains.withdrawn_routers)
+        is_served = topology.find_sites_with(is_in_service)[topology.router_site]
+        has_demand = np.bincount(self.demands.source, minlength=topology.router_count) > 0
+        is_exit = topology.is_long_haul & (has_demand & ~is_served)[topology.arc_tail]
+        is_closed = is_exit[topology.link_arcs]
+        capacity_gbps = topology.compute_link_capacity()
+        if not capacity_gbps[is_closed].any():
+            return topology
+        return topology.replace_capacity(capacity_gbps * ~is_closed)
 
     def _build_finders(
         self, topology: Topology, demands: Demands

@@ -87,7 +87,7 @@ class TrafficPlan:
 def build_traffic_plan(predictor: Predictor, intact: Topology, topology: Topology) -> TrafficPlan:
     """``topology`` is ``intact`` after the failures."""
     routing = predictor.predict_splits(predictor.predict_baseline(topology), intact)
-    demands, links = routing.demands, _build_link_loads(routing)
+    topology, demands, links = routing.topology, routing.demands, _build_link_loads(routing)
     distance_ms = compute_lowest_latency(topology, demands, routing.constraints)
     intact_distance_ms = np.nan_to_num(compute_lowest_latency(intact, demands), posinf=0)
 

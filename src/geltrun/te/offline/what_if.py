@@ -219,6 +219,7 @@ class WhatIfAnalysis:
         return np.isfinite(self._compute_lowest_latency(topology))
 
     def _compute_lowest_latency(self, topology: Topology) -> FloatArray:
+        topology = self.predictor.close_drained_exits(topology)
         constraints = self.predictor.build_constraints(topology).remove_hop_limit()
         return compute_lowest_latency(topology, self._baseline.demands, constraints)
 
