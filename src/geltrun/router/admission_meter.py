@@ -1,7 +1,11 @@
-"""Derives the rates that a device admits from its counters. No I/O."""
+"""Derives the rates that a device admits from its counters. No I/O.
 
-from collections import deque
-from typing import NamedTuple
+Each pair of counters has its own *span*, which ends at a change of the offered one. So a device may
+cache the pairs for any time, and refresh them in turn. A pair is *skewed* while its two counters
+have different ages. Their ratio then shows drops that do not exist, so it is unknown.
+"""
+
+import math
 
 import numpy as np
 
@@ -9,44 +13,51 @@ from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.messages import RouterState
 from geltrun.model.settings import SAMPLE_INTERVAL_S
 
-
-class _Sample(NamedTuple):
-    time_s: float
-    byte_count: IntArray  # [offered and admitted, ...], uint64
+MAX_ADMITTED_RATIO = 1.5  # of one span; a higher one covers several refreshes of the offered bytes
 
 
 class AdmissionMeter:
-    """Uses only the ratio of the two counters, so a device may cache them for any time."""
-
     def __init__(self) -> None:
-        self._samples = deque[_Sample]()  # one for each change of the counters
         self._counts_admissions = False
+        self._reset_counters(np.zeros((2, 0), np.uint64), math.inf)
+
+    def _reset_counters(self, byte_count: IntArray, now_s: float) -> None:
+        """``byte_count`` is [offered and admitted, ...]."""
+        shape = byte_count.shape[1:]
+        self._byte_count: IntArray = byte_count
+        self._read_at_s = now_s
+        self._start_count: IntArray = byte_count.copy()
+        self._start_s = np.full(shape, now_s)
+        self._fraction = np.full(shape, np.nan)  # of the last span
+        self._is_skewed, self._is_span_skewed = np.zeros((2, *shape), bool)
 
     def measure_rates(self, state: RouterState) -> FloatArray | None:
         """Return the part of ``state.offered_gbps`` that is admitted; NaN where it is unknown.
 
         Return None until the driver has counted an admitted byte, since it need not count those.
         """
+        byte_counts = state.offered_byte_count, state.admitted_byte_count
         self._counts_admissions |= bool(state.admitted_byte_count.any())
-        if not self._counts_admissions:
+        has_same_classes = all(each.shape == state.offered_gbps.shape for each in byte_counts)
+        if not (self._counts_admissions and has_same_classes):
             return None
-        self._add_sample(
-            _Sample(state.time_s, np.array([state.offered_byte_count, state.admitted_byte_count]))
-        )
-        offered, admitted = self._samples[-1].byte_count - self._samples[0].byte_count
-        fraction = np.minimum(admitted / np.where(offered > 0, offered, np.nan), 1.0)
-        return np.asarray(state.offered_gbps * fraction)
+        self._record_counters(np.array(byte_counts), state.time_s)
+        return np.asarray(state.offered_gbps * np.where(self._is_skewed, np.nan, self._fraction))
 
-    def _add_sample(self, sample: _Sample) -> None:
-        samples = self._samples
-        if samples:
-            last = samples[-1]
-            if np.array_equal(last.byte_count, sample.byte_count):
-                return
-            is_comparable = last.byte_count.shape == sample.byte_count.shape
-            is_comparable &= last.time_s <= sample.time_s
-            if not is_comparable or (sample.byte_count < last.byte_count).any():
-                samples.clear()
-        samples.append(sample)
-        while len(samples) > 2 and samples[1].time_s <= sample.time_s - SAMPLE_INTERVAL_S:
-            samples.popleft()
+    def _record_counters(self, byte_count: IntArray, now_s: float) -> None:
+        is_comparable = byte_count.shape == self._byte_count.shape and now_s >= self._read_at_s
+        if not is_comparable or (byte_count < self._byte_count).any():
+            self._reset_counters(byte_count, now_s)
+        has_offered, has_admitted = byte_count > self._byte_count
+        self._byte_count, self._read_at_s = byte_count, now_s
+        has_ended = has_offered & (now_s >= self._start_s + SAMPLE_INTERVAL_S)
+        offered, admitted = byte_count - self._start_count
+        fraction = admitted / np.maximum(offered, 1)
+        self._is_span_skewed |= has_admitted & ~has_offered
+        self._is_span_skewed |= has_ended & (fraction > MAX_ADMITTED_RATIO)
+        # A span without admitted bytes may lie between two refreshes of a skewed pair.
+        self._is_skewed &= ~(has_ended & (admitted > 0))
+        self._is_skewed |= self._is_span_skewed
+        self._is_span_skewed &= ~has_ended
+        self._fraction[has_ended] = np.minimum(fraction[has_ended], 1.0)
+        self._start_count[:, has_ended], self._start_s[has_ended] = byte_count[:, has_ended], now_s
