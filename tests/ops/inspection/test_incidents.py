@@ -351,6 +351,15 @@ def test_a_neighbour_that_detects_a_pause_first_shows_no_link_failure(tmp_path):
     assert kinds == [FaultKind.ROUTER_PAUSE]
 
 
+def test_a_router_that_stops_during_its_neighbours_pause_shows_no_link_failure(tmp_path):
+    run = RecordedRun(tmp_path, [[20, 20]], is_simulated=False)
+    run.log_fault(FaultKind.ROUTER_PAUSE, 1, 20, 45, is_external=True)
+    run.log_router(2, events.LinkStatusChanged(20.3, 1, is_up=False))
+    run.log_fault(FaultKind.ROUTER_RESTART, 2, 30, is_external=True)
+    run.log_router(1, events.LinkStatusChanged(45.1, 1, is_up=False))
+    assert FaultKind.LINK_DOWN not in [each.kind for each in build_history(run).faults]
+
+
 def test_a_past_status_has_what_the_device_admitted(tmp_path, capsys):
     run = RecordedRun(tmp_path, [[20, 20]])
     run.log_router(0, events.OfferedRatesChanged(1, *np.float32([[0, 0, 0, 25], [0, 0, 0, 15]])))

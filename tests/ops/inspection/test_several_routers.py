@@ -151,6 +151,20 @@ def test_a_drivers_logged_traffic_counts_once(
     assert (status.offered_gbps, status.unreachable_gbps) == approx((TOTAL_GBPS, unreachable_gbps))
 
 
+def test_traffic_that_a_stopped_replayer_has_not_moved_is_lost(intact_poll):
+    snapshot = stop_routers(intact_poll, [A2])
+    replayer = NodeId(Role.REPLAYER, int(snapshot.network.router_slice[A2]))
+    snapshot = replace(
+        snapshot,
+        routers=snapshot.routers | {A1: intact_poll.routers[A1]},
+        node_errors=snapshot.node_errors | {replayer: "refused"},
+    )
+    status = describe_cluster(
+        OfferedTraffic(snapshot.cluster.directory).complete_snapshot(snapshot), 5
+    )
+    assert (status.offered_gbps, status.unreachable_gbps) == approx((TOTAL_GBPS, 15))
+
+
 def test_a_site_without_circuits_is_not_listed_as_out_of_service(intact_poll):
     network = replace(intact_poll.network, topology=intact_poll.topology.fail_links(DUCT_LINKS))
     snapshot = replace(intact_poll, cluster=replace(intact_poll.cluster, network=network))

@@ -274,6 +274,7 @@ def _infer_link_failures(
 ) -> Iterator[FaultInterval]:
     """Yield the unscheduled failures, as with a driver or across a network partition."""
     unscheduled, scheduled = defaultdict(list), []  # the first by bundle
+    outages = _list_all_outages(topology, known_faults)
     for failure in _list_common_losses(topology, settings, logs, losses):
         is_known = any(
             (fault.kind, fault.target) == (FaultKind.LINK_DOWN, failure.target)
@@ -282,7 +283,14 @@ def _infer_link_failures(
         )
         if is_known:
             scheduled.append(failure)
-        else:
+        # A router that has stopped keeps its last losses, although their cause may have ended.
+        elif all(
+            subtract_gaps(LogGap(failure.end_s, failure.start_s), outages[router])
+            for router in (
+                topology.link_source[failure.target],
+                topology.link_target[failure.target],
+            )
+        ):
             unscheduled[topology.link_bundle[failure.target]].append(failure)
             yield failure
     # A partition also takes the members whose scheduled failures cover only a part of it.

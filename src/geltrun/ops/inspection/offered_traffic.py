@@ -53,7 +53,10 @@ class OfferedTraffic:
             is_withheld = not is_replayed[routers].any()
             if is_withheld or self._is_emulated(routers, snapshot.time_s):
                 site_gbps[site] = self._find_site_rates(site, snapshot)
-                if self.scenario and not snapshot.is_live:
+                # Traffic that a stopped replayer has not moved still enters at its last routers.
+                slices = snapshot.network.router_slice[routers].tolist()
+                is_stopped = any(NodeId(Role.REPLAYER, e) in snapshot.node_errors for e in slices)
+                if self.scenario and (is_stopped or not snapshot.is_live):
                     is_in_service[routers] = is_replayed[routers]
             elif site not in site_gbps and (terms := self._read_last_rates(routers, snapshot)):
                 site_gbps[site] = sum_offered_rates(terms, snapshot.topology.site_count)
