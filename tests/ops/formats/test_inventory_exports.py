@@ -166,3 +166,55 @@ def test_dots_in_strings_and_comments_are_no_keys(write_file, quote):
 def test_no_string_hides_a_long_dotted_key(write_file, text):
     with pytest.raises(api.InputError, match="has 70 dots in one key"):
         read_toml(write_file("scenario.toml", text))
+
+
+@pytest.mark.parametrize(
+    ("cell", "mask"), [("0000000a", "0xa"), ("00000011", "0x11"), ("00:00:00:05", "0x5")]
+)
+def test_a_hexadecimal_mask_without_its_prefix_is_refused(import_links, cell, mask):
+    text = "source,target,admin_group\nA,B,00000010\n"
+    assert import_links(text).link_tags == {"00000010": (0,)}
+    with pytest.raises(api.InputError, match=f"row 3.* {mask} if it is a bit mask"):
+        import_links(f"{text}B,C,{cell}\n")
+
+
+def test_a_mask_may_precede_the_names_of_its_groups(import_links):
+    topology = import_links("source,target,admin_group\nA,B,0x1 gold\nB,C,0x5 gold silver\n")
+    assert topology.link_tags == {"0x1": (0, 1), "0x4": (1,), "gold": (0, 1), "silver": (1,)}
+
+
+def test_a_named_column_of_tags_is_the_only_one(import_links):
+    text = "source,target,color,affinity\nA,B,red,3\n"
+    assert import_links(text, columns={"tags": "color"}).link_tags == {"red": (0,)}
+    assert not import_links(text, columns={"tags": ""}).link_tags
+
+
+@pytest.mark.parametrize(
+    ("text", "routers"),
+    [
+        ("Termination A,Termination Z\nLondon,Paris\n# London,Rome", None),
+        ("Device A,Device B\nlon-1,par-1\n#lon-1,lon-2", ROUTERS),
+        (f"{CIRCUIT_HEADER}London,lon-1,Paris,par-1\n#London,lon-2,Paris,par-1", ROUTERS),
+    ],
+)
+def test_a_comment_disables_a_link_whatever_columns_have_its_ends(import_links, text, routers):
+    topology = import_links(text, routers)
+    assert (topology.site_names, topology.link_count) == (("London", "Paris"), 1)
+
+
+@pytest.mark.parametrize(
+    ("header", "columns"), [("Side A,Termination Z", {}), ("Termination A,Far", {"target": "Far"})]
+)
+def test_a_termination_may_be_only_one_end(import_links, header, columns):
+    assert import_links(f"{header}\nOslo,Rome", columns=columns).site_names == ("Oslo", "Rome")
+
+
+def test_two_names_that_a_link_joins_are_two_routers(import_links):
+    text = f"{CIRCUIT_HEADER}London,core,Paris,par-1\nLondon,core,London,core.backup\n"
+    assert import_links(text).router_count == 3
+
+
+def test_a_warning_names_no_option_that_a_list_of_routers_overrides(import_links, caplog):
+    import_links("source,target\nlon-1,par-1\nlon-2,par-1", ROUTERS)
+    assert "no links connect" in caplog.text
+    assert "--one-router-per-site" not in caplog.text

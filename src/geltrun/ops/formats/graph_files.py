@@ -8,6 +8,7 @@ from collections.abc import Iterable, Iterator, Mapping
 from contextlib import suppress
 from dataclasses import dataclass, replace
 from functools import partial
+from itertools import product
 from pathlib import Path
 from typing import Any
 from xml.etree.ElementTree import ParseError
@@ -57,6 +58,8 @@ class _NodeLinkDocument(msgspec.Struct):
 
 def read_graph_file(path: Path, column_mapping: Mapping[str, str]) -> GraphFile:
     text, suffix = read_text(path, MAX_GRAPH_BYTES), path.suffix.lower()
+    if "tags" in column_mapping:  # That column has all tags, unless another is named too.
+        column_mapping = {"admin_group": "", **column_mapping}
     schema = Schema(LINK_FIELDS, column_mapping, "--column")
     if text.startswith("Node_num:"):
         return _parse_abilene(path, text)
@@ -69,7 +72,7 @@ def read_graph_file(path: Path, column_mapping: Mapping[str, str]) -> GraphFile:
         return _convert_document(
             path, parse_document(path, text), replace(schema, fields=_EDGE_FIELDS)
         )
-    for columns in END_COLUMNS, DEVICE_COLUMNS, TERMINATION_COLUMNS:
+    for columns in *product(*zip(END_COLUMNS, TERMINATION_COLUMNS, strict=True)), DEVICE_COLUMNS:
         if (rows := parse_table(path, text, columns, schema)) is not None:
             return GraphFile(None, list(limit_rows(rows, MAX_EDGE_COUNT)), is_directed=None)
     raise InputError(

@@ -76,7 +76,10 @@ def check_usual_interval(
     is_divisor = round(1 / ratio) > 1 and _is_near_multiple(default_s, interval_s)
     if is_multiple or (is_divisor and not has_router_column):
         alternative = "idle bins have no rows" if is_multiple else "routers are polled in turn"
-        message = "%s: taking %.4g s as the interval; if %s, pass --traffic-interval S"
+        message = (
+            "%s: taking %.4g s as the interval; if %s, pass --traffic-interval S, "
+            "or --history-interval S for the file of --history"
+        )
         logger.warning(message, origin, interval_s, alternative)
 
 

@@ -19,7 +19,12 @@ from geltrun.ops.formats.admin_groups import convert_admin_groups
 from geltrun.ops.formats.columns import format_names, log_count, normalize_header
 from geltrun.ops.formats.device_list import read_device_rows, select_router_sites
 from geltrun.ops.formats.graph_files import MAX_EDGE_COUNT, GraphFile, read_graph_file
-from geltrun.ops.formats.link_ends import END_COLUMNS, check_site_routers, select_ends
+from geltrun.ops.formats.link_ends import (
+    END_COLUMNS,
+    check_site_routers,
+    fill_ends,
+    select_router_ends,
+)
 from geltrun.ops.formats.router_import import connect_devices, group_routers
 from geltrun.ops.formats.table import (
     MISSING_VALUES,
@@ -95,8 +100,9 @@ def import_topology_rows(
     listed_names = {site.name for site in listed_sites or ()}
     router_rows = read_device_rows(options.routers_path) if options.routers_path else None
     if graph.nodes is None:
-        graph = replace(graph, edges=select_ends(path, graph.edges, router_rows))
+        graph = replace(graph, edges=fill_ends(path, graph.edges, router_rows is not None))
         graph = replace(graph, edges=_remove_comments(path, graph.edges, listed_names))
+        graph = replace(graph, edges=select_router_ends(graph.edges, router_rows or ()))
         graph = replace(graph, edges=_merge_numbered_sites(graph.edges, listed_names))
     edges = _select_active_edges(path, graph.edges, options.active_statuses)
     if graph.nodes is None:
@@ -125,7 +131,7 @@ def import_topology_rows(
     topology = build_topology(path, sites, links)
     if has_routers:
         topology = group_routers(options.routers_path or path, topology, router_sites, listed_sites)
-        check_site_routers(path, topology)
+        check_site_routers(path, topology, router_rows is not None)
     rows_by_link = [link.row for link in links if link.row]
     return _fill_latency(path, topology, options.default_latency_ms), rows_by_link
 
