@@ -250,6 +250,25 @@ def test_second_supervisor_does_not_take_over_the_first_ones_nodes(cluster, star
     assert set(read_process_ids(cluster)) == {"router-1"}
 
 
+def test_a_reused_process_id_is_no_supervised_node(cluster, start_machine):
+    """``processes.json`` survives a reboot, after which another cluster's node may have the ID."""
+    wait_for_routers(cluster, start_machine())
+    wait_until(lambda: "router-0" in read_process_ids(cluster))
+    directory, inventory = RunDirectory(cluster), read_inventory(cluster / "inventory.json")
+    row = next(
+        e for e in json.loads(directory.process_list_path.read_text()) if e["node"] == "router-0"
+    )
+    entry = inventory.entries["router-1"]
+    stale_row = row | {
+        "node": "router-1",
+        "address": entry.address,
+        "data_directory": entry.data_directory,
+    }
+    (copy := RunDirectory(cluster / "copy")).root.mkdir()
+    write_json([row, stale_row], copy.process_list_path)
+    assert ProcessList(copy, inventory).find_supervised_nodes() == {"router-0"}
+
+
 @pytest.mark.parametrize("fault", ["unmounted", "port", "stalled"])
 def test_node_that_cannot_start_blocks_no_other(cluster, start_machine, tmp_path, fault):
     entry = read_inventory(cluster / "inventory.json").entries["router-0"]

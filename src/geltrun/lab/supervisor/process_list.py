@@ -85,13 +85,10 @@ class ProcessList:
                 continue
             if lock.with_name(SUPERVISOR_LOCK_NAME) in supervisor_locks:
                 continue
-            with suppress(psutil.Error):
-                process = psutil.Process(row.pid)
-                # After a reboot, a node of another cluster can have the same process ID.
-                sockets = process.net_connections("tcp")
-                if any(row.address.endswith(f":{each.laddr[1]}") for each in sockets if each.laddr):
-                    logger.warning("stopping %s, whose inventory entry has changed", row.node)
-                    process.kill()
+            if _has_own_port(row):
+                logger.warning("stopping %s, whose inventory entry has changed", row.node)
+                with suppress(psutil.Error):
+                    psutil.Process(row.pid).kill()
 
     def find_supervised_nodes(self) -> set[str]:
         """Return the running nodes that have a supervisor. This accesses no node's disk."""
@@ -103,6 +100,7 @@ class ProcessList:
             and lock.with_name(SUPERVISOR_LOCK_NAME) in supervisor_locks
             and (entry := self._inventory.entries.get(row.node))
             and row.data_directory in ("", entry.data_directory)
+            and _has_own_port(row)
         }
 
     def _read_rows(self) -> list[_ProcessRow]:
@@ -121,6 +119,14 @@ class ProcessList:
                     name = network.topology.router_names[node.index]
                     return {"name": name, "slice": get_node_slice(network, node)}
         return {"name": str(node), "slice": None}  # This machine lacks the router's deployment.
+
+
+def _has_own_port(row: _ProcessRow) -> bool:
+    """After a reboot, a node of another cluster can have the same process ID."""
+    with suppress(psutil.Error):
+        sockets = psutil.Process(row.pid).net_connections("tcp")
+        return any(row.address.endswith(f":{each.laddr[1]}") for each in sockets if each.laddr)
+    return False
 
 
 def _list_supervisor_locks() -> set[Path]:
