@@ -10,6 +10,8 @@ A site without a router in service keeps its demands at its routers. That makes 
 
 A prediction closes the long-haul arcs out of such a site. The arcs into it stay open, since its traffic still ends at a drained router. The guard passes no demands for such a site, so its predictions are unchanged.
 
+Logs of 0.6.0 lack the kind of a drain. There, a drained site whose traffic the replayer withheld counts as a drain of its routers.
+
 ## Test
 
 `test_a_site_without_a_router_in_service_sends_nothing` and the next test in `tests/te/offline/test_plan_inputs.py`.

@@ -88,6 +88,16 @@ def test_a_demand_has_its_routers_part(run_directory, capsys, cycle, source, exp
     assert actual == approx(expected, abs=0.1)
 
 
+def test_the_kind_of_a_drain_in_an_older_log_follows_from_the_traffic(run_directory):
+    directory = RunDirectory(run_directory)
+    recording = Recording(Cluster.from_directory(directory))
+    snapshot = recording.read_snapshot(recording.settings.get_cycle_start(9.5))
+    state = replace(snapshot.link_state, withdrawn_routers=frozenset())
+    completed = OfferedTraffic(directory).complete_snapshot(replace(snapshot, link_state=state))
+    assert describe_cluster(completed, 5).sites_out_of_service == ["D"]
+    assert completed.link_state == snapshot.link_state
+
+
 @pytest.fixture(scope="module")
 def intact_poll(tmp_path_factory):
     root = tmp_path_factory.mktemp("intact")

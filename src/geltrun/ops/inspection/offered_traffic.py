@@ -1,6 +1,7 @@
 """The traffic that was offered to a site, from the scenario or from single logs."""
 
 from collections.abc import Callable, Mapping
+from dataclasses import replace
 from functools import cached_property, lru_cache
 
 import numpy as np
@@ -45,8 +46,9 @@ class OfferedTraffic:
 
         ``polled_gbps`` has the sites' last polled totals. They replace those that drivers logged.
         """
-        is_in_service, site_gbps = snapshot.is_in_service.copy(), dict(polled_gbps or {})
         is_replayed = self._find_replayed_routers(snapshot)
+        snapshot = snapshot if snapshot.is_live else _add_withdrawn_routers(snapshot, is_replayed)
+        is_in_service, site_gbps = snapshot.is_in_service.copy(), dict(polled_gbps or {})
         is_certain = is_in_service & (is_replayed | snapshot.is_live)
         for site in find_incomplete_sites(snapshot, is_certain):
             routers = snapshot.topology.find_site_routers(site)
@@ -154,6 +156,19 @@ class OfferedTraffic:
             if isinstance(event, event_types):
                 last_event = event
         return last_event
+
+
+def _add_withdrawn_routers(snapshot: Snapshot, is_replayed: BoolArray) -> Snapshot:
+    """Logs before format 5 lack the kind of a drain. A site's drain would keep its traffic."""
+    topology, state = snapshot.topology, snapshot.link_state
+    is_withheld = ~topology.find_sites_with(is_replayed)[topology.router_site]
+    routers = state.drained_sites.intersection(
+        np.flatnonzero(is_withheld & snapshot.is_in_service).tolist()
+    )
+    if not routers:
+        return snapshot
+    state = replace(state, withdrawn_routers=state.withdrawn_routers | routers)
+    return replace(snapshot, link_state=state)
 
 
 def _select_row(scenario: Scenario, snapshot: Snapshot) -> FloatArray:
