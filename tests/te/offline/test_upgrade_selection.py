@@ -17,7 +17,7 @@ from benchmarks.upgrades import (
 )
 from geltrun import api
 from geltrun.cli.main import main
-from geltrun.model.policy import CeilingRule, ExclusionRule, LatencyRule, OperatorPolicy
+from geltrun.model.policy import CeilingRule, ExclusionRule, LatencyRule, OperatorPolicy, SitePairs
 from geltrun.te.offline import upgrade_selection, what_if
 from geltrun.te.operator_policy import check_operator_policy
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
@@ -193,6 +193,18 @@ def test_no_upgrade_puts_a_latency_rule_out_of_reach(
     plan, _ = select_upgrades(topology, rate_gbps, "site", candidates=candidates, policy=policy)
     assert (plan.cost, plan.min_cost) == pytest.approx((expected_cost, expected_min_cost), rel=1e-3)
     assert plan.baseline_lost_gbps == 0
+    check_operator_policy(policy, api.append_circuits(topology, plan.circuits), has_classes=True)
+
+
+def test_a_latency_rule_discards_no_candidate_that_is_as_fast_as_its_bundle():
+    """Each of four hops needs a circuit. Any two of the three cheap ones break the rule."""
+    topology = build_topology([(site, site + 1, 100, 10) for site in range(4)])
+    candidates = api.list_circuits(topology)
+    candidates += [replace(each, latency_ms=30, cost=1) for each in candidates[1:]]
+    policy = OperatorPolicy(latency_bounds=(LatencyRule(65, SitePairs(("s0",), ("s4",))),))
+    rate_gbps = {("s0", "s4", "interactive"): 150}
+    plan, _ = select_upgrades(topology, rate_gbps, "site", candidates=candidates, policy=policy)
+    assert (plan.baseline_lost_gbps, plan.cost) == (0, 301)
     check_operator_policy(policy, api.append_circuits(topology, plan.circuits), has_classes=True)
 
 

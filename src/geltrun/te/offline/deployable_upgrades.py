@@ -44,7 +44,8 @@ def select_deployable_upgrades(
     min_cost = plan.min_cost
     while count_violations(plan.circuits):  # Each of them is harmless by itself.
         selected = [replace(each, circuit_id="") for each in plan.circuits]
-        worst = min(selected, key=lambda c: count_violations([e for e in selected if e != c]))
+        slower = [each for each in selected if _slows_bundle(original, each)] or selected
+        worst = min(slower, key=lambda c: count_violations([e for e in selected if e != c]))
         candidates = [each for each in candidates if replace(each, circuit_id="") != worst]
         plan = select_circuits(impacts)
     return replace(plan, min_cost=min(min_cost, plan.cost))
