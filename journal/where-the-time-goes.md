@@ -95,3 +95,8 @@ Main threads of `fleet`'s routers, by the innermost frame that belongs to a part
 6. **The cycle without faults is about four times its limit,** and its tail is one slice's solve. Each router gets two plans in it although the traffic is constant.
 
 The hard case to keep is the command above: a return of 250 of 1,000 routers on 32 cores.
+
+## After the fixes of commands and isolation
+
+They add limits per caller, pace generations, and block bundles in joint starts. Small networks cannot show whether those hit healthy routers at full size, or slow a region's return.
+So a second idle machine ran both versions on `backbone`, the faulty callers on `backbone`, and the new version on `fleet`.
