@@ -74,6 +74,11 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Rollout and recovery
 
+- [Where the time goes](where-the-time-goes.md)
+- [What a router can know after the restore of a disk image](what-a-restored-router-can-know.md)
+- [The long-lived tasks and readers of the adapters](long-lived-tasks.md)
+- [Bundles between routers that start together](joint-starts.md)
+- [Limits on what one caller can make a node do](caller-limits.md)
 - [Recovery and the cycle against 0.5.0](recovery-against-0-5.md)
 - [One flooding tree, and groups that return at once](flooding-tree.md)
 - [Less traffic between controllers and routers](controller-traffic.md)
@@ -112,6 +117,12 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Operations
 
+- [Detecting that a switch has lost its program](switch-change-detection.md)
+- [The order of commands](order-of-commands.md)
+- [The traffic that no router measures](missing-traffic.md)
+- [A router attracts traffic only with a plan for it](idle-plans.md)
+- [Drains by name](drains-by-name.md)
+- [Check every freeze, and bound the search beside stopped routers](checking-every-freeze.md)
 - [Importing and draining single routers](operating-routers.md)
 - [One rule for the guard](one-rule-for-the-guard.md)
 - [The policers of an open migration](policers-of-an-open-migration.md)
@@ -147,6 +158,8 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Emulation and evaluation
 
+- [The optimum against an independent linear program](optimum-against-highs.md)
+- [Why the routers' counters show less than the replay](counters-against-replay.md)
 - [Several routers per site: the model and the emulator](several-routers-per-site.md)
 - [Verdicts from recorded facts](verdicts-from-recorded-facts.md)
 - [One numbering of links for a whole run](run-numbering.md)

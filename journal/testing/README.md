@@ -39,3 +39,6 @@
 - [A second reading of the checks that policies and drivers changed](second-reading-of-policy-and-drivers.md)
 - [Running every case again, on one harness](every-case-on-one-harness.md)
 - [Testing clocks, snapshots, share outages and commands in partitions](clocks-snapshots-and-partitioned-commands.md)
+- [Drivers, gNMI, BGP and shadow, combined with operations](drivers-gnmi-bgp-and-shadow-in-combination.md)
+- [Testing the operator's tools of 0.6.0](operator-tools-of-0.6.0.md)
+- [The views and the inputs after their fixes](views-and-inputs-after-their-fixes.md)
