@@ -468,7 +468,7 @@ class Controller:
         kinds = {session.status and session.status.kind for session in self._sessions.values()}
         needs_interim = ForwardingKind.EMPTY in kinds and now_s > self._result_expires_at_s
         if self.is_frozen or needs_interim:
-            last_routings.prepare_routings(link_state)
+            last_routings.prepare_routings(link_state, self._excluded_routers)
         if self.is_frozen and self._reservation_table.resumptions:
             last_routings.release_share(self._reservation_table.compute_resumed_shares(now_s))
         routings = last_routings.by_router

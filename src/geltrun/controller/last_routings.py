@@ -6,7 +6,7 @@ without usable paths gets an ``interim_routing``.
 The allowances here are only targets. ``reservations`` decides how much of them is granted.
 """
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Set
 from dataclasses import replace
 
 import numpy as np
@@ -77,8 +77,8 @@ class LastRoutings:
             routing = Routing(routing.policies, allowance)
         self._set_routing(router, routing)
 
-    def prepare_routings(self, link_state: LinkState) -> None:
-        """Call before ``by_router`` is sent."""
+    def prepare_routings(self, link_state: LinkState, absent_routers: Set[int]) -> None:
+        """Call before ``by_router`` is sent. ``absent_routers`` get no plan until they return."""
         if (drains := replace(link_state, down_links=frozenset())) != self._drains:
             self._drains, self._interim_routings = drains, {}
         for router in self._leaseless_routers:
@@ -89,7 +89,7 @@ class LastRoutings:
                 continue
             if not (routing and can_renew_policies(routing.policies, topology, router, drains)):
                 self._set_routing(router, self.get_interim_routing(router))
-        self._fit_share()
+        self._fit_share(absent_routers)
 
     def release_share(self, resumed_shares: Mapping[int, FloatArray]) -> None:
         """Shrink the other routers until ``resumed_shares[router]`` fit beside them."""
@@ -121,14 +121,16 @@ class LastRoutings:
         self.by_router = {**self.by_router, router: routing}
         self._unfitted_routers.add(router)
 
-    def _fit_share(self) -> None:
+    def _fit_share(self, absent_routers: Set[int]) -> None:
         """Where the share is exceeded, reduce the allowances that are above the safe ones.
 
         Once every router has reported, unused share restores what an unfinished rollout withheld.
+        The others can have the allowance of an absent router, and keep it until that returns.
         """
         config, share, total = self._config, self._config.share, np.zeros(len(self._config.share))
-        for routing in self.by_router.values():
-            total[routing.allowance.arc] += routing.allowance.fraction
+        for router, routing in self.by_router.items():
+            if router not in absent_routers:
+                total[routing.allowance.arc] += routing.allowance.fraction
         is_exceeded = total > share + ROUNDING_MARGIN
         can_restore = self._unfitted_routers and len(self.by_router) == len(config.safe_allowances)
         if not (self._is_budgeted and (is_exceeded.any() or can_restore)):
@@ -140,8 +142,9 @@ class LastRoutings:
         ungranted_routers = self._leaseless_routers | self._withheld_routers
         is_ungranted = np.array([[router in ungranted_routers] for router in self.by_router])
         held = np.where(is_ungranted & is_exceeded, safe, previous)
-        excess = np.where(is_exceeded, held.sum(axis=0) - share + ROUNDING_MARGIN, 0.0)
-        held -= _limit_sum(held - safe, excess)
+        is_present = np.array([[router not in absent_routers] for router in self.by_router])
+        excess = (held * is_present).sum(axis=0) - share + ROUNDING_MARGIN
+        held -= _limit_sum((held - safe) * is_present, excess * is_exceeded)
         if can_restore:
             needed = np.array(
                 [self._compute_needed_share(each) for each in self.by_router.values()]

@@ -86,3 +86,20 @@ def test_only_a_refusal_without_loss_counts_as_harmless(monkeypatch):
     findings = run_sequence(SEED, [LOSSY_DRAIN, Step("drain", "link", 10)])
     assert [each.step_index for each in findings.harmless_refusals] == [1]
     assert findings.counts["refusal of a loss"] == 1
+
+
+def test_freeze_leaves_the_allowance_of_a_stopped_router_with_its_sibling(tmp_path):
+    steps = [
+        Step("drain", "link", 3),
+        Step("freeze", "slice", 0),
+        Step("stop_router", "router", 2),
+        Step("freeze", "slice", 1),
+        Step("start_router", "router", 2),
+    ]
+    sequence = Sequence(548, tmp_path, steps)
+    for index in range(len(steps)):
+        sequence.check_step(index)
+    assert sequence.findings.violations == []
+    assert sequence.findings.counts["completed"] == 3
+    assert sequence.cluster.get_offered_rates(2).any()
+    assert sequence.oracle.measure_delivery() == pytest.approx(sequence.oracle.offered, rel=1e-3)
