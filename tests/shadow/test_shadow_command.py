@@ -20,7 +20,7 @@ from geltrun.storage.selection import DeploymentCatalog
 from tests.commands import list_events, read_view, run_command, start_command, wait_until
 from tests.programs import require_program
 from tests.protocols.bgp.gobgp_pair import start_gobgp_pair
-from tests.triangle_network import write_triangle
+from tests.triangle_network import write_router_triangle, write_triangle
 
 # The link from A to B has 100 Gbps, so shortest-path routing drops 50 of the 170 Gbps.
 RATES_GBPS = {
@@ -241,6 +241,29 @@ def test_a_resumed_cluster_names_a_topology_that_it_no_longer_runs(command, dire
         assert run_command("circuit", "resize", directory.root, 0, "--capacity-gbps=900") == 0
     with start_command(*command) as process:
         assert "differ from" in read_until(process, "Resuming")
+
+
+def test_the_traffic_of_a_site_whose_routers_are_drained_is_lost(
+    tmp_path, command, directory, capsys
+):
+    """Site C sends 20 Gbps. The 150 Gbps from A to B keep only the link from a1 to b1."""
+    write_router_triangle(tmp_path)
+    (links := tmp_path / "links.csv").write_text(links.read_text().replace("b1,100", "b1,400"))
+    with start_command(*command, "--routers", tmp_path / "routers.csv") as process:
+        wait_for_full_delivery(process, 170)
+        assert run_command("drain", directory.root, "--router", "c", "--force") == 0
+        read_until(process, r"170\.00 Gbps offered; geltrun delivers 88\.2%.* delivers 88\.2%")
+        capsys.readouterr()
+        live_status = read_view(capsys, "status", directory.root)
+        wait_until(
+            lambda: (
+                read_comparisons(directory.comparison_path)[-1].last_cycle
+                > live_status["cycle"] + 1
+            )
+        )
+    logged_status = read_view(capsys, "status", directory.root, "--cycle", live_status["cycle"])
+    for status in live_status, logged_status:
+        assert (status["offered_gbps"], status["delivered_gbps"]) == pytest.approx((170, 150), 0.01)
 
 
 def test_a_migration_to_other_classes_is_refused(tmp_path, command, directory, capsys):

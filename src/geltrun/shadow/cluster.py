@@ -14,13 +14,14 @@ from geltrun.lab.evaluation.report import write_slices
 from geltrun.lab.supervisor.local_run import MIN_CONNECT_TIME_S, create_loopback_inventory
 from geltrun.lab.supervisor.machine import supervise_nodes
 from geltrun.model.deployment import Deployment
-from geltrun.model.errors import RunError
+from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.node.authentication import write_cluster_key
 from geltrun.node.entry import NodeOptions
 from geltrun.node.inventory import list_nodes
+from geltrun.ops.inspection.offered_traffic import OfferedTraffic
 from geltrun.ops.inspection.polling import Poller, open_poller
 from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
 from geltrun.shadow.archive import ArchiveRow, add_comparison
@@ -168,9 +169,15 @@ def _read_router_count(deployment_directory: Path) -> int:
 
 def _record_sample(snapshot: Snapshot, duration_s: float) -> PeriodFigures | str:
     cluster, cycle = snapshot.cluster, snapshot.cycle
-    comparison = compare_routings(snapshot, duration_s)
     try:
+        if snapshot.withheld_routers:
+            snapshot = OfferedTraffic(cluster.directory).complete_snapshot(snapshot)
+        comparison = compare_routings(snapshot, duration_s)
         add_comparison(cluster.directory.comparison_path, cycle, comparison)
-    except RunError as error:  # A full disk must not stop the nodes.
+    except (
+        InputError,
+        OSError,
+        RunError,
+    ) as error:  # A full or failing disk must not stop the nodes.
         return str(error)
     return summarize_rows([ArchiveRow(cycle, cycle, comparison)], cluster.manifest.settings)

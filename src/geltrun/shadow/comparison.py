@@ -89,10 +89,12 @@ def compare_routings(snapshot: Snapshot, duration_s: float) -> Comparison:
     # Traffic that has not left a fully drained link yet still has that link's capacity.
     usable_gbps = snapshot.usable_capacity_gbps
     capacity_gbps = np.where(usable_gbps > 0, usable_gbps, snapshot.capacity_gbps)
+    entering_gbps = offered_gbps.copy()
+    entering_gbps[:, snapshot.withheld_routers] = 0.0
     return Comparison(
         duration_s,
         offered_gbps.sum(axis=(1, 2)) * duration_s,
         delay * duration_s,
         build_outcome(capacity_gbps, delivered_gbps, np.nansum(snapshot.slice_load_gbps, axis=0)),
-        build_outcome(routing.capacity_gbps, *routing.route_traffic(offered_gbps)),
+        build_outcome(routing.capacity_gbps, *routing.route_traffic(entering_gbps)),
     )

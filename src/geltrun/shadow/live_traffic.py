@@ -9,7 +9,7 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import TrafficClass
 from geltrun.model.flows import SiteConditions, TrafficReading
-from geltrun.model.ingress import compute_ingress_fractions
+from geltrun.model.ingress import compute_ingress_fractions, compute_offered_fractions
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import BYTES_PER_GIGABIT, CounterReads
@@ -31,7 +31,7 @@ class LiveTraffic:
         self, shape: tuple[int, ...], topology: Topology, settings: ClusterSettings, poll_s: float
     ) -> None:
         self._settings = settings
-        self._router_site = topology.router_site
+        self._topology, self._router_site = topology, topology.router_site
         self.ingress_fraction = compute_ingress_fractions(topology)  # [router]
         self._poll_s = poll_s
         self.polled_at_s = -math.inf
@@ -44,7 +44,15 @@ class LiveTraffic:
     @property
     def router_gbps(self) -> FloatArray:
         """``offered_gbps`` by ingress router."""
-        return np.asarray((self.offered_gbps[self._router_site].T * self.ingress_fraction).T)
+        return self._split_rates(self.ingress_fraction)
+
+    def compute_offered_rates(self) -> FloatArray:
+        """Return ``router_gbps``, and the traffic of each site that has no router in service."""
+        is_in_service = self.ingress_fraction > 0
+        return self._split_rates(compute_offered_fractions(self._topology, is_in_service))
+
+    def _split_rates(self, fraction: FloatArray) -> FloatArray:
+        return np.asarray((self.offered_gbps[self._router_site].T * fraction).T)
 
     @property
     def held_pair_count(self) -> int:

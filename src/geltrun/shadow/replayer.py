@@ -193,7 +193,7 @@ class _LiveReplayer:
                 logger.warning("%s", warning)
         self._series_counts, self._warnings = measurement.series_counts, warnings
         self._traffic.add_poll(measurement.rate_gbps, measurement.held_gbps, node_clock.read_time())
-        router_gbps = self._traffic.router_gbps
+        router_gbps = self._traffic.compute_offered_rates()
         own_gbps = np.zeros(router_gbps.shape, np.float32)
         own_gbps[self._sites] = router_gbps[self._sites]
         demands = build_demands(np.where(own_gbps > 0, own_gbps, np.nan))

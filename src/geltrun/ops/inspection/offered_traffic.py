@@ -69,6 +69,10 @@ class OfferedTraffic:
         if self.scenario:
             rate_gbps = _select_row(self.scenario, snapshot)
             return self.select_router_rates(router, rate_gbps, snapshot.time_s)
+        rate_gbps = self._read_polled_rates(router, snapshot)
+        return rate_gbps * (router not in snapshot.withheld_routers)
+
+    def _read_polled_rates(self, router: int, snapshot: Snapshot) -> FloatArray:
         network = snapshot.network
         replayer = NodeId(Role.REPLAYER, int(network.router_slice[router]))
         demands = self.read_demands(replayer, snapshot.time_s)
@@ -90,7 +94,8 @@ class OfferedTraffic:
         if self.scenario:
             return self.scenario.select_site_rates(site, _select_row(self.scenario, snapshot))
         topology = snapshot.topology
-        rates_gbps = [self.find_rates(each, snapshot) for each in topology.find_site_routers(site)]
+        routers = topology.find_site_routers(site)
+        rates_gbps = [self._read_polled_rates(each, snapshot) for each in routers]
         return sum_offered_rates(rates_gbps, topology.site_count)
 
     def _find_replayed_routers(self, snapshot: Snapshot) -> BoolArray:

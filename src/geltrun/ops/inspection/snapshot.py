@@ -180,6 +180,13 @@ class Snapshot:
         """[router], whether it takes a part of its site's traffic."""
         return self.link_state.find_routers_in_service(self.topology)
 
+    @cached_property
+    def withheld_routers(self) -> list[int]:
+        """The withdrawn routers whose traffic is lost, because no sibling is in service."""
+        topology = self.topology
+        is_served = topology.find_sites_with(self.is_in_service)[topology.router_site]
+        return [each for each in sorted(self.link_state.withdrawn_routers) if not is_served[each]]
+
     def get_router(self, router: int) -> RouterSnapshot:
         if (node := NodeId(Role.ROUTER, router)) in self.node_errors:
             name = self.topology.router_names[router]
