@@ -38,10 +38,11 @@ def reproduce_bug(workspace):
             cluster.wait_for_kind("safe", 60, ["a"])
         time.sleep(5)
         delivered_gbps = measure_delivered_gbps(cluster, "4 cycles later:")
+        sibling_gbps = cluster.read_named_states()["d2"].delivered_gbps
     return (
-        delivered_gbps > 0.1,
-        "no traffic ends at the drained router d1, since the link from a to d2 has room",
-        f"{delivered_gbps:.1f} of 60 Gbps",
+        delivered_gbps > 0.1 or sibling_gbps < 99,
+        "all 100 Gbps end at d2 and none at the drained router d1, since its links have room",
+        f"{sibling_gbps:.1f} Gbps at d2, and {delivered_gbps:.1f} at d1",
     )
 
 
