@@ -14,7 +14,9 @@ import pytest
 from geltrun.model.limits import MAX_MESSAGE_BYTES
 from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId
+from geltrun.model.settings import ClusterSettings
 from geltrun.node import context as context_module
+from geltrun.node.authentication import Authenticator, write_cluster_key
 from geltrun.node.caller_limits import CallerLimits
 from geltrun.node.certificates import issue_certificates
 from geltrun.node.frames import channel as channel_module
@@ -27,6 +29,7 @@ from geltrun.node.transport import OBSERVER, OPERATOR, read_credentials
 from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.protocols.rpc.generated import control_pb2, control_pb2_grpc
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY, StreamReceiver
+from geltrun.storage.run_directory import RunDirectory, RunManifest
 from tests.router.loopback_cluster import NODES, TIMEOUT_S, LoopbackCluster, run_in_event_loop
 from tests.router.test_service import METHODS, ROUTERS
 
@@ -377,6 +380,31 @@ def test_a_socket_retransmits_every_second_during_a_partition():
         except OSError:
             pytest.skip("the kernel is older than Linux 6.15")
     assert interval_ms == 1000
+
+
+@run_in_event_loop
+async def test_server_of_the_key_files_owner_needs_no_token(tmp_path, monkeypatch):
+    """A node of version 0.6.0 has none, and root's commands must reach it during an upgrade."""
+    directory, user_id = RunDirectory(tmp_path / "cluster"), os.geteuid() or 54321
+    directory.key_path.parent.mkdir()
+    directory.write_manifest(RunManifest(ClusterSettings(), 0, False, cluster_id="square"))
+    write_cluster_key(directory.key_path)
+    os.chown(directory.key_path, user_id, -1)
+    cluster = LoopbackCluster(tmp_path, [], has_unix_streams=True)
+    context = cluster._build_context("router-0")
+    authenticator = Authenticator.from_directory(directory, "operator")
+    channel = channel_module.NodeChannel(
+        replace(context.connector, authenticator=authenticator), ROUTER
+    )
+    host, port = context.listen_address.split(":")
+    async with serve_only_grpc(context, EchoRouter().add_to_server):
+        monkeypatch.setattr(channel_module, "can_find_peer_user", lambda: True)
+        monkeypatch.setattr(os, "geteuid", lambda: 0)
+        monkeypatch.setattr(channel_module, "find_listening_user", lambda *_: user_id)
+        await channel._verify_listener(host, int(port))
+        monkeypatch.setattr(channel_module, "find_listening_user", lambda *_: user_id + 1)
+        with pytest.raises(PermissionError):
+            await channel._verify_listener(host, int(port))
 
 
 @pytest.mark.parametrize("server", ["node", "another key", "another user's token", "only gRPC"])

@@ -48,12 +48,16 @@ class Authenticator:
     cluster_id: str
     name: str
     key: bytes = field(default=b"", repr=False)  # empty for an observer, and with certificates
+    key_owner_id: int | None = None  # the user who owns the key's file
 
     @classmethod
     def from_directory(cls, directory: RunDirectory, name: str) -> Self:
         has_key = name != OBSERVER and not directory.certificate_directory.exists()
         cluster_id = directory.read_manifest().get_cluster_id()
-        return cls(cluster_id, name, _read_cluster_key(directory.key_path) if has_key else b"")
+        if not has_key:
+            return cls(cluster_id, name)
+        key = _read_cluster_key(directory.key_path)
+        return cls(cluster_id, name, key, directory.key_path.stat().st_uid)
 
     def build_metadata(self, callee: NodeId) -> Metadata:
         metadata = {CLUSTER_METADATA_KEY: self.cluster_id}

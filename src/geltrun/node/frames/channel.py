@@ -391,7 +391,7 @@ class NodeChannel:
             return
         if (user_id := find_listening_user(host, port)) is None:
             raise ConnectionResetError("the server has stopped listening")
-        if user_id in (0, os.geteuid()):  # They can read the key.
+        if user_id in (0, os.geteuid(), authenticator.key_owner_id):  # They can read the key.
             return
         expected_token = authenticator.compute_server_token(str(self._node), user_id)
         if not hmac.compare_digest(await _fetch_server_token(host, port), expected_token.encode()):
