@@ -80,6 +80,13 @@ def test_oversized_advertisement_of_a_neighbour_is_skipped():
     assert update.advertisements == (links,)
 
 
+def test_expired_generation_is_flooded_without_the_routers_of_other_slices():
+    router = start_planned_router()
+    generation = Generation(0, 5, -1.0, tuple(sorted([OWN_ROUTER, FOREIGN_ROUTER])))
+    assert announce_generation(router, generation).refusal is None
+    assert router.synchronizer.database.generations[0].revoked_sites == (OWN_ROUTER,)
+
+
 def measure_announcement(router, generation, now_s):
     """Return when a sequencer, which is woken only at its deadlines, floods ``generation``."""
     clock = SimpleNamespace(read_time=lambda: now_s)

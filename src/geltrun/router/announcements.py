@@ -6,6 +6,7 @@ its ID and its rate are limited where it enters the network. See journal/caller-
 """
 
 import math
+from dataclasses import replace
 
 from geltrun.model.deployment import Network
 from geltrun.model.limits import MAX_SITE_COUNT
@@ -54,12 +55,30 @@ def validate_announcement(generation: Generation, network: Network, now_s: float
     if not are_ascending_routers(routers):
         detail = f"generation.revoked_sites are not ascending routers below {MAX_SITE_COUNT}"
         raise RefusalError(Refusal.MALFORMED, detail)
-    # A controller can repeat a generation from before a migration that has removed its routers.
-    for router in routers if now_s < generation.until_s else ():
-        if router < len(network.router_slice) and network.router_slice[router] != slice_index:
-            detail = f"generation.revoked_sites has router {router}, of another slice"
-            raise RefusalError(Refusal.MALFORMED, detail)
+    if now_s < generation.until_s and (
+        foreign_routers := _find_foreign_routers(generation, network)
+    ):
+        detail = f"generation.revoked_sites has router {min(foreign_routers)}, of another slice"
+        raise RefusalError(Refusal.MALFORMED, detail)
     # An echo has only the ID; see ``Election._select_round``.
     if (generation.generation_id >> NONCE_BITS) % network.slice_count != slice_index:
         detail = f"generation_id {generation.generation_id} belongs to another slice"
         raise RefusalError(Refusal.MALFORMED, detail)
+
+
+def remove_foreign_routers(generation: Generation, network: Network) -> Generation:
+    """A controller can repeat an expired generation from before a migration changed its routers.
+
+    Each router that it names would flood an echo.
+    """
+    routers = set(generation.revoked_sites) - _find_foreign_routers(generation, network)
+    return replace(generation, revoked_sites=tuple(sorted(routers)))
+
+
+def _find_foreign_routers(generation: Generation, network: Network) -> set[int]:
+    return {
+        router
+        for router in generation.revoked_sites
+        if router < len(network.router_slice)
+        and network.router_slice[router] != generation.slice_index
+    }

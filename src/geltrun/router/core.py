@@ -26,7 +26,7 @@ from geltrun.model.messages import (
     is_status_poll,
 )
 from geltrun.model.plan import Allowance, ForwardingKind, Plan, Routing
-from geltrun.router.announcements import validate_announcement
+from geltrun.router.announcements import remove_foreign_routers, validate_announcement
 from geltrun.router.control_state import ControlState
 from geltrun.router.lease import RouterRecord
 from geltrun.router.recovery import StoreState
@@ -193,6 +193,7 @@ class Router(ControlState):
 
     def _announce_generation(self, generation: Generation) -> None:
         validate_announcement(generation, self.config.network, self._now_s)
+        generation = remove_foreign_routers(generation, self.config.network)
         self.receive_advertisements([generation], self._now_s)
 
     def _is_resumption(self, request: RouterRequest) -> bool:
