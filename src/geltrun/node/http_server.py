@@ -7,12 +7,15 @@ from collections.abc import Callable, Coroutine, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import dataclass, field
 from http import HTTPStatus
-from typing import Any
+from typing import Any, cast
 
+from tornado.http1connection import HTTP1Connection
 from tornado.httpserver import HTTPServer
 from tornado.httputil import HTTPHeaders, HTTPServerRequest, ResponseStartLine
 from tornado.iostream import IOStream
 from tornado.netutil import bind_sockets
+
+from geltrun.node.cpu_budget import CpuBudget
 
 MAX_CONNECTIONS = 32
 MAX_REQUEST_BYTES = 2**16
@@ -42,7 +45,11 @@ BuildResponse = Callable[[Request], Coroutine[None, None, Response]]
 
 @contextmanager
 def serve_http(
-    host: str, port: int, build_response: BuildResponse, tls: ssl.SSLContext | None = None
+    host: str,
+    port: int,
+    build_response: BuildResponse,
+    tls: ssl.SSLContext | None = None,
+    budget: CpuBudget | None = None,
 ) -> Iterator[int]:
     """Listen during the block, on the running event loop, and yield the bound port."""
     # Any peer could otherwise fill the log with failed handshakes and malformed requests.
@@ -51,8 +58,14 @@ def serve_http(
 
     # The routing of tornado.web would cost a router 3 MiB more.
     def handle_request(request: HTTPServerRequest) -> None:
-        tasks.add(task := asyncio.create_task(_send_response(request, build_response)))
+        tasks.add(task := asyncio.create_task(respond(request)))
         task.add_done_callback(tasks.remove)
+        if budget:  # Only open connections are bounded, so no other request may wait for it.
+            cast(HTTP1Connection, request.connection).set_close_callback(cast(Any, task.cancel))
+
+    async def respond(request: HTTPServerRequest) -> None:
+        response = _send_response(request, build_response)
+        await (budget.run_steps(response) if budget else response)
 
     server = _BoundedServer(
         handle_request, ssl_options=tls, no_keep_alive=True, max_body_size=MAX_REQUEST_BYTES

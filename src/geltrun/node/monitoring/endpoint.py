@@ -14,6 +14,8 @@ from geltrun.clock import node_clock
 from geltrun.model.errors import RunError
 from geltrun.model.node import NodeId
 from geltrun.model.settings import ClusterSettings
+from geltrun.node.caller_limits import CPU_FRACTION
+from geltrun.node.cpu_budget import CpuBudget
 from geltrun.node.http_server import Request, Response, serve_http
 from geltrun.node.metrics import Metric, Sample, SampleSource, label_samples
 from geltrun.node.transport import OBSERVER, OPERATOR
@@ -55,7 +57,8 @@ def serve_metrics(
     with ExitStack() as stack:
         if port is not None:
             try:
-                stack.enter_context(serve_http(host, port, build_response, tls))
+                budget = CpuBudget(CPU_FRACTION)
+                stack.enter_context(serve_http(host, port, build_response, tls, budget))
             except OSError as error:
                 logger.error("cannot serve metrics on host %s, port %d: %s", host, port, error)
         yield
