@@ -14,6 +14,7 @@ from geltrun.model.node import NodeId
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.node.inventory import Inventory, InventoryEntry
+from geltrun.ops.history.clock_steps import correct_times, find_clock_corrections
 from geltrun.ops.history.node_logs import NodeLog
 from geltrun.ops.history.numbering import find_largest_network
 from geltrun.ops.history.reading import has_stopped
@@ -292,6 +293,21 @@ def test_a_later_fault_of_a_clock_does_not_move_the_start(later_records):
     start = events.RouterStarted(10, True, 0, "")
     records = [start, events.PlanAccepted(11, 0, 1, 1, 0, 400, 400, ""), events.Heartbeat(15)]
     assert NodeLog.from_records(records + later_records).events[0] == start
+
+
+@pytest.mark.parametrize("error_s", [3600, 30, -3600])
+def test_a_controller_that_follows_a_wrong_clock_and_returns_keeps_its_times(error_s):
+    records = [
+        events.ControllerStarted(0, True),
+        events.PlanAcknowledged(100, 0, 1, 1),
+        events.ClockStepped(101 + error_s, error_s),
+        events.ControllerStarted(101 + error_s, False),
+        events.Heartbeat(105 + error_s),
+        events.ClockStepped(110, -error_s),
+        events.ControllerStarted(110, False),
+    ]
+    times_s = [event.time_s for event in correct_times(records, find_clock_corrections(records))]
+    assert times_s == [0, 100, 101, 101, 105, 110, 110]
 
 
 @pytest.mark.parametrize("role", ["controller", "router"])

@@ -59,7 +59,8 @@ def _split_by_process(events: Iterable[Event]) -> list[list[Event]]:
 def _find_step_corrections(records: Sequence[Event]) -> ClockCorrections:
     """A step before the first plan corrects the start.
 
-    A later one is undone if the next one reverses it, as with release 0.3's wall clock.
+    A later one is undone if the next one reverses it: a controller followed its routers to a wrong
+    time and back, or a node of release 0.3 its wall clock.
     """
     corrections: ClockCorrections = {}
     start, last_step = records[0], None
@@ -77,7 +78,10 @@ def _find_step_corrections(records: Sequence[Event]) -> ClockCorrections:
             elif (
                 last_step and abs(last_step.step_s + event.step_s) <= ClusterSettings.clock_error_s
             ):
-                corrections[last_step], last_step = -last_step.step_s, None
+                # A controller logs a start after each step.
+                stepped = unconfirmed[unconfirmed.index(last_step) :]
+                corrections |= dict.fromkeys(stepped, -last_step.step_s)
+                last_step = None
             else:
                 last_step = event
         elif isinstance(event, PlanAccepted):
