@@ -21,11 +21,12 @@ On a link of 100 Gbps with 80 Gbps of traffic, the site admitted 61 Gbps after a
 
 - **The next plan was wrong.** While the router waits, the counters show no traffic there. After `unfreeze` the controller planned for that, the router became ready, and the site admitted 43 to 57 Gbps.
   The estimate is now divided evenly again just before a job that ends the wait.
-- **A restarted controller** starts its first job before the routers report their plans, and lost as much for 20 s. It now also divides evenly if an unreported router has under half of its part.
+- **A restarted controller** starts its first job before the routers report their plans, and lost as much for 20 s. Dividing evenly whenever an unreported router had under half of its part fixed that,
+  but [broke sites with uneven traffic](bugs/uneven-ingress-is-planned-evenly.md). The router's status now says that its plan is idle, and a first job waits up to 1 s for the status of a router with so little traffic.
 - **The emulator gave half of the traffic to a stopped sibling,** since neither router was ready. It now prefers an unready router to a stopped one, as a network would.
 
 ## Cost and what remains
 
 After the heal of its last exit, a router takes traffic only with its next plan. As a last resort it drops traffic for the second in which it meters it.
 Beside a controller of 0.6.0, a newer router is ready right after an undrain, so upgrade the controllers first. The modes without allowances keep the old rule for link state.
-The release phase protects the siblings' allowances only after an undrain, so on a full link an `unfreeze` can lose traffic during the move.
+The release phase protects the siblings' allowances only after an undrain, but an `unfreeze` loses no more: with 80 Gbps on a link of 100 Gbps, both lose 36 Gb in the simulation, as an undrain did in 0.6.0.

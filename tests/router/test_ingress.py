@@ -1,10 +1,11 @@
+from dataclasses import replace
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
 from checking.siblings import build_sibling_network
-from geltrun.model.ingress import IngressState
+from geltrun.model.ingress import IngressState, IngressTimeline
 from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, Version
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import LinkAdvertisement
@@ -106,3 +107,30 @@ def test_a_router_with_a_plan_for_its_drain_carries_traffic_as_a_last_resort():
     cluster.stop_router(1)
     cluster.run_seconds(5)
     assert cluster.compute_admitted_gbps() == pytest.approx(10)
+
+
+@pytest.mark.parametrize("fraction", [0.85, 1.0])
+@pytest.mark.parametrize("has_standby", [False, True])
+def test_the_next_controller_plans_for_a_site_whose_routers_have_uneven_traffic(
+    has_standby, fraction, monkeypatch
+):
+    def get_fractions(*_):
+        return np.array([fraction, 1 - fraction, 1, 1])
+
+    for name in "get_fractions", "compute_mean_fractions":
+        monkeypatch.setattr(IngressTimeline, name, get_fractions)
+    scenario = build_scenario(SHARED_LINKS, {("a", "d"): 80})
+    cluster = SimulatedSites(replace(scenario, controllers_per_slice=1 + has_standby))
+    cluster.run_seconds(3 * CYCLE_S)
+    (leader,) = (each for each in cluster.controllers[0] if not each.core.is_standby)
+    cluster.stop_controller(leader)
+    if not has_standby:
+        cluster.start_controller(cluster.machines[leader.node])
+    versions = []
+    for _ in range(30):
+        cluster.run_seconds(1)
+        versions.append(cluster.routers[0].core.get_status().version)
+        assert cluster.compute_admitted_gbps() == pytest.approx(80)
+    cluster.run_seconds(CYCLE_S)
+    assert cluster.routers[0].core.get_status().version > versions[0]
+    assert cluster.compute_admitted_gbps() == pytest.approx(80)

@@ -52,6 +52,7 @@ MIN_BATCH_DELAY_S, MAX_BATCH_DELAY_S = 0.5, 1.5
 # Above the rate of plans. An instance's versions start at this rate times the cluster's age, so
 # that none repeats even if the routers that held the highest ones have lost their stores too.
 MAX_VERSIONS_PER_S = 1000
+FIRST_STATUS_TIMEOUT_S = 1.0  # from an instance's start; see ``_compute_hold_time``
 
 logger = logging.getLogger(__name__)
 
@@ -91,6 +92,8 @@ class Controller:
         self._granted_units: dict[int, bytes] = {}  # by router, until the next ``advance``
         self._result_expires_at_s = -math.inf
         self._unwritable_routers: set[int] = set()
+        self._idle_routers: set[int] = set()  # their last status has ``has_idle_plan``
+        self._status_deadline_s = now_s + FIRST_STATUS_TIMEOUT_S
         self._awaited_routers: set[int] = set()
         self._excluded_routers: frozenset[int] = frozenset()  # from the next job
         self._deployment_ids: dict[int, str] = {}  # by router
@@ -293,7 +296,15 @@ class Controller:
         return min(self._batch_at_s, self._timer_at_s, self._monitor.get_next_deadline(), start_s)
 
     def _compute_hold_time(self) -> float:
+        """A router without traffic may have an idle plan, which only its status shows."""
         scheduler = self._scheduler
+        if self._now_s < self._status_deadline_s and self.config.network.topology.has_routers:
+            unknown_routers = self._sessions.keys() - self._deployment_ids.keys()
+            if (
+                unknown_routers
+                and self._estimator.select_underloaded_routers(unknown_routers).any()
+            ):
+                return self._status_deadline_s
         return self._restoration.compute_hold_time(
             scheduler.compute_capacity, scheduler.solve_s, self._now_s
         )
@@ -381,6 +392,8 @@ class Controller:
 
     def _merge_status(self, status: RouterStatus, requested_at_s: float, now_s: float) -> None:
         self._deployment_ids[status.router] = status.deployment_id
+        if status.has_idle_plan != (status.router in self._idle_routers):
+            self._idle_routers ^= {status.router}
         if status.has_failed_write != (status.router in self._unwritable_routers):
             self._unwritable_routers ^= {status.router}
             self._timer_at_s = now_s
@@ -417,18 +430,10 @@ class Controller:
             self._scheduler.set_moved_estimate(self._estimator.compute_estimate(cycle))
 
     def _anticipate_returns(self, now_s: float) -> None:
-        """A router with an idle plan has no traffic to measure, but the next plan attracts it.
-
-        An instance's first job precedes the routers' reports of their plans.
-        """
+        """A router with an idle plan has no traffic to measure, but the next plan attracts it."""
         if now_s < self._scheduler.get_start_time(now_s):
             return
-        routings = self._last_routings.by_router
-        routers = [
-            router
-            for router in self._sessions.keys() - self._excluded_routers
-            if router not in routings or routings[router].policies.is_idle
-        ]
+        routers = self._idle_routers - self._excluded_routers
         time_s, cycle = self._settings.to_scenario_seconds(now_s), self._estimated_cycle
         if routers and self._estimator.anticipate_returns(routers, time_s):
             self._scheduler.set_moved_estimate(self._estimator.compute_estimate(cycle))

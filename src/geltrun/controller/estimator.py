@@ -24,6 +24,7 @@ The counters would show that move 10 to 20 s late, so it counts as a step.
 """
 
 import math
+from collections.abc import Collection
 from dataclasses import replace
 from typing import Any
 
@@ -165,15 +166,18 @@ class Estimator:
         has_changed, self._is_in_service = is_in_service != self._is_in_service, is_in_service
         return self._redivide_sites(has_changed, time_s)
 
-    def anticipate_returns(self, routers: list[int], time_s: float) -> bool:
+    def anticipate_returns(self, routers: Collection[int], time_s: float) -> bool:
         """Likewise, if one of ``routers`` is in service but has yet to take its site's traffic."""
+        return self._redivide_sites(self.select_underloaded_routers(routers), time_s)
+
+    def select_underloaded_routers(self, routers: Collection[int]) -> BoolArray:
+        """Return ``[router]``: those of ``routers`` with far less than an even part of a site."""
         topology, is_in_service = self._topology, self._is_in_service
         gbps = np.bincount(self._pairs.source, self._filter["level_gbps"], topology.router_count)
         site_gbps = np.bincount(topology.router_site, gbps)[topology.router_site]
         expected_gbps = site_gbps * compute_ingress_fractions(topology, is_in_service)
-        is_selected = np.isin(np.arange(topology.router_count), routers)
-        is_waiting = gbps < _MAX_WAITING_FRACTION * expected_gbps
-        return self._redivide_sites(is_selected & is_waiting, time_s)
+        is_selected = np.isin(np.arange(topology.router_count), list(routers))
+        return np.asarray(is_selected & (gbps < _MAX_WAITING_FRACTION * expected_gbps))
 
     def _redivide_sites(self, is_moved: BoolArray, time_s: float) -> bool:
         """Divide the traffic of each site with a router of ``is_moved`` evenly again."""

@@ -220,6 +220,7 @@ class RouterStatus:
     # Set if it is revoked and cannot write, but can resume its stored plan: that one's bridge time.
     resumable_bridge_at_s: float | None = None
     step_report: StepReport | None = None  # only in a pushed status
+    has_idle_plan: bool = False  # see ``PolicyTable.is_idle``
 
     @property
     def router(self) -> int:

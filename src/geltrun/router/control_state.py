@@ -303,6 +303,9 @@ class ControlState:
             granted_units=self.shares.granted_units,
             has_failed_write=self._recovery.has_failed_write,
             resumable_bridge_at_s=resumable_bridge_at_s,
+            has_idle_plan=bool(
+                plan and kind is not ForwardingKind.SAFE and plan.routing.policies.is_idle
+            ),
         )
 
     def get_watched_state(self) -> object:

@@ -292,7 +292,7 @@ class StepReport(_message.Message):
     def __init__(self, time_s: _Optional[float] = ..., rates_gbps: _Optional[_Mapping[int, float]] = ...) -> None: ...
 
 class RouterStatus(_message.Message):
-    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units", "abstains", "generations", "heartbeat_age_s", "step_report", "loan_revocations", "grant_resets", "frozen_shares", "share_records", "has_failed_write", "resumable_bridge_at_s")
+    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units", "abstains", "generations", "heartbeat_age_s", "step_report", "loan_revocations", "grant_resets", "frozen_shares", "share_records", "has_failed_write", "resumable_bridge_at_s", "has_idle_plan")
     SITE_FIELD_NUMBER: _ClassVar[int]
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
@@ -316,6 +316,7 @@ class RouterStatus(_message.Message):
     SHARE_RECORDS_FIELD_NUMBER: _ClassVar[int]
     HAS_FAILED_WRITE_FIELD_NUMBER: _ClassVar[int]
     RESUMABLE_BRIDGE_AT_S_FIELD_NUMBER: _ClassVar[int]
+    HAS_IDLE_PLAN_FIELD_NUMBER: _ClassVar[int]
     site: int
     deployment_id: str
     boot_nonce: int
@@ -339,7 +340,8 @@ class RouterStatus(_message.Message):
     share_records: _containers.RepeatedCompositeFieldContainer[ShareRecord]
     has_failed_write: bool
     resumable_bridge_at_s: float
-    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ..., abstains: bool = ..., generations: _Optional[_Iterable[_Union[Generation, _Mapping]]] = ..., heartbeat_age_s: _Optional[float] = ..., step_report: _Optional[_Union[StepReport, _Mapping]] = ..., loan_revocations: _Optional[_Iterable[_Union[LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[FrozenShares, _Mapping]]] = ..., share_records: _Optional[_Iterable[_Union[ShareRecord, _Mapping]]] = ..., has_failed_write: bool = ..., resumable_bridge_at_s: _Optional[float] = ...) -> None: ...
+    has_idle_plan: bool
+    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ..., abstains: bool = ..., generations: _Optional[_Iterable[_Union[Generation, _Mapping]]] = ..., heartbeat_age_s: _Optional[float] = ..., step_report: _Optional[_Union[StepReport, _Mapping]] = ..., loan_revocations: _Optional[_Iterable[_Union[LoanRevocation, _Mapping]]] = ..., grant_resets: _Optional[_Iterable[_Union[GrantReset, _Mapping]]] = ..., frozen_shares: _Optional[_Iterable[_Union[FrozenShares, _Mapping]]] = ..., share_records: _Optional[_Iterable[_Union[ShareRecord, _Mapping]]] = ..., has_failed_write: bool = ..., resumable_bridge_at_s: _Optional[float] = ..., has_idle_plan: bool = ...) -> None: ...
 
 class GetTimeRequest(_message.Message):
     __slots__ = ()
