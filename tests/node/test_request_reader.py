@@ -1,7 +1,9 @@
 """A caller's large requests leave a node's event loop time for its other work."""
 
 import asyncio
+import gc
 import time
+import tracemalloc
 
 import grpc
 
@@ -58,3 +60,37 @@ async def test_a_controller_cannot_send_on_parallel_subscriptions(tmp_path):
         calls = [channel.stream_stream("/gnmi.gNMI/Subscribe")() for _ in range(2)]
         codes = asyncio.as_completed([call.code() for call in calls], timeout=20)
         assert await next(codes) is grpc.StatusCode.RESOURCE_EXHAUSTED
+
+
+@run_in_event_loop
+async def test_a_waiting_grpc_request_stays_with_its_sender(tmp_path, monkeypatch):
+    monkeypatch.setattr("geltrun.node.request_reader.TRANSFER_TIMEOUT_S", 600)
+    async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
+        channel = await cluster.connect(OBSERVER, "router-0")
+        await channel.unary_unary(METHOD)(b"", wait_for_ready=True)
+        stalled_call = channel.stream_unary(METHOD)()
+        await asyncio.sleep(0.5)
+        call = channel.stream_unary(METHOD)()
+        write = asyncio.create_task(call.write(bytes(4 * 2**20)))
+        assert not (await asyncio.wait([write], timeout=1))[0]
+        await stalled_call.done_writing()
+        assert await call.code() is grpc.StatusCode.RESOURCE_EXHAUSTED
+        await asyncio.gather(write, return_exceptions=True)
+
+
+@run_in_event_loop
+async def test_oversized_grpc_requests_are_freed_without_a_garbage_collection(tmp_path):
+    content = bytes(4 * 2**20)
+    async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
+        send_request = (await cluster.connect(OBSERVER, "router-0")).unary_unary(METHOD)
+        await send_request(b"", wait_for_ready=True)
+        gc.disable()
+        tracemalloc.start()
+        try:
+            for _ in range(5):
+                assert await send_request(content).code() is grpc.StatusCode.RESOURCE_EXHAUSTED
+            traces = tracemalloc.take_snapshot().traces
+        finally:
+            tracemalloc.stop()
+            gc.enable()
+    assert sum(trace.size >= len(content) for trace in traces) <= 1

@@ -75,6 +75,7 @@ def wrap_handler(handler: Any, path: str, limits: CallerLimits) -> Any:
             raise EOFError
         if len(content) > (max_bytes := caller.get_max_request_bytes(path)):
             detail = f"the request has {len(content)} bytes; the maximum is {max_bytes}"
+            del content  # The error's traceback would retain it until a garbage collection.
             raise RequestError(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)
         return handler.request_deserializer(content)
 

@@ -32,6 +32,8 @@ _CONNECTION_OPTIONS = {
 SERVER_OPTIONS = _CONNECTION_OPTIONS | {
     "grpc.http2.min_ping_interval_without_data_ms": 5_000,
     "grpc.max_concurrent_streams": 64,
+    # Each call that waits for its turn buffers this much. gRPC widens it for a request being read.
+    "grpc.http2.lookahead_bytes": 2**17,
 }
 CHANNEL_OPTIONS = _CONNECTION_OPTIONS | {
     # gRPC multiplies the backoff by 1.6 after each attempt, with 20% jitter.
