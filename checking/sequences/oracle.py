@@ -112,6 +112,10 @@ class Oracle:
                 paths = {flow.routers for flow in self._list_router_flows(router, -1.0)}
                 self._frozen_paths.setdefault(router, paths)
 
+    def record_disk_loss(self, router: int) -> None:
+        """In a frozen slice, a plan that is lost becomes the precomputed paths."""
+        self._frozen_paths.pop(router, None)
+
     def measure_delivery(self) -> Delivery:
         """A hop without capacity drops its flows, and an overloaded one a part of each."""
         flows, capacity_gbps = self._list_flows(), self._compute_capacities(False)

@@ -323,6 +323,7 @@ class Sequence:
                 cluster.stop_router(target)
                 if verb == "erase":
                     cluster.machines[router].record = None
+                    self.oracle.record_disk_loss(target)
             case "router":
                 cluster.start_router(target)
                 return SETTLING_S + lease_s * (cluster.machines[router].record is None)

@@ -35,6 +35,35 @@ def test_drain_gets_its_loans_after_relays_published_for_different_inputs(seed):
     assert run_sequence(seed).violations == []
 
 
+def mark_open(seed, reason):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.param(seed, marks=mark)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        mark_open(
+            456, "with one path per policy, the controller keeps another path than the guard"
+        ),
+        mark_open(795, "with two paths per policy, a drain loses interactive traffic"),
+        mark_open(1486, "one class's last resort keeps a drained router open for a safe plan"),
+        mark_open(973, "an undrain in a frozen slice costs the sibling a part of its traffic"),
+        mark_open(1441, "an undrained router gets an equal part, which its links cannot carry"),
+        mark_open(374, "the finish of a migration moves shares in an overloaded network"),
+    ],
+)
+def test_open_violation(seed):
+    assert run_sequence(seed, forces_refusals=False).violations == []
+
+
+@pytest.mark.parametrize(
+    "seed", [mark_open(406, "with one path per policy, the guard predicts a loss of 7%")]
+)
+def test_no_harmless_command_is_refused_in_an_intact_network(seed):
+    assert not run_sequence(seed).counts["harmless refusal, without faults"]
+
+
 @pytest.mark.parametrize(
     ("step", "reverse_command", "expected_kind"),
     [
