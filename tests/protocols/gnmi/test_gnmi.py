@@ -96,9 +96,11 @@ def test_capabilities_name_the_models_and_encodings(client):
 
 def test_get_returns_leaves_and_subtrees(client):
     assert get_value(client, f"{POLICY}/state/name", "proto") == C
-    assert get_value(client, f"{POLICY}/.../weight", "proto") > 0
-    assert get_value(client, "interfaces/*/state/oper-status") == "UP"
-    assert get_value(client, "openconfig-interfaces:interfaces/*/state/oper-status") == "UP"
+    # While a router is starting or stalled, its links are down, and paths over them have no weight.
+    wait_until(lambda: get_value(client, f"{POLICY}/.../weight", "proto") > 0)
+    wait_until(lambda: get_value(client, "interfaces/*/state/oper-status") == "UP")
+    path = "openconfig-interfaces:interfaces/*/state/oper-status"
+    wait_until(lambda: get_value(client, path) == "UP")
     path_id = get_value(client, f"{POLICY}/.../segment-list")["id"]
     sids = get_value(client, f"{SEGMENT_ROUTING}/*/segment-list[id={path_id}]/sids")["sid"]
     assert [sid["state"]["value"] for sid in sids] == [100_000, 100_002]
