@@ -5,6 +5,8 @@ import math
 import time
 from contextlib import asynccontextmanager
 from dataclasses import replace
+from itertools import count
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -13,6 +15,7 @@ from geltrun.model.device import DeviceLimits
 from geltrun.model.errors import InputError
 from geltrun.model.events import DriverStatusChanged
 from geltrun.model.plan import ForwardingKind
+from geltrun.model.settings import ClusterSettings
 from geltrun.node.transport import OBSERVER
 from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.protocols.rpc.generated import operations_pb2
@@ -246,6 +249,49 @@ async def test_a_run_that_ends_or_hangs_is_reported_and_repeated(
         monkeypatch.undo()
         while (await client.get_state(allows_unmeasured=True)).data_plane_error:
             await asyncio.sleep(0.01)
+
+
+@asynccontextmanager
+async def run_adapter(run_driver, report_timeout_s):
+    """Yield a driver whose ``run`` is ``run_driver``, while an adapter calls it."""
+    driver = Mock(config=DEPLOYMENT.build_router_config(0), report_timeout_s=report_timeout_s)
+    driver.context.settings, driver.run = ClusterSettings(), Mock(side_effect=run_driver)
+    adapter = driver_adapter.DriverAdapter(driver, Mock(), Mock(), Mock())
+    async with asyncio.TaskGroup() as tasks:
+        task = tasks.create_task(adapter.run_forever())
+        yield driver
+        task.cancel()
+
+
+@run_in_event_loop
+async def test_a_run_that_is_slower_than_its_timeout_gets_a_longer_one(monkeypatch):
+    async def report_slowly(listener):
+        while True:
+            await asyncio.sleep(0.15)
+            listener.receive_counters(np.zeros(4, np.uint64), time.time())
+            call_counts.append(driver.run.call_count)
+
+    call_counts = []
+    monkeypatch.setattr(driver_adapter, "RESTART_DELAY_S", 0.0)
+    async with run_adapter(report_slowly, 0.1) as driver:
+        await wait_until(lambda: len(call_counts) >= 3 or driver.run.call_count > 20)
+    assert len(call_counts) >= 3
+
+
+@run_in_event_loop
+async def test_a_pause_of_the_agent_is_no_timeout_of_its_driver(monkeypatch):
+    async def report_counters(listener):
+        for index in count():
+            listener.receive_counters(np.zeros(4, np.uint64), time.time())
+            indexes.append(index)
+            time.sleep(0.6 * (len(indexes) == 2))  # the pause
+            await asyncio.sleep(0.01)
+
+    indexes = []
+    monkeypatch.setattr(driver_adapter, "RESTART_DELAY_S", 0.0)
+    async with run_adapter(report_counters, 0.5) as driver:
+        await wait_until(lambda: len(indexes) >= 5)
+    assert driver.run.call_count == 1
 
 
 @run_in_event_loop

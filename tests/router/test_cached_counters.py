@@ -8,18 +8,23 @@ import pytest
 
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import BYTES_PER_GIGABIT
+from geltrun.router.cached_counters import CachedCounterMeter
+from geltrun.router.driver import Driver
 from geltrun.router.driver_adapter import DriverAdapter
 from tests.router.loopback_cluster import DEPLOYMENT
 
 RATE_GBPS = np.array([0.0, 10, 30, 20])
 
 
-def list_rates(count_gigabits, declared_period_s, poll_s, duration_s):
-    """Return the times of the short readings, and their rates."""
+def list_rates(count_gigabits, declared_period_s, poll_s, duration_s, gap_s=(0, 0)):
+    """Return the times of the short readings, and their rates. ``gap_s`` has no polls."""
     context = SimpleNamespace(settings=ClusterSettings(gnmi_cache_s=declared_period_s))
     listener, driver = Mock(), Mock(context=context, config=DEPLOYMENT.build_router_config(0))
+    driver.report_timeout_s = Driver.report_timeout_s
     adapter = DriverAdapter(driver, listener, Mock(), Mock())
     for time_s in np.arange(0, duration_s, poll_s).tolist():
+        if gap_s[0] < time_s < gap_s[1]:
+            continue
         byte_count = (1e3 + count_gigabits(time_s)) * BYTES_PER_GIGABIT
         adapter.receive_counters(byte_count.astype(np.uint64), time_s)
     readings = [call.args[0] for call in listener.receive_short_reading.call_args_list]
@@ -55,6 +60,29 @@ def test_cached_traffic_that_stops_and_resumes_is_followed_without_a_burst():
     assert not rate_gbps[(time_s > 17) & (time_s < 30)].any()
     assert np.allclose(rate_gbps[time_s > 35], RATE_GBPS, rtol=0.06)
     assert (np.nanmax(rate_gbps, axis=0) <= 1.06 * RATE_GBPS).all()
+
+
+@pytest.mark.parametrize("declared_period_s", [0.0, 2.0])
+@pytest.mark.parametrize("start_s", [0.05, 10.05])
+@pytest.mark.parametrize("duration_s", [1.2, 1.7, 2.2, 3.2, 9.7])
+def test_a_gap_in_the_polls_changes_no_rate(duration_s, start_s, declared_period_s):
+    gap_s = start_s, start_s + duration_s
+    time_s, rate_gbps = list_rates(
+        lambda t: RATE_GBPS * date_counters(t, 2.0), declared_period_s, 0.1, 40, gap_s
+    )
+    is_known = np.isfinite(rate_gbps).any(axis=1)
+    assert is_known[time_s > gap_s[1] + 4].all()
+    assert np.allclose(rate_gbps[is_known], RATE_GBPS, rtol=0.06)
+
+
+def test_no_counter_looks_idle_after_a_site_is_added():
+    meter = CachedCounterMeter(2.0)
+    for time_s in np.arange(0, 20, 0.1).tolist():
+        byte_count = (1e3 + RATE_GBPS * date_counters(time_s, 2.0)) * BYTES_PER_GIGABIT
+        site_count = 3 if time_s < 10 else 4
+        rate_gbps = meter.measure_rates(byte_count[:site_count].astype(np.uint64), time_s)
+        assert np.isnan(rate_gbps).all() or np.allclose(rate_gbps, RATE_GBPS[:site_count], 0.06)
+    assert np.isfinite(rate_gbps).all()
 
 
 def test_a_declared_period_near_the_polling_interval_is_averaged():

@@ -2,10 +2,13 @@
 
 Between two refreshes such a counter looks idle, and a refresh looks like a burst. So each rate is
 measured between changes of its counter, and holds until the next is overdue. A device is *live*
-once any counter has changed in two successive polls.
+once any counter has changed in two successive polls. A change during a *gap* in the polls has no
+known time, so it gives neither a period nor a rate.
 """
 
 import math
+from collections import deque
+from statistics import median_low
 
 import numpy as np
 
@@ -15,20 +18,24 @@ from geltrun.router.counter_refreshes import MAX_REFRESH_INTERVAL_S
 
 IDLE_PERIOD_COUNT = 2.0  # a counter that is unchanged for so many refresh periods has rate 0
 MIN_SPAN_POLLS = 5  # of a rate, since the time of a change errs by up to one poll
+MAX_POLL_RATIO = 2.5  # a poll interval above this multiple of the median is a gap
+RECENT_POLL_COUNT = 15  # of that median
 
 
 class CachedCounterMeter:
     def __init__(self, declared_period_s: float) -> None:
         """``declared_period_s`` is the greatest age of a counter's value, or 0 if it is unknown."""
         self._declared_period_s = declared_period_s
-        self._period_s = math.inf  # the shortest time between two changes of one counter
         self._is_live = False
+        self._poll_intervals_s = deque[float](maxlen=RECENT_POLL_COUNT)
         self._reset_counters(np.zeros(0, np.uint64), math.inf)
 
     def _reset_counters(self, byte_count: IntArray, now_s: float) -> None:
         self._byte_count: IntArray = byte_count.copy()
         self._started_at_s = self._polled_at_s = now_s
+        self._period_s = math.inf  # the shortest time between two changes of one counter
         self._changed_at_s = np.full(byte_count.shape, -np.inf)
+        self._change_poll_s = np.zeros(byte_count.shape)  # the poll interval of each last change
         # The start of each counter's next span, and the bytes and the duration of its last one.
         self._start_count: IntArray = byte_count.copy()
         self._start_s = np.full(byte_count.shape, -np.inf)
@@ -56,19 +63,23 @@ class CachedCounterMeter:
     def _record_changes(self, byte_count: IntArray, now_s: float) -> None:
         poll_s, interval_s = now_s - self._polled_at_s, now_s - self._changed_at_s
         has_grown, is_reset = byte_count > self._byte_count, byte_count < self._byte_count
-        shortest_s = float(interval_s[has_grown].min(initial=math.inf))
+        self._poll_intervals_s.append(poll_s)
+        max_poll_s = MAX_POLL_RATIO * median_low(self._poll_intervals_s)
+        is_dated, follows_gap = has_grown & (poll_s <= max_poll_s), self._change_poll_s > max_poll_s
+        shortest_s = float(interval_s[is_dated & ~follows_gap].min(initial=math.inf))
         self._period_s = min(self._period_s, shortest_s)
         # A cache whose period is close to the polling interval also changes in most polls.
         self._is_live = shortest_s <= poll_s and not 0 < self._declared_period_s <= 2 * poll_s
-        is_resumed = has_grown & (interval_s >= self._get_idle_time())
+        is_resumed = is_dated & (follows_gap | (interval_s >= self._get_idle_time()))
         span_s = now_s - self._start_s
-        is_measured = has_grown & (is_resumed | (span_s >= MIN_SPAN_POLLS * poll_s))
+        is_measured = is_dated & (is_resumed | (span_s >= MIN_SPAN_POLLS * poll_s))
         self._span_bytes[is_measured] = (byte_count - self._start_count)[is_measured]
-        # The first change after a pause has the bytes of one period, which 0 stands for.
+        # The first change after a pause or a gap has the bytes of one period, which 0 stands for.
         self._span_s[is_measured] = np.where(is_resumed, 0.0, span_s)[is_measured]
-        is_start = is_measured | is_reset
+        is_start = is_measured | is_reset | (has_grown & ~is_dated)
         self._start_count[is_start], self._start_s[is_start] = byte_count[is_start], now_s
-        self._changed_at_s[has_grown | is_reset] = now_s
+        has_changed = has_grown | is_reset
+        self._changed_at_s[has_changed], self._change_poll_s[has_changed] = now_s, poll_s
         self._byte_count, self._polled_at_s = byte_count.copy(), now_s
 
     def _get_idle_time(self) -> float:

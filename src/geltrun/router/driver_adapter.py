@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Callable, Collection, Coroutine
 from dataclasses import replace
@@ -21,6 +22,8 @@ from geltrun.router.driver import DataPlaneListener, Driver
 RESTART_DELAY_S = 1.0  # of ``Driver.run``
 # The measurements are stale once a report of counters is this much later than the previous one was.
 MAX_REPORT_DELAY_S = 2.0
+TIMEOUT_STEP_COUNT = 16  # in which ``Driver.report_timeout_s`` is counted
+MAX_TIMEOUT_FACTOR = 6  # up to which it grows for a slow ``run``
 
 logger = logging.getLogger(__name__)
 
@@ -39,7 +42,7 @@ class DriverAdapter:
         self._record_state_loss = record_state_loss
         self.states: asyncio.Queue[DesiredState] = asyncio.Queue(1)  # to apply
         self._report_error = ""  # of ``run``, until its next report
-        self._report_timeout: asyncio.Timeout | None = None  # while ``run`` is running
+        self._silent_s, self._report_timeout_s = 0.0, driver.report_timeout_s  # of ``run``
         self._reported_at_s, self._report_interval_s = time.monotonic(), 0.0  # of counters
         self._meters_rates = False  # the driver does, so it need only report changes
         self._short_meter = CounterMeter(SHORT_READING_S)
@@ -122,9 +125,8 @@ class DriverAdapter:
         previous_s, self._reported_at_s = self._reported_at_s, time.monotonic()
         self._report_interval_s = self._reported_at_s - previous_s
         self._meters_rates, self._report_error = meters_rates, ""
-        if (timeout := self._report_timeout) and not timeout.expired():
-            due_at_s = asyncio.get_running_loop().time() + self._driver.report_timeout_s
-            timeout.reschedule(None if meters_rates else due_at_s)
+        self._extend_report_timeout(self._silent_s)
+        self._silent_s = -math.inf if meters_rates else 0.0
 
     async def _apply_states(self) -> None:
         last_error = ""
@@ -146,22 +148,33 @@ class DriverAdapter:
 
     async def _run_driver(self) -> None:
         while True:
-            timeout_s = self._driver.report_timeout_s
-            self._report_timeout = timeout = asyncio.timeout(timeout_s)
             try:
-                async with timeout:
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(self._watch_reports())
                     await _await_call(self._driver.run(self))
-                raise RunError("run has returned; expected it to report until it is cancelled")
+                    raise RunError("run has returned; expected it to report until it is cancelled")
             except Exception as exception:
-                error = _describe_error(exception)
-                if timeout.expired():
-                    error = f"run did not call receive_counters within {timeout_s:g} s"
-                if error != self._report_error:
+                if (error := _describe_error(exception)) != self._report_error:
                     logger.exception("the driver has stopped reporting: %s", error)
                 self._report_error = error
-            finally:
-                self._report_timeout = None
             await asyncio.sleep(RESTART_DELAY_S)
+
+    async def _watch_reports(self) -> None:
+        """Raise ``TimeoutError`` if ``run`` hangs. A pause of the agent counts as one step.
+
+        The next call gets more time, since one that is only slow would never reach its report.
+        """
+        self._silent_s, step_s = 0.0, self._driver.report_timeout_s / TIMEOUT_STEP_COUNT
+        while self._silent_s < self._report_timeout_s:
+            await asyncio.sleep(step_s)
+            self._silent_s += step_s
+        timeout_s = self._report_timeout_s
+        self._extend_report_timeout(timeout_s)
+        raise TimeoutError(f"run did not call receive_counters within {timeout_s:g} s")
+
+    def _extend_report_timeout(self, silent_s: float) -> None:
+        timeout_s = self._driver.report_timeout_s
+        self._report_timeout_s = min(max(2 * silent_s, timeout_s), MAX_TIMEOUT_FACTOR * timeout_s)
 
 
 async def _await_call(call: Coroutine[object, object, None]) -> None:

@@ -2,6 +2,7 @@
 
 The cache is declared. --seconds=N sets its period, and with --simultaneous a device refreshes all
 counters at once. --two-slices adds a slice. With --control, the counters are live.
+With --gaps, one device first leaves three reads unanswered for a few seconds each.
 """
 
 import sys
@@ -13,6 +14,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[2]))
 import numpy as np
 
 from harness.connector_cluster import ConnectorCluster
+from harness.counter_driver import UPTIME_AT_EPOCH_S
 from harness.workspace import IS_CONTROL, print_log, run_reproduction
 
 # All traffic shares the link from c to d, which it fills to 80%.
@@ -38,6 +40,14 @@ def check_promise(workspace):
     is_staggered = "--simultaneous" not in sys.argv
     cluster.start_drivers(TRAFFIC, refresh_interval_s=cache_s, is_staggered=is_staggered)
     cluster.wait_for_plans()
+    for index in range(3 * ("--gaps" in sys.argv)):
+        workspace.write_file("silent-0", "")
+        time.sleep(2.5)
+        # The read returns shortly before a refresh.
+        uptime_s = time.time() - cluster.epoch_s + UPTIME_AT_EPOCH_S
+        time.sleep((0.4 * CACHE_S - 0.13 - 0.04 * index - uptime_s) % CACHE_S)
+        (workspace.root / "silent-0").unlink()
+        time.sleep(1)
     offered_gbps = np.array([[TRAFFIC.get((s, t), 0) for t in cluster.sites] for s in "ab"])
     samples = []
     for _ in range(180):
