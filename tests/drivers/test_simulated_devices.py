@@ -19,6 +19,7 @@ from geltrun.model.node import Role
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.router.device_gate import MAX_LAG_S
+from geltrun.router.shares.timing import DETECTION_BOUND_S
 from tests.drivers import planted_bugs
 
 APPLY_DURATION_S = 0.02
@@ -229,3 +230,15 @@ def test_a_member_leaves_its_bundle_once_its_drain_is_enforced():
     assert write_record(drain) == {}
     assert write_record(drain.mark_enforced()) == {router: {min(links)}, neighbour: {min(links)}}
     assert write_record(IntentRecord(key, Version(2), False)) == {}
+
+
+def test_a_router_whose_device_lacks_an_undrained_member_withdraws():
+    cluster, devices = start_cluster(ShareMode.STATIC)
+    router, neighbour, links = find_wide_bundle(cluster)
+    key, process = IntentKey(IntentKind.LINK_DRAIN, min(links)), cluster.routers[neighbour]
+    for record in IntentRecord(key, Version(1, 0, -1), True), IntentRecord(key, Version(2)):
+        assert not devices[neighbour].state.blocked_links
+        devices[router].is_failing = not record.is_set
+        process.run_step(partial(process.core.receive_intent, IntentWrite((record,))))
+        advance_time(cluster, DETECTION_BOUND_S)
+    assert devices[neighbour].state.blocked_links >= links

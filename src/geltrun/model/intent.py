@@ -67,7 +67,7 @@ class Version(NamedTuple):
     # Orders the writes of one ballot, or the renewals of one turn.
     # In a drain, it is a checksum of the link's or site's name, or 0 up to version 0.4.0.
     # The checksum is negated once the drain is complete, if the command has skipped a router, or
-    # drains a link whose bundle has other members.
+    # drains a link whose bundle has other members. An ``undrain`` first sets that one's to 0.
     # A drain that is not set, but has a checksum, awaits the return of its removed link or site.
     # If that is negated, a group's ``undrain`` has written it, and it yields to any other hold.
     # In a hold, it is the checksum of the link.

@@ -215,5 +215,10 @@ class DeviceGate:
 
 
 def _has_topology_change(previous: DesiredState, state: DesiredState) -> bool:
+    """Headends use an undrained member at once, so its return counts too."""
     links = previous.down_links, previous.blocked_links
-    return previous.config is not state.config or links != (state.down_links, state.blocked_links)
+    return (
+        previous.config is not state.config
+        or links != (state.down_links, state.blocked_links)
+        or not previous.drained_links <= state.drained_links
+    )

@@ -11,7 +11,7 @@ import pytest
 
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError, RunError
-from geltrun.model.intent import IntentKey, IntentKind, Version
+from geltrun.model.intent import IntentKey, IntentKind, Version, keep_enforcement
 from geltrun.model.messages import ControllerState
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
@@ -315,3 +315,21 @@ def test_drain_of_a_member_returns_once_both_ends_have_left_it_out_of_their_bund
     wait_for_drains(routers, records, old=topology)
     for router in 0, 1:
         assert collect_intent({router: routers.states[router]}).enforced_links == {5}
+
+
+def test_an_undrain_returns_a_member_to_its_bundle_before_any_headend_uses_it(routers):
+    topology = build_topology([*LINKS, LINKS[0]])
+    routers.update_states(avoided_links=frozenset([5]))
+    wait_for_drains(routers, write_drains(routers, [5], topology=topology), old=topology)
+    start_states = routers.states
+    command = drain.return_members(start_states, topology, [5])
+    current_round = next(command)
+    records = current_round.writes[0].records
+    assert keep_enforcement(records, start_states[0].records) == list(records)
+    assert current_round.find_pending_routers(start_states) == {0, 1}
+    routers.run_command(command, current_round)
+    assert not current_round.find_pending_routers(routers.states)
+    intent = collect_intent(routers.states)
+    assert (intent.drained_links, intent.enforced_links) == ({5}, set())
+    routers.run_command(drain.write_undrains(start_states, [5], (), Version(1)))
+    assert not collect_intent(routers.states).drained_links

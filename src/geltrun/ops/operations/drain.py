@@ -8,13 +8,14 @@ from dataclasses import replace
 from itertools import chain
 
 from geltrun.model.deployment import Network
-from geltrun.model.errors import RunError
+from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import (
     MAX_STEP,
     Intent,
     IntentKey,
     IntentKind,
     IntentRecord,
+    IntentWrite,
     OperationalState,
     Version,
 )
@@ -25,6 +26,7 @@ from geltrun.model.topology import Topology
 from geltrun.ops.operations.client import PROBE_TIMEOUT_S, RETRY_DELAY_S, OperatorClient
 from geltrun.ops.operations.commands import (
     Command,
+    Round,
     States,
     check_not_reversed,
     collect_intent,
@@ -42,6 +44,7 @@ from geltrun.ops.operations.drain_names import (
     compute_link_checksum,
     compute_name_checksum,
 )
+from geltrun.router.shares.timing import DETECTION_BOUND_S
 
 _DRAIN_KINDS = IntentKind.LINK_DRAIN, IntentKind.SITE_DRAIN, IntentKind.ROUTER_DRAIN
 # Of a drained router's rate before the command. Its readings may lag behind the traffic.
@@ -106,6 +109,50 @@ def write_undrains(
 ) -> Command[None]:
     records = (IntentRecord(key, version) for key in _list_keys(links, sites, routers))
     yield from supersede_records(states, [*records, *name_records])
+
+
+def return_members(states: States, topology: Topology, members: list[int]) -> Command[None]:
+    """End the enforcement of drained members, so that devices use them before any headend does.
+
+    The version of each record is below that of the ``undrain``. Its step is 0, since routers would
+    enforce a record with the checksum again.
+    """
+    latest = collect_records(states)
+    drains = (latest[IntentKey(IntentKind.LINK_DRAIN, link)] for link in members)
+    records = tuple(replace(each, version=each.version._replace(step=0)) for each in drains)
+    live_routers = set(states).union(*(state.live_neighbours for state in states.values()))
+    ends = _find_ends(topology, members) & live_routers
+
+    def find_pending_routers(replies: States) -> set[int]:
+        return ends - {
+            router
+            for router, state in replies.items()
+            if Intent.from_records(state.records).enforced_links.isdisjoint(members)
+        }
+
+    yield Round(dict.fromkeys(ends.union(states), IntentWrite(records)), find_pending_routers)
+
+
+async def wait_until_bundled(
+    client: OperatorClient, topology: Topology, links: Collection[int]
+) -> None:
+    """After ``DETECTION_BOUND_S``, a router whose device still lacks a member has withdrawn."""
+    enforced_links = collect_intent(client.start_states).enforced_links.intersection(links)
+    if not (members := _list_members(topology, enforced_links)):
+        return
+    with suppress(TimeoutError, RunError, InputError):
+        async with asyncio.timeout(DETECTION_BOUND_S):
+            command = return_members(client.start_states, topology, members)
+            await client.run_command(command, is_logged=False)
+
+
+def _list_members(topology: Topology, links: Collection[int]) -> list[int]:
+    """Return those of ``links`` whose bundle has other members."""
+    return [e for e in links if topology.bundle_link_count[topology.link_bundle[e]] > 1]
+
+
+def _find_ends(topology: Topology, links: list[int]) -> set[int]:
+    return {*topology.link_source[links].tolist(), *topology.link_target[links].tolist()}
 
 
 async def wait_until_withdrawn(
@@ -281,7 +328,7 @@ def wait_until_drained(
         check_not_reversed({**states, **latest_states}, records)
         if all(map(has_rerouted, latest_states.values())):
             break
-    members = [e for e in links if topology.bundle_link_count[topology.link_bundle[e]] > 1]
+    members = _list_members(topology, links)
     if members or len(states) < topology.router_count:
         yield from enforce_drains(states, records)
     if members:
@@ -296,7 +343,7 @@ def _wait_until_unbundled(states: States, topology: Topology, members: list[int]
         intent = Intent.from_records(state.records)
         return intent.enforced_links >= intent.drained_links.intersection(members)
 
-    ends = {*topology.link_source[members].tolist(), *topology.link_target[members].tolist()}
+    ends = _find_ends(topology, members)
     failure = "a drained member is still in its bundle at"
     yield from wait_for_routers(ends & states.keys(), has_enforced, failure)
 

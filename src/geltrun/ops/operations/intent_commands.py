@@ -210,6 +210,7 @@ async def _run_undrain(equipment: _Equipment, client: OperatorClient) -> None:
             client.report_message(text.format(names, holder))
     client.result.links = list(map(topology.get_link_name, sorted(links)))
     records = drains.build_undrain_records(groups, targets.named_links, client.version)
+    await drain.wait_until_bundled(client, topology, links)
     await client.run_command(
         drain.write_undrains(
             client.start_states, (), targets.site_routers, client.version, targets.routers, records
