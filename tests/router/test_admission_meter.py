@@ -67,7 +67,10 @@ def test_counters_that_are_refreshed_in_turn_keep_their_own_ratios():
 
 @pytest.mark.parametrize(
     ("offered_period", "admitted_period", "admitted_offset"),
-    [(100, 100, 50), (100, 100, 1), (100, 70, 0), (100, 1, 0), (1, 100, 0), (50, 100, 0)],
+    [
+        *[(100, 100, 50), (100, 100, 1), (100, 70, 0), (100, 1, 0), (1, 100, 0), (50, 100, 0)],
+        *[(1, 7, 0), (1, 13, 0), (1, 15, 0), (5, 15, 0)],
+    ],
 )
 def test_counters_of_different_ages_show_no_drops(offered_period, admitted_period, admitted_offset):
     caches = (offered_period, [0, 0]), (admitted_period, [admitted_offset] * 2)
@@ -86,3 +89,13 @@ def test_admitted_counters_without_classes_give_no_rates():
         admitted_byte_count=np.ones(2, np.uint64),
     )
     assert AdmissionMeter().measure_rates(state) is None
+
+
+def test_drops_show_after_live_counters_that_are_read_with_jitter():
+    samples = (0, 10, 10), (0.5, 30, 20), (1, 40, 40), (2, 70, 40)
+    assert measure_last_rates(*samples)[0] == 0
+
+
+def test_a_device_that_stops_dropping_everything_admits_its_traffic():
+    samples = (0, 10, 10), (1, 40, 10), (1.5, 55, 25), (2, 70, 40)
+    assert measure_last_rates(*samples)[0] == 150

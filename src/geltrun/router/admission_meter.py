@@ -13,7 +13,7 @@ from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.messages import RouterState
 from geltrun.model.settings import SAMPLE_INTERVAL_S
 
-MAX_ADMITTED_RATIO = 1.5  # of one span; a higher one covers several refreshes of the offered bytes
+MAX_ADMITTED_RATIO = 1.5  # a higher one covers several refreshes of the offered bytes
 
 
 class AdmissionMeter:
@@ -30,6 +30,7 @@ class AdmissionMeter:
         self._start_s = np.full(shape, now_s)
         self._fraction = np.full(shape, np.nan)  # of the last span
         self._is_skewed, self._is_span_skewed = np.zeros((2, *shape), bool)
+        self._has_offered_alone = np.zeros(shape, bool)  # at the last change of the offered one
 
     def measure_rates(self, state: RouterState) -> FloatArray | None:
         """Return the part of ``state.offered_gbps`` that is admitted; NaN where it is unknown.
@@ -49,6 +50,11 @@ class AdmissionMeter:
         if not is_comparable or (byte_count < self._byte_count).any():
             self._reset_counters(byte_count, now_s)
         has_offered, has_admitted = byte_count > self._byte_count
+        offered_step, admitted_step = byte_count - self._byte_count
+        # An admitted counter that is refreshed less often catches up in one poll, within a span.
+        has_caught_up = admitted_step > MAX_ADMITTED_RATIO * offered_step
+        self._is_span_skewed |= self._has_offered_alone & has_caught_up
+        self._has_offered_alone[has_offered] = ~has_admitted[has_offered]
         self._byte_count, self._read_at_s = byte_count, now_s
         has_ended = has_offered & (now_s >= self._start_s + SAMPLE_INTERVAL_S)
         offered, admitted = byte_count - self._start_count
