@@ -12,6 +12,8 @@ A prediction closes the long-haul arcs out of such a site. The arcs into it stay
 
 Logs of 0.6.0 lack the kind of a drain. There, a drained site whose traffic the replayer withheld counts as a drain of its routers.
 
+A second tester, also a model, found that `plan` then listed those arcs as `down`, with a capacity of 0, although their links worked. Its tables of links now take the capacity from before the closure (`test_the_links_of_a_site_without_a_router_in_service_keep_their_capacity`).
+
 ## Test
 
 `test_a_site_without_a_router_in_service_sends_nothing` and the next test in `tests/te/offline/test_plan_inputs.py`.

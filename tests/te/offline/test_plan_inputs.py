@@ -141,6 +141,13 @@ def test_a_site_without_a_router_in_service_sends_nothing(options):
     assert api.find_lowest_peak_utilization(*inputs, **options) <= 0.201
 
 
+def test_the_links_of_a_site_without_a_router_in_service_keep_their_capacity():
+    inputs, routers = build_dual_homed_inputs(), ["r0", "r1"]
+    sweep = api.run_sweep(*inputs, ["bundle"], drained_routers=routers)
+    for links in api.plan_traffic(*inputs, drained_routers=routers).links, sweep.links:
+        assert [each.capacity_gbps for each in links] == [400, 400, 100, 100, 100, 100]
+
+
 def test_the_failure_of_a_drained_routers_sibling_loses_all_that_the_site_sends():
     failures = api.sweep_failures(*build_dual_homed_inputs(), "router", drained_routers="r0")
     failure = next(each for each in failures if each.name == "r1")

@@ -87,7 +87,8 @@ class TrafficPlan:
 def build_traffic_plan(predictor: Predictor, intact: Topology, topology: Topology) -> TrafficPlan:
     """``topology`` is ``intact`` after the failures."""
     routing = predictor.predict_splits(predictor.predict_baseline(topology), intact)
-    topology, demands, links = routing.topology, routing.demands, _build_link_loads(routing)
+    links = _build_link_loads(routing, topology)
+    topology, demands = routing.topology, routing.demands
     distance_ms = compute_lowest_latency(topology, demands, routing.constraints)
     intact_distance_ms = np.nan_to_num(compute_lowest_latency(intact, demands), posinf=0)
 
@@ -123,8 +124,8 @@ def build_traffic_plan(predictor: Predictor, intact: Topology, topology: Topolog
     return TrafficPlan(summary, links, classes, routing)
 
 
-def _build_link_loads(routing: NetworkRouting) -> tuple[LinkLoad, ...]:
-    topology = routing.topology
+def _build_link_loads(routing: NetworkRouting, topology: Topology) -> tuple[LinkLoad, ...]:
+    """``topology`` still has the capacity that ``Predictor.close_drained_exits`` removes."""
     capacity_gbps = topology.compute_arc_capacity()
     load_gbps = routing.paths.compute_arc_load(routing.flow_gbps, topology.arc_count)
     utilization = compute_utilization(load_gbps, capacity_gbps)

@@ -149,7 +149,7 @@ class WhatIfAnalysis:
         installed = self.predictor.apply_controller_splits(self._baseline, controllers)
         flows = installed.paths, installed.flow_gbps
         evaluate = partial(self._evaluate_failure, *flows, controllers if predicts_loads else None)
-        loads = _WorstLoads(installed)
+        loads = _WorstLoads(installed, self.topology)
         impacts = []
         for impact, load_gbps in self._evaluate_cases(evaluate, failures, "Sweeping failures"):
             impacts.append(impact)
@@ -351,11 +351,12 @@ def sum_class_losses(
 
 
 class _WorstLoads:
-    def __init__(self, baseline: NetworkRouting) -> None:
-        self._topology, self._load_gbps = baseline.topology, _compute_load(baseline)
-        self._capacity_gbps = baseline.topology.compute_arc_capacity()
+    def __init__(self, baseline: NetworkRouting, topology: Topology) -> None:
+        """``topology`` still has the capacity that ``Predictor.close_drained_exits`` removes."""
+        self._topology, self._load_gbps = topology, _compute_load(baseline)
+        self._capacity_gbps = topology.compute_arc_capacity()
         self._baseline_utilization = compute_utilization(self._load_gbps, self._capacity_gbps)
-        self._failures: list[Failure | None] = [None] * baseline.topology.arc_count
+        self._failures: list[Failure | None] = [None] * topology.arc_count
 
     def record_failure(self, failure: Failure, load_gbps: FloatArray) -> None:
         capacity_gbps = self._topology.compute_arc_capacity(failure.links)
