@@ -8,7 +8,7 @@ The move was dated before the correction, and the replayer does not repeat a sta
 
 ## Fix
 
-The replayer starts over after a correction, as after a migration. Reports drop a move that a later record precedes.
+The replayer starts over after a correction, as after a migration. Its next move cancels those that it logged on the wrong clock; see [the first attempt](slow-replayer-clock-erases-moves.md).
 
 ## Test
 

@@ -1,7 +1,7 @@
 """The records of a node's event log, from which a run is evaluated and verified."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from typing import Literal
 
 import msgspec
@@ -199,6 +199,15 @@ class IngressChanged(Event, frozen=True):
     moves_at_s: float
     routers: tuple[int, ...]
     is_in_service: tuple[bool, ...]  # by element of ``routers``
+    # The ``moves_at_s`` of this log's earlier moves that were decided on a wrong clock.
+    cancelled_moves_s: tuple[float, ...] = ()
+
+
+def select_valid_moves(events: Iterable[Event]) -> list[IngressChanged]:
+    """Return the moves among ``events`` that no other one cancels."""
+    moves = [event for event in events if isinstance(event, IngressChanged)]
+    cancelled = {(move.routers, time_s) for move in moves for time_s in move.cancelled_moves_s}
+    return [move for move in moves if (move.routers, move.moves_at_s) not in cancelled]
 
 
 class SharesChanged(Event, frozen=True):

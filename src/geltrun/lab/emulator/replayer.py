@@ -12,7 +12,7 @@ from geltrun.lab.emulator.conditions import ConditionSchedule
 from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.lab.emulator.network_follower import NetworkFollower
 from geltrun.lab.emulator.router_time import correct_clock
-from geltrun.lab.ingress.announcements import AnnouncementWatcher
+from geltrun.lab.ingress.announcements import AnnouncementWatcher, MoveLog
 from geltrun.model.deployment import Network
 from geltrun.model.flows import SiteConditions
 from geltrun.model.node import NodeId, Role
@@ -34,24 +34,30 @@ async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
     It starts over after a migration that adds a router, and after a correction of its clock.
     """
     first_network = read_network(context.deployment_directory)
-    follower = NetworkFollower(context, first_network)
+    follower, move_log = NetworkFollower(context, first_network), MoveLog(context)
     while True:
         network, current = follower.network, scenario
         if network is not first_network:
             current = replace(scenario, topology=network.topology)
         async with asyncio.TaskGroup() as tasks:
-            arguments = current, network, first_network.topology.router_count
+            arguments = current, network, first_network.topology.router_count, move_log
             task = tasks.create_task(_serve_network(context.reload_inventory(), *arguments))
             routers = network.find_slice_routers(context.node.index)
-            waits = follower.wait_for_change(), correct_clock(context.reload_inventory(), routers)
-            changes = [tasks.create_task(each) for each in waits]
-            await asyncio.wait(changes, return_when=asyncio.FIRST_COMPLETED)
-            for each in task, *changes:
+            change = tasks.create_task(follower.wait_for_change())
+            correction = tasks.create_task(correct_clock(context.reload_inventory(), routers))
+            await asyncio.wait([change, correction], return_when=asyncio.FIRST_COMPLETED)
+            if correction.done():
+                move_log.cancel_moves(correction.result())
+            for each in task, change, correction:
                 each.cancel()
 
 
 async def _serve_network(
-    context: NodeContext, scenario: Scenario, network: Network, first_router_count: int
+    context: NodeContext,
+    scenario: Scenario,
+    network: Network,
+    first_router_count: int,
+    move_log: MoveLog,
 ) -> None:
     async def read_samples(
         first_cycle: int, cycle: int, offset_s: float, reader: str
@@ -69,7 +75,7 @@ async def _serve_network(
 
     index = context.node.index
     routers = network.find_slice_routers(index)
-    watcher = AnnouncementWatcher(context, scenario, routers, first_router_count)
+    watcher = AnnouncementWatcher(context, scenario, routers, first_router_count, move_log)
     timeline, read_interval_s = watcher.emulator.timeline, context.settings.read_interval_s
     schedule = ConditionSchedule(scenario, context.settings, routers, index, timeline)
     feed = TelemetryFeed(scenario, network.router_slice, index, read_interval_s, timeline)

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Sequence
 from contextlib import AsyncExitStack, suppress
 
@@ -19,8 +20,12 @@ MAX_POLLED_ROUTERS = 5
 logger = logging.getLogger(__name__)
 
 
-async def correct_clock(context: NodeContext, routers: Sequence[int]) -> None:
-    """Return after stepping the node clock, once most routers at ``routers`` have another time."""
+async def correct_clock(context: NodeContext, routers: Sequence[int]) -> float:
+    """Step the node clock once most of ``routers`` have another time.
+
+    Return when they last agreed with it, on the clock before the step; -inf if they never did.
+    """
+    confirmed_at_s = -math.inf
     async with AsyncExitStack() as stack:
         channels = (context.open_channel(NodeId(Role.ROUTER, router)) for router in routers)
         clients = [RouterClient(await stack.enter_async_context(each)) for each in channels]
@@ -28,16 +33,22 @@ async def correct_clock(context: NodeContext, routers: Sequence[int]) -> None:
             await asyncio.sleep(POLL_INTERVAL_S)
             clocks = PeerClocks(context.settings.clock_error_s)
             peers = range(min(len(clients), MAX_POLLED_ROUTERS))
-            await asyncio.gather(*(_sample_clock(clients[peer], clocks, peer) for peer in peers))
+            polls = (_sample_clock(clients[peer], clocks, peer) for peer in peers)
+            agreeing_count = sum(await asyncio.gather(*polls))
             if abs(step_s := clocks.compute_correction()) > clocks.tolerance_s:
                 node_clock.correct_offset(step_s)
                 logger.warning("corrected the clock by %+.3f s", step_s)
-                return
+                return confirmed_at_s
+            if 2 * agreeing_count > len(peers):
+                confirmed_at_s = node_clock.read_time()
             clients.append(clients.pop(0))
 
 
-async def _sample_clock(client: RouterClient, clocks: PeerClocks, peer: int) -> None:
+async def _sample_clock(client: RouterClient, clocks: PeerClocks, peer: int) -> bool:
+    """Return whether the router has responded with this node's time."""
     sent_at_s = node_clock.read_boot_clock()
     with suppress(grpc.aio.AioRpcError):
         offset_s = await client.get_time(MAX_MESSAGE_DELAY_S) - node_clock.read_time()
-        clocks.record_response(peer, offset_s, node_clock.read_boot_clock() - sent_at_s)
+        round_trip_s = node_clock.read_boot_clock() - sent_at_s
+        return clocks.record_response(peer, offset_s, round_trip_s) and clocks.agrees_with(peer)
+    return False

@@ -6,9 +6,11 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 
+import msgspec
+
 from geltrun.clock import node_clock
 from geltrun.lab.ingress.emulator import IngressEmulator
-from geltrun.model.events import IngressChanged
+from geltrun.model.events import Event, IngressChanged, select_valid_moves
 from geltrun.model.ingress import IngressReport, IngressState
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
@@ -20,6 +22,32 @@ from geltrun.storage.event_log import read_events
 FIRST_REPORT_TIMEOUT_S = 2.0
 
 
+class MoveLog:
+    """The moves in a replayer's event log. It outlasts a watcher, whose moves it can cancel."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._own_moves: list[IngressChanged] = []  # since the last correction of the clock
+        self._cancelled_moves_s: tuple[float, ...] = ()  # that the next move will name
+
+    def append_move(self, event: Event) -> None:
+        assert isinstance(event, IngressChanged), "an IngressEmulator logs only moves"
+        event = msgspec.structs.replace(event, cancelled_moves_s=self._cancelled_moves_s)
+        self._context.event_log.append(event)
+        self._own_moves.append(event)
+        self._cancelled_moves_s = ()
+
+    def cancel_moves(self, confirmed_at_s: float) -> None:
+        """Cancel this process's moves since ``confirmed_at_s``, when its clock was last right."""
+        moves, self._own_moves = self._own_moves, []
+        self._cancelled_moves_s += tuple(e.moves_at_s for e in moves if e.time_s > confirmed_at_s)
+
+    def read_moves(self) -> list[IngressChanged]:
+        path = self._context.cluster_directory.get_event_log_path(self._context.node)
+        moves = select_valid_moves(read_events(path, [IngressChanged]))
+        return [move for move in moves if move.moves_at_s not in self._cancelled_moves_s]
+
+
 class AnnouncementWatcher:
     def __init__(
         self,
@@ -27,20 +55,20 @@ class AnnouncementWatcher:
         scenario: Scenario,
         routers: Sequence[int],
         first_router_count: int | None = None,
+        move_log: MoveLog | None = None,
     ) -> None:
         self._context, self._routers = context, routers
+        move_log = move_log or MoveLog(context)
         self.emulator = IngressEmulator(
-            scenario, context.settings, routers, context.event_log.append, first_router_count
+            scenario, context.settings, routers, move_log.append_move, first_router_count
         )
         # By router, set when its part of the traffic is about to change.
         self.move_events = defaultdict[int, asyncio.Event](asyncio.Event)
         self._is_outdated = asyncio.Event()
         self._reports: dict[int, IngressReport] = {}
         # The counters are sums over all earlier moves, so a restart must not forget any.
-        path = context.cluster_directory.get_event_log_path(context.node)
-        for event in read_events(path, [IngressChanged]) if self.emulator.has_moves else ():
-            if isinstance(event, IngressChanged):
-                self.emulator.restore_move(event)
+        for event in move_log.read_moves() if self.emulator.has_moves else ():
+            self.emulator.restore_move(event)
 
     async def run(self) -> None:
         if not self.emulator.has_moves:

@@ -2,13 +2,12 @@
 
 import itertools
 import math
-from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
 import numpy as np
 
-from geltrun.model.events import Event, IngressChanged, LogGap
+from geltrun.model.events import Event, IngressChanged, LogGap, select_valid_moves
 from geltrun.model.ingress import MOVE_DELAY_S, IngressTimeline
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import SAMPLE_INTERVAL_S
@@ -81,15 +80,8 @@ def list_vacated_periods(
 def build_ingress_timeline(
     topology: Topology, events: Iterable[Event], first_router_count: int | None = None
 ) -> IngressTimeline:
-    """The result is on the node clock. Each replayer's ``events`` are in the order of its log."""
+    """The result is on the node clock."""
     timeline = IngressTimeline(topology, first_router_count)
-    moves = defaultdict[tuple[int, ...], list[IngressChanged]](list)  # by routers
-    for event in (each for each in events if isinstance(each, IngressChanged)):
-        # A move that was logged on a fast clock never happens: the next one replaces it.
-        while moves[event.routers] and moves[event.routers][-1].moves_at_s > event.moves_at_s:
-            moves[event.routers].pop()
-        moves[event.routers].append(event)
-    changes = itertools.chain(*moves.values())
-    for event in sorted(changes, key=lambda change: change.moves_at_s):
+    for event in sorted(select_valid_moves(events), key=lambda change: change.moves_at_s):
         timeline.record_move(event.moves_at_s, list(event.routers), np.array(event.is_in_service))
     return timeline
