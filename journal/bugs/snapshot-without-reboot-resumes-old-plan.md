@@ -8,7 +8,7 @@ Only a store from an earlier boot counted as a possible image.
 
 ## Fix
 
-Every store with a valid marker does, after cycle 0, until its next plan. That exposes restarted routers to false alarms, so a witness now remembers a neighbour's last 64 writes instead of one. The cost: a router that restarted, and then missed a neighbour's write that a restore loses, waits for its next plan.
+Every store with a valid marker does, after cycle 0, until its next plan. That exposes restarted routers to false alarms, so a witness now remembers a neighbour's last 64 writes instead of one. The cost: a router that restarted, and then missed a neighbour's write that a restore loses, waits for its next plan. [A second fix](restore-stops-routers-that-restarted-earlier.md) limits that to writes before its start.
 
 ## Test
 

@@ -91,6 +91,35 @@ def test_a_restore_stops_no_neighbour_that_heard_the_lost_write_and_a_later_one(
     assert list_admitting_sites(ring) == [site for site in SITES if site != 4]
 
 
+@pytest.mark.parametrize(
+    "is_after_writes",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="its store could be from the snapshot"
+            ),
+        ),
+    ],
+)
+def test_a_restore_stops_no_router_that_has_restarted_before_it(ring, is_after_writes):
+    """Router 4 passes on the lost sequence of router 5, which router 3 has never heard."""
+    restored_sites = 4, 5
+    healthy_sites = [site for site in SITES if site not in restored_sites]
+    for step in ("write", "restart") if is_after_writes else ("restart", "write"):
+        if step == "write":
+            for site in restored_sites:
+                write_fence(ring, site)
+        else:
+            ring.stop_routers(healthy_sites)
+            ring.start_routers(healthy_sites)
+            ring.run_for(5)
+    power_off(ring, restored_sites, restored_sites)
+    ring.start_routers(restored_sites)
+    assert list_admitting_sites(ring) == healthy_sites
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no witness is outside the region")
 def test_a_restored_region_resumes_no_old_plan_if_only_its_interior_has_written(ring):
     ring.run_for(5)

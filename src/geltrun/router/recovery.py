@@ -12,7 +12,8 @@ A store is *verified* if it holds the router's last acknowledged write. Three fa
 Facts 2 and 3 fail if the neighbours were restored too. Some router at the boundary of the restored
 region then learns of a write that its image lacks, and announces that *lost sequence*. Sequences
 follow the clock. A restarted neighbour whose store has no sequence as late may be from the same
-snapshot, so it relies on no fact, and passes the announcement on.
+snapshot, so it relies on no fact, and passes the announcement on. Without a reboot its clock was
+not restored, and then a write that followed its start is no evidence.
 
 Without any fact, the router is in *quarantine*: it keeps its plan, but admits no traffic and has no
 vote until its next plan, or until every earlier lease has ended. So is a router whose plan a
@@ -91,7 +92,8 @@ class Recovery:
         # The latest sequence in a store that may be a restored image, until the next plan.
         self._image_sequence = math.inf
         # A volume's snapshot can be restored without a reboot, and before cycle 0 no write is lost.
-        is_rebooted = marker is WriteMarker.EARLIER_BOOT
+        self._is_rebooted = is_rebooted = marker is WriteMarker.EARLIER_BOOT
+        self._start_sequence = math.inf  # above that of any write before this process's start
         if (
             record
             and self._has_valid_marker
@@ -148,7 +150,7 @@ class Recovery:
 
     def is_older_than(self, lost_sequence: int) -> bool:
         """Return whether the store may be from the snapshot that lacks ``lost_sequence``."""
-        return lost_sequence > self._image_sequence
+        return self._image_sequence < lost_sequence <= self._start_sequence
 
     def distrust_image(self, lost_sequence: int, is_starting: bool, now_s: float) -> None:
         """Call this if ``is_older_than``. The end of a start begins the quarantine itself."""
@@ -177,12 +179,15 @@ class Recovery:
     def start_quarantine(self, now_s: float) -> None:
         """Count a lease from ``now_s``, unless the store is verified. Call on a confirmed clock."""
         until_s = self._settings.compute_lease_bound(now_s)
+        latest_s = now_s + 2 * self._settings.clock_error_s
+        max_sequence = self._compute_sequence_bound(latest_s) | _TAG_MASK
+        if not self._is_rebooted:
+            self._start_sequence = max_sequence
         if self.record.leased_plan and self.record.leased_plan.safe_at_s > until_s:
             self.state = StoreState.UNVERIFIABLE
         if self.state is StoreState.VERIFIED:
             return
-        latest_s = now_s + 2 * self._settings.clock_error_s
-        self._max_lost_sequence = self._compute_sequence_bound(latest_s) | _TAG_MASK
+        self._max_lost_sequence = max_sequence
         if self.state is not StoreState.UNVERIFIED:
             self.schedule_save()  # Otherwise each restart would count a new lease.
             self._may_be_stale = True
