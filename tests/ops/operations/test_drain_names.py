@@ -232,3 +232,18 @@ def test_each_drain_stays_in_force_until_a_command_reverses_it(cluster, seed):
                 holds.update([(group, link)] * (group in drained_groups))
         drained_groups &= {holder for holder, _ in holds}
         assert collect_intent(cluster.states).drained_links == {link for _, link in holds}, step
+
+
+def test_link_that_version_0_6_0_has_undrained_does_not_rejoin_its_drained_group(cluster):
+    """That version has drained ``east`` without holds, and then undrained link 1."""
+    records = [
+        IntentRecord(compute_name_key("Group", "east"), Version(1), is_set=True),
+        IntentRecord(IntentKey(IntentKind.LINK_DRAIN, 0), Version(1), is_set=True),
+        IntentRecord(IntentKey(IntentKind.LINK_DRAIN, 1), Version(2)),
+    ]
+    cluster.run_command(supersede_records(cluster.states, records))
+    cluster.drain(groups=["north"])
+    cluster.undrain(groups=["north"])
+    assert cluster.list_drained_links() == {"0"}
+    cluster.drain(groups=["east"])
+    assert cluster.list_drained_links() == {"0", "1"}

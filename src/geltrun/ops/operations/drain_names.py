@@ -75,7 +75,7 @@ class DrainNames:
         holds.update((group, link) for group in groups for link in self._members[group])
         holds |= self._find_unwritten_holds({link for _, link in holds})
         records = [IntentRecord(_compute_group_key(each), version, True) for each in set(groups)]
-        return records + self._build_holds(holds, version)
+        return records + self._build_holds(holds, version) + self._build_ended_holds(holds)
 
     def find_kept_links(
         self, groups: Collection[str], links: Collection[int]
@@ -143,6 +143,19 @@ class DrainNames:
             for holder in self.find_holders(link)
             if not any(map(self._is_set, self._list_holds(holder, link)))
         }
+
+    def _build_ended_holds(self, holds: Collection[tuple[str, int]]) -> list[IntentRecord]:
+        """Record that a drained group does not hold those links of ``holds`` that are in service.
+
+        Each record has the version of the group's drain, so any later drain supersedes it.
+        """
+        return [
+            IntentRecord(key, self._records[_compute_group_key(group)].version)
+            for link in sorted({link for _, link in holds} - self.drained_links)
+            for group in sorted(self.drained_groups)
+            if (group, link) not in holds and self._is_unrecorded_member(group, link)
+            for key in self._list_holds(group, link)
+        ]
 
     def _build_holds(
         self, holds: Iterable[tuple[str, int]], version: Version
