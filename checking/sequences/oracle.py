@@ -107,8 +107,12 @@ class Oracle:
 
     def record_frozen_paths(self) -> None:
         """Call this once the frozen controllers have finished their rollouts."""
-        for router in self._cluster.routers.keys() & self._frozen_routers:
-            if self._has_plan(router):
+        has_drains = any(kind != "slice" for kind, _ in self.attempted_steps)
+        for router in self._frozen_routers:
+            if not (router in self._cluster.routers and self._has_plan(router)):
+                if has_drains:  # A plan that they make unusable becomes the precomputed paths.
+                    self._frozen_paths.pop(router, None)
+            else:
                 paths = {flow.routers for flow in self._list_router_flows(router, -1.0)}
                 self._frozen_paths.setdefault(router, paths)
 
