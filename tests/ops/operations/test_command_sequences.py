@@ -50,7 +50,9 @@ def mark_open(seed, reason):
         mark_open(1486, "one class's last resort keeps a drained router open for a safe plan"),
         mark_open(973, "an undrain in a frozen slice costs the sibling a part of its traffic"),
         mark_open(1441, "an undrained router gets an equal part, which its links cannot carry"),
-        mark_open(374, "the finish of a migration moves shares in an overloaded network"),
+        mark_open(1078, "a drain in an overloaded network loses interactive traffic"),
+        mark_open(1013, "an unfreeze lowers the throughput"),
+        mark_open(374, "the finish of a migration loses traffic in an overloaded network"),
     ],
 )
 def test_open_violation(seed):
