@@ -11,5 +11,6 @@ share that it *expected*, saw no gain, and published nothing. `_check_loans` did
 
 **Fix.** After a change of the links or drains, a relay compares with the smaller of the expected and the granted share, unless a transfer is still under way.
 Other solves keep the old comparison: beside a frozen slice the grants stay below the expected shares, and every solve would cause a transfer.
+[A later change](stale-claim-keeps-lent-share.md) extended this to the solves after a repair.
 
 **Test.** `test_drain_gets_its_loans_after_relays_published_for_different_inputs`. Both seeds fail without the fix.

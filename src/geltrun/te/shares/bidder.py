@@ -100,8 +100,11 @@ class SliceBidder:
         self._last_gbps: FloatArray | float = math.inf
         self._solved: _Solution | None = None
         self._published: _Solution
-        self._published_at_s = self._denied_until_s = -math.inf
+        self._published_at_s = self._denied_at_s = self._denied_until_s = -math.inf
         self._short_since_s = math.inf
+        # After a repair the relays can have published for different links. That lasts until a
+        # request between repairs, which makes all of them publish again.
+        self._may_lack_grants = self._is_comparison_due = False
         self._sent_bid: FloatArray = np.zeros(0)
         self._recalled_share: FloatArray = 0 * self._provisioned_share
 
@@ -112,6 +115,7 @@ class SliceBidder:
         )
         if is_repair:
             self._short_since_s, self._denied_until_s = math.inf, -math.inf
+            self._may_lack_grants = old is not None
         age_s = now_s - self._published_at_s
         is_request = not old or bool((old.job.traffic.is_pooled != traffic.is_pooled).any())
         is_request |= not is_repair and age_s > TRANSFER_TIMEOUT_S and self._check_loans(job)
@@ -119,7 +123,10 @@ class SliceBidder:
         if not solved or is_repair or self._is_solve_due(solved.job, job, is_due):
             self._solved = solved = self._solve_network(job, peaks)
             self._recalled_share = np.minimum(self._recalled_share, solved.bid[-1, self._index])
-            is_request |= not is_due and self._is_gain(solved, is_repair)
+            is_request |= not is_due and self._is_gain(solved, job)
+        elif self._is_comparison_due and age_s > TRANSFER_TIMEOUT_S and not is_due:
+            is_request = solved is not self._published and self._is_gain(solved, job)
+        self._may_lack_grants &= is_repair or not is_request or age_s <= TRANSFER_TIMEOUT_S
         if (is_request or is_due) and (not old or self._published is not solved):
             self._published, self._published_at_s = solved, now_s
             self._recalled_share *= 0
@@ -135,14 +142,21 @@ class SliceBidder:
         is_same, self._sent_bid = np.array_equal(bid, self._sent_bid) and not is_request, bid
         return BidResult(self.config.bidder_id, None if is_same else bid, is_request)
 
-    def _is_gain(self, solution: _Solution, is_repair: bool) -> bool:
+    def _is_gain(self, solution: _Solution, job: BidJob) -> bool:
         """Return whether ``solution`` is worth a transfer.
 
-        Another relay can have published for other inputs, so the grants may lack a part of the
-        published shares. A repair must not count on that part.
+        It must not count on published shares that may never have been granted. During a transfer
+        the grants are unknown, so the comparison is then repeated after it. After a recent denial a
+        fault withholds them, and no transfer helps.
         """
-        job, share = solution.job, self._published.own_share
-        if is_repair and job.time_s > self._published_at_s + TRANSFER_TIMEOUT_S:
+        share = self._published.own_share
+        is_settled = job.time_s > self._published_at_s + TRANSFER_TIMEOUT_S
+        self._is_comparison_due = self._may_lack_grants and not is_settled
+        if (
+            self._may_lack_grants
+            and is_settled
+            and job.time_s > self._denied_at_s + DENIAL_DURATION_S
+        ):
             share = np.minimum(share, job.granted_share)
         return _has_large_shortfall(solution, self._published.share) or self._is_short(
             solution, share, MIN_GAIN, NOISE_FRACTION
@@ -242,5 +256,5 @@ class SliceBidder:
             if self._is_short(solution, share, MIN_DENIED_SHORTFALL, 0) or self._is_below_static(
                 solution, share, 1.0
             ):
-                self._denied_until_s = now_s + DENIAL_DURATION_S
+                self._denied_at_s, self._denied_until_s = now_s, now_s + DENIAL_DURATION_S
         return self._short_since_s == now_s

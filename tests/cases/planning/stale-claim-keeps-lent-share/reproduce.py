@@ -4,6 +4,7 @@ Site X loses its two links 0.25 s apart. In between, its slice borrows Q > R for
 X > Q > R > P. A cycle later Q - M fails, and the lender's 155 Gbps must move to Q > R.
 With --control the links of X fail in the other order, so the detour never exists.
 --gap=S sets another interval, and --pause stops the process of X in place of its links' failures.
+With --early, Q - M fails during the transfer that follows the failure of X.
 """
 
 import json
@@ -38,6 +39,7 @@ HISTORY_GBPS = {
 REACHABLE_GBPS = sum(gbps for pair, gbps in RATES_GBPS.items() if "X" not in pair)
 CYCLE_S = 30
 IS_PAUSE = "--pause" in sys.argv
+LATER_FAILURE = (4, 0, 22.5) if "--early" in sys.argv else (4, 1, 20)
 GAP_S = next((float(each[6:]) for each in sys.argv if each.startswith("--gap=")), 0.25)
 
 
@@ -54,7 +56,8 @@ def read_link(cluster):
 
 
 def check_promise(workspace):
-    events = [(0, 0, 20), (1, 0, 18 if IS_CONTROL else 20 + GAP_S)] * (not IS_PAUSE) + [(4, 1, 20)]
+    events = [(0, 0, 20), (1, 0, 18 if IS_CONTROL else 20 + GAP_S)] * (not IS_PAUSE)
+    events.append(LATER_FAILURE)
     settings = "slice_count = 2\n" + "".join(format_failure(*each) for each in events)
     traffic = {pair: [gbps] * 5 for pair, gbps in RATES_GBPS.items()}
     write_scenario(workspace.root / "scenario", LINKS, traffic, HISTORY_GBPS, CYCLE_S, settings)
