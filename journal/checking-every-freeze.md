@@ -18,6 +18,7 @@ So the old list still exists, but an omission in it now hides at most 5% of one 
 
 A freeze is now refused beside a fault whose end the frozen plans could not use. It needs a majority of the routers only if its plans are outdated, as before.
 The case `audit/fast-clock-reorders-later-commands` freezes inside a partition, where the guard predicts a cut after the heal. It tests the order of commands, and now passes `--force`.
+That loss [is real](testing/review-of-guard-fixes.md): 18% after the heal.
 
 ## Stopped routers
 

@@ -13,7 +13,7 @@ import numpy as np
 
 from geltrun.controller.interim_routing import build_interim_routing
 from geltrun.controller.reservations import ROUNDING_MARGIN
-from geltrun.model.arrays import FloatArray, select_rows
+from geltrun.model.arrays import BoolArray, FloatArray, select_rows
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import ControllerConfig, Network
 from geltrun.model.limits import MAX_PATHS_PER_POLICY
@@ -141,10 +141,8 @@ class LastRoutings:
         safe = np.array([config.safe_allowances[s].to_dense(len(share)) for s in self.by_router])
         ungranted_routers = self._leaseless_routers | self._withheld_routers
         is_ungranted = np.array([[router in ungranted_routers] for router in self.by_router])
-        held = np.where(is_ungranted & is_exceeded, safe, previous)
         is_present = np.array([[router not in absent_routers] for router in self.by_router])
-        excess = (held * is_present).sum(axis=0) - share + ROUNDING_MARGIN
-        held -= _limit_sum((held - safe) * is_present, excess * is_exceeded)
+        held = reduce_allowances(previous, safe, share, is_ungranted, is_present)
         if can_restore:
             needed = np.array(
                 [self._compute_needed_share(each) for each in self.by_router.values()]
@@ -176,6 +174,20 @@ class LastRoutings:
         needed = load_gbps / np.where(capacity_gbps > 0, capacity_gbps, np.inf)
         needed = needed.clip(routing.allowance.to_dense(len(share)), share)
         return np.where(needed < MIN_ALLOWANCE_FRACTION, 0.0, needed)
+
+
+def reduce_allowances(
+    fraction: FloatArray,
+    safe: FloatArray,
+    share: FloatArray,
+    is_ungranted: BoolArray,
+    is_present: BoolArray,
+) -> FloatArray:
+    """Fit ``fraction[router, arc]`` of the present routers into ``share``. Masks are columns."""
+    is_exceeded = (fraction * is_present).sum(axis=0) > share + ROUNDING_MARGIN
+    held = np.where(is_ungranted & is_exceeded, safe, fraction)
+    excess = (held * is_present).sum(axis=0) - share + ROUNDING_MARGIN
+    return held - _limit_sum((held - safe) * is_present, excess * is_exceeded)
 
 
 def fit_routing(network: Network, routing: Routing, router: int) -> Routing | None:

@@ -151,3 +151,34 @@ def test_migration_to_a_lower_path_limit_is_checked_as_a_reduction():
     assert change.is_reduction
     with pytest.raises(InputError, match="this would lose"):
         cluster.build_guard(change).check_change()
+
+
+def test_freeze_is_refused_if_a_stopped_router_would_return_to_a_plan_for_a_failure():
+    links = [("a1", "d", 20), ("a2", "d", 200), ("a1", "a2", 400), ("a2", "e", 400)]
+    cluster = SimulatedSites(build_scenario(links, {("a", "d"): 180}))
+    cluster.link_layer.set_link_failure(2, True)
+    cluster.run_seconds(10)
+    cluster.stop_router(A1)
+    cluster.link_layer.set_link_failure(2, False)
+    cluster.run_seconds(20)
+    assert cluster.compute_admitted_gbps() == pytest.approx(180)
+    guard = cluster.build_guard(FREEZE)
+    cluster.write_flag(IntentKind.FREEZE, 0)
+    cluster.start_router(A1)
+    cluster.run_seconds(20)
+    assert cluster.compute_admitted_gbps() < 0.99 * 180
+    with pytest.raises(InputError, match="this would lose"):
+        guard.check_change()
+
+
+def test_a_router_that_returns_in_a_freeze_is_predicted_within_the_share_of_its_slice():
+    cluster = SimulatedSites(build_scenario(SHARED_LINKS, {("a", "d"): 140}))
+    cluster.stop_router(A1)
+    cluster.run_seconds(20)
+    cluster.write_flag(IntentKind.FREEZE, 0)
+    snapshot = cluster.build_guard(FREEZE).snapshot
+    faults = frozenset(each for each in snapshot.faults if each.kind.name == "FREEZE")
+    model = snapshot.build_model(cluster.deployment.deployment_id, faults)
+    cluster.start_router(A1)
+    cluster.run_seconds(20)
+    assert model.delivered_gbps.sum() == pytest.approx(cluster.compute_admitted_gbps(), rel=0.01)

@@ -8,6 +8,7 @@ a slice's plans only decide its own traffic. So one comparison bounds the loss i
 *undecided* faults: the cluster without them before the change, against that with them afterwards.
 An undecided router that is alone at its site keeps its own traffic, and only carries no transit.
 If this bound exceeds a limit, the search decides the fault with the largest effect both ways.
+It always does so for a stopped router with a sibling in the slice that the change freezes.
 
 The caller holds the turn (see ``turn``), so no other checked change is in progress.
 """
@@ -255,6 +256,9 @@ class Guard:
         pending: list[tuple[Faults, Faults]] = [(frozenset(), self._transient_faults)]
         for _ in range(MAX_BOUND_COUNT):
             remaining, undecided = pending.pop()
+            while fault := min(undecided & self._unbounded_faults, key=rank_fault, default=None):
+                undecided -= {fault}
+                pending.append((remaining | {fault}, undecided))
             try:
                 check_bound(remaining, undecided)
             except InputError as error:
@@ -268,6 +272,18 @@ class Guard:
         raise InputError(
             f"the loss is unknown: {len(self._transient_faults)} faults can end in too many "
             f"combinations to predict ({self._describe_faults(self._transient_faults)})"
+        )
+
+    @cached_property
+    def _unbounded_faults(self) -> Faults:
+        """No bound covers a return that moves traffic from siblings to a worse frozen plan."""
+        network, index = self.snapshot.network, self.change.frozen_slice
+        topology = network.topology
+        return frozenset(
+            Fault(FaultKind.ROUTER, router)
+            for router in self.snapshot.stopped_routers - self.snapshot.intent.withdrawn_routers
+            if network.router_slice[router] == index
+            if topology.site_router_count[topology.router_site[router]] > 1
         )
 
     def _describe_recovery(self, remaining: Faults) -> str:

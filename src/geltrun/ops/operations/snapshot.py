@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from geltrun.controller.last_routings import reduce_allowances
 from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.deployment import Deployment, Network
@@ -19,7 +20,7 @@ from geltrun.model.intent import Intent
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import RouterState
 from geltrun.model.migration import get_topology_size
-from geltrun.model.plan import ForwardingKind, Routing
+from geltrun.model.plan import Allowance, ForwardingKind, Routing
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
 from geltrun.model.shares import decode_granted_share
 from geltrun.ops.operations.impact import (
@@ -147,6 +148,8 @@ class Snapshot:
             for router, each in self.headends.items()
             if router not in stopped_routers
         }
+        for index in select_targets(FaultKind.FREEZE):
+            headends |= self._reduce_frozen_allowances(deployment, index, headends)
         held_share = np.zeros_like(deployment.share)
         for router, headend in headends.items():
             index, share = self._get_slice(router), self._shares.get(router)
@@ -168,6 +171,33 @@ class Snapshot:
             ungranted_slices=frozenset(select_targets(FaultKind.SHARES)),
         )
         return model.stop_routers(stopped_routers)
+
+    def _reduce_frozen_allowances(
+        self, deployment: Deployment, index: int, headends: Mapping[int, Headend]
+    ) -> dict[int, Headend]:
+        """The others can have a stopped router's allowance. Its return divides the share anew."""
+        share = deployment.share[index]
+        routings = {
+            router: each.routing
+            for router in deployment.network.find_slice_routers(index)
+            if (each := headends.get(router)) and each.reaction is Reaction.FROZEN_PLAN
+            if each.routing and each.routing.allowance.arc.max(initial=0) < len(share)
+        }
+        if self.stopped_routers.isdisjoint(routings):
+            return {}
+        fraction = np.array([e.allowance.to_dense(len(share)) * share for e in routings.values()])
+        safe = np.array(
+            [deployment.safe_routings[each].allowance.to_dense(len(share)) for each in routings]
+        )
+        is_present = np.ones((len(routings), 1), bool)
+        fraction = reduce_allowances(fraction, safe, share, ~is_present, is_present)
+        return {
+            router: replace(
+                headends[router],
+                routing=_divide_allowance(Routing(each.policies, Allowance.from_dense(row)), share),
+            )
+            for (router, each), row in zip(routings.items(), fraction, strict=True)
+        }
 
     def find_reaction(self, router: int, faults: Faults) -> Reaction:
         index = self._get_slice(router)
