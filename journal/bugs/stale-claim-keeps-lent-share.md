@@ -15,7 +15,7 @@ during a transfer is repeated after it. For 300 s after a denial the grants are 
 
 | Condition, and seeds | Expected shares only | First fix | This fix without the 300 s | This fix |
 | --- | --- | --- | --- | --- |
-| No share fault: 3 | 34 | 33 | 34 | not run |
+| No share fault: 3 | 34 | 33 | 34 | 34 |
 | A rogue slice: 1, 4, 7, 10 | 56, 46, 50, 33 | 80, 68, -, - | 84, 71, 85, - | 64, 52, 60, 35 |
 | A frozen slice: 1, 3 | 15, 19 | 16, 21 | not run | 20, 23 |
 

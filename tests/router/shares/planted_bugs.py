@@ -80,6 +80,9 @@ def borrow_despite_revocation(monkeypatch):
 
 def use_loans_beyond_the_margin(monkeypatch):
     monkeypatch.setattr(ShareTiming, "expiry_guard_s", -2.5)
+    # A headend raises that guard to its device's lead time, which is at least 0.
+    fixed_guard_s = property(lambda _: -2.5, lambda *_: None)
+    monkeypatch.setattr(HeldGrants, "_expiry_guard_s", fixed_guard_s, raising=False)
 
 
 def omit_checksums(monkeypatch):
