@@ -25,6 +25,7 @@ We had guessed that this needed a third fault.
 
 A starting router that has heard only from starting neighbours blocks their bundles, as it already did for silent ones. That matters only if its device is programmed in that time: after 2 s, or at once if it has a failed link.
 It lasts until the first synchronized response, or the end of the start. A revoked router that stays down blocks nothing, since its neighbours' echoes show that it is cut off.
+The exception is a restart of all other agents, which loses those echoes. On six real agents with drivers, that blocked healthy links for 1.3 to 1.6 s in sum, in each of three runs; 0.6.0 blocked none.
 
 ## What remains
 
