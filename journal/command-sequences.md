@@ -54,6 +54,7 @@ Seeds 0 to 1,349 ran on f2bc1df7, and 1,350 to 1,999 on b0f45fc4. Refusals were 
 | ... with one path per policy; the others | 4; 22 | 24; 19 |
 | Refusals that are harmless now, but not once the faults end. The promise requires them | 35 | 43 |
 
+A second count on c8b3111f was stopped after seed 459. It has 39 harmless refusals, where 0.6.0 has 21.
 A refusal beside faults can also be right for a subset of them that the test does not try. With one path per policy, 0.6.0 refused less because its guard ignored the limit.
 
 Of the 2,000 sequences, 109 had a violation. 108 of those ran again on cc1ab7ad, and 100 still had one. The last, with two paths per policy, did not run again.
