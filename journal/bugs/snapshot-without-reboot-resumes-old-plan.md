@@ -13,3 +13,7 @@ Every store with a valid marker does, after cycle 0, until its next plan. That e
 ## Test
 
 `test_a_snapshot_that_is_restored_without_a_reboot_resumes_no_old_plan` and `test_a_restore_stops_no_neighbour_that_heard_the_lost_write_and_a_later_one` in `tests/router/test_restored_images.py`.
+
+## Regressions
+
+The first version stopped routers that had restarted long before the lost write; a tester found that. The second still stopped a router whose first start was at cycle 0, which fault schedule 97000207 found. A write that follows a process's start is now no evidence from the constructor on.

@@ -91,14 +91,13 @@ class Recovery:
         self._has_valid_marker = marker is not WriteMarker.INVALID
         # The latest sequence in a store that may be a restored image, until the next plan.
         self._image_sequence = math.inf
+        self._is_rebooted = marker is WriteMarker.EARLIER_BOOT
+        # Above that of any write before this process's start. The end of a start dates it again.
+        latest_sequence = self._compute_sequence_bound(now_s + 2 * settings.clock_error_s)
+        self._start_sequence = math.inf if self._is_rebooted else latest_sequence | _TAG_MASK
         # A volume's snapshot can be restored without a reboot, and before cycle 0 no write is lost.
-        self._is_rebooted = is_rebooted = marker is WriteMarker.EARLIER_BOOT
-        self._start_sequence = math.inf  # above that of any write before this process's start
-        if (
-            record
-            and self._has_valid_marker
-            and (is_rebooted or not settings.is_before_epoch(now_s))
-        ):
+        may_be_restored = self._is_rebooted or not settings.is_before_epoch(now_s)
+        if record and self._has_valid_marker and may_be_restored:
             self._image_sequence = max([record.sequence, *record.witnessed_sequences.values()])
         self._responded_neighbours: set[int] = set()
         self._written_sequence = 0  # of the last request that this process began to write

@@ -141,3 +141,7 @@ def test_the_device_of_a_revoked_router_stays_cut_off_in_a_joint_restart(schedul
     schedule = schedule_type(seed, None, ())
     add_devices(schedule, seed)
     schedule.run()
+
+
+def test_a_restore_stops_no_router_that_has_run_since_the_first_start():
+    OperatorSchedule(97000207, None, ()).run()
