@@ -117,6 +117,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Operations
 
+- [Random sequences of commands](command-sequences.md)
 - [Detecting that a switch has lost its program](switch-change-detection.md)
 - [The order of commands](order-of-commands.md)
 - [The traffic that no router measures](missing-traffic.md)

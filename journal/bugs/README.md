@@ -70,6 +70,7 @@
 - [`configure` ignored the scenario's shared-risk groups](configure-ignores-changed-groups.md)
 - [`configure` gave machines other sites' routers](configure-renumbers-inventory-routers.md)
 - [A controller that started on a fast clock stayed down](controller-boot-clock-false-outage.md)
+- [A controller's earlier records move by an hour after it followed a wrong clock](controller-follows-wrong-clock-moves-its-history.md)
 - [A controller kept a failed command while its only router was down](controller-keeps-record-of-dead-router.md)
 - [Controllers left a long link idle](controller-leaves-long-link-idle.md)
 - [A controller's outage hid a freeze from a drain](controller-outage-hides-freeze.md)
@@ -153,6 +154,7 @@
 - [A meter with two bands blocked the agent](existing-meter-blocks-programming.md)
 - [A refused certificate was not named](expired-certificate-is-not-named.md)
 - [A drain did not count the loss of an expired frozen plan](expired-frozen-plan-is-unchecked.md)
+- [An expired generation could name the routers of other slices](expired-generation-names-other-slices.md)
 - [A failback counts traffic twice](failback-counts-traffic-twice.md)
 - [A repeated drain that failed let a returning router use the link](failed-drain-cancels-enforcement.md)
 - [A failed `fsync` replaced the acknowledged plan](failed-fsync-causes-quarantine.md)
@@ -179,6 +181,7 @@
 - [Fragments leave their connection's path on Open vSwitch (open)](fragments-take-another-path.md)
 - [A stream hung after a reset that followed unread frames](frame-stream-hangs-after-reset.md)
 - [A freeze behind a router's drain lost 38% of the traffic](freeze-after-router-drain-loses-traffic.md)
+- [A freeze beside a stopped sibling lost traffic after that router's return](freeze-beside-stopped-sibling-loses-traffic.md)
 - [Any freeze blocked the return from a migration](freeze-blocks-cancelling-a-migration.md)
 - [The freeze check skipped the first plan after every restart](freeze-check-skips-restarts.md)
 - [`freeze` was confirmed although the controller went on planning](freeze-confirmed-behind-partition.md)
@@ -188,6 +191,7 @@
 - [A freeze failed beside a site that was switched off](freeze-fails-beside-switched-off-site.md)
 - [A freeze inside a paused commit passed both checks](freeze-inside-paused-commit.md)
 - [A frozen controller renewed an expired plan over a drained link](freeze-revives-plan-over-drained-link.md)
+- [A freeze beside a stopped router loses traffic that it did not predict](freeze-takes-allowance-from-siblings.md)
 - [A frozen slice's BGP policies crossed a drained link](frozen-drain-keeps-bgp-policies.md)
 - [A frozen router's candidate paths changed when its controller restarted](frozen-interim-paths-change.md)
 - [A frozen plan could not be renewed under a lower segment depth](frozen-plan-exceeds-new-depth.md)
@@ -205,6 +209,7 @@
 - [A full link sent traffic to a drained router](full-link-sends-traffic-to-drained-router.md)
 - [A controller's full disk blocked every migration](full-standby-disk-blocks-migration.md)
 - [A future-dated read halved an estimate for minutes](future-dated-read-corrupts-estimate.md)
+- [One late read made cached counters count as live](gap-in-polls-makes-cached-counters-live.md)
 - [A generation could have the ID of another slice's election](generation-id-of-another-slice.md)
 - [A counter for an added site voids a gNMI response](gnmi-added-site-voids-response.md)
 - [Cached gNMI counters had wrong rates after a controller's start](gnmi-cache-after-controller-start.md)
@@ -445,6 +450,7 @@
 - [A restarted owner polices borrowed traffic (open)](restarted-owner-polices-loans.md)
 - [The check of a drain believed a restarted router's zero traffic](restarted-router-hides-its-traffic.md)
 - [A restore left routers on two deployments](restore-splits-cluster-between-deployments.md)
+- [A restore stopped another slice's routers, which had restarted long before](restore-stops-routers-that-restarted-earlier.md)
 - [A restored circuit lost its exclusion](restored-circuit-loses-its-exclusion.md)
 - [An operator's directory from before a migration could not drain](restored-directory-cannot-drain.md)
 - [A migration from a restored directory reversed a retirement](restored-directory-reverses-retirement.md)
@@ -475,12 +481,14 @@
 - [A revoked router admits nothing while no controller runs](revoked-router-waits-without-controller.md)
 - [A revoked router with a full disk admitted nothing for a lease](revoked-router-with-full-disk.md)
 - [A rise and an equal fall look like a corrupt read](rise-and-equal-fall-is-retracted.md)
+- [Root's commands refused the 0.6.0 nodes of another user](root-cannot-drain-released-nodes.md)
 - [A router's drain was confirmed although its device never got it](router-drain-confirmed-without-device.md)
 - [A router's drain left a loss for five minutes](router-drain-leaves-lasting-loss.md)
 - [A router did not start if no node had a copy of its own file](router-file-without-copy.md)
 - [A router's restart made `prepare` fail as refused](router-restart-refuses-migration.md)
 - [A lender with repeated steps stayed at its minimum](sawtooth-lender-stays-at-minimum.md)
 - [A gap in scrapes distorts a slow counter](scrape-gap-distorts-slow-counter.md)
+- [Scrapes of `/metrics` could take a router's whole event loop](scrapes-take-whole-event-loop.md)
 - [A long second detour was never claimed](second-detour-is-never-claimed.md)
 - [A second operator's directory kept a mistyped address](second-directory-keeps-mistyped-address.md)
 - [A second operator's directory kept the old deployment](second-directory-keeps-old-deployment.md)
@@ -497,6 +505,7 @@
 - [A shadow cluster could not go back from an added site](shadow-cannot-remove-added-site.md)
 - [A migration to classes tripled the traffic of a shadow report](shadow-classes-triple-traffic.md)
 - [`shadow` took two flow exporters for copies](shadow-exporter-label-halves-traffic.md)
+- [`shadow` omitted the traffic of a site whose routers were all drained](shadow-omits-traffic-of-drained-site.md)
 - [`shadow` took no samples from `migrate prepare` on](shadow-prepare-stops-samples.md)
 - [The shadow report is wrong after a drain](shadow-report-wrong-after-drain.md)
 - [`shadow` resumed without an added site](shadow-resumes-without-added-site.md)
@@ -531,7 +540,9 @@
 - [A slice without plans lends the share that its last plan needs (partly fixed)](slice-without-controller-lends-needed-share.md)
 - [A slow counter reads zero early](slow-counter-reads-zero-early.md)
 - [A slow drain missed a retirement](slow-drain-misses-retirement.md)
+- [A slow driver was cancelled before every report](slow-driver-never-reports.md)
 - [A bundle's slow member exceeded a latency bound](slow-member-exceeds-latency-bound.md)
+- [A replayer's slow clock erased an hour of moves from the report](slow-replayer-clock-erases-moves.md)
 - [In short cycles, a slow rollout counted as a missed cycle](slow-rollout-counts-as-missed-cycle.md)
 - [One slow router made a slice's controllers take over in turn](slow-router-alternates-leaders.md)
 - [A `start` whose nodes all failed slowly never exited](slow-second-start-never-exits.md)
@@ -548,6 +559,7 @@
 - [Srlg list is garbled](srlg-list-is-garbled.md)
 - [Logs copied 7 s apart showed an overload](staggered-copy-false-overload.md)
 - [Staggered polls split the matrix](staggered-polls-split-the-matrix.md)
+- [A slice does not get its own share back from a borrower that no longer uses it](stale-claim-keeps-lent-share.md)
 - [Another copy of the cluster directory showed a retired circuit as up](stale-copy-shows-retired-link-up.md)
 - [A controller without an added router's address exited](stale-inventory-crashes-nodes.md)
 - [A stale price delayed a loan by a minute](stale-price-delays-loan.md)
@@ -601,6 +613,9 @@
 - [`undrain --group` left a former member drained](undrain-group-leaves-former-member.md)
 - [An undrain in a frozen slice dropped traffic](undrain-in-frozen-slice-drops-traffic.md)
 - [An undrained link attracted traffic to a router without policies](undrained-link-attracts-dropped-traffic.md)
+- [Headends used an undrained member before its device did](undrained-member-overloads-bundle.md)
+- [A link that 0.6.0 had undrained rejoined its drained group](undrained-member-rejoins-group.md)
+- [A new leader planned a site's uneven traffic as if it were even](uneven-ingress-is-planned-evenly.md)
 - [Four unexplained reports of an audit](unexplained-audit-reports.md)
 - [A call without a peer address logged a traceback](unknown-peer-raises.md)
 - [Going back took an unreachable router as stopped](unreachable-added-router-counts-as-stopped.md)
@@ -633,6 +648,7 @@
 - [A volatile fence released an allowance that a restart resumed](volatile-fence-releases-unsaved-quarantine.md)
 - [A volatile slice claimed too little under overload](volatile-slice-claims-too-little.md)
 - [Two wrong clocks of five confirmed a wrong time](vote-outlasts-clock-step.md)
+- [An observer's gRPC requests could fill a router's memory](waiting-grpc-requests-fill-memory.md)
 - [`web` exited if it was started just after `run`](web-exits-before-run-starts.md)
 - [An open page showed an added router as unreachable, and its panel failed](web-ignores-added-nodes.md)
 - [A replayer without its disk made every counter jump](wiped-replayer-corrupts-estimate.md)

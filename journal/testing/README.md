@@ -42,3 +42,10 @@
 - [Drivers, gNMI, BGP and shadow, combined with operations](drivers-gnmi-bgp-and-shadow-in-combination.md)
 - [Testing the operator's tools of 0.6.0](operator-tools-of-0.6.0.md)
 - [The views and the inputs after their fixes](views-and-inputs-after-their-fixes.md)
+- [Review of the limits per caller](caller-limits-review.md)
+- [Drivers, Open vSwitch and joint starts, after their fixes](drivers-and-joint-starts.md)
+- [A review of the fixes to the loss guard, freezes and idle plans](review-of-guard-fixes.md)
+- [Review of the planner's fixes](review-of-planner-fixes.md)
+- [A second test of the reviewers' fixes](second-test-of-the-reviewers-fixes.md)
+- [Testing the fixes of the evaluation, and the bidder's comparison with its grants](the-evaluation-and-bidder-fixes.md)
+- [An upgrade from 0.6.0, and a review of the fixes of commands](upgrade-from-0.6.0-and-commands.md)
