@@ -95,3 +95,27 @@ def test_a_stop_of_live_counters_shows_at_once(declared_period_s):
     time_s, rate_gbps = list_rates(lambda t: RATE_GBPS * min(t, 5), declared_period_s, 0.1, 10)
     assert np.allclose(rate_gbps[time_s < 5], RATE_GBPS)
     assert not rate_gbps[time_s > 5.7].any()
+
+
+def list_metered_rates(polls):
+    """``polls`` yields the time of each poll and that of its counters. Skip the first 15 s."""
+    meter, rates_gbps = CachedCounterMeter(0.0), []
+    for time_s, counted_at_s in polls:
+        byte_count = (1e3 + RATE_GBPS * counted_at_s) * BYTES_PER_GIGABIT
+        rate_gbps = meter.measure_rates(byte_count.astype(np.uint64), time_s)
+        rates_gbps += [rate_gbps] * (time_s > 15)
+    return np.array(rates_gbps)
+
+
+@pytest.mark.parametrize("refresh_s", [0.2, 0.3, 1.0])
+def test_a_cache_whose_refreshes_delay_their_polls_has_rates(refresh_s):
+    refreshes_s = np.arange(0, 40, 2 + refresh_s).tolist()
+    polls = ((each + 0.1 * index, each) for each in refreshes_s for index in range(20))
+    assert np.allclose(list_metered_rates(polls), RATE_GBPS, rtol=0.06)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_uneven_polls_never_count_two_refreshes_as_one(seed):
+    times_s = np.random.default_rng(seed).choice([0.1, 0.4], 2000, p=[0.7, 0.3]).cumsum()
+    rate_gbps = list_metered_rates((each, each // 2 * 2) for each in times_s.tolist())
+    assert np.allclose(rate_gbps, RATE_GBPS, rtol=0.3)

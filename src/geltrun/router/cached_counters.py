@@ -19,7 +19,9 @@ from geltrun.router.counter_refreshes import MAX_REFRESH_INTERVAL_S
 IDLE_PERIOD_COUNT = 2.0  # a counter that is unchanged for so many refresh periods has rate 0
 MIN_SPAN_POLLS = 5  # of a rate, since the time of a change errs by up to one poll
 MAX_POLL_RATIO = 2.5  # a poll interval above this multiple of the median is a gap
-RECENT_POLL_COUNT = 15  # of that median
+# That median is of the polls with a change, since each refresh can delay its poll. The first polls
+# count in any case, so that early gaps do not set it.
+RECENT_POLL_COUNT, FIRST_POLL_COUNT = 15, 3
 
 
 class CachedCounterMeter:
@@ -63,7 +65,8 @@ class CachedCounterMeter:
     def _record_changes(self, byte_count: IntArray, now_s: float) -> None:
         poll_s, interval_s = now_s - self._polled_at_s, now_s - self._changed_at_s
         has_grown, is_reset = byte_count > self._byte_count, byte_count < self._byte_count
-        self._poll_intervals_s.append(poll_s)
+        if has_grown.any() or len(self._poll_intervals_s) < FIRST_POLL_COUNT:
+            self._poll_intervals_s.append(poll_s)
         max_poll_s = MAX_POLL_RATIO * median_low(self._poll_intervals_s)
         is_dated, follows_gap = has_grown & (poll_s <= max_poll_s), self._change_poll_s > max_poll_s
         shortest_s = float(interval_s[is_dated & ~follows_gap].min(initial=math.inf))
@@ -73,7 +76,8 @@ class CachedCounterMeter:
         is_resumed = is_dated & (follows_gap | (interval_s >= self._get_idle_time()))
         span_s = now_s - self._start_s
         is_measured = is_dated & (is_resumed | (span_s >= MIN_SPAN_POLLS * poll_s))
-        self._span_bytes[is_measured] = (byte_count - self._start_count)[is_measured]
+        start_count = np.where(is_resumed, self._byte_count, self._start_count)
+        self._span_bytes[is_measured] = (byte_count - start_count)[is_measured]
         # The first change after a pause or a gap has the bytes of one period, which 0 stands for.
         self._span_s[is_measured] = np.where(is_resumed, 0.0, span_s)[is_measured]
         is_start = is_measured | is_reset | (has_grown & ~is_dated)
