@@ -33,7 +33,12 @@ def power_off(ring, sites, restored_sites=()):
     ring.stop_routers(sites)
     for site in sites:
         ring.erase_memory(NodeId(Role.ROUTER, site))
-    for site in restored_sites:
+    restore_images(ring, restored_sites)
+
+
+def restore_images(ring, sites):
+    """The machines keep their boot IDs."""
+    for site in sites:
         machine = ring.machines[NodeId(Role.ROUTER, site)]
         machine.record = machine.marked_record = ring.images[site]
 
@@ -60,9 +65,7 @@ def test_no_router_of_a_restored_region_resumes_its_old_plan(ring, site_count, o
 @pytest.mark.parametrize("site_count", [3, 6])
 def test_a_snapshot_that_is_restored_without_a_reboot_resumes_no_old_plan(ring, site_count):
     ring.stop_routers(range(site_count))
-    for site in range(site_count):
-        machine = ring.machines[NodeId(Role.ROUTER, site)]
-        machine.record = machine.marked_record = ring.images[site]
+    restore_images(ring, range(site_count))
     ring.start_routers(range(site_count))
     assert list_admitting_sites(ring) == list(SITES[site_count:])
 
@@ -118,6 +121,41 @@ def test_a_restore_stops_no_router_that_has_restarted_before_it(ring, is_after_w
     power_off(ring, restored_sites, restored_sites)
     ring.start_routers(restored_sites)
     assert list_admitting_sites(ring) == healthy_sites
+
+
+def mark_open_bug(value, reason):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.param(value, marks=mark)
+
+
+@pytest.mark.parametrize(
+    "starts_first", [False, mark_open_bug(True, "the announced write follows their start")]
+)
+def test_a_region_that_is_restored_in_two_steps_resumes_no_old_plan(ring, starts_first):
+    """Routers 1 and 4 are down until the end, so routers 2 and 3 have no witness until then."""
+    ring.stop_routers(range(1, 5))
+    restore_images(ring, range(1, 5))
+    ring.start_routers([2, 3] if starts_first else [])
+    ring.run_for(10)
+    for site in 0, 5:
+        write_fence(ring, site)
+    ring.stop_routers([0, 5])
+    restore_images(ring, [0, 5])
+    ring.start_routers([0, 1, 4, 5] if starts_first else range(6))
+    ring.run_for(10)
+    assert list_admitting_sites(ring) == [6, 7, 8, 9]
+
+
+@pytest.mark.parametrize(
+    "error_s", [-30.0, 30.0, mark_open_bug(-1000.0, "a start before cycle 0 trusts its store")]
+)
+def test_a_region_that_is_restored_with_a_wrong_clock_resumes_no_old_plan(ring, error_s):
+    ring.stop_routers(range(6))
+    restore_images(ring, range(6))
+    ring.step_wall_clocks(range(6), error_s)
+    ring.start_routers(range(6))
+    ring.run_for(10)
+    assert list_admitting_sites(ring) == [6, 7, 8, 9]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no witness is outside the region")
