@@ -100,3 +100,14 @@ The hard case to keep is the command above: a return of 250 of 1,000 routers on 
 
 They add limits per caller, pace generations, and block bundles in joint starts. Small networks cannot show whether those hit healthy routers at full size, or slow a region's return.
 So a second idle machine ran both versions on `backbone`, the faulty callers on `backbone`, and the new version on `fleet`.
+
+Seconds until 99% of the optimum, with 76a24948 and 3680ae05 alternately, on one network (`backbone`, seed 9611) and three seeds of noise, in cycles of 30 s:
+
+| Event | 0.6.0 | After the fixes |
+| --- | --- | --- |
+| 45 routers stop | 2.6, 2.9, 2.7 | 3.3, 2.7, 3.5 |
+| They return | 8.3, 6.4, 3.4 | 4.9, 5.2, 4.7 |
+| CPU s of the stop | 61, 55, 59 | 66, 59, 65 |
+| CPU s of the return | 135, 118, 86 | 122, 119, 113 |
+
+The ranges overlap, but the stop took 7 to 11% more CPU time in each pair. On `fleet`, one run of the new version took 24 s for the outage and 116 s for the return, with cycles of 60 and 76%: the same collapse, and no link above 100%.

@@ -542,6 +542,7 @@
 - [A slow drain missed a retirement](slow-drain-misses-retirement.md)
 - [A slow driver was cancelled before every report](slow-driver-never-reports.md)
 - [A bundle's slow member exceeded a latency bound](slow-member-exceeds-latency-bound.md)
+- [A cache with slow refreshes never had a rate](slow-refresh-leaves-rates-unknown.md)
 - [A replayer's slow clock erased an hour of moves from the report](slow-replayer-clock-erases-moves.md)
 - [In short cycles, a slow rollout counted as a missed cycle](slow-rollout-counts-as-missed-cycle.md)
 - [One slow router made a slice's controllers take over in turn](slow-router-alternates-leaders.md)
