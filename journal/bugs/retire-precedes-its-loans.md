@@ -13,3 +13,5 @@ The simulation first hid the fault, because its controllers followed a commit up
 **Cost.** Such a commit takes 3 to 5 s longer for each slice.
 
 **Test.** `test_a_reduced_circuit_loses_no_traffic_while_its_detour_is_borrowed`, and the case `operations/retire-precedes-its-loans`.
+
+**Still open.** On oversubscribed cores the case lost 0.45 to 1.24 s in 3 of 17 runs. The cause is not known; by reading, the hold can end before the loans arrive. So the case stays among the open ones.
