@@ -108,7 +108,7 @@ def run_case(
     dedicated_count, expected_verdicts = count_dedicated_cores(script), {"right"}
     if entry := None if arguments.control else OPEN_CASES.get(name):
         expected_verdicts = {"BUG", "right"} if entry.get("is_timing_dependent") else {"BUG"}
-    core_count = dedicated_count or arguments.cores_per_case
+    core_count = max(dedicated_count, arguments.cores_per_case)
     options = ["--control"] * arguments.control + f"{variant} {arguments.options}".split()
     log_path = arguments.output / f"{name.replace('/', '.')}{''.join(options)}.log"
     namespaces = PROCESS_NAMESPACE + ([] if name in INSTALLING_CASES else NETWORK_NAMESPACE)
