@@ -111,3 +111,6 @@ Seconds until 99% of the optimum, with 76a24948 and 3680ae05 alternately, on one
 | CPU s of the return | 135, 118, 86 | 122, 119, 113 |
 
 The ranges overlap, but the stop took 7 to 11% more CPU time in each pair. On `fleet`, one run of the new version took 24 s for the outage and 116 s for the return, with cycles of 60 and 76%: the same collapse, and no link above 100%.
+
+With the faulty callers on `backbone`, the other slices carried at least 99.98% in all three runs. In the run of 3680ae05, 9 links of the hub went down for a moment during the flood of idle connections.
+Two runs of the later source had no such failure. The cause was not traced, so it stays a known issue.

@@ -19,3 +19,7 @@ Keeping their old plans then is not safe: a controller of the new deployment can
 **Cost.** One small file per migration step. To undo a migration by a restore, also restore each machine's `migration/`.
 
 **Test.** `tests/ops/operations/test_lost_stores.py`, and `test_copy_of_the_last_step_is_used_only_by_a_complete_mirror_of_its_cluster` in `tests/router/test_selection.py`.
+
+The test on processes first took three accepted plans as proof that the link was up, and failed once in CI with a capacity of 0. Two links were down after the restart,
+and the three plans came within 0.1 s. With staggered starts, one run of four showed the same, and the link returned with 300 Gbps after 3 s. The test now waits for the link's first capacity, which must be 300.
+A second reader found it as strict. Why the links went down was not traced: their ends started only 20 to 60 ms apart, and one end of link 1 still ran the first deployment.

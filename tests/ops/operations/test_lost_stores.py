@@ -20,4 +20,5 @@ def test_migration_stays_in_force_after_every_router_has_lost_its_store(tmp_path
         for node in "controller-0", *routers:
             cluster.start_node(node)
         wait_until(lambda: len(cluster.list_events(2, PlanAccepted)) > plan_count + 2, 120)
-        assert cluster.get_reading(2).capacity_gbps[0] == 300
+        # Link 1 can be down after the restart, and plans can precede its return.
+        assert wait_until(lambda: cluster.get_reading(2).capacity_gbps[0], 25) == 300
