@@ -405,5 +405,6 @@ def test_the_api_of_another_version_is_named_once(monkeypatch, caplog):
     methods = []
     monkeypatch.setattr("geltrun.protocols.bgp.announcer.RETRY_DELAY_S", 0.0)
     asyncio.run(run_announcer())
-    [record] = caplog.records
+    # The mock server logs a call that its stop cancels.
+    [record] = [each for each in caplog.records if not each.name.startswith("grpc.")]
     assert "run GoBGP 3, because GoBGP 2 and 4" in record.message
