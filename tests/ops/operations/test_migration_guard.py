@@ -169,7 +169,7 @@ def test_directory_from_before_a_migration_can_drain(cluster, run_operation, tmp
 def test_second_directory_follows_a_migration_whose_files_it_has(
     cluster, catalog, run_operation, tmp_path, command
 ):
-    ignore = shutil.ignore_patterns("nodes", "logs")
+    ignore = shutil.ignore_patterns("nodes", "logs", ".staging-*")  # Routers still write there.
     directory = shutil.copytree(cluster.directory, tmp_path / "second", ignore=ignore)
     run_operation(f"circuit resize CLUSTER 2 --capacity-gbps {600 + len(command)}")
     name = catalog.find_active_directory().name
