@@ -29,6 +29,7 @@ from geltrun.model.arrays import FloatArray, IntArray, take_matches
 from geltrun.model.paths import PathSet
 from geltrun.solver import sweeps
 from geltrun.solver.blocks import MIN_DIVISOR, PADDING_ARC_COUNT, PROHIBITIVE_COST, PathBlocks
+from geltrun.solver.cancellation import check_cancellation
 from geltrun.solver.compiled_paths import match_paths
 from geltrun.solver.problem import (
     FlowProblem,
@@ -285,6 +286,7 @@ class Iterate:
 
     def _sweep_demands(self, index: int, overload_price: float, min_gain: float) -> None:
         """``index`` counts the sweeps of the warm-up or of the current epoch."""
+        check_cancellation()
         order = self._working_set
         if soft := self._soft_limits:
             self._update_soft_limits(soft, overload_price)

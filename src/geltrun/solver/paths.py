@@ -18,6 +18,7 @@ from geltrun.model.classes import NO_CLASSES, ClassArray
 from geltrun.model.path_constraints import NO_CONSTRAINTS, PathConstraints
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
+from geltrun.solver.cancellation import check_cancellation
 from geltrun.solver.compiled_paths import (
     CompiledPathSet,
     MergedPaths,
@@ -119,6 +120,7 @@ def search_by_exclusions(
 
     It receives ``arc_weight`` with ``inf`` on the excluded arcs, and the indexes of the demands.
     """
+    check_cancellation()
     if not constraints.exclusions:
         return search(arc_weight, slice(None))
     groups = constraints.group_by_exclusions(topology, *pairs)
