@@ -57,6 +57,9 @@ def parse_options() -> argparse.Namespace:
         "--profile", action="store_true", help="sample stacks for experiments.fault_costs.profile"
     )
     parser.add_argument(
+        "--record-jobs", action="store_true", help="save the inputs of all solves, for a replay"
+    )
+    parser.add_argument(
         "--recovery-seconds", type=int, default=190, help="the longest wait after a fault has ended"
     )
     parser.add_argument("--preset", default="backbone", help="such as backbone or fleet")

@@ -257,6 +257,9 @@ def run_cluster(options, schedule: dict, addresses: dict[str, str]) -> None:
         "FAULT_COSTS_COUNTERS": str(counters_path),
         "FAULT_COSTS_SPANS": str(options.output_directory / "spans"),
     }
+    if options.record_jobs:
+        (options.output_directory / "jobs").mkdir()
+        environment["FAULT_COSTS_JOBS"] = str(options.output_directory / "jobs")
     if options.profile:
         (options.output_directory / "profile").mkdir()
         environment["FAULT_COSTS_PROFILE"] = str(options.output_directory / "profile")

@@ -5,12 +5,14 @@ FAULT_COSTS_COUNTERS names a file of int64 counters [process ID % SLOT_COUNT, ki
 FAULT_COSTS_SPANS names a file that gets a line for each call of TIMED_METHODS: its kind, the
 process ID, its start, and its wall and CPU seconds.
 If FAULT_COSTS_PROFILE names a directory, each forked node appends its samples to a file there.
+If FAULT_COSTS_JOBS names a directory, each solver appends its pickled jobs to a file there.
 """
 
 import functools
 import importlib.machinery
 import mmap
 import os
+import pickle
 import signal
 import sys
 import time
@@ -29,6 +31,7 @@ TIMED_METHODS = {  # by module: the class, its method and the span's kind
     "geltrun.controller.planning_job": ("PlanningJob", "run", "plan"),
     "geltrun.te.shares.bidder": ("SliceBidder", "_solve_network", "bid"),
 }
+RECORDED_METHODS = {"plan": "run", "bid": "compute_bid"}  # by the span's kind
 
 
 def wrap_with_counter(method, counters: memoryview, kind: int):
@@ -51,6 +54,28 @@ class CountingLoader(importlib.machinery.SourceFileLoader):
                 setattr(module.RouterRuntime, name, wrap_with_counter(method, counters, kind))
 
 
+def wrap_with_recorder(method, kind: str):
+    """``method`` is ``PlanningJob.run`` or ``SliceBidder.compute_bid``."""
+
+    @functools.wraps(method)
+    def record_job(self, *arguments, **keywords):
+        if kind == "plan":
+            slice_index = int(self.budgeted_network.router_slice[self.sites[:1]].sum())
+            omitted = "planner", "matrix_gbps", "budgeted_network", "partial"
+            job = {name: value for name, value in vars(self).items() if name not in omitted}
+        else:
+            slice_index, job = self.config.slice_index, arguments[0]._replace(config=None)
+            rate_gbps = job.traffic.rate_gbps.astype("float32")  # Squares of float16 are exact.
+            job = job._replace(traffic=job.traffic._replace(rate_gbps=rate_gbps))
+        path = f"{os.environ['FAULT_COSTS_JOBS']}/{kind}-{slice_index}-{os.getpid()}"
+        if kind == "plan" or job.time_s:  # The job that loads the kernels has the time 0.
+            with open(path, "ab") as file:  # noqa: PTH123
+                pickle.dump((time.time(), job), file, pickle.HIGHEST_PROTOCOL)
+        return method(self, *arguments, **keywords)
+
+    return record_job
+
+
 class TimingLoader(importlib.machinery.SourceFileLoader):
     def exec_module(self, module) -> None:
         super().exec_module(module)
@@ -69,6 +94,8 @@ class TimingLoader(importlib.machinery.SourceFileLoader):
             return result
 
         setattr(owner, method_name, time_call)
+        if "FAULT_COSTS_JOBS" in os.environ and (name := RECORDED_METHODS.get(kind)):
+            setattr(owner, name, wrap_with_recorder(getattr(owner, name), kind))
 
 
 class RuntimeFinder:
